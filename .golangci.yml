@@ -1,0 +1,15 @@
+version: "2"
+run:
+  timeout: 15m
+  allow-parallel-runners: true
+  build-tags: [cluster, netns, browser, postgres]
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, errorlint, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]
+  exclusions:
+    presets: [std-error-handling]
+formatters:
+  enable: [gofmt]
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
