@@ -1,0 +1,146 @@
+package multiraft
+
+import (
+	"errors"
+	"io"
+	"math"
+	"time"
+)
+
+// GroupID names a Raft group: a shard index, or MetadataGroup.
+type GroupID = uint32
+
+// MetadataGroup is the group that replicates cluster metadata.
+const MetadataGroup GroupID = math.MaxUint32
+
+// NodeID names a node. Valid values are 1 to MaxNodeID.
+type NodeID = uint32
+
+const nodeIDBits = 20
+
+// MaxNodeID is the highest valid NodeID.
+const MaxNodeID NodeID = 1<<nodeIDBits - 1
+
+// ReplicaID is the Raft ID of one incarnation of a group's replica. The low 20
+// bits are the node ID. The high bits are zero for a bootstrap replica and
+// random otherwise, so a rebuilt replica never inherits the votes or
+// acknowledgements of its predecessor.
+type ReplicaID uint64
+
+// GetNodeID returns the node that hosts the replica.
+func (id ReplicaID) GetNodeID() NodeID { return NodeID(id) & MaxNodeID }
+
+var (
+	// ErrNoLeader means that no leader confirmed a read in time. Retry on another replica.
+	ErrNoLeader = errors.New("no leader confirmed the read")
+	// ErrDamaged, when wrapped by a StateMachine or MachineFactory error, has the replica rebuilt.
+	ErrDamaged = errors.New("replica is damaged")
+	// ErrClosed means that the host or the replica is closed.
+	ErrClosed = errors.New("replica is closed")
+)
+
+// Proposal is one log entry that a StateMachine wants to append.
+type Proposal struct {
+	// Data is the entry's payload; empty means that there is nothing to
+	// propose. It is retained and must not be modified afterwards.
+	Data []byte
+	// Context is passed back in Entry.Context on the proposing replica.
+	Context any
+}
+
+// Entry is a committed log entry.
+type Entry struct {
+	Term, Index uint64
+	// Data is nil for Raft's own entries. It is immutable and may be retained.
+	Data []byte
+	// Context is the Proposal's on the proposing replica, and nil elsewhere.
+	Context any
+}
+
+// StateMachine is the replicated state of one group on one node.
+type StateMachine interface {
+	// TakeProposal is called between SetLeader(true) and SetLeader(false): once
+	// directly after SetLeader(true), after Group.Wake, and when a positive
+	// wakeAfter from the previous call has passed. The host delays the call by
+	// its batch window and while too much is uncommitted. A machine that has
+	// more than fits in one proposal calls Wake again. It runs on a Raft worker,
+	// so it must not block, and it may run concurrently with Apply.
+	TakeProposal(now time.Time) (proposal Proposal, wakeAfter time.Duration)
+	// Apply receives every committed entry after GetDurableIndex, in order. The
+	// slice is not valid after the call. An error that wraps ErrDamaged has the
+	// replica rebuilt; any other error is fatal to the node.
+	Apply(entries []Entry) error
+	// SetLeader is serialised with Apply. True follows the application of this
+	// term's first entry. False means that every proposal that is not yet applied
+	// has an unknown outcome. Calls alternate, and false precedes Close.
+	SetLeader(isLeader bool)
+	// GetDurableIndex returns the index from which the machine would restart;
+	// 0 for a new machine. It is cheap and safe for concurrent use.
+	GetDurableIndex() uint64
+	// RequestFlush is serialised with Apply. It asks the machine to make its
+	// applied state durable soon, so that GetDurableIndex reaches the index of the
+	// last applied entry, even if that is one of Raft's own.
+	RequestFlush()
+	// WriteSnapshot writes the state at the returned index, which is at least
+	// GetDurableIndex at the time of the call. It runs concurrently with Apply
+	// and returns when a write to w fails.
+	WriteSnapshot(w io.Writer) (index uint64, err error)
+	// GetLatestDigest returns a recent digest of the state and the index at which
+	// it was computed; index 0 means none. It is safe for concurrent use.
+	GetLatestDigest() (index uint64, digest [32]byte)
+	// GetDigest returns the digest computed at exactly index, if it is still
+	// known. It is safe for concurrent use and must not block.
+	GetDigest(index uint64) (digest [32]byte, known bool)
+	// Close is called once, after every other call has returned.
+	Close() error
+}
+
+// MachineFactory manages the state machines of a node. Calls for one group are
+// serialised; calls for different groups are concurrent.
+type MachineFactory interface {
+	// Open opens the group's machine, and creates an empty one if there is none.
+	// An error that wraps ErrDamaged has the replica rebuilt.
+	Open(group *Group) (StateMachine, error)
+	// Restore replaces the group's state with the output of WriteSnapshot,
+	// atomically and durably. It changes nothing if a read fails. The machine is
+	// closed before and opened after.
+	Restore(group GroupID, snapshot io.Reader) error
+	// Destroy durably deletes the state of a closed machine, if there is any.
+	Destroy(group GroupID) error
+}
+
+// Status describes one replica.
+type Status struct {
+	// IsLeader is true while the replica is the Raft leader.
+	IsLeader bool
+	// Leader is the leader's node, or 0 if it is unknown.
+	Leader NodeID
+	Term   uint64
+	// Serving is true if the replica is initialised, proven and not damaged.
+	Serving bool
+	// ConfirmedAt is the latest time at which the applied state is known to have
+	// been current, or the zero time.
+	ConfirmedAt time.Time
+	// StalledReason says why a replica is not serving, and whom it waits for.
+	StalledReason string
+	AppliedIndex  uint64
+}
+
+// Members is a group's configuration as one replica knows it. A node appears in
+// both Voters and Learners while its replica is being replaced.
+type Members struct {
+	Voters, Learners []NodeID
+	// CaughtUp lists the nodes whose replica is a serving, reachable and nearly
+	// current voter. It is set on the leader only, and includes the leader.
+	CaughtUp []NodeID
+}
+
+// Stats is a snapshot of a host's gauges and counters.
+type Stats struct {
+	GroupCount, LeaderCount, StalledCount int
+	BatchWindow                           time.Duration
+
+	ProposalCount, ElectionCount              uint64
+	SnapshotsSent, SnapshotsReceived          uint64
+	DamagedReplicaCount, DivergedReplicaCount uint64
+}
