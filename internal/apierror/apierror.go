@@ -1,0 +1,141 @@
+// Package apierror defines the error codes that every interface shares, and their gRPC and HTTP forms.
+package apierror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+)
+
+// Code is an error class. It is itself an error, so errors.Is(err, code) matches any Error with it.
+type Code string
+
+// Public codes.
+const (
+	Resnapshot       Code = "resnapshot"
+	NotFound         Code = "not_found"
+	ConditionFailed  Code = "condition_failed"
+	InvalidArgument  Code = "invalid_argument"
+	TooLarge         Code = "too_large"
+	DiskFull         Code = "disk_full"
+	WriteLoop        Code = "write_loop"
+	Overloaded       Code = "overloaded"
+	Unavailable      Code = "unavailable"
+	OutcomeUnknown   Code = "outcome_unknown"
+	Unauthenticated  Code = "unauthenticated"
+	PermissionDenied Code = "permission_denied"
+	SlowSubscriber   Code = "slow_subscriber"
+	Internal         Code = "internal"
+)
+
+// Codes of the routed protocol, which the Go client handles by itself.
+const (
+	NotLeader      Code = "not_leader"
+	SequenceGap    Code = "sequence_gap"
+	SessionExpired Code = "session_expired"
+)
+
+const errorInfoDomain = "rootdiff"
+
+var statusesByCode = map[Code]struct {
+	grpc codes.Code
+	http int
+}{
+	Resnapshot:       {codes.OutOfRange, http.StatusGone},
+	NotFound:         {codes.NotFound, http.StatusNotFound},
+	ConditionFailed:  {codes.FailedPrecondition, http.StatusPreconditionFailed},
+	InvalidArgument:  {codes.InvalidArgument, http.StatusBadRequest},
+	TooLarge:         {codes.InvalidArgument, http.StatusRequestEntityTooLarge},
+	DiskFull:         {codes.ResourceExhausted, http.StatusInsufficientStorage},
+	WriteLoop:        {codes.Aborted, http.StatusConflict},
+	Overloaded:       {codes.ResourceExhausted, http.StatusTooManyRequests},
+	Unavailable:      {codes.Unavailable, http.StatusServiceUnavailable},
+	OutcomeUnknown:   {codes.Unknown, http.StatusGatewayTimeout},
+	Unauthenticated:  {codes.Unauthenticated, http.StatusUnauthorized},
+	PermissionDenied: {codes.PermissionDenied, http.StatusForbidden},
+	SlowSubscriber:   {codes.ResourceExhausted, http.StatusTooManyRequests},
+	Internal:         {codes.Internal, http.StatusInternalServerError},
+	NotLeader:        {codes.Unavailable, http.StatusServiceUnavailable},
+	SequenceGap:      {codes.Aborted, http.StatusConflict},
+	SessionExpired:   {codes.Aborted, http.StatusConflict},
+}
+
+func (c Code) Error() string { return string(c) }
+
+// Error is a failure with a Code.
+type Error struct {
+	Code    Code
+	Message string
+	// Leader is the node to try next after NotLeader, or 0.
+	Leader uint32
+	// MayApply is true if the failed attempt of a write may still be applied.
+	MayApply bool
+	// KnownIndex is the index with which to open a new session after SessionExpired.
+	KnownIndex uint64
+}
+
+// New returns an Error with a formatted message.
+func New(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// Unwrap returns the Code.
+func (e *Error) Unwrap() error { return e.Code }
+
+// HTTPStatus returns the response status for e.
+func (e *Error) HTTPStatus() int { return statusesByCode[e.Code].http }
+
+// GRPCStatus lets a gRPC handler return e directly.
+func (e *Error) GRPCStatus() *status.Status {
+	// WithDetails fails only for codes.OK, which a code from a newer release would map to.
+	grpcCode := max(statusesByCode[e.Code].grpc, codes.Unknown)
+	detailed, _ := status.New(grpcCode, e.Message).WithDetails(&errdetails.ErrorInfo{Domain: errorInfoDomain, Reason: string(e.Code)})
+	return detailed
+}
+
+// Convert classifies a non-nil error: an Error in its chain, a gRPC status, a context error
+// (Unavailable), or else Internal.
+func Convert(err error) *Error {
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded
+	}
+	if code, ok := errors.AsType[Code](err); ok {
+		return New(code, "%v", err)
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return New(Unavailable, "%v", err)
+	}
+	grpcStatus, ok := status.FromError(err)
+	if !ok {
+		return New(Internal, "%v", err)
+	}
+	for _, detail := range grpcStatus.Details() {
+		if info, ok := detail.(*errdetails.ErrorInfo); ok && info.Domain == errorInfoDomain {
+			return &Error{Code: Code(info.Reason), Message: grpcStatus.Message()}
+		}
+	}
+	return &Error{Code: Unavailable, Message: grpcStatus.Message()}
+}
+
+// ToProto returns err as a message of the routed protocol; nil for nil.
+func ToProto(err error) *rootdiffv1.Error {
+	if err == nil {
+		return nil
+	}
+	e := Convert(err)
+	return &rootdiffv1.Error{Code: string(e.Code), Message: e.Message, Leader: e.Leader, MayApply: e.MayApply, KnownIndex: e.KnownIndex}
+}
+
+// FromProto is the inverse of ToProto for a non-nil message.
+func FromProto(message *rootdiffv1.Error) *Error {
+	return &Error{Code: Code(message.Code), Message: message.Message, Leader: message.Leader, MayApply: message.MayApply, KnownIndex: message.KnownIndex}
+}

@@ -1,0 +1,74 @@
+// Package rpc holds the gRPC settings that clients and nodes share: the codec, connection options
+// that recover from a partition in well under a second, and a connection pool.
+package rpc
+
+import (
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Raw is an encoded message. Sending one does not copy it, so many streams can share it and it must
+// not be modified afterwards. Receiving into a *Raw yields a buffer that the receiver owns.
+type Raw []byte
+
+// RawParts is an encoded message that is the concatenation of its parts, sent without copying.
+type RawParts [][]byte
+
+type fastMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVTUnsafe([]byte) error
+}
+
+// codec is wire-compatible with the standard protobuf codec. The bytes and string fields of a
+// decoded message alias one buffer that is never reused, so whatever retains a field retains the
+// whole message.
+type codec struct{}
+
+func (codec) Name() string { return grpcproto.Name }
+
+func (codec) Marshal(message any) (mem.BufferSlice, error) {
+	switch message := message.(type) {
+	case Raw:
+		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
+	case RawParts:
+		buffers := make(mem.BufferSlice, len(message))
+		for index, part := range message {
+			buffers[index] = mem.SliceBuffer(part)
+		}
+		return buffers, nil
+	case fastMessage:
+		size := message.SizeVT()
+		if mem.IsBelowBufferPoolingThreshold(size) {
+			data := make([]byte, size)
+			_, err := message.MarshalToSizedBufferVT(data)
+			return mem.BufferSlice{mem.SliceBuffer(data)}, err
+		}
+		pool := mem.DefaultBufferPool()
+		data := pool.Get(size)
+		_, err := message.MarshalToSizedBufferVT(*data)
+		return mem.BufferSlice{mem.NewBuffer(data, pool)}, err
+	}
+	return encoding.GetCodecV2(grpcproto.Name).Marshal(message)
+}
+
+// Reused receives an encoded message into Data, reusing its capacity.
+type Reused struct{ Data []byte }
+
+func (codec) Unmarshal(data mem.BufferSlice, message any) error {
+	switch message := message.(type) {
+	case *Raw:
+		*message = data.Materialize()
+		return nil
+	case *Reused:
+		message.Data = message.Data[:0]
+		for _, buffer := range data {
+			message.Data = append(message.Data, buffer.ReadOnlyData()...)
+		}
+		return nil
+	case fastMessage:
+		return message.UnmarshalVTUnsafe(data.Materialize())
+	}
+	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, message)
+}

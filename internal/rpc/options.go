@@ -1,0 +1,60 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// MaxMessageBytes bounds one received message. Senders split by bytes well below it.
+	MaxMessageBytes = 16 << 20
+	// WindowBytes is the fixed flow-control window of a stream. A fixed window avoids the pings of
+	// gRPC's bandwidth estimator, which double the packet count of a stream of small messages.
+	WindowBytes = 4 << 20
+
+	// connectTimeout abandons a TCP handshake before the kernel's 1 s retransmission, so that a new
+	// attempt is under way soon after a partition heals.
+	connectTimeout = 400 * time.Millisecond
+	// handshakeTimeout covers TLS and HTTP/2 set-up on a node that thousands of clients dial at once.
+	handshakeTimeout = 10 * time.Second
+)
+
+// NewDialOptions returns the options of every connection, in plaintext. Later options override them.
+func NewDialOptions() []grpc.DialOption {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	return []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.3, MaxDelay: 200 * time.Millisecond},
+			MinConnectTimeout: handshakeTimeout,
+		}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+		grpc.WithStaticStreamWindowSize(WindowBytes),
+		grpc.WithStaticConnWindowSize(4 * WindowBytes),
+		grpc.WithDisableRetry(),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithIdleTimeout(time.Minute),
+	}
+}
+
+// NewServerOptions returns the options of a node's gRPC server.
+func NewServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.StaticStreamWindowSize(WindowBytes),
+		grpc.StaticConnWindowSize(4 * WindowBytes),
+		// Keepalive only frees the connections of vanished clients; failure detection uses heartbeats.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	}
+}
