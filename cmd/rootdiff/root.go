@@ -1,0 +1,84 @@
+package main
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+)
+
+// globalFlags holds the flags that every command takes.
+type globalFlags struct {
+	endpoints []string
+	timeout   time.Duration
+	output    string
+}
+
+var commandConstructors []func(*globalFlags) *cobra.Command
+
+// addCommand registers a top-level command.
+func addCommand(constructor func(*globalFlags) *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+func newRootCommand() *cobra.Command {
+	global := &globalFlags{}
+	root := &cobra.Command{
+		Use:   "rootdiff",
+		Short: "A sharded, replicated key-value store whose consumers catch up by diffing roots",
+		Long: "A sharded, replicated key-value store whose consumers catch up by diffing roots.\n\n" +
+			"Every flag can also be set in the environment: --data-dir as ROOTDIFF_DATA_DIR.",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applyEnvironment(command.Flags()); err != nil {
+				return err
+			}
+			if global.output != "text" && global.output != "json" {
+				return newUsageError("--output is %q, expected text or json", global.output)
+			}
+			return nil
+		},
+	}
+	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return newUsageError("%v", err) })
+	flags := root.PersistentFlags()
+	flags.StringSliceVar(&global.endpoints, "endpoints", []string{"127.0.0.1:7400"}, "gRPC addresses of nodes")
+	flags.DurationVar(&global.timeout, "timeout", 5*time.Second, "timeout of one request")
+	flags.StringVarP(&global.output, "output", "o", "text", "output format: text or json")
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor(global))
+	}
+	return root
+}
+
+// applyEnvironment sets each flag that the command line left unset from its ROOTDIFF_ variable.
+func applyEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := "ROOTDIFF_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value, found := os.LookupEnv(name); found && !flag.Changed && err == nil {
+			if setErr := flags.Set(flag.Name, value); setErr != nil {
+				err = newUsageError("%s: %v", name, setErr)
+			}
+		}
+	})
+	return err
+}
+
+func newUsageError(format string, arguments ...any) error {
+	return apierror.New(apierror.InvalidArgument, format, arguments...)
+}
+
+func (g *globalFlags) isJSON() bool { return g.output == "json" }
+
+// writeJSON writes value as one line.
+func writeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
