@@ -1,0 +1,131 @@
+package client
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// Cursor names the state of one shard that a consumer holds. It is opaque and URL-safe.
+type Cursor string
+
+// ClusterID identifies a cluster. A restore from a backup creates a new one.
+type ClusterID [16]byte
+
+// String returns 32 hexadecimal digits.
+func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
+
+// CursorInfo is the content of a Cursor.
+type CursorInfo struct {
+	ClusterID ClusterID
+	Shard     uint32
+	// Position and Root name the last root that the consumer's copy equalled; zero during a snapshot.
+	Position Position
+	Root     tree.Hash
+	// Prefixes is the filter of the diff that returned the cursor; empty means all keys.
+	Prefixes [][]byte
+	// LastKey is set in the middle of a diff: the keys up to it are at the target already.
+	LastKey        []byte
+	TargetPosition Position
+	TargetRoot     tree.Hash
+	// InSnapshot is true in the middle of a diff that is a snapshot.
+	InSnapshot bool
+}
+
+// A cursor is cursorPrefix and the base64url form of: flags, cluster ID, shard, root, prefix count,
+// prefixes, [target root, last key], CRC-32C. The prefix is not hexadecimal, unlike a bare root.
+const (
+	cursorPrefix         = "r1-"
+	cursorFlagMidDiff    = 1
+	cursorFlagInSnapshot = 2
+)
+
+var (
+	cursorEncoding = base64.RawURLEncoding.Strict()
+	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// NewRootCursor returns a bare root for DiffOptions.From and To, which means the latest occurrence of
+// that root. Its text is the root in hexadecimal.
+func NewRootCursor(root tree.Hash) Cursor { return Cursor(root.String()) }
+
+// Cursor returns a cursor without a filter for the doorbell's root.
+func (d *Doorbell) Cursor() Cursor {
+	return (&CursorInfo{ClusterID: d.clusterID, Shard: d.Shard, Position: d.Position, Root: d.Root}).encode()
+}
+
+func (info *CursorInfo) isMidDiff() bool { return len(info.LastKey) > 0 }
+
+func appendRoot(buffer []byte, position Position, hash *tree.Hash) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, position.Epoch), position.Generation)
+	return append(buffer, hash[:]...)
+}
+
+func readRoot(decoder *wire.Decoder) (position Position, hash tree.Hash) {
+	position = Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}
+	copy(hash[:], decoder.ReadFixed(tree.HashSize))
+	return position, hash
+}
+
+func (info *CursorInfo) encode() Cursor {
+	var flags byte
+	if info.isMidDiff() {
+		flags = cursorFlagMidDiff
+		if info.InSnapshot {
+			flags |= cursorFlagInSnapshot
+		}
+	}
+	data := append(append(make([]byte, 0, 96), flags), info.ClusterID[:]...)
+	data = appendRoot(binary.AppendUvarint(data, uint64(info.Shard)), info.Position, &info.Root)
+	data = binary.AppendUvarint(data, uint64(len(info.Prefixes)))
+	for _, prefix := range info.Prefixes {
+		data = wire.AppendBytes(data, prefix)
+	}
+	if info.isMidDiff() {
+		data = wire.AppendBytes(appendRoot(data, info.TargetPosition, &info.TargetRoot), info.LastKey)
+	}
+	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
+	return Cursor(cursorEncoding.AppendEncode(append(make([]byte, 0, 256), cursorPrefix...), data))
+}
+
+// ParseCursor decodes cursor. It fails with ErrInvalidArgument if cursor is damaged, has an unknown
+// version, or is a bare root.
+func ParseCursor(cursor Cursor) (CursorInfo, error) {
+	refuse := func(reason string) (CursorInfo, error) {
+		return CursorInfo{}, apierror.New(apierror.InvalidArgument, "cursor %.40q %s", cursor, reason)
+	}
+	text, hasPrefix := strings.CutPrefix(string(cursor), cursorPrefix)
+	if !hasPrefix {
+		return refuse("has an unknown format: expected the prefix " + cursorPrefix)
+	}
+	data, err := cursorEncoding.DecodeString(text)
+	size := len(data) - crc32.Size
+	if err != nil || size < 0 || crc32.Checksum(data[:size], checksumTable) != binary.LittleEndian.Uint32(data[size:]) {
+		return refuse("is truncated or damaged: its checksum does not match")
+	}
+	var info CursorInfo
+	decoder := wire.NewDecoder(data[:size])
+	flags := decoder.ReadUint8()
+	copy(info.ClusterID[:], decoder.ReadFixed(uint64(len(info.ClusterID))))
+	info.Shard = uint32(decoder.ReadUvarint())
+	info.Position, info.Root = readRoot(&decoder)
+	for range min(decoder.ReadUvarint(), wire.MaxPrefixCount) {
+		info.Prefixes = append(info.Prefixes, decoder.ReadBytes())
+	}
+	if flags&cursorFlagMidDiff != 0 {
+		info.TargetPosition, info.TargetRoot = readRoot(&decoder)
+		info.LastKey, info.InSnapshot = slices.Clip(decoder.ReadBytes()), flags&cursorFlagInSnapshot != 0
+	}
+	// Encoding again rejects truncation, trailing bytes, unknown flags and values out of range.
+	if info.encode() != cursor {
+		return refuse("is malformed")
+	}
+	return info, nil
+}

@@ -1,0 +1,233 @@
+package client
+
+import (
+	"context"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// Error is a failure with a Code. errors.Is(err, ErrNotFound) and the like match it.
+type Error = apierror.Error
+
+// Code is an error class, with the same text as in the gRPC and HTTP APIs.
+type Code = apierror.Code
+
+// The error classes. A write that fails with any of them but ErrOutcomeUnknown was not applied and
+// never will be. A request that a context ended also matches that context's error.
+const (
+	ErrResnapshotRequired = apierror.Resnapshot
+	ErrNotFound           = apierror.NotFound
+	ErrConditionFailed    = apierror.ConditionFailed
+	ErrInvalidArgument    = apierror.InvalidArgument
+	ErrTooLarge           = apierror.TooLarge
+	ErrDiskFull           = apierror.DiskFull
+	ErrWriteLoop          = apierror.WriteLoop
+	ErrOverloaded         = apierror.Overloaded
+	ErrUnavailable        = apierror.Unavailable
+	ErrOutcomeUnknown     = apierror.OutcomeUnknown
+	ErrUnauthenticated    = apierror.Unauthenticated
+	ErrPermissionDenied   = apierror.PermissionDenied
+	ErrInternal           = apierror.Internal
+)
+
+// Position orders the states of one shard: {Epoch, Generation uint64}. It never restarts.
+type Position = wire.Position
+
+// Change is the net change of one key between two roots: {Kind, Depth, Key, Value, OldValue}.
+type Change = wire.Change
+
+// ChangeKind says how a key differs between two roots.
+type ChangeKind = wire.ChangeKind
+
+// The change kinds.
+const (
+	ChangeAdd    = wire.ChangeAdd
+	ChangeUpdate = wire.ChangeUpdate
+	ChangeDelete = wire.ChangeDelete
+)
+
+// Operation is one step of an atomic batch: {Kind, Condition, Key, Value, ValueHash}.
+type Operation = wire.Operation
+
+// OperationKind says what an Operation does to its key.
+type OperationKind = wire.OperationKind
+
+// ConditionKind says what must hold for an Operation's key before its batch.
+type ConditionKind = wire.ConditionKind
+
+// The operation and condition kinds. OperationCheck only evaluates its condition.
+const (
+	OperationPut    = wire.OperationPut
+	OperationDelete = wire.OperationDelete
+	OperationCheck  = wire.OperationCheck
+
+	ConditionNone      = wire.ConditionNone
+	ConditionAbsent    = wire.ConditionAbsent
+	ConditionPresent   = wire.ConditionPresent
+	ConditionValueHash = wire.ConditionValueHash
+)
+
+// WriteResult describes an acknowledged write.
+type WriteResult struct {
+	Shard uint32
+	// Position is the shard's position after the write. Writes committed together share it.
+	Position Position
+	// Changed is false if the write left every key as it was.
+	Changed bool
+}
+
+// Record is a key and its value. Scan leaves ValueHash unset; tree.HashValue computes it.
+type Record struct {
+	Key       []byte
+	Value     []byte
+	ValueHash tree.Hash
+}
+
+// ProvenRecord is a Record, or its absence, with a proof that leads to a published root.
+type ProvenRecord struct {
+	Record
+	Found bool
+	// Proof is the input of tree.VerifyProof.
+	Proof []byte
+	// Root has no Leader set.
+	Root ShardRoot
+}
+
+// ShardRoot is a published root of a shard.
+type ShardRoot struct {
+	Shard    uint32
+	Position Position
+	Root     tree.Hash
+	// Cursor has no filter, so it can start a diff with any prefixes.
+	Cursor Cursor
+	// Leader is the node ID of the shard's leader.
+	Leader uint32
+}
+
+// ScanOptions selects the records of a Scan.
+type ScanOptions struct {
+	Prefix []byte
+	// AfterKey skips the keys up to and including it.
+	AfterKey []byte
+	// Limit is the maximum record count; 0 means no limit.
+	Limit    uint64
+	KeysOnly bool
+}
+
+// Doorbell announces a shard's latest root. Intermediate roots may be skipped.
+type Doorbell struct {
+	Shard uint32
+	// Depth is the minimum write-back depth of the changes that the doorbell covers.
+	Depth    uint8
+	Position Position
+	// PriorRoot is the root last delivered to this Watch or named in its cursor; zero if there is none.
+	PriorRoot tree.Hash
+	Root      tree.Hash
+
+	clusterID ClusterID
+}
+
+// WatchOptions selects the doorbells of a Watch.
+type WatchOptions struct {
+	// Shards is the set of shards; empty means all.
+	Shards []uint32
+	// Cursors suppresses the doorbells at or below them.
+	Cursors []Cursor
+	// OnHeartbeat receives the watched shards that have no recent quorum confirmation (all of them
+	// while no relay is reachable), about four times a second. It never runs concurrently with the
+	// handler and must not retain staleShards.
+	OnHeartbeat func(staleShards []uint32)
+}
+
+// DiffOptions selects a diff of one shard.
+type DiffOptions struct {
+	Shard uint32
+	// From is a cursor or a bare root (NewRootCursor). Empty means a snapshot. A cursor from the middle
+	// of a diff resumes that diff and ends at its target; if To names another root, Diff then
+	// continues to it, and key order restarts.
+	From Cursor
+	// To is a cursor or a bare root. Empty means a root that covers every acknowledged write.
+	To Cursor
+	// Prefixes limits the diff to keys with one of them. It must not be wider than the filter of From.
+	Prefixes  [][]byte
+	KeysOnly  bool
+	OldValues bool
+}
+
+// Page is a part of a diff. The Changes slice is reused after the handler returns; the byte slices in
+// it stay valid, must not be modified, and keep their whole network message in memory.
+type Page struct {
+	// Changes is in key order, and may be empty.
+	Changes []Change
+	// Cursor resumes after Changes.
+	Cursor Cursor
+	// Done marks the last page.
+	Done bool
+	// Position and Root name the target of the diff.
+	Position Position
+	Root     tree.Hash
+}
+
+// Partition selects the shards whose index modulo Count is Index. The zero value selects all.
+type Partition struct {
+	Index, Count uint32
+}
+
+// FollowOptions selects what Follow delivers.
+type FollowOptions struct {
+	// Shards is the set of shards; empty means all, or those of Partition. If every prefix contains a
+	// complete {tag}, the shards that cannot hold such keys are left out.
+	Shards    []uint32
+	Partition Partition
+	// Prefixes limits changes to keys with one of them. It must not be wider than a cursor's filter.
+	Prefixes  [][]byte
+	KeysOnly  bool
+	OldValues bool
+	// LoadCursors returns the stored cursors by shard. A shard without one starts with a snapshot. It
+	// is called at the start and, with backoff, after a handler error; calls never overlap. If it is
+	// nil, every shard starts with a snapshot and a handler error ends Follow.
+	LoadCursors func(ctx context.Context) (map[uint32]Cursor, error)
+	// AllowResnapshot starts a new snapshot of a shard whose cursor is refused, instead of failing with
+	// ErrResnapshotRequired. It recovers from an outage longer than the retention period unattended. It
+	// is off because the handler must then drop the keys that the snapshot does not contain; turn it on
+	// for a handler that honours SnapshotBegin and SnapshotEnd (journal/client.md).
+	AllowResnapshot bool
+	// Concurrency is the maximum number of concurrent handler calls, each for a different shard.
+	// 0 means 1.
+	Concurrency int
+	// ConsumerName overrides Config.ConsumerName.
+	ConsumerName string
+	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler.
+	OnHeartbeat func(staleShards []uint32)
+	// OnError receives each handler or LoadCursors error that Follow is about to retry. If it is nil,
+	// they are logged with log/slog.
+	OnError func(err error)
+}
+
+// Batch is a part of one shard's diff. Store Cursor in place of PreviousCursor in the same
+// transaction as the effects of Changes, and fail if the stored cursor is not PreviousCursor.
+// The Batch and its Changes slice are reused after the handler returns; see Page for the bytes.
+type Batch struct {
+	Shard uint32
+	// Changes is in key order, and may be empty.
+	Changes []Change
+	// PreviousCursor is the cursor that was loaded or last delivered; empty if there is none.
+	PreviousCursor Cursor
+	Cursor         Cursor
+	// SnapshotBegin marks the first batch of a snapshot: every key that the consumer holds for Shard
+	// is unconfirmed from now on. SnapshotEnd marks the last: the keys that the snapshot did not contain
+	// no longer exist. A snapshot that resumes from its cursor has no second SnapshotBegin.
+	SnapshotBegin, SnapshotEnd bool
+	// Done marks the last batch of a diff: the consumer's copy of the shard now equals Root.
+	Done bool
+	// CaughtUp is true if Done is, and Root was the newest known root when the diff was requested.
+	// Every shard gets such a batch after Follow starts, even if nothing has changed.
+	CaughtUp bool
+	// Depth is the minimum write-back depth of Changes.
+	Depth uint8
+	// Position and Root name the target of the diff.
+	Position Position
+	Root     tree.Hash
+}

@@ -1,0 +1,2 @@
+// Package gateway serves the public any-node API over gRPC and HTTP.
+package gateway

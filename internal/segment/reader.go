@@ -1,0 +1,68 @@
+package segment
+
+import "fmt"
+
+const (
+	readerSlotBits  = 7
+	readerSlotCount = 1 << readerSlotBits
+)
+
+// Reader reads byte ranges of Files through a small direct-mapped cache of decoded blocks. The zero
+// value is ready for use, by one goroutine at a time.
+type Reader struct {
+	// BytesRead counts the stored bytes read from files since Reset.
+	BytesRead int
+
+	slots  [readerSlotCount]readerSlot
+	stored [maxStoredBlockBytes]byte
+}
+
+type readerSlot struct {
+	file   *File // nil if the slot is empty
+	number uint64
+	block  *[BlockBytes]byte
+}
+
+// Reset empties the cache and keeps its memory.
+func (r *Reader) Reset() {
+	if r.BytesRead == 0 {
+		return
+	}
+	r.BytesRead = 0
+	for index := range r.slots {
+		r.slots[index].file = nil
+	}
+}
+
+// ReadAt fills destination from address in file.
+func (r *Reader) ReadAt(file *File, address uint64, destination []byte) error {
+	for len(destination) > 0 {
+		number := address / BlockBytes
+		slot := &r.slots[number*0x9e3779b97f4a7c15>>(64-readerSlotBits)]
+		if slot.file != file || slot.number != number {
+			if err := r.loadBlock(slot, file, number); err != nil {
+				return fmt.Errorf("read %s: %w", file.path, err)
+			}
+		}
+		count := copy(destination, slot.block[address%BlockBytes:])
+		address, destination = address+uint64(count), destination[count:]
+	}
+	return nil
+}
+
+func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
+	slot.file = nil
+	stored, err := file.readStoredBlock(number, &r.stored)
+	if err != nil {
+		return err
+	}
+	r.BytesRead += len(stored)
+	if slot.block == nil {
+		slot.block = new([BlockBytes]byte)
+	}
+	if err := decodeBlock(slot.block, number, stored); err != nil {
+		return err
+	}
+	slot.file, slot.number = file, number
+	return nil
+}

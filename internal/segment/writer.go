@@ -1,0 +1,94 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const writeBatchBytes = 256 << 10
+
+// Writer writes one file. Its first error is retained and returned by Finish.
+type Writer struct {
+	file           vfs.File
+	block          [BlockBytes]byte
+	hasBlock       bool   // block holds bytes that are not yet in output
+	blockNumber    uint64 // of block
+	previousNumber uint64 // of the last table entry
+	nextAddress    uint64
+	output, table  []byte
+	fileBytes      int64
+	err            error
+}
+
+// NewWriter takes ownership of an empty file, which Finish closes.
+func NewWriter(file vfs.File) *Writer { return &Writer{file: file} }
+
+// WriteAt stores data at address, which must not precede the end of the previous write.
+func (w *Writer) WriteAt(address uint64, data []byte) {
+	if address < w.nextAddress && w.err == nil {
+		w.err = fmt.Errorf("write at address %#x precedes the end %#x of the previous write", address, w.nextAddress)
+	}
+	for len(data) > 0 && w.err == nil {
+		if number := address / BlockBytes; number != w.blockNumber {
+			w.finishBlock()
+			w.blockNumber = number
+		}
+		count := copy(w.block[address%BlockBytes:], data)
+		w.hasBlock, address, data = true, address+uint64(count), data[count:]
+	}
+	w.nextAddress = address
+}
+
+// WriteBuffer stores the contents of buffer at address.
+func (w *Writer) WriteBuffer(address uint64, buffer *Buffer) {
+	for index, chunk := range buffer.chunks {
+		offset := index * chunkBytes
+		w.WriteAt(address+uint64(offset), chunk[:min(chunkBytes, buffer.length-offset)])
+	}
+}
+
+func (w *Writer) finishBlock() {
+	if !w.hasBlock {
+		return
+	}
+	start := len(w.output)
+	w.output = appendBlock(w.output, w.blockNumber, w.block[:])
+	w.table = binary.AppendUvarint(w.table, w.blockNumber-w.previousNumber)
+	w.table = binary.AppendUvarint(w.table, uint64(len(w.output)-start))
+	w.previousNumber, w.hasBlock = w.blockNumber, false
+	clear(w.block[:])
+	if len(w.output) >= writeBatchBytes {
+		w.writeOutput()
+	}
+}
+
+func (w *Writer) writeOutput() {
+	w.fileBytes += int64(len(w.output))
+	if w.err == nil && w.fileBytes > maxFileBytes {
+		w.err = fmt.Errorf("file size %d exceeds the limit of %d bytes", w.fileBytes, int64(maxFileBytes))
+	}
+	if w.err == nil {
+		_, w.err = w.file.Write(w.output)
+	}
+	w.output = w.output[:0]
+}
+
+// Finish appends the block table and metadata, syncs and closes the file, and returns its size.
+func (w *Writer) Finish(metadata []byte) (fileBytes int64, err error) {
+	w.finishBlock()
+	w.output = append(w.output, w.table...)
+	metadataStart := len(w.output)
+	w.output = append(w.output, metadata...)
+	for _, field := range []uint32{uint32(len(w.table)), crc32.Checksum(w.table, castagnoli), uint32(len(metadata)), formatVersion, magic} {
+		w.output = binary.LittleEndian.AppendUint32(w.output, field)
+	}
+	w.output = binary.LittleEndian.AppendUint32(w.output, crc32.Checksum(w.output[metadataStart:], castagnoli))
+	if w.writeOutput(); w.err == nil {
+		w.err = w.file.Sync()
+	}
+	return w.fileBytes, errors.Join(w.err, w.file.Close())
+}
