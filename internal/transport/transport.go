@@ -1,0 +1,92 @@
+// Package transport carries opaque messages, calls and snapshots between nodes.
+//
+// [Transport] and [Handler] are the whole contract, so a simulation can replace
+// the gRPC implementation with an in-memory one.
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+)
+
+// NodeID identifies a node within a cluster.
+type NodeID = uint32
+
+// MaxMessageBytes is the size limit of one message, call request or response.
+const MaxMessageBytes = 15 << 20
+
+var (
+	// ErrClosed is returned after the transport was closed.
+	ErrClosed = errors.New("transport is closed")
+	// ErrUnreachable is wrapped by errors caused by a failed connection attempt.
+	ErrUnreachable = errors.New("peer is unreachable")
+	// ErrStalled is wrapped by the error of a snapshot that made no progress.
+	ErrStalled = errors.New("snapshot transfer stalled")
+)
+
+// Class selects one of a peer's independent connections. Messages are ordered
+// within a class and unordered between classes.
+type Class uint8
+
+const (
+	// Control is for small, latency-critical messages: heartbeats and votes.
+	Control Class = iota
+	// Bulk is for messages that carry entries or must stay in order with them.
+	Bulk
+	classCount
+)
+
+// PeerEvent is a hint about a peer. Events may repeat, and safety must not
+// depend on them.
+type PeerEvent uint8
+
+const (
+	// PeerReachable reports a new connection to the peer.
+	PeerReachable PeerEvent = iota + 1
+	// PeerUnreachable reports that messages to the peer may have been lost.
+	PeerUnreachable
+	// PeerGone reports that the peer's host refuses connections, so its process
+	// is not running. It implies PeerUnreachable.
+	PeerGone
+)
+
+// Transport is the sending side. All methods are safe for concurrent use.
+type Transport interface {
+	// Start installs the handler. Call it once, before the other methods.
+	Start(handler Handler)
+
+	// Send queues one message, the concatenation of parts, which it copies. It
+	// never blocks. The result is false if the message was dropped at once (full
+	// queue, oversized message, closed transport). A queued message may still be
+	// lost, but is never duplicated or reordered within its class.
+	Send(to NodeID, class Class, parts ...[]byte) bool
+
+	// Call sends a small request and returns the response of the peer's
+	// HandleCall. It makes one attempt; ctx should have a deadline. Only the text
+	// of a handler's error reaches the caller.
+	Call(ctx context.Context, to NodeID, request []byte) ([]byte, error)
+
+	// SendSnapshot streams header and the output of writeBody to the peer's
+	// HandleSnapshot on a dedicated connection, and returns that handler's
+	// response. There is no overall timeout: it fails when progress stops.
+	SendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error) ([]byte, error)
+}
+
+// Handler is the receiving side. Its methods are called concurrently.
+type Handler interface {
+	// HandleMessages delivers messages in order; calls are serialised per sender
+	// and class. It must return promptly. The handler may retain each message's
+	// bytes, but not the outer slice.
+	HandleMessages(from NodeID, messages [][]byte)
+
+	// HandleCall answers a Call. It must return once ctx is done.
+	HandleCall(ctx context.Context, from NodeID, request []byte) (response []byte, err error)
+
+	// HandleSnapshot receives a snapshot. body returns io.EOF only if the sender's
+	// writeBody succeeded. It must return once ctx is done or body fails.
+	HandleSnapshot(ctx context.Context, from NodeID, header []byte, body io.Reader) (response []byte, err error)
+
+	// HandlePeerEvent must return promptly. It is never called from within Send.
+	HandlePeerEvent(peer NodeID, event PeerEvent)
+}
