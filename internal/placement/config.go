@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+)
+
+// Config holds the settings and dependencies of an Agent.
+type Config struct {
+	FS vfs.FS
+	// Directory holds the identity, the local copy of the metadata and the metadata replica.
+	Directory string
+	// GRPCAddress and HTTPAddress are the advertised addresses.
+	GRPCAddress, HTTPAddress string
+	Zone                     string
+	// JoinAddresses may include GRPCAddress.
+	JoinAddresses []string
+	// DialOptions follow rpc.NewDialOptions on connections to peers, and carry the peer credential.
+	DialOptions []grpc.DialOption
+	// GetLoad is called after Start, about once per second.
+	GetLoad func() Load
+	// OnFatal is called at most once, when the node must stop: it was removed, another live process
+	// has its node ID, or its replicas could not be bootstrapped. It must not wait for Close.
+	OnFatal func(error)
+	Logger  *slog.Logger
+}
+
+// Load is what a node reports to the controller besides the state of its Raft groups.
+type Load struct {
+	// WriteCounts holds the cumulative number of writes that each hosted shard replica has applied,
+	// as leader or follower. A count may restart from zero.
+	WriteCounts                   map[uint32]uint64
+	FreeDiskBytes, TotalDiskBytes uint64
+	// IsDiskFull is true while the node refuses writes for lack of space.
+	IsDiskFull      bool
+	SubscriberCount int
+}
+
+// Identity names a node's data directory. It never changes.
+type Identity struct {
+	ClusterID [16]byte
+	NodeID    uint32
+	// DiskID is random, and new after the data directory was wiped.
+	DiskID uint64
+}
+
+// Stats is a snapshot of an agent's gauges.
+type Stats struct {
+	TopologyVersion uint64
+	// SyncAge is the time since the metadata leader last answered this node, or since it started.
+	SyncAge          time.Duration
+	IsMetadataLeader bool
+
+	// The remaining fields are set on the metadata leader only.
+	NodeCount, LiveNodeCount                                          int
+	LeaderlessShardCount, UnderReplicatedShardCount, MovingShardCount int
+	ConsumerCount, OfflineConsumerCount                               int
+	// MaxConsumerLag subtracted from the retention is the time until the first cursor may expire.
+	MaxConsumerLag time.Duration
+}
