@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+)
+
+// A replica's directory is replaced and deleted by renames, so a crash leaves the old state or the
+// new one. A directory with temporarySuffix is garbage; one with restoredSuffix is a complete
+// snapshot that supersedes the directory without the suffix.
+const (
+	temporarySuffix = ".tmp"
+	restoredSuffix  = ".restored"
+)
+
+func (m *Manager) getPath(shard uint32, suffix string) string {
+	return m.config.FS.PathJoin(m.config.Directory, fmt.Sprintf("%04d%s", shard, suffix))
+}
+
+func (m *Manager) syncDirectory(path string) error {
+	directory, err := m.config.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (m *Manager) renameDurably(oldPath, newPath string) error {
+	if err := m.config.FS.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return m.syncDirectory(m.config.Directory)
+}
+
+// prepareDirectory creates the parent directory and finishes what a crash interrupted.
+func (m *Manager) prepareDirectory() error {
+	filesystem, parent := m.config.FS, m.config.Directory
+	if err := filesystem.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	names, err := filesystem.List(parent)
+	for _, name := range names {
+		if path := filesystem.PathJoin(parent, name); strings.HasSuffix(name, temporarySuffix) {
+			err = errors.Join(err, filesystem.RemoveAll(path))
+		} else if livePath, isRestored := strings.CutSuffix(path, restoredSuffix); isRestored {
+			err = errors.Join(err, m.installSnapshot(livePath))
+		}
+	}
+	return errors.Join(err, m.syncDirectory(filesystem.PathDir(parent)))
+}
+
+func (m *Manager) installSnapshot(livePath string) error {
+	if err := m.config.FS.RemoveAll(livePath); err != nil {
+		return err
+	}
+	return m.renameDurably(livePath+restoredSuffix, livePath)
+}
+
+// Restore implements multiraft.MachineFactory.
+func (m *Manager) Restore(shard multiraft.GroupID, snapshot io.Reader) error {
+	temporaryPath := m.getPath(shard, temporarySuffix)
+	if err := m.config.History.Import(temporaryPath, snapshot); err != nil {
+		return fmt.Errorf("shard %d: import snapshot: %w", shard, errors.Join(err, m.config.FS.RemoveAll(temporaryPath)))
+	}
+	if err := m.renameDurably(temporaryPath, m.getPath(shard, restoredSuffix)); err != nil {
+		return classifyError(shard, err)
+	}
+	return classifyError(shard, m.installSnapshot(m.getPath(shard, "")))
+}
+
+// Destroy implements multiraft.MachineFactory.
+func (m *Manager) Destroy(shard multiraft.GroupID) error {
+	temporaryPath := m.getPath(shard, temporarySuffix)
+	if err := m.renameDurably(m.getPath(shard, ""), temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return classifyError(shard, err)
+	}
+	return classifyError(shard, m.config.FS.RemoveAll(temporaryPath))
+}

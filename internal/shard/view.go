@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// positionTimeout is how long a replica that is behind holds a request before the client tries another.
+const positionTimeout = 400 * time.Millisecond
+
+type positionWaiter struct {
+	position wire.Position
+	timer    *time.Timer
+	done     func(error)
+}
+
+// view is what readers may know of the applier's progress.
+type view struct {
+	mutex     sync.Mutex // Never held during a callback.
+	applied   wire.Position
+	clockMs   uint64
+	clockTime time.Time
+	published wire.Root
+	waiters   []*positionWaiter
+}
+
+func (v *view) setApplied(position wire.Position, clockMs uint64) {
+	now := time.Now()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.applied, v.clockMs, v.clockTime = position, clockMs, now
+}
+
+// setPublished wakes the waiters that root covers and reports whether the position advanced.
+func (v *view) setPublished(root wire.Root) (advanced bool) {
+	var covered []*positionWaiter
+	v.mutex.Lock()
+	advanced, v.published = root.Position != v.published.Position, root
+	v.waiters = slices.DeleteFunc(v.waiters, func(waiter *positionWaiter) bool {
+		isCovered := waiter.position.Compare(root.Position) <= 0
+		if isCovered {
+			covered = append(covered, waiter)
+		}
+		return isCovered
+	})
+	v.mutex.Unlock()
+	for _, waiter := range covered {
+		waiter.timer.Stop()
+		waiter.done(nil)
+	}
+	return advanced
+}
+
+// GetClockMs estimates the shard clock, which on an idle shard advances only now and then.
+func (r *Replica) GetClockMs() uint64 {
+	r.view.mutex.Lock()
+	defer r.view.mutex.Unlock()
+	return r.view.clockMs + uint64(time.Since(r.view.clockTime).Milliseconds())
+}
+
+// AwaitPosition calls done once the published root is at or past position, or with unavailable after
+// positionTimeout. done must not block.
+func (r *Replica) AwaitPosition(position wire.Position, done func(error)) {
+	v := &r.view
+	v.mutex.Lock()
+	if position.Compare(v.published.Position) <= 0 {
+		v.mutex.Unlock()
+		done(nil)
+		return
+	}
+	defer v.mutex.Unlock()
+	waiter := &positionWaiter{position: position, done: done}
+	waiter.timer = time.AfterFunc(positionTimeout, func() {
+		v.mutex.Lock()
+		index, published := slices.Index(v.waiters, waiter), v.published.Position
+		if index >= 0 {
+			v.waiters = slices.Delete(v.waiters, index, index+1)
+		}
+		v.mutex.Unlock()
+		if index >= 0 {
+			done(apierror.New(apierror.Unavailable, "shard %d: this replica is at position %s, behind %s", r.shard, published, position))
+		}
+	})
+	v.waiters = append(v.waiters, waiter)
+}
+
+// AwaitCurrent calls done once the replica has applied every write that was acknowledged before the
+// call, or with unavailable. done must not block.
+func (r *Replica) AwaitCurrent(done func(error)) {
+	r.group.ReadIndex(func(err error) {
+		if err != nil {
+			err = apierror.New(apierror.Unavailable, "shard %d: %v", r.shard, err)
+		}
+		done(err)
+	})
+}
+
+// ReadCurrentRoot calls done with a published root that covers every write that was acknowledged
+// before the call, or with unavailable. done must not block.
+func (r *Replica) ReadCurrentRoot(done func(wire.Root, error)) {
+	r.AwaitCurrent(func(err error) {
+		if err != nil {
+			done(wire.Root{}, err)
+			return
+		}
+		r.view.mutex.Lock()
+		applied := r.view.applied
+		r.view.mutex.Unlock()
+		r.AwaitPosition(applied, func(err error) { done(r.store.GetCurrentRoot(), err) })
+	})
+}
