@@ -1,0 +1,100 @@
+package localcluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	layoutFileName = "layout.json"
+	layoutVersion  = 1
+)
+
+// layout is what a cluster must keep between runs. A node's identity is tied to its address.
+type layout struct {
+	Version      int         `json:"version"`
+	ShardCount   int         `json:"shard_count"`
+	ReplicaCount int         `json:"replica_count"`
+	Initialized  bool        `json:"initialized"`
+	Proxies      bool        `json:"proxies"`
+	Nodes        []nodePorts `json:"nodes"`
+}
+
+type nodePorts struct {
+	GRPC  int `json:"grpc_port"`
+	HTTP  int `json:"http_port"`
+	Proxy int `json:"proxy_port,omitempty"`
+}
+
+// loadLayout returns the layout stored in config.Directory, or else a new one without nodes, and
+// the number of nodes to run.
+func loadLayout(config Config) (result layout, nodeCount int, err error) {
+	if config.NodeCount < 0 || config.ShardCount < 0 || config.ReplicaCount < 0 || config.BasePort < 0 {
+		return layout{}, 0, fmt.Errorf("node count %d, shard count %d, replica count %d, base port %d: expected no negative value",
+			config.NodeCount, config.ShardCount, config.ReplicaCount, config.BasePort)
+	}
+	path := filepath.Join(config.Directory, layoutFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return newLayout(config)
+	} else if err != nil {
+		return layout{}, 0, err
+	}
+	if err := json.Unmarshal(data, &result); err != nil {
+		return layout{}, 0, fmt.Errorf("%s: %w", path, err)
+	}
+	if result.Version != layoutVersion || len(result.Nodes) == 0 {
+		return layout{}, 0, fmt.Errorf("%s: expected version %d with nodes, actual version %d with %d nodes", path, layoutVersion, result.Version, len(result.Nodes))
+	}
+	nodeCount = cmp.Or(config.NodeCount, len(result.Nodes))
+	for _, setting := range []struct {
+		name              string
+		stored, requested any
+	}{
+		{"node count", len(result.Nodes), min(nodeCount, len(result.Nodes))},
+		{"shard count", result.ShardCount, cmp.Or(config.ShardCount, result.ShardCount)},
+		{"replica count", result.ReplicaCount, cmp.Or(config.ReplicaCount, result.ReplicaCount)},
+		{"base port", result.Nodes[0].GRPC, cmp.Or(config.BasePort, result.Nodes[0].GRPC)},
+		{"proxies", result.Proxies, config.Proxies},
+	} {
+		if setting.stored != setting.requested {
+			return layout{}, 0, fmt.Errorf("%s holds a cluster with %s %v, requested %v: use the same value or another directory",
+				config.Directory, setting.name, setting.stored, setting.requested)
+		}
+	}
+	return result, nodeCount, nil
+}
+
+func newLayout(config Config) (layout, int, error) {
+	nodeCount := cmp.Or(config.NodeCount, defaultNodeCount)
+	replicaCount := cmp.Or(config.ReplicaCount, 3)
+	if config.ReplicaCount == 0 && nodeCount < replicaCount {
+		replicaCount = 1
+	}
+	if replicaCount > nodeCount {
+		return layout{}, 0, fmt.Errorf("replica count %d exceeds node count %d", replicaCount, nodeCount)
+	}
+	return layout{Version: layoutVersion, ShardCount: cmp.Or(config.ShardCount, defaultShardCount), ReplicaCount: replicaCount, Proxies: config.Proxies}, nodeCount, nil
+}
+
+// writeJSONFile replaces the file at path atomically.
+func writeJSONFile(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(path + ".tmp")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(data, '\n'))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

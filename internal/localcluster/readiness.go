@@ -1,0 +1,196 @@
+package localcluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+)
+
+const (
+	pollInterval = 25 * time.Millisecond
+	probeTimeout = 10 * time.Second
+)
+
+var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// Fetch returns the body of a successful GET request for path on the node's HTTP listener.
+func (n Node) Fetch(ctx context.Context, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTPAddress+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := probeClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("GET %s: %s: %s", request.URL, response.Status, strings.TrimSpace(string(body)))
+	}
+	return body, err
+}
+
+// findCrashedNode returns the exit error of a node that ended unexpectedly and was not restarted.
+func (c *Cluster) findCrashedNode() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range c.members {
+		if node.exitError != nil {
+			return node.exitError
+		}
+	}
+	return nil
+}
+
+// pollUntilSuccess repeats probe until it succeeds, a node crashes or ctx ends.
+func (c *Cluster) pollUntilSuccess(ctx context.Context, goal string, probe func(context.Context) error) error {
+	var lastFailure error
+	for {
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		err := probe(probeContext)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if lastFailure == nil || ctx.Err() == nil {
+			lastFailure = err
+		}
+		if err := c.findCrashedNode(); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("waiting for %s: %w; last failure: %w", goal, ctx.Err(), lastFailure)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func (c *Cluster) waitForPath(ctx context.Context, node Node, path string) error {
+	return c.pollUntilSuccess(ctx, "the node at "+node.GRPCAddress, func(ctx context.Context) error {
+		_, err := node.Fetch(ctx, path)
+		return err
+	})
+}
+
+// initialize runs "rootdiff cluster init" once every node listens.
+func (c *Cluster) initialize(ctx context.Context) error {
+	nodes := c.Nodes()
+	for _, node := range nodes {
+		if err := c.waitForPath(ctx, node, "/livez"); err != nil {
+			return err
+		}
+	}
+	arguments := []string{"cluster", "init", "--endpoints", nodes[0].ListenAddress, "--timeout", "5m", "--nodes", strconv.Itoa(len(nodes)),
+		"--shards", strconv.Itoa(c.layout.ShardCount), "--replicas", strconv.Itoa(c.layout.ReplicaCount)}
+	if c.config.Retention != 0 {
+		arguments = append(arguments, "--retention", c.config.Retention.String())
+	}
+	if output, err := exec.CommandContext(ctx, c.config.Binary, arguments...).CombinedOutput(); err != nil {
+		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err(), c.findCrashedNode())
+	}
+	c.layout.Initialized = true
+	return c.saveLayout()
+}
+
+// WaitUntilReady waits until every node that runs and is not paused is ready and every shard has
+// a leader, and then rewrites cluster.json. It fails at once if a node has crashed.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	var active []Node
+	for index, node := range c.Nodes() {
+		if p := c.getProcess(index); p.isRunning() && !p.paused.Load() {
+			active = append(active, node)
+		}
+	}
+	if err := c.findCrashedNode(); err != nil {
+		return err
+	}
+	if len(active) == 0 {
+		return errors.New("no node is running")
+	}
+	for _, node := range active {
+		if err := c.waitForPath(ctx, node, "/readyz"); err != nil {
+			return err
+		}
+	}
+	if err := c.pollUntilSuccess(ctx, "every shard to have a leader", func(ctx context.Context) error {
+		_, err := fetchLeaders(ctx, active[0])
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := c.pollUntilSuccess(ctx, "every node to join", func(ctx context.Context) error { return c.loadNodeIDs(ctx, active[0]) }); err != nil {
+		return err
+	}
+	return c.saveClusterFile()
+}
+
+// GetLeaders asks the node at index for the index of each shard's leader.
+func (c *Cluster) GetLeaders(ctx context.Context, index int) ([]int, error) {
+	leaderIDs, err := fetchLeaders(ctx, c.Nodes()[index])
+	var indexes []int
+	for _, id := range leaderIDs {
+		indexes = append(indexes, c.FindNodeIndex(id))
+	}
+	return indexes, err
+}
+
+// fetchLeaders returns the node ID of each shard's leader, or an error if a shard has none.
+func fetchLeaders(ctx context.Context, node Node) ([]uint32, error) {
+	body, err := node.Fetch(ctx, "/v1/shards")
+	if err != nil {
+		return nil, err
+	}
+	var response struct{ Shards []struct{ Leader uint32 } }
+	if err := json.Unmarshal(body, &response); err != nil {
+		return nil, err
+	}
+	var leaderIDs []uint32
+	for shard, state := range response.Shards {
+		if state.Leader == 0 {
+			return nil, fmt.Errorf("shard %d has no leader", shard)
+		}
+		leaderIDs = append(leaderIDs, state.Leader)
+	}
+	return leaderIDs, nil
+}
+
+// loadNodeIDs sets every running node's ID from the topology that source has.
+func (c *Cluster) loadNodeIDs(ctx context.Context, source Node) error {
+	connection, err := grpc.NewClient("passthrough:///"+source.ListenAddress, rpc.NewDialOptions()...)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(ctx, &rootdiffv1.GetTopologyRequest{})
+	if err != nil {
+		return err
+	}
+	idsByAddress := map[string]uint32{}
+	for _, node := range topology.Nodes {
+		idsByAddress[node.GrpcAddress] = node.Id
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range c.members {
+		if id, found := idsByAddress[node.GRPCAddress]; found {
+			node.ID = id
+		} else if node.ID == 0 && node.process.isRunning() {
+			return fmt.Errorf("the node at %s is not in topology version %d", node.GRPCAddress, topology.Version)
+		}
+	}
+	return nil
+}
