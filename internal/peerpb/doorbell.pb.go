@@ -21,14 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// FeedRequest replaces the set of requested shards. The relay also sends one, with only the clock,
-// after each frame that has confirmations.
+// FeedRequest replaces the previous request of its stream.
 type FeedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplaceShards bool                   `protobuf:"varint,1,opt,name=replace_shards,json=replaceShards,proto3" json:"replace_shards,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The least mean interval between frames.
+	FrameIntervalUs     uint32 `protobuf:"varint,2,opt,name=frame_interval_us,json=frameIntervalUs,proto3" json:"frame_interval_us,omitempty"`
+	HeartbeatIntervalUs uint32 `protobuf:"varint,3,opt,name=heartbeat_interval_us,json=heartbeatIntervalUs,proto3" json:"heartbeat_interval_us,omitempty"`
 	// The relay's monotonic clock when it sent the request. It has no meaning on the receiver.
-	RelayClockUs  int64 `protobuf:"varint,3,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
+	RelayClockUs  int64 `protobuf:"varint,4,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,18 +64,25 @@ func (*FeedRequest) Descriptor() ([]byte, []int) {
 	return file_internal_peerpb_doorbell_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *FeedRequest) GetReplaceShards() bool {
-	if x != nil {
-		return x.ReplaceShards
-	}
-	return false
-}
-
 func (x *FeedRequest) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *FeedRequest) GetFrameIntervalUs() uint32 {
+	if x != nil {
+		return x.FrameIntervalUs
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetHeartbeatIntervalUs() uint32 {
+	if x != nil {
+		return x.HeartbeatIntervalUs
+	}
+	return 0
 }
 
 func (x *FeedRequest) GetRelayClockUs() int64 {
@@ -88,13 +96,11 @@ type FeedFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed doorbells.
 	Doorbells []byte `protobuf:"bytes,1,opt,name=doorbells,proto3" json:"doorbells,omitempty"`
-	// The state of every requested shard, where has_states is set. Each is valid for the shard's latest
-	// doorbell on this stream, up to and including this frame.
-	States    []*ReplicaState `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
-	HasStates bool            `protobuf:"varint,3,opt,name=has_states,json=hasStates,proto3" json:"has_states,omitempty"`
-	// The relay_clock_us of the latest request plus the time since it arrived: a lower bound of the
-	// relay's clock when the states were read, however long the frame is delayed.
-	RelayClockUs  int64 `protobuf:"varint,4,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
+	// Each state holds for the shard's latest doorbell on this stream, up to and including this frame.
+	States []*ReplicaState `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
+	// The relay_clock_us of the latest request plus the time since that request arrived. This is a lower
+	// bound of the relay's clock when the states were read, however long the frame is delayed.
+	RelayClockUs  int64 `protobuf:"varint,3,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,13 +149,6 @@ func (x *FeedFrame) GetStates() []*ReplicaState {
 	return nil
 }
 
-func (x *FeedFrame) GetHasStates() bool {
-	if x != nil {
-		return x.HasStates
-	}
-	return false
-}
-
 func (x *FeedFrame) GetRelayClockUs() int64 {
 	if x != nil {
 		return x.RelayClockUs
@@ -160,10 +159,9 @@ func (x *FeedFrame) GetRelayClockUs() int64 {
 type ReplicaState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The node ID of the leader that the replica knows, or 0.
-	Leader uint32 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// False if the node has no serving replica with a root and a quorum confirmation.
-	Confirmed         bool   `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed         bool   `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	IsLeader          bool   `protobuf:"varint,3,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	ConfirmationAgeUs uint64 `protobuf:"varint,4,opt,name=confirmation_age_us,json=confirmationAgeUs,proto3" json:"confirmation_age_us,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -206,16 +204,16 @@ func (x *ReplicaState) GetShard() uint32 {
 	return 0
 }
 
-func (x *ReplicaState) GetLeader() uint32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
 func (x *ReplicaState) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
+	}
+	return false
+}
+
+func (x *ReplicaState) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
 	}
 	return false
 }
@@ -231,21 +229,20 @@ var File_internal_peerpb_doorbell_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_doorbell_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/peerpb/doorbell.proto\x12\x10rootdiff.peer.v1\"r\n" +
-	"\vFeedRequest\x12%\n" +
-	"\x0ereplace_shards\x18\x01 \x01(\bR\rreplaceShards\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\x12$\n" +
-	"\x0erelay_clock_us\x18\x03 \x01(\x03R\frelayClockUs\"\xa6\x01\n" +
+	"\x1einternal/peerpb/doorbell.proto\x12\x10rootdiff.peer.v1\"\xab\x01\n" +
+	"\vFeedRequest\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12*\n" +
+	"\x11frame_interval_us\x18\x02 \x01(\rR\x0fframeIntervalUs\x122\n" +
+	"\x15heartbeat_interval_us\x18\x03 \x01(\rR\x13heartbeatIntervalUs\x12$\n" +
+	"\x0erelay_clock_us\x18\x04 \x01(\x03R\frelayClockUs\"\x87\x01\n" +
 	"\tFeedFrame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x126\n" +
-	"\x06states\x18\x02 \x03(\v2\x1e.rootdiff.peer.v1.ReplicaStateR\x06states\x12\x1d\n" +
-	"\n" +
-	"has_states\x18\x03 \x01(\bR\thasStates\x12$\n" +
-	"\x0erelay_clock_us\x18\x04 \x01(\x03R\frelayClockUs\"\x8a\x01\n" +
+	"\x06states\x18\x02 \x03(\v2\x1e.rootdiff.peer.v1.ReplicaStateR\x06states\x12$\n" +
+	"\x0erelay_clock_us\x18\x03 \x01(\x03R\frelayClockUs\"\x8f\x01\n" +
 	"\fReplicaState\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12.\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12\x1b\n" +
+	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12.\n" +
 	"\x13confirmation_age_us\x18\x04 \x01(\x04R\x11confirmationAgeUs2R\n" +
 	"\bRootFeed\x12F\n" +
 	"\x04Feed\x12\x1d.rootdiff.peer.v1.FeedRequest\x1a\x1b.rootdiff.peer.v1.FeedFrame(\x010\x01B7Z5github.com/fourwinds-freight/rootdiff/internal/peerpbb\x06proto3"

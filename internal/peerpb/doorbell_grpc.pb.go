@@ -28,7 +28,7 @@ const (
 //
 // RootFeed carries published roots from a node's replicas to a relay.
 type RootFeedClient interface {
-	// Feed sends a frame per tick in which a requested root advanced, and at least every 100 ms.
+	// Feed sends a frame when a requested root advances, and at least once per heartbeat interval.
 	Feed(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FeedRequest, FeedFrame], error)
 }
 
@@ -59,7 +59,7 @@ type RootFeed_FeedClient = grpc.BidiStreamingClient[FeedRequest, FeedFrame]
 //
 // RootFeed carries published roots from a node's replicas to a relay.
 type RootFeedServer interface {
-	// Feed sends a frame per tick in which a requested root advanced, and at least every 100 ms.
+	// Feed sends a frame when a requested root advances, and at least once per heartbeat interval.
 	Feed(grpc.BidiStreamingServer[FeedRequest, FeedFrame]) error
 	mustEmbedUnimplementedRootFeedServer()
 }

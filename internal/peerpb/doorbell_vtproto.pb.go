@@ -24,7 +24,8 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 		return (*FeedRequest)(nil)
 	}
 	r := new(FeedRequest)
-	r.ReplaceShards = m.ReplaceShards
+	r.FrameIntervalUs = m.FrameIntervalUs
+	r.HeartbeatIntervalUs = m.HeartbeatIntervalUs
 	r.RelayClockUs = m.RelayClockUs
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -47,7 +48,6 @@ func (m *FeedFrame) CloneVT() *FeedFrame {
 		return (*FeedFrame)(nil)
 	}
 	r := new(FeedFrame)
-	r.HasStates = m.HasStates
 	r.RelayClockUs = m.RelayClockUs
 	if rhs := m.Doorbells; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -78,8 +78,8 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	}
 	r := new(ReplicaState)
 	r.Shard = m.Shard
-	r.Leader = m.Leader
 	r.Confirmed = m.Confirmed
+	r.IsLeader = m.IsLeader
 	r.ConfirmationAgeUs = m.ConfirmationAgeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -125,7 +125,17 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.RelayClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayClockUs))
 		i--
+		dAtA[i] = 0x20
+	}
+	if m.HeartbeatIntervalUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatIntervalUs))
+		i--
 		dAtA[i] = 0x18
+	}
+	if m.FrameIntervalUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameIntervalUs))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Shards) > 0 {
 		var pksize2 int
@@ -145,17 +155,7 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x12
-	}
-	if m.ReplaceShards {
-		i--
-		if m.ReplaceShards {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -192,16 +192,6 @@ func (m *FeedFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.RelayClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayClockUs))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.HasStates {
-		i--
-		if m.HasStates {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
 		i--
 		dAtA[i] = 0x18
 	}
@@ -262,9 +252,9 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Confirmed {
+	if m.IsLeader {
 		i--
-		if m.Confirmed {
+		if m.IsLeader {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -272,8 +262,13 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Leader != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
+	if m.Confirmed {
+		i--
+		if m.Confirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x10
 	}
@@ -291,15 +286,18 @@ func (m *FeedRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.ReplaceShards {
-		n += 2
-	}
 	if len(m.Shards) > 0 {
 		l = 0
 		for _, e := range m.Shards {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.FrameIntervalUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FrameIntervalUs))
+	}
+	if m.HeartbeatIntervalUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeartbeatIntervalUs))
 	}
 	if m.RelayClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayClockUs))
@@ -324,9 +322,6 @@ func (m *FeedFrame) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HasStates {
-		n += 2
-	}
 	if m.RelayClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayClockUs))
 	}
@@ -343,10 +338,10 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.Shard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shard))
 	}
-	if m.Leader != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
-	}
 	if m.Confirmed {
+		n += 2
+	}
+	if m.IsLeader {
 		n += 2
 	}
 	if m.ConfirmationAgeUs != 0 {
@@ -386,26 +381,6 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceShards", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReplaceShards = bool(v != 0)
-		case 2:
 			if wireType == 0 {
 				var v uint32
 				for shift := uint(0); ; shift += 7 {
@@ -481,7 +456,45 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameIntervalUs", wireType)
+			}
+			m.FrameIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeartbeatIntervalUs", wireType)
+			}
+			m.HeartbeatIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeartbeatIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayClockUs", wireType)
 			}
@@ -621,26 +634,6 @@ func (m *FeedFrame) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasStates", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasStates = bool(v != 0)
-		case 4:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayClockUs", wireType)
 			}
 			m.RelayClockUs = 0
@@ -730,25 +723,6 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
-			}
-			m.Leader = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Leader |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
 			}
 			var v int
@@ -767,6 +741,26 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confirmed = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeader = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmationAgeUs", wireType)
@@ -838,26 +832,6 @@ func (m *FeedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceShards", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReplaceShards = bool(v != 0)
-		case 2:
 			if wireType == 0 {
 				var v uint32
 				for shift := uint(0); ; shift += 7 {
@@ -933,7 +907,45 @@ func (m *FeedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameIntervalUs", wireType)
+			}
+			m.FrameIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeartbeatIntervalUs", wireType)
+			}
+			m.HeartbeatIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeartbeatIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayClockUs", wireType)
 			}
@@ -1070,26 +1082,6 @@ func (m *FeedFrame) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasStates", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasStates = bool(v != 0)
-		case 4:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayClockUs", wireType)
 			}
 			m.RelayClockUs = 0
@@ -1179,25 +1171,6 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
-			}
-			m.Leader = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Leader |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
 			}
 			var v int
@@ -1216,6 +1189,26 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Confirmed = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeader = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmationAgeUs", wireType)

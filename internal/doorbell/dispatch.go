@@ -1,0 +1,130 @@
+package doorbell
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// messageInterval is the inverse of a relay's message budget: 4,000 frames per second, which cost
+	// about a sixth of a core. The budget is exceeded where it would make a tick longer than
+	// maxTickInterval. See journal/doorbell-fan-out.md.
+	messageInterval = 250 * time.Microsecond
+	maxTickInterval = 100 * time.Millisecond
+	// minTickCost and checkCost pace ticks that send few frames.
+	minTickCost = 2 * time.Millisecond
+	checkCost   = 5 * time.Microsecond
+	// dispatchBurst is the pacing credit that an idle relay accumulates.
+	dispatchBurst = 20 * time.Millisecond
+	// cohortSize is the number of subscribers that are woken together. Cohorts spread a tick's sends
+	// over the tick, and each gets the roots that are current at its turn.
+	cohortSize = 64
+	// heartbeatInterval is the longest gap between two frames of a subscriber.
+	heartbeatInterval = 240 * time.Millisecond
+	// pollInterval is the tick of a relay on which no root advances.
+	pollInterval = 40 * time.Millisecond
+)
+
+type cohort struct {
+	subscribers []*subscriber
+	visitedAt   time.Time
+}
+
+// getTickInterval returns the tick when every subscriber gets a frame. The caller holds r.mutex.
+func (r *Relay) getTickInterval() time.Duration {
+	return min(time.Duration(r.stats.SubscriberCount)*messageInterval, maxTickInterval)
+}
+
+// schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.
+func (r *Relay) schedulePlan() {
+	r.plannedAt = time.Time{}
+	r.wake.notify()
+}
+
+// runDispatcher ticks until the relay closes. Without subscribers and feeds it has no timer.
+func (r *Relay) runDispatcher() {
+	poll := time.NewTimer(pollInterval)
+	poll.Stop()
+	defer poll.Stop()
+	var pacer pacer
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.wake:
+		case <-poll.C:
+		}
+		poll.Reset(pollInterval)
+		var tickCost time.Duration
+		for index := 0; ; index++ {
+			cost, hasCohort := r.runStep(index)
+			if !hasCohort {
+				break
+			}
+			pacer.spend(r.ctx, cost, dispatchBurst)
+			tickCost += cost
+		}
+		pacer.spend(r.ctx, max(0, minTickCost-tickCost), dispatchBurst)
+
+		r.mutex.Lock()
+		r.cohorts = slices.DeleteFunc(r.cohorts, func(c *cohort) bool { return len(c.subscribers) == 0 })
+		if len(r.cohorts) == 0 && len(r.feeds) == 0 {
+			poll.Stop()
+		}
+		r.mutex.Unlock()
+	}
+}
+
+// runStep plans the feeds if that is due, visits one cohort, and returns the visit's share of the tick.
+func (r *Relay) runStep(cohortIndex int) (cost time.Duration, hasCohort bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(r.plannedAt) >= planInterval {
+		r.plannedAt = now
+		r.planFeeds(now)
+	}
+	if cohortIndex >= len(r.cohorts) {
+		return 0, false
+	}
+	c := r.cohorts[cohortIndex]
+	// The cap keeps a pause of this process from counting against a subscriber.
+	elapsed := min(now.Sub(c.visitedAt), heartbeatInterval)
+	c.visitedAt = now
+	r.visit++
+	frameCost := r.getTickInterval() / time.Duration(max(1, r.stats.SubscriberCount))
+	for _, s := range c.subscribers {
+		if r.visitSubscriber(s, now, elapsed) {
+			cost += frameCost
+		} else {
+			cost += min(checkCost, frameCost)
+		}
+	}
+	return cost, true
+}
+
+// visitSubscriber reports whether it passed a frame to s. elapsed is the time since the previous visit.
+func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Duration) bool {
+	if s.isSending.Load() {
+		wasInTime := s.blockedDuration < SlowSubscriberTimeout
+		if s.blockedDuration += elapsed; wasInTime && s.blockedDuration >= SlowSubscriberTimeout {
+			r.stats.SlowSubscriberDisconnects++
+			s.disconnect(ErrSlowSubscriber)
+		}
+		return false
+	}
+	isHeartbeatDue := now.Sub(s.sentAt) >= heartbeatInterval-max(elapsed, pollInterval)
+	if !isHeartbeatDue && s.version == r.table.version && len(s.withheldVersions) == 0 {
+		return false
+	}
+	frame := r.getFrame(s, now)
+	if !isHeartbeatDue && !frame.hasDoorbells {
+		return false
+	}
+	s.sentAt, s.blockedDuration = now, 0
+	s.isSending.Store(true)
+	s.frames <- frame
+	r.stats.FramesSent++
+	r.stats.BytesSent += uint64(len(frame.encoded))
+	return true
+}

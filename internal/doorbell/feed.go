@@ -1,0 +1,271 @@
+package doorbell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+)
+
+const (
+	planInterval             = 50 * time.Millisecond
+	minFeedHeartbeatInterval = 100 * time.Millisecond
+	maxFeedHeartbeatInterval = 300 * time.Millisecond
+	minFeedFrameInterval     = 10 * time.Millisecond
+	maxFeedFrameInterval     = 50 * time.Millisecond
+	// leaderGrace is how long past a heartbeat interval a leader's confirmation may age before the
+	// relay also asks the followers.
+	leaderGrace = 300 * time.Millisecond
+	// feedSilenceTimeout replaces a silent connection. With redialling it must fit, with slack, in
+	// the 2 s within which a subscriber gets the latest root after a partition heals.
+	feedSilenceTimeout = time.Second
+	feedRetryDelay     = 100 * time.Millisecond
+	// idleTimeout keeps unneeded shards and feeds, so that short subscriptions do not redial.
+	idleTimeout = 2 * time.Second
+	// A request resynchronizes the source's estimate of the relay's clock. One is sent after
+	// maxClockSyncInterval, or after minClockSyncInterval if frames arrive more than maxFrameDelay late.
+	minClockSyncInterval = 250 * time.Millisecond
+	maxClockSyncInterval = 30 * time.Second
+	maxFrameDelay        = 100 * time.Millisecond
+)
+
+// feed is the receiving end of a feed. Its mutable fields are guarded by Relay.mutex.
+type feed struct {
+	nodeID uint32
+	cancel context.CancelFunc
+	// requestDue wakes the goroutine that sends requests.
+	requestDue signal
+
+	shards, plannedShards []uint32
+	intervals             feedIntervals
+	neededAt, requestedAt time.Time
+}
+
+type feedIntervals struct{ frame, heartbeat time.Duration }
+
+// planFeeds decides which node is asked for which shard. The caller holds r.mutex.
+func (r *Relay) planFeeds(now time.Time) {
+	topology := r.config.GetTopology()
+	r.table.setRetention(topology)
+	for shard := range r.table.entries {
+		r.planShard(uint32(shard), topology.GetShards(), now)
+	}
+	feedCount := time.Duration(len(r.feeds))
+	r.intervals = feedIntervals{
+		frame:     min(max(minFeedFrameInterval, r.getTickInterval()/5, feedCount*100*time.Microsecond), maxFeedFrameInterval).Round(minFeedFrameInterval),
+		heartbeat: min(max(minFeedHeartbeatInterval, feedCount*time.Millisecond), maxFeedHeartbeatInterval).Round(minFeedHeartbeatInterval),
+	}
+	for nodeID, feed := range r.feeds {
+		if len(feed.plannedShards) > 0 {
+			feed.neededAt = now
+		} else if now.Sub(feed.neededAt) > idleTimeout {
+			feed.cancel()
+			delete(r.feeds, nodeID)
+		}
+		if !slices.Equal(feed.shards, feed.plannedShards) || feed.intervals != r.intervals {
+			feed.shards, feed.intervals = slices.Clone(feed.plannedShards), r.intervals
+			feed.requestDue.notify()
+		}
+		feed.plannedShards = feed.plannedShards[:0]
+	}
+}
+
+func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement, now time.Time) {
+	entry := &r.table.entries[shard]
+	var placement *rootdiffv1.ShardPlacement
+	if int(shard) < len(placements) {
+		placement = placements[shard]
+	}
+	switch {
+	case entry.selectionCount > 0:
+		if !entry.isRequested {
+			entry.isRequested, entry.requestedAt = true, now
+			if nodeIDs := placement.GetNodeIds(); len(nodeIDs) > 0 {
+				entry.leader, entry.leaderConfirmedAt = nodeIDs[0], now
+			}
+		}
+		entry.neededAt = now
+	case !entry.isRequested:
+		return
+	case now.Sub(entry.neededAt) > idleTimeout:
+		// The root is no longer kept current, so it needs a new confirmation before it is delivered.
+		entry.isRequested, entry.confirmedAt = false, time.Time{}
+		return
+	}
+	r.planRequest(r.config.NodeID, shard)
+	if now.Sub(entry.leaderConfirmedAt) <= r.intervals.heartbeat+leaderGrace {
+		r.planRequest(entry.leader, shard)
+		return
+	}
+	for _, nodeID := range slices.Concat(placement.GetNodeIds(), placement.GetLeavingNodeIds()) {
+		r.planRequest(nodeID, shard)
+	}
+}
+
+func (r *Relay) planRequest(nodeID, shard uint32) {
+	f := r.feeds[nodeID]
+	if f == nil {
+		ctx, cancel := context.WithCancel(r.ctx)
+		f = &feed{nodeID: nodeID, cancel: cancel, requestDue: newSignal()}
+		r.feeds[nodeID] = f
+		r.goroutines.Go(func() { r.runFeed(ctx, f) })
+	}
+	if count := len(f.plannedShards); count == 0 || f.plannedShards[count-1] != shard {
+		f.plannedShards = append(f.plannedShards, shard)
+	}
+}
+
+func (r *Relay) runFeed(ctx context.Context, f *feed) {
+	receive := r.receiveRemoteFrames
+	if f.nodeID == r.config.NodeID {
+		receive = r.receiveLocalFrames
+	}
+	for {
+		err := receive(ctx, f)
+		if ctx.Err() != nil {
+			return
+		}
+		r.config.Logger.Debug("root feed failed", "node", f.nodeID, "error", err)
+		r.mutex.Lock()
+		for _, shard := range f.shards {
+			r.forgetLeader(&r.table.entries[shard], f.nodeID)
+		}
+		r.mutex.Unlock()
+		sleep(ctx, feedRetryDelay)
+	}
+}
+
+// forgetLeader makes the relay ask all replicas if nodeID was its leader. The caller holds r.mutex.
+func (r *Relay) forgetLeader(entry *tableEntry, nodeID uint32) {
+	if entry.leader == nodeID && !entry.leaderConfirmedAt.IsZero() {
+		entry.leaderConfirmedAt = time.Time{}
+		r.schedulePlan()
+	}
+}
+
+// sendRequests sends the current request, and again whenever it is due, until ctx ends or send fails.
+func (r *Relay) sendRequests(ctx context.Context, f *feed, send func(*peerpb.FeedRequest) error) {
+	for {
+		r.mutex.Lock()
+		f.requestedAt = time.Now()
+		request := &peerpb.FeedRequest{
+			Shards:              f.shards,
+			FrameIntervalUs:     uint32(f.intervals.frame.Microseconds()),
+			HeartbeatIntervalUs: uint32(f.intervals.heartbeat.Microseconds()),
+			RelayClockUs:        f.requestedAt.Sub(r.clockOrigin).Microseconds(),
+		}
+		r.mutex.Unlock()
+		if send(request) != nil {
+			return
+		}
+		select {
+		case <-f.requestDue:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// exchangeFrames runs sendRequests for the duration of receive. Only one runs per feed at a time, so
+// that the sender of a failed stream cannot consume a signal that is meant for its successor.
+func (r *Relay) exchangeFrames(ctx context.Context, cancel func(), f *feed, send func(*peerpb.FeedRequest) error, receive func() error) error {
+	senderDone := make(chan struct{})
+	go func() {
+		defer close(senderDone)
+		r.sendRequests(ctx, f, send)
+	}()
+	err := receive()
+	cancel()
+	<-senderDone
+	return err
+}
+
+func (r *Relay) receiveLocalFrames(ctx context.Context, f *feed) error {
+	ctx, cancel := context.WithCancel(ctx)
+	requests := make(chan *peerpb.FeedRequest)
+	send := func(request *peerpb.FeedRequest) error {
+		select {
+		case requests <- request:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	return r.exchangeFrames(ctx, cancel, f, send, func() error {
+		return runSource(ctx, &r.config, requests, func(frame *peerpb.FeedFrame) error { return r.applyFrame(f, frame) })
+	})
+}
+
+func (r *Relay) receiveRemoteFrames(ctx context.Context, f *feed) error {
+	nodes := r.config.GetTopology().GetNodes()
+	index := slices.IndexFunc(nodes, func(node *rootdiffv1.Node) bool { return node.Id == f.nodeID })
+	if index < 0 {
+		return errors.New("node is not in the topology")
+	}
+	address := nodes[index].GrpcAddress
+	connection, err := r.config.Pool.Get(address)
+	if err != nil {
+		return err
+	}
+	defer r.config.Pool.Reset(address, connection)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(feedSilenceTimeout, cancel)
+	defer silence.Stop()
+	stream, err := peerpb.NewRootFeedClient(connection).Feed(ctx)
+	if err != nil {
+		return err
+	}
+	return r.exchangeFrames(ctx, cancel, f, stream.Send, func() error {
+		for {
+			silence.Reset(feedSilenceTimeout)
+			frame, err := stream.Recv()
+			if err == nil {
+				err = r.applyFrame(f, frame)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previousVersion := r.table.version
+	if err := r.table.applyDoorbells(frame.Doorbells); err != nil {
+		return err
+	}
+	if r.table.version != previousVersion {
+		r.wake.notify()
+	}
+	now := time.Now()
+	delay := max(0, now.Sub(r.clockOrigin)-time.Duration(frame.RelayClockUs)*time.Microsecond)
+	if age := now.Sub(f.requestedAt); age > maxClockSyncInterval || age > minClockSyncInterval && delay > maxFrameDelay {
+		f.requestDue.notify()
+	}
+	for _, state := range frame.States {
+		if int(state.Shard) >= len(r.table.entries) {
+			return fmt.Errorf("state of shard %d, but the shard count is %d", state.Shard, len(r.table.entries))
+		}
+		entry := &r.table.entries[state.Shard]
+		confirmedAt := now.Add(-delay - time.Duration(state.ConfirmationAgeUs)*time.Microsecond)
+		if !state.IsLeader {
+			r.forgetLeader(entry, f.nodeID)
+		} else if confirmedAt.After(entry.leaderConfirmedAt) {
+			entry.leader, entry.leaderConfirmedAt = f.nodeID, confirmedAt
+		}
+		// The table's root is at or past the source's, so it was not superseded before confirmedAt.
+		if state.Confirmed && entry.isRequested && confirmedAt.After(entry.confirmedAt) {
+			if !r.table.isDeliverable(entry, now) {
+				r.wake.notify()
+			}
+			entry.confirmedAt = confirmedAt
+		}
+	}
+	return nil
+}

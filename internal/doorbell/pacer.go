@@ -1,0 +1,29 @@
+package doorbell
+
+import (
+	"context"
+	"time"
+)
+
+// pacer is a token bucket whose tokens are time. Work that follows an idle period is not delayed.
+type pacer struct{ readyAt time.Time }
+
+// spend charges cost and sleeps off any debt. At most burst of idle time counts as credit.
+func (p *pacer) spend(ctx context.Context, cost, burst time.Duration) {
+	now := time.Now()
+	if earliest := now.Add(-burst); p.readyAt.Before(earliest) {
+		p.readyAt = earliest
+	}
+	p.readyAt = p.readyAt.Add(cost)
+	sleep(ctx, p.readyAt.Sub(now))
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	if duration <= 0 {
+		return
+	}
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,160 @@
+package doorbell
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+const (
+	// feedBurstFrames is how many frames an idle feed may send without delay.
+	feedBurstFrames = 4
+	// stateRefreshAge is the age of a reported confirmation beyond which a doorbell brings a new one.
+	stateRefreshAge = 500 * time.Millisecond
+)
+
+// source is the sending end of a feed: it reads the local slots for one relay, local or remote.
+type source struct {
+	config   *Config
+	wake     signal
+	request  *peerpb.FeedRequest
+	arrival  time.Time // Of request.
+	progress []sourceProgress
+}
+
+type sourceProgress struct {
+	shard       uint32
+	sentVersion uint64
+	// confirmedAt is the confirmation that was last sent.
+	confirmedAt time.Time
+}
+
+// runSource sends frames for the latest of requests until ctx ends or send fails.
+func runSource(ctx context.Context, config *Config, requests <-chan *peerpb.FeedRequest, send func(*peerpb.FeedFrame) error) error {
+	s := source{config: config, wake: newSignal()}
+	defer s.setShards(nil)
+	heartbeat := time.NewTimer(time.Hour)
+	heartbeat.Stop()
+	defer heartbeat.Stop()
+	var pacer pacer
+	for {
+		withAllStates := true
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case s.request = <-requests:
+			s.arrival = time.Now()
+			for _, shard := range s.request.Shards {
+				if err := wire.ValidateShard(shard, uint32(len(config.Slots.slots))); err != nil {
+					return err
+				}
+			}
+			s.setShards(s.request.Shards)
+		case <-heartbeat.C:
+		case <-s.wake:
+			withAllStates = false
+		}
+		frame := s.readFrame(withAllStates)
+		if withAllStates {
+			heartbeat.Reset(max(minFeedHeartbeatInterval, time.Duration(s.request.HeartbeatIntervalUs)*time.Microsecond))
+		} else if len(frame.Doorbells) == 0 {
+			continue
+		}
+		if err := send(frame); err != nil {
+			return err
+		}
+		interval := time.Duration(s.request.FrameIntervalUs) * time.Microsecond
+		pacer.spend(ctx, interval, feedBurstFrames*interval)
+	}
+}
+
+// setShards replaces the requested shards and keeps the progress of those that remain.
+func (s *source) setShards(shards []uint32) {
+	previous := make(map[uint32]sourceProgress, len(s.progress))
+	for _, progress := range s.progress {
+		previous[progress.shard] = progress
+	}
+	s.progress = s.progress[:0]
+	for _, shard := range slices.Compact(slices.Sorted(slices.Values(shards))) {
+		progress, found := previous[shard]
+		if !found {
+			progress.shard = shard
+			s.config.Slots.setListening(shard, s.wake, true)
+		}
+		delete(previous, shard)
+		s.progress = append(s.progress, progress)
+	}
+	for shard := range previous {
+		s.config.Slots.setListening(shard, s.wake, false)
+	}
+}
+
+func (s *source) readFrame(withAllStates bool) *peerpb.FeedFrame {
+	now := time.Now()
+	frame := &peerpb.FeedFrame{RelayClockUs: s.request.RelayClockUs + now.Sub(s.arrival).Microseconds()}
+	for index := range s.progress {
+		progress := &s.progress[index]
+		slot := &s.config.Slots.slots[progress.shard]
+		value := slot.value.Load()
+		hasAdvanced := value != nil && value.version != progress.sentVersion
+		if withAllStates || hasAdvanced && now.Sub(progress.confirmedAt) > stateRefreshAge {
+			status, hosted := s.config.GetReplicaStatus(progress.shard)
+			// A confirmation holds only for a root that is read after it.
+			value = slot.value.Load()
+			state := &peerpb.ReplicaState{Shard: progress.shard}
+			if hosted && value != nil && !status.ConfirmedAt.IsZero() {
+				state.Confirmed, state.IsLeader = true, status.IsLeader
+				state.ConfirmationAgeUs = uint64(max(0, now.Sub(status.ConfirmedAt).Microseconds()))
+				progress.confirmedAt = status.ConfirmedAt
+			}
+			frame.States = append(frame.States, state)
+		}
+		if value != nil && value.version != progress.sentVersion {
+			doorbell := wire.Doorbell{Shard: progress.shard, Depth: value.depths.getMinimumAfter(progress.sentVersion), Root: value.root}
+			frame.Doorbells = wire.AppendDoorbell(frame.Doorbells, &doorbell)
+			progress.sentVersion = value.version
+		}
+	}
+	return frame
+}
+
+type feedServer struct {
+	peerpb.UnimplementedRootFeedServer
+	relay *Relay
+}
+
+// Feed serves a remote relay.
+func (f feedServer) Feed(stream grpc.BidiStreamingServer[peerpb.FeedRequest, peerpb.FeedFrame]) error {
+	f.relay.outboundFeedCount.Add(1)
+	defer f.relay.outboundFeedCount.Add(-1)
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	requests := make(chan *peerpb.FeedRequest)
+	go func() {
+		for {
+			request, err := stream.Recv()
+			if err != nil {
+				cancel(err)
+				return
+			}
+			select {
+			case requests <- request:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	// The source has its own goroutine because only the handler's return interrupts a blocked Send.
+	go func() { cancel(runSource(ctx, &f.relay.config, requests, stream.Send)) }()
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-f.relay.ctx.Done():
+		return errClosed
+	}
+}

@@ -1,0 +1,165 @@
+package doorbell
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// SlowSubscriberTimeout is how long a send to a subscriber may stay blocked.
+const SlowSubscriberTimeout = 5 * time.Second
+
+// ErrSlowSubscriber ends a watch stream whose send stayed blocked for SlowSubscriberTimeout.
+var ErrSlowSubscriber = apierror.New(apierror.SlowSubscriber, "the watch stream was not read for %s; resume from the last cursors", SlowSubscriberTimeout)
+
+// subscriber is one watch stream. It has at most one frame in flight.
+type subscriber struct {
+	frames     chan *frame
+	isSending  atomic.Bool // Set by the dispatcher, cleared by the sender.
+	disconnect context.CancelCauseFunc
+
+	// The remaining fields are guarded by Relay.mutex.
+	selection *selection
+	cohort    *cohort
+	// version is the table version of the last frame. The subscriber has every root up to it, except:
+	version uint64
+	// knownPositions are resume positions that the table has not reached yet.
+	knownPositions map[uint32]wire.Position
+	// withheldVersions are the versions at which shards were first withheld for lack of a confirmation.
+	withheldVersions map[uint32]uint64
+	sentAt           time.Time
+	blockedDuration  time.Duration
+}
+
+// getSentVersion returns the table version up to which s has shard, and drops a resume position
+// that entry has reached.
+func (s *subscriber) getSentVersion(shard uint32, entry *tableEntry) uint64 {
+	if known, found := s.knownPositions[shard]; found && entry.version > 0 {
+		order := entry.root.Compare(known)
+		if order >= 0 {
+			delete(s.knownPositions, shard)
+		}
+		if order <= 0 {
+			return entry.version
+		}
+	}
+	if version, found := s.withheldVersions[shard]; found {
+		return version
+	}
+	return s.version
+}
+
+// ServeWatch sends frames to one subscriber until the stream ends, the subscriber is too slow, or the
+// relay closes. The caller must end the stream when it returns, which interrupts a blocked send.
+func (r *Relay) ServeWatch(request *rootdiffv1.WatchFramesRequest, stream grpc.ServerStream) error {
+	topology := r.config.GetTopology()
+	if topology == nil {
+		return apierror.New(apierror.Unavailable, "node %d has no shard map yet", r.config.NodeID)
+	}
+	shards, knownPositions, err := parseWatchRequest(request, topology.ShardCount)
+	if err != nil {
+		return err
+	}
+	ctx, disconnect := context.WithCancelCause(stream.Context())
+	defer disconnect(nil)
+	s := &subscriber{frames: make(chan *frame, 1), disconnect: disconnect, knownPositions: knownPositions}
+	r.addSubscriber(s, shards, topology)
+	defer r.removeSubscriber(s)
+	go func() { disconnect(s.sendFrames(stream)) }()
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-r.ctx.Done():
+		return errClosed
+	}
+}
+
+func parseWatchRequest(request *rootdiffv1.WatchFramesRequest, shardCount uint32) ([]uint32, map[uint32]wire.Position, error) {
+	shards := slices.Compact(slices.Sorted(slices.Values(request.Shards)))
+	if len(shards) == 0 {
+		shards = make([]uint32, shardCount)
+		for shard := range shardCount {
+			shards[shard] = shard
+		}
+	}
+	if err := wire.ValidateShard(shards[len(shards)-1], shardCount); err != nil {
+		return nil, nil, err
+	}
+	knownPositions := map[uint32]wire.Position{}
+	err := decodeDoorbells(request.KnownDoorbells, int(shardCount), func(doorbell *wire.Doorbell) {
+		_, isSubscribed := slices.BinarySearch(shards, doorbell.Shard)
+		if isSubscribed && doorbell.Root.Compare(knownPositions[doorbell.Shard]) >= 0 {
+			knownPositions[doorbell.Shard] = doorbell.Root.Position
+		}
+	})
+	return shards, knownPositions, err
+}
+
+func (s *subscriber) sendFrames(stream grpc.ServerStream) error {
+	for frame := range s.frames {
+		// The process may have been paused since the frame was built.
+		if frame.hasDoorbells && time.Until(frame.expiresAt) < 0 {
+			return apierror.New(apierror.Unavailable, "the relay was delayed past the retention margin; resume from the last cursors")
+		}
+		if err := stream.SendMsg(frame.encoded); err != nil {
+			return err
+		}
+		s.isSending.Store(false)
+	}
+	return nil
+}
+
+func (r *Relay) addSubscriber(s *subscriber, shards []uint32, topology *rootdiffv1.Topology) {
+	key := make([]byte, 0, 2*len(shards))
+	for _, shard := range shards {
+		key = binary.AppendUvarint(key, uint64(shard))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.table.entries == nil {
+		r.table.entries = make([]tableEntry, topology.ShardCount)
+	}
+	r.table.setRetention(topology)
+	if s.selection = r.selections[string(key)]; s.selection == nil {
+		s.selection = &selection{key: string(key), shards: shards}
+		r.selections[s.selection.key] = s.selection
+		for _, shard := range shards {
+			entry := &r.table.entries[shard]
+			entry.selectionCount++
+			if !entry.isRequested {
+				r.schedulePlan()
+			}
+		}
+	}
+	s.selection.subscriberCount++
+	index := slices.IndexFunc(r.cohorts, func(c *cohort) bool { return len(c.subscribers) < cohortSize })
+	if index < 0 {
+		index, r.cohorts = len(r.cohorts), append(r.cohorts, &cohort{})
+	}
+	s.cohort = r.cohorts[index]
+	s.cohort.subscribers = append(s.cohort.subscribers, s)
+	r.stats.SubscriberCount++
+	r.wake.notify()
+}
+
+func (r *Relay) removeSubscriber(s *subscriber) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	close(s.frames)
+	r.stats.SubscriberCount--
+	s.cohort.subscribers = slices.DeleteFunc(s.cohort.subscribers, func(other *subscriber) bool { return other == s })
+	if s.selection.subscriberCount--; s.selection.subscriberCount == 0 {
+		delete(r.selections, s.selection.key)
+		for _, shard := range s.selection.shards {
+			r.table.entries[shard].selectionCount--
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package doorbell
+
+import (
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+const (
+	// staleAge is the confirmation age beyond which heartbeats name a shard.
+	staleAge = 1500 * time.Millisecond
+	// firstConfirmationTimeout is how long a newly requested shard may lack a confirmation before it is stale.
+	firstConfirmationTimeout = 500 * time.Millisecond
+	// sendAllowance is the part of the retention margin that is left for passing a frame to gRPC.
+	sendAllowance = 500 * time.Millisecond
+)
+
+// rootTable holds the highest root that a relay has seen for each shard.
+type rootTable struct {
+	entries []tableEntry // Allocated for the first subscriber.
+	// version counts root advances.
+	version         uint64
+	retentionMargin time.Duration
+}
+
+type tableEntry struct {
+	root wire.Root
+	// version is the table's version when root was set; 0 if there is no root.
+	version uint64
+	depths  depthHistory
+	// confirmedAt is a time at which root was not yet superseded.
+	confirmedAt time.Time
+
+	// selectionCount is the number of selections that contain the shard.
+	selectionCount        int
+	isRequested           bool
+	requestedAt, neededAt time.Time
+	// leader is the node that last reported itself as leader, with its confirmation time.
+	leader            uint32
+	leaderConfirmedAt time.Time
+}
+
+// decodeDoorbells calls visit for each packed doorbell, whose shard is below shardCount.
+func decodeDoorbells(packed []byte, shardCount int, visit func(*wire.Doorbell)) error {
+	if len(packed)%wire.DoorbellBytes != 0 {
+		return apierror.New(apierror.InvalidArgument, "packed doorbells: expected a multiple of %d bytes, actual %d", wire.DoorbellBytes, len(packed))
+	}
+	var doorbell wire.Doorbell
+	for ; len(packed) > 0; packed = packed[wire.DoorbellBytes:] {
+		doorbell.Decode(packed)
+		if err := wire.ValidateShard(doorbell.Shard, uint32(shardCount)); err != nil {
+			return err
+		}
+		visit(&doorbell)
+	}
+	return nil
+}
+
+func (t *rootTable) applyDoorbells(packed []byte) error {
+	return decodeDoorbells(packed, len(t.entries), func(doorbell *wire.Doorbell) {
+		entry := &t.entries[doorbell.Shard]
+		if entry.version == 0 || doorbell.Root.Compare(entry.root.Position) > 0 {
+			t.version++
+			entry.root, entry.version = doorbell.Root, t.version
+			entry.depths = entry.depths.addMark(t.version, doorbell.Depth)
+		}
+	})
+}
+
+func (t *rootTable) isDeliverable(entry *tableEntry, now time.Time) bool {
+	return entry.confirmedAt.After(now.Add(sendAllowance - t.retentionMargin))
+}
+
+func (e *tableEntry) isStale(now time.Time) bool {
+	if e.confirmedAt.IsZero() {
+		return e.isRequested && now.Sub(e.requestedAt) > firstConfirmationTimeout
+	}
+	return now.Sub(e.confirmedAt) > staleAge
+}
+
+func (t *rootTable) setRetention(topology *rootdiffv1.Topology) {
+	t.retentionMargin = wire.GetRetentionMargin(time.Duration(topology.GetRetentionMs()) * time.Millisecond)
+}
