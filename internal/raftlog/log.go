@@ -109,10 +109,12 @@ func (log *Log) GetNodeMetadata() []byte {
 // bounds the bytes in flight, through Raft's flow control and Stats.PendingBytes.
 func (log *Log) Append(batch *Batch, done func(error)) {
 	log.mutex.Lock()
-	log.appendLocked(batch)
 	closed := log.closed
-	if done != nil && !closed {
-		log.pending.callbacks = append(log.pending.callbacks, done)
+	if !closed {
+		log.appendLocked(batch)
+		if done != nil {
+			log.pending.callbacks = append(log.pending.callbacks, done)
+		}
 	}
 	needsSync := done != nil || len(log.pending.buffer) > maxDeferredBytes
 	log.mutex.Unlock()
@@ -228,9 +230,9 @@ func (log *Log) Close() (err error) {
 		if err = log.syncPendingLocked(); err == nil && log.Stats().SyncCount > 0 {
 			// A frame that changes nothing proves that the one before it was synced,
 			// even if the marker is lost.
-			var batch Batch
-			batch.SetNodeMetadata(log.GetNodeMetadata())
-			log.Append(&batch, nil)
+			log.mutex.Lock()
+			log.appendRecordLocked(&record{kind: kindNodeMetadata, data: log.nodeMetadata})
+			log.mutex.Unlock()
 			err = log.syncPendingLocked()
 		}
 		_ = log.recordFailure(ErrClosed)

@@ -286,7 +286,7 @@ func (replay *recovery) prepareForWriting() error {
 	if last := log.files[len(log.files)-1]; last.number > replay.getActiveFileNumber() {
 		log.nextFile, log.files = last, log.files[:len(log.files)-1]
 	}
-	if log.activeFrameCount == 0 {
+	if log.lastFrame.header.sealed {
 		active := log.files[len(log.files)-1]
 		log.files = log.files[:len(log.files)-1]
 		log.activateFileLocked(active)

@@ -91,9 +91,7 @@ func (log *Log) activateFileLocked(file *logFile) {
 	file.startPosition = log.pending.position
 	log.files = append(log.files, file)
 	log.activeFrameCount = 0
-	if log.nodeMetadata != nil {
-		log.appendRecordLocked(&record{kind: kindNodeMetadata, data: log.nodeMetadata})
-	}
+	log.appendRecordLocked(&record{kind: kindNodeMetadata, data: log.nodeMetadata})
 	for _, group := range log.groups {
 		if group.exists {
 			entryCount := group.getLastIndex() - group.baseIndex

@@ -1,7 +1,3 @@
-// Package transport carries opaque messages, calls and snapshots between nodes.
-//
-// [Transport] and [Handler] are the whole contract, so a simulation can replace
-// the gRPC implementation with an in-memory one.
 package transport
 
 import (

@@ -1,0 +1,288 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// Timeouts count ticks that this process observed, so its own pauses are not
+	// attributed to the peer.
+	tickInterval = 100 * time.Millisecond
+	// backoffDecayTicks without a stall halve a raised acknowledgement timeout.
+	backoffDecayTicks = 100
+	// minSessionLifetime paces the redialling of a peer that breaks every stream.
+	minSessionLifetime = 50 * time.Millisecond
+)
+
+var classLimits = [classCount]struct {
+	// queueBytes bounds the queue, except that an empty one accepts any message.
+	queueBytes int
+	// backoffShift bounds the doublings of the acknowledgement timeout. Bulk needs
+	// many, so that a large message can cross a slow network.
+	backoffShift uint
+}{
+	Control: {queueBytes: 4 << 20, backoffShift: 2},
+	Bulk:    {queueBytes: 32 << 20, backoffShift: 7},
+}
+
+// messageQueue holds concatenated messages.
+type messageQueue struct {
+	data       []byte
+	endOffsets []int
+}
+
+// link is the sending side of one class to one peer. While it is in use, one
+// goroutine (run) owns its sessions.
+type link struct {
+	transport *GRPC
+	peerID    NodeID
+	class     Class
+	// redialSignal requests a connection attempt now, if the link is dialling.
+	redialSignal chan struct{}
+	callCount    atomic.Int32
+
+	// mutex precedes GRPC.mutex, and is never held during I/O or handler calls.
+	mutex   sync.Mutex
+	queue   messageQueue
+	running bool
+	// used is set by each use and cleared by each tick; idleTicks counts the rest.
+	used      bool
+	idleTicks int
+	// session is the only session that may take from the queue; nil if none.
+	session *session
+	// dialResult, if not nil, is completed by the next session or failed attempt.
+	dialResult *dialResult
+}
+
+type dialResult struct {
+	done    chan struct{}
+	session *session
+	err     error
+}
+
+func (l *link) enqueueMessage(parts [][]byte) bool {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := &l.queue
+	wasEmpty := len(queue.endOffsets) == 0
+	queuedBytes := len(queue.data) + len(queue.endOffsets)*messageOverheadBytes
+	if !l.activateLocked() || size > MaxMessageBytes || (!wasEmpty && queuedBytes+size > classLimits[l.class].queueBytes) {
+		return false
+	}
+	for _, part := range parts {
+		queue.data = append(queue.data, part...)
+	}
+	queue.endOffsets = append(queue.endOffsets, len(queue.data))
+	if wasEmpty && l.session != nil {
+		sendSignal(l.session.writeSignal)
+	}
+	return true
+}
+
+// swapQueue exchanges the queue for an empty one, unless session was replaced.
+func (l *link) swapQueue(session *session, empty messageQueue) messageQueue {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.session != session {
+		return empty
+	}
+	queue := l.queue
+	l.queue = empty
+	return queue
+}
+
+// activateLocked records a use and starts the link. It fails after Close.
+func (l *link) activateLocked() bool {
+	l.used = true
+	if !l.running && l.transport.beginTask() {
+		l.running = true
+		go l.run()
+	}
+	return l.running
+}
+
+func (l *link) activate() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activateLocked()
+}
+
+// waitForSession returns the session, or the result of the next connection attempt.
+func (l *link) waitForSession(ctx context.Context) (*session, error) {
+	l.mutex.Lock()
+	if !l.activateLocked() {
+		l.mutex.Unlock()
+		return nil, ErrClosed
+	}
+	if session := l.session; session != nil {
+		l.mutex.Unlock()
+		// Calls alone must also detect a silent connection.
+		sendSignal(session.writeSignal)
+		return session, nil
+	}
+	if l.dialResult == nil {
+		l.dialResult = &dialResult{done: make(chan struct{})}
+	}
+	result := l.dialResult
+	l.mutex.Unlock()
+	select {
+	case <-result.done:
+		return result.session, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (l *link) completeDialLocked(session *session, err error) {
+	if result := l.dialResult; result != nil {
+		result.session, result.err, l.dialResult = session, err, nil
+		close(result.done)
+	}
+}
+
+func (l *link) setSession(session *session) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.session = session
+	if session != nil {
+		l.completeDialLocked(session, nil)
+		sendSignal(session.writeSignal)
+	}
+}
+
+// discardQueue drops the queued messages, which would be stale on delivery, and
+// fails the waiting calls.
+func (l *link) discardQueue(cause error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.discardQueueLocked(cause)
+}
+
+func (l *link) discardQueueLocked(cause error) {
+	l.transport.counters.droppedMessages.Add(uint64(len(l.queue.endOffsets)))
+	l.queue = messageQueue{}
+	l.completeDialLocked(nil, cause)
+}
+
+// stopIfIdle counts one tick. It stops the link if that was unused for timeout,
+// or the transport is closed; the next use then starts a new run goroutine.
+func (l *link) stopIfIdle(timeout time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.idleTicks++; l.used || l.callCount.Load() > 0 {
+		l.used, l.idleTicks = false, 0
+	}
+	if l.idleTicks <= int(timeout/tickInterval) && l.transport.lifetime.Err() == nil {
+		return false
+	}
+	l.running, l.session = false, nil
+	l.discardQueueLocked(ErrClosed)
+	return true
+}
+
+// supervisor is the state of one run of a link.
+type supervisor struct {
+	*link
+	ticker *time.Ticker
+	// current is nil while there is no stream. It remains set during a stall.
+	current *session
+	// backoffShift is the number of doublings of the acknowledgement timeout.
+	backoffShift uint
+	lastEvent    PeerEvent
+}
+
+func (l *link) run() {
+	t := l.transport
+	defer t.tasks.Done()
+	t.counters.activeLinks.Add(1)
+	defer t.counters.activeLinks.Add(-1)
+	s := supervisor{link: l, ticker: time.NewTicker(tickInterval)}
+	defer s.ticker.Stop()
+	for s.connectSession() && s.watchSession() {
+	}
+	if s.current != nil {
+		s.current.closeGracefully()
+	}
+}
+
+// watchSession returns true when the session has failed or stalled, and false
+// when the link has stopped.
+func (s *supervisor) watchSession() bool {
+	session, config := s.current, &s.transport.config
+	stalledTicks := 0
+	for tickCount := 1; ; tickCount++ {
+		select {
+		case <-session.ctx.Done():
+			s.dropSession(context.Cause(session.ctx))
+			time.Sleep(minSessionLifetime - time.Since(session.startTime))
+			return true
+		case <-s.ticker.C:
+		}
+		if s.stopIfIdle(config.IdleTimeout) {
+			return false
+		}
+		if tickCount%backoffDecayTicks == 0 && s.backoffShift > 0 {
+			s.backoffShift--
+		}
+		timeoutTicks, waiting := session.checkProgress()
+		if stalledTicks++; !waiting {
+			stalledTicks = 0
+		} else if stalledTicks > timeoutTicks<<s.backoffShift {
+			s.transport.counters.stalledStreams.Add(1)
+			return true
+		}
+	}
+}
+
+func (s *supervisor) dropSession(cause error) {
+	s.setSession(nil)
+	s.current.cancel(cause)
+	s.current = nil
+	s.reportEvent(PeerUnreachable, cause)
+}
+
+func (s *supervisor) adoptSession(session *session) {
+	if s.current != nil {
+		s.dropSession(errors.New("no acknowledgement within the timeout"))
+	}
+	s.current = session
+	s.transport.counters.openedStreams.Add(1)
+	s.setSession(session)
+	session.start()
+	s.reportEvent(PeerReachable, nil)
+}
+
+func (s *supervisor) handleDialFailure(err error) {
+	s.discardQueue(fmt.Errorf("%w: %w", ErrUnreachable, err))
+	// A stalled stream contradicts a refusal: it would have been reset.
+	if errors.Is(err, syscall.ECONNREFUSED) && s.current == nil {
+		s.reportEvent(PeerGone, err)
+	} else {
+		s.reportEvent(PeerUnreachable, err)
+	}
+}
+
+// reportEvent reports changes only.
+func (s *supervisor) reportEvent(event PeerEvent, cause error) {
+	t := s.transport
+	if event == s.lastEvent || t.lifetime.Err() != nil {
+		return
+	}
+	if event != PeerReachable {
+		t.config.Logger.Info("peer is unreachable", "peer", s.peerID, "class", s.class, "error", cause)
+	} else if s.lastEvent != 0 {
+		t.config.Logger.Info("peer is reachable", "peer", s.peerID, "class", s.class)
+	}
+	s.lastEvent = event
+	t.handler.HandlePeerEvent(s.peerID, event)
+}
