@@ -3,6 +3,7 @@ package apierror
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -138,4 +139,13 @@ func ToProto(err error) *rootdiffv1.Error {
 // FromProto is the inverse of ToProto for a non-nil message.
 func FromProto(message *rootdiffv1.Error) *Error {
 	return &Error{Code: Code(message.Code), Message: message.Message, Leader: message.Leader, MayApply: message.MayApply, KnownIndex: message.KnownIndex}
+}
+
+// WriteHTTP sends err as a complete JSON response.
+func WriteHTTP(response http.ResponseWriter, err error) {
+	e := Convert(err)
+	response.Header().Set("Content-Type", "application/json")
+	response.Header().Set("X-Content-Type-Options", "nosniff")
+	response.WriteHeader(e.HTTPStatus())
+	_ = json.NewEncoder(response).Encode(map[string]string{"code": string(e.Code), "message": e.Message})
 }

@@ -3,6 +3,7 @@ package auth
 
 import (
 	"context"
+	"strings"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
@@ -20,7 +21,15 @@ const (
 	Peer
 )
 
-var namesByRight = map[Rights]string{Read: "read", Write: "write", Admin: "admin", Peer: "peer"}
+func (r Rights) String() string {
+	var names []string
+	for bit, name := range []string{"read", "write", "admin", "peer"} {
+		if r&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, " or ")
+}
 
 // Principal is an authenticated sender. The zero value may do nothing.
 type Principal struct {
@@ -46,10 +55,10 @@ func GetPrincipal(ctx context.Context) Principal {
 	return principal
 }
 
-// CheckRight returns permission_denied unless p has right, for whichever keys.
+// CheckRight returns permission_denied unless p has one of the rights in right, for whichever keys.
 func (p Principal) CheckRight(right Rights) error {
 	if p.Rights&right == 0 {
-		return apierror.New(apierror.PermissionDenied, "credential %q lacks the %s right", p.Name, namesByRight[right])
+		return apierror.New(apierror.PermissionDenied, "credential %q lacks the %s right", p.Name, right)
 	}
 	return nil
 }

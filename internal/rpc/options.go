@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"net"
+	"net/url"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,12 +28,9 @@ const (
 
 // NewDialOptions returns the options of every connection, in plaintext. Later options override them.
 func NewDialOptions() []grpc.DialOption {
-	dialer := net.Dialer{Timeout: connectTimeout}
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", address)
-		}),
+		WithSourceAddress(nil),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.3, MaxDelay: 200 * time.Millisecond},
 			MinConnectTimeout: handshakeTimeout,
@@ -57,4 +55,21 @@ func NewServerOptions() []grpc.ServerOption {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 	}
+}
+
+// WithSourceAddress dials from source, or from any local address if it is nil.
+func WithSourceAddress(source net.IP) grpc.DialOption {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	if source != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: source}
+	}
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	})
+}
+
+// IsLoopback reports whether address, a host with or without a port, names this machine only.
+func IsLoopback(address string) bool {
+	host := (&url.URL{Host: address}).Hostname()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }

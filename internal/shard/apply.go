@@ -101,6 +101,7 @@ func (r *Replica) executeTransactions(transactions []byte) (Result, error) {
 		}
 		outcomes = append(outcomes, outcome)
 	}
+	r.writeCount.Add(uint64(len(outcomes)))
 	return Result{Position: r.position, Outcomes: outcomes}, r.transactions.Err()
 }
 

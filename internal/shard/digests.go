@@ -15,7 +15,7 @@ type indexedDigest struct {
 // digestRing remembers the roots of the last publish points for the cross-check between replicas.
 type digestRing struct {
 	mutex   sync.Mutex
-	entries [64]indexedDigest
+	entries [128]indexedDigest
 	latest  int
 }
 

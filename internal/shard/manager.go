@@ -117,12 +117,11 @@ func (m *Manager) GetCommitLatency() time.Duration {
 	return time.Duration(m.commitLatency.Load())
 }
 
-func (m *Manager) recordCommit(replica *Replica, writes []Write, latency time.Duration) {
+func (m *Manager) recordCommit(writes []Write, latency time.Duration) {
 	transactionCount := 0
 	for index := range writes {
 		transactionCount += writes[index].TransactionCount
 	}
-	replica.writeCount.Add(uint64(transactionCount))
 	average := m.commitLatency.Load()
 	m.commitLatency.Store(average + (int64(latency)-average)/64)
 	m.lastCommitUnixMs.Store(time.Now().UnixMilli())

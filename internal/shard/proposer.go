@@ -197,7 +197,7 @@ func (p *proposer) claimProposal(committed *proposal) bool {
 	if latency > maxCountedCommitDelay {
 		p.clockTime = now
 	}
-	p.replica.manager.recordCommit(p.replica, committed.writes, latency)
+	p.replica.manager.recordCommit(committed.writes, latency)
 	return true
 }
 

@@ -38,7 +38,7 @@ func (r *Replica) GetStore() *history.Store { return r.store }
 // GetStatus returns the Raft status of the replica.
 func (r *Replica) GetStatus() multiraft.Status { return r.group.GetStatus() }
 
-// GetWriteCount returns the number of transactions that the replica has committed as the leader.
+// GetWriteCount returns the number of transactions that the replica has applied since it opened.
 func (r *Replica) GetWriteCount() uint64 { return r.writeCount.Load() }
 
 // ReportReadError has the replica rebuilt if err shows that its files are damaged.

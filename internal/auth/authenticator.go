@@ -1,0 +1,66 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"strings"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/certificate"
+)
+
+// revocationInterval is how often the token of a running request is looked up again.
+const revocationInterval = time.Second
+
+// Authenticator finds the principal of a request.
+type Authenticator struct {
+	// IsRequired refuses requests without a credential. Otherwise they are unrestricted.
+	IsRequired  bool
+	LookupToken func(secret string) (Principal, bool)
+}
+
+var errUnknownToken = apierror.New(apierror.Unauthenticated, "the token is unknown or revoked")
+
+// authenticate returns a context that carries the principal, and that is cancelled with
+// errUnknownToken when its token is revoked. A token takes precedence over a certificate.
+func (a *Authenticator) authenticate(ctx context.Context, authorization string, connection *tls.ConnectionState) (context.Context, context.CancelFunc, error) {
+	if authorization == "" {
+		principal, err := a.findCertificatePrincipal(connection)
+		return WithPrincipal(ctx, principal), func() {}, err
+	}
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, nil, apierror.New(apierror.Unauthenticated, `the authorization header must be "Bearer TOKEN"`)
+	}
+	principal, found := a.LookupToken(secret)
+	if !found {
+		return nil, nil, errUnknownToken
+	}
+	ctx, cancel := context.WithCancelCause(WithPrincipal(ctx, principal))
+	var checkToken func()
+	checkToken = func() {
+		if _, found := a.LookupToken(secret); !found {
+			cancel(errUnknownToken)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(revocationInterval, checkToken)
+		}
+	}
+	firstCheck := time.AfterFunc(revocationInterval, checkToken)
+	return ctx, func() { firstCheck.Stop(); cancel(nil) }, nil
+}
+
+func (a *Authenticator) findCertificatePrincipal(connection *tls.ConnectionState) (Principal, error) {
+	if !a.IsRequired {
+		return Unrestricted, nil
+	}
+	if connection != nil && len(connection.VerifiedChains) > 0 {
+		switch leaf := connection.VerifiedChains[0][0]; {
+		case certificate.HasRole(leaf, certificate.RoleNode):
+			return Unrestricted, nil
+		case certificate.HasRole(leaf, certificate.RoleAdmin):
+			return Principal{Name: leaf.Subject.CommonName, Rights: Read | Write | Admin}, nil
+		}
+	}
+	return Principal{}, apierror.New(apierror.Unauthenticated, "the request has neither a token nor an administrator's certificate")
+}

@@ -1,0 +1,91 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+)
+
+const (
+	peerMethodPrefix   = "/rootdiff.peer."
+	healthMethodPrefix = "/grpc.health."
+)
+
+// NewServerOptions returns interceptors that authenticate every call but health checks, and that
+// admit only nodes to the peer services. Other services authorize with GetPrincipal.
+func (a *Authenticator) NewServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(a.interceptCall), grpc.ChainStreamInterceptor(a.interceptStream)}
+}
+
+func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (context.Context, context.CancelFunc, error) {
+	if strings.HasPrefix(method, healthMethodPrefix) {
+		return ctx, func() {}, nil
+	}
+	var connection *tls.ConnectionState
+	if sender, ok := peer.FromContext(ctx); ok {
+		if info, ok := sender.AuthInfo.(credentials.TLSInfo); ok {
+			connection = &info.State
+		}
+	}
+	ctx, cancel, err := a.authenticate(ctx, strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","), connection)
+	if err == nil && strings.HasPrefix(method, peerMethodPrefix) {
+		if err = GetPrincipal(ctx).CheckRight(Peer); err != nil {
+			cancel()
+		}
+	}
+	return ctx, cancel, err
+}
+
+func (a *Authenticator) interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	ctx, cancel, err := a.authenticateMethod(ctx, info.FullMethod)
+	if err != nil {
+		return nil, err
+	}
+	defer cancel()
+	return handler(ctx, request)
+}
+
+func (a *Authenticator) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	ctx, cancel, err := a.authenticateMethod(stream.Context(), info.FullMethod)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	authenticated := &authenticatedStream{stream, ctx}
+	if err = handler(service, authenticated); authenticated.isRevoked() {
+		return errUnknownToken
+	}
+	return err
+}
+
+// authenticatedStream carries the principal and fails once its token is revoked.
+type authenticatedStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s *authenticatedStream) Context() context.Context { return s.ctx }
+
+func (s *authenticatedStream) isRevoked() bool {
+	return s.ctx.Err() != nil && errors.Is(context.Cause(s.ctx), errUnknownToken)
+}
+
+func (s *authenticatedStream) SendMsg(message any) error {
+	if s.isRevoked() {
+		return errUnknownToken
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
+func (s *authenticatedStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); !s.isRevoked() {
+		return err
+	}
+	return errUnknownToken
+}
