@@ -1,0 +1,179 @@
+package catchup
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/history"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+const (
+	// pageLifetime is also the longest time for which a page is served after its root has expired.
+	pageLifetime = time.Second
+	// minCachedWork is the read size in bytes below which a page is cheaper to read again than to cache.
+	minCachedWork      = 1 << 10
+	entryOverheadBytes = 256
+)
+
+// pageQuery is a page of one store, with both roots resolved.
+type pageQuery struct {
+	shard uint32
+	store *history.Store
+	diff  history.DiffRequest
+}
+
+func (q *pageQuery) appendKey(key []byte) []byte {
+	diff := &q.diff
+	key = appendRoot(binary.AppendUvarint(key, uint64(q.shard)), &diff.To)
+	var flags byte
+	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues} {
+		if isSet {
+			flags |= 1 << bit
+		}
+	}
+	key = append(key, flags)
+	if diff.From != nil {
+		key = appendRoot(key, diff.From)
+	}
+	key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(diff.MaxBytes)), uint64(diff.MaxChanges))
+	key = wire.AppendBytes(key, diff.AfterKey)
+	for _, prefix := range diff.Prefixes {
+		key = wire.AppendBytes(key, prefix)
+	}
+	return key
+}
+
+func appendRoot(key []byte, root *wire.Root) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(key, root.Epoch), root.Generation), root.Hash[:]...)
+}
+
+// cacheEntry is a page that is being read, or has been. page is immutable once expiresAt is set.
+type cacheEntry struct {
+	key       string
+	waiters   []*task
+	page      history.DiffPage
+	expiresAt time.Time
+}
+
+func (e *cacheEntry) getSizeBytes() int64 {
+	return int64(len(e.key) + cap(e.page.Changes) + entryOverheadBytes)
+}
+
+// pageCache holds pages for pageLifetime. All entries live equally long, so one FIFO serves for both
+// expiry and eviction. Pages are the same on every replica, so they stay valid across a rebuild.
+type pageCache struct {
+	entries          map[string]*cacheEntry
+	fifo             []*cacheEntry
+	bytes, maxBytes  int64
+	isSweepScheduled bool
+}
+
+func (c *pageCache) evictEntries(now time.Time) {
+	for len(c.fifo) > 0 && (c.bytes > c.maxBytes || now.After(c.fifo[0].expiresAt)) {
+		c.bytes -= c.fifo[0].getSizeBytes()
+		delete(c.entries, c.fifo[0].key)
+		c.fifo[0], c.fifo = nil, c.fifo[1:]
+	}
+}
+
+// scheduleSweep frees the cache of a node that becomes idle. The caller holds s.mutex.
+func (s *Service) scheduleSweep() {
+	if s.cache.isSweepScheduled || len(s.cache.fifo) == 0 {
+		return
+	}
+	s.cache.isSweepScheduled = true
+	time.AfterFunc(pageLifetime, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.cache.isSweepScheduled = false
+		s.cache.evictEntries(time.Now())
+		s.scheduleSweep()
+	})
+}
+
+// runTask answers t, or leaves it to the goroutine that is reading the same page. It returns the
+// number of bytes that it delivered.
+func (s *Service) runTask(t *task) int {
+	if err := t.resolveBareRoots(); err != nil {
+		t.complete(nil, err)
+		return 0
+	}
+	return s.readPage(&t.query, t)
+}
+
+// readPage gets a page from the cache or the store for t, which is nil for a readahead. It returns the
+// number of bytes that it delivered.
+func (s *Service) readPage(query *pageQuery, t *task) int {
+	var keyBuffer [256]byte
+	key := query.appendKey(keyBuffer[:0])
+	s.mutex.Lock()
+	s.cache.evictEntries(time.Now())
+	entry, isShared := s.cache.entries[string(key)]
+	if !isShared {
+		entry = &cacheEntry{key: string(key)}
+		s.cache.entries[entry.key] = entry
+	}
+	isCached := !entry.expiresAt.IsZero()
+	switch {
+	case t == nil:
+	case isCached:
+		s.readAhead(query, &entry.page)
+	default:
+		entry.waiters = append(entry.waiters, t)
+	}
+	if t != nil && isShared {
+		s.stats.SharedPages++
+	} else if t == nil && !isShared {
+		s.stats.ReadaheadPages++
+	}
+	s.mutex.Unlock()
+
+	if !isShared {
+		return s.fillEntry(query, entry)
+	}
+	if t == nil || !isCached {
+		return 0
+	}
+	t.complete(&entry.page, nil)
+	return len(entry.page.Changes)
+}
+
+// fillEntry reads a page and answers the tasks that wait for it.
+func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry) int {
+	page, err := query.store.ReadDiffPage(query.diff)
+	s.mutex.Lock()
+	s.stats.NodesRead += uint64(page.NodesRead)
+	s.stats.ChangeEntriesRead += uint64(page.ChangeEntriesRead)
+	s.stats.BytesRead += uint64(page.BytesRead)
+	waiters := entry.waiters
+	entry.waiters, entry.page = nil, page
+	if err == nil && len(page.Changes)+page.BytesRead >= minCachedWork {
+		now := time.Now()
+		entry.expiresAt = now.Add(pageLifetime)
+		s.cache.fifo = append(s.cache.fifo, entry)
+		s.cache.bytes += entry.getSizeBytes()
+		s.cache.evictEntries(now)
+		s.scheduleSweep()
+	} else {
+		delete(s.cache.entries, entry.key)
+	}
+	if err == nil && len(waiters) > 0 {
+		s.readAhead(query, &page)
+	}
+	s.mutex.Unlock()
+	for _, t := range waiters {
+		t.complete(&entry.page, err)
+	}
+	return len(waiters) * len(page.Changes)
+}
+
+// readAhead schedules the page after one that is being delivered. A request with a change limit
+// probably stops there. The caller holds s.mutex.
+func (s *Service) readAhead(query *pageQuery, page *history.DiffPage) {
+	if !page.Done && query.diff.MaxChanges == 0 {
+		next := *query
+		next.diff.AfterKey = page.LastKey
+		s.scheduleReadahead(next)
+	}
+}

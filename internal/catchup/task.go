@@ -1,0 +1,233 @@
+package catchup
+
+import (
+	"cmp"
+	"errors"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/history"
+	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// maxLiveDistance is how many log entries the from root of a live request may be behind. A shard under
+// peak load commits 100 to 1,000 entries per second.
+const maxLiveDistance = 512
+
+// task is one request. One goroutine owns it at a time.
+type task struct {
+	consumer    *Consumer
+	request     *rootdiffv1.PageRead
+	weightBytes int
+	shard       Shard
+	query       pageQuery
+	class       class
+	// current is the replica's root. isConfirmed is true if it came from ReadCurrentRoot.
+	current     wire.Root
+	isConfirmed bool
+	// isRunning is true while the task counts in Consumer.runningCount.
+	isRunning bool
+}
+
+func (t *task) parseRequest() (err error) {
+	request, diff := t.request, &t.query.diff
+	if err := cmp.Or(wire.ValidatePrefixes(request.Prefixes), wire.CheckSize("after_key size in bytes", len(request.AfterKey), wire.MaxKeyBytes)); err != nil {
+		return err
+	}
+	*diff = history.DiffRequest{
+		AfterKey: request.AfterKey, Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
+		MaxBytes: int(min(cmp.Or(request.MaxBytes, maxPageBytes), maxPageBytes)), MaxChanges: int(request.MaxChanges),
+	}
+	if prefixes := request.Prefixes; len(prefixes) > 1 || len(prefixes) == 1 && len(prefixes[0]) == 0 {
+		diff.Prefixes = keyspace.NormalizePrefixes(prefixes)
+	}
+	if request.From != nil {
+		from, err := wire.ParseRoot(request.From)
+		if err != nil {
+			return err
+		}
+		diff.From = &from
+	}
+	if request.To != nil {
+		if diff.To, err = wire.ParseRoot(request.To); err != nil {
+			return err
+		}
+	}
+	if t.hasExactFrom() && t.hasExactTo() && diff.From.Compare(diff.To.Position) > 0 {
+		return t.newBackwardsError()
+	}
+	if t.shard, err = t.consumer.service.config.GetShard(request.Shard); err != nil {
+		return err
+	}
+	t.query.shard, t.query.store = request.Shard, t.shard.GetStore()
+	t.current = t.query.store.GetCurrentRoot()
+	return nil
+}
+
+func (t *task) hasExactFrom() bool { return t.request.From != nil && !t.request.FromIsBare }
+func (t *task) hasExactTo() bool   { return t.request.To != nil && !t.request.ToIsBare }
+
+// hasTarget reports whether the request names its target and the replica has reached it.
+func (t *task) hasTarget() bool {
+	return t.hasExactTo() && t.query.diff.To.Compare(t.current.Position) <= 0
+}
+
+func (t *task) classify() {
+	t.class = bulk
+	if t.hasExactFrom() && t.query.diff.From.Generation+maxLiveDistance >= t.current.Generation {
+		t.class = live
+	}
+}
+
+// awaitTarget enqueues t once the replica has its target.
+func (t *task) awaitTarget() {
+	if !t.hasExactTo() {
+		t.confirmReplica()
+		return
+	}
+	t.shard.AwaitPosition(t.query.diff.To.Position, func(err error) {
+		if err != nil {
+			t.confirmReplica()
+			return
+		}
+		t.current = t.query.diff.To
+		t.consumer.service.enqueue(t)
+	})
+}
+
+// confirmReplica enqueues t once the replica has confirmed that it is current. A root that is past the
+// confirmed one was never published.
+func (t *task) confirmReplica() {
+	t.shard.ReadCurrentRoot(func(current wire.Root, err error) {
+		if err != nil {
+			t.fail(err)
+			return
+		}
+		diff := &t.query.diff
+		t.current, t.isConfirmed = current, true
+		if t.request.To == nil {
+			diff.To = current
+		}
+		switch {
+		case t.hasExactFrom() && diff.From.Compare(current.Position) > 0:
+			t.failWithResnapshot("from root %s is past the current root %s", diff.From, current)
+		case t.hasExactTo() && !t.hasTarget():
+			t.failWithResnapshot("to root %s is past the current root %s", diff.To, current)
+		default:
+			t.consumer.service.enqueue(t)
+		}
+	})
+}
+
+// resolveBareRoots replaces bare hashes with their latest occurrences. It may read the disk.
+func (t *task) resolveBareRoots() error {
+	store, diff := t.query.store, &t.query.diff
+	if t.request.To != nil && t.request.ToIsBare {
+		to, err := store.FindRoot(diff.To.Hash, t.current.Position)
+		if err != nil {
+			return err
+		}
+		diff.To = to
+	}
+	if t.request.From != nil && t.request.FromIsBare {
+		from, err := store.FindRoot(diff.From.Hash, diff.To.Position)
+		if errors.Is(err, history.ErrRootNotRetained) && t.isConfirmed {
+			from, err = store.FindRoot(diff.From.Hash, t.current.Position) // Tells backwards from unknown.
+		}
+		if err != nil {
+			return err
+		}
+		diff.From = &from
+	}
+	if diff.From != nil && diff.From.Compare(diff.To.Position) > 0 {
+		return t.newBackwardsError()
+	}
+	return nil
+}
+
+func (t *task) newBackwardsError() error {
+	return apierror.New(apierror.InvalidArgument, "shard %d: from root %s is after to root %s", t.request.Shard, t.query.diff.From, t.query.diff.To)
+}
+
+// complete answers t with the outcome of its read.
+func (t *task) complete(page *history.DiffPage, err error) {
+	if err != nil {
+		t.handleReadError(err)
+		return
+	}
+	result := &rootdiffv1.PageReadResult{Changes: page.Changes, ChangeCount: uint32(page.ChangeCount), Done: page.Done}
+	if !page.Done {
+		result.LastKey = page.LastKey
+	}
+	if t.request.From != nil && !t.hasExactFrom() {
+		result.From = t.query.diff.From.ToProto()
+	}
+	if !t.hasExactTo() {
+		result.To = t.query.diff.To.ToProto()
+	}
+	if supersededMs := page.FromSupersededClockMs; supersededMs != 0 {
+		result.FromAgeMs = max(t.shard.GetClockMs(), supersededMs) - supersededMs
+	}
+	t.finish(result)
+}
+
+func (t *task) handleReadError(err error) {
+	s := t.consumer.service
+	_, isClassified := errors.AsType[*apierror.Error](err)
+	switch {
+	case isClassified:
+		t.fail(err)
+	case errors.Is(err, history.ErrRootNotRetained) && t.isConfirmed:
+		t.failWithResnapshot("the root is expired or unknown (%v)", err)
+	case errors.Is(err, history.ErrRootNotRetained):
+		s.mutex.Lock()
+		s.stopRunning(t)
+		s.mutex.Unlock()
+		t.confirmReplica()
+	case errors.Is(err, history.ErrClosed):
+		t.fail(apierror.New(apierror.Unavailable, "shard %d: the replica is closed", t.request.Shard))
+	default:
+		s.mutex.Lock()
+		s.stats.ReadErrorCount++
+		s.mutex.Unlock()
+		s.config.Logger.Warn("diff page read failed", "shard", t.request.Shard, "error", err)
+		t.shard.ReportReadError(err)
+		t.fail(apierror.New(apierror.Unavailable, "shard %d: this replica failed to read the diff: %v", t.request.Shard, err))
+	}
+}
+
+func (t *task) failWithResnapshot(format string, arguments ...any) {
+	t.fail(apierror.New(apierror.Resnapshot, "shard %d: "+format+"; start from a snapshot", append([]any{t.request.Shard}, arguments...)...))
+}
+
+func (t *task) fail(err error) { t.finish(&rootdiffv1.PageReadResult{Error: apierror.ToProto(err)}) }
+
+// finish delivers the task's only result.
+func (t *task) finish(result Result) {
+	c := t.consumer
+	s := c.service
+	s.mutex.Lock()
+	c.pendingBytes -= t.weightBytes
+	isClosed := c.isClosed
+	if !isClosed {
+		c.undeliveredBytes += len(result.Changes)
+		s.stats.UndeliveredBytes += int64(len(result.Changes))
+		s.stats.BytesServed += uint64(len(result.Changes))
+	}
+	switch {
+	case result.Error.GetCode() == string(apierror.Resnapshot):
+		s.stats.ResnapshotCount++
+	case result.Error != nil:
+	case t.class == live:
+		s.stats.LivePages++
+	default:
+		s.stats.BulkPages++
+	}
+	s.stopRunning(t)
+	s.mutex.Unlock()
+	if !isClosed {
+		result.Id = t.request.Id
+		c.deliver(result.Id, result)
+	}
+}
