@@ -169,7 +169,7 @@ type footer struct {
 }
 
 func openFooter(filesystem vfs.FS, path string) (vfs.File, footer, error) {
-	handle, err := filesystem.Open(path, vfs.RandomReadsOption)
+	handle, err := filesystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

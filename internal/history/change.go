@@ -1,0 +1,162 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// maxRecordBytes leaves a quarter of a segment's 32-bit offsets for its index.
+const maxRecordBytes = 3 << 30
+
+func makeLocator(number uint32, offset int) tree.Locator {
+	return tree.Locator(number)<<32 | tree.Locator(offset)
+}
+
+func splitLocator(locator tree.Locator) (number uint32, offset int) {
+	return uint32(locator >> 32), int(uint32(locator))
+}
+
+// valueRef identifies a stored value. The zero valueRef means that the key is absent.
+type valueRef struct {
+	locator tree.Locator
+	size    uint32
+	// fingerprint is two bytes of the value's hash. Values with equal sizes and fingerprints at
+	// different locators are compared byte by byte.
+	fingerprint uint16
+}
+
+func makeValueRef(value tree.Value) valueRef {
+	return valueRef{value.Locator, value.Size, binary.LittleEndian.Uint16(value.Hash[:])}
+}
+
+func (r valueRef) isPresent() bool { return r.locator != 0 }
+
+// transition is a key's state at both ends of a range of history. The two may hold equal values.
+type transition struct {
+	before, after valueRef
+	depth         uint8 // of the last write
+}
+
+type change struct {
+	key []byte
+	transition
+}
+
+// source yields the changes of one range of history in key order.
+type source interface {
+	// seek selects a key range, which must not start before the end of the previous one.
+	seek(keyRange tree.Range)
+	// next overwrites current, whose key is valid until the following call.
+	next(current *change) (found bool, err error)
+}
+
+func isPastEnd(key, end []byte) bool { return len(end) > 0 && bytes.Compare(key, end) >= 0 }
+
+// merger composes the sources of consecutive ranges of history: for each key, the first source that
+// has it gives the state before, and the last one the state after.
+type merger struct {
+	sources []source // oldest first
+	heads   []change // by source index
+	heap    []int32  // indexes of the sources with a head, ordered by key and then index
+	// entriesRead counts the changes taken from the sources.
+	entriesRead int
+}
+
+func (m *merger) seek(keyRange tree.Range) error {
+	if len(m.heads) < len(m.sources) {
+		m.heads = make([]change, 2*len(m.sources))
+	}
+	m.heap = m.heap[:0]
+	for index, source := range m.sources {
+		source.seek(keyRange)
+		found, err := source.next(&m.heads[index])
+		if err != nil {
+			return err
+		}
+		if found {
+			m.heap = append(m.heap, int32(index))
+		}
+	}
+	for position := len(m.heap)/2 - 1; position >= 0; position-- {
+		m.siftDown(position)
+	}
+	return nil
+}
+
+func (m *merger) hasNext() bool { return len(m.heap) > 0 }
+
+// next returns the change of the smallest remaining key, which it appends to keys.
+func (m *merger) next(keys *[]byte) (change, error) {
+	merged, start := m.heads[m.heap[0]], len(*keys)
+	*keys = append(*keys, merged.key...)
+	merged.key = (*keys)[start:]
+	for {
+		index := m.heap[0]
+		merged.after, merged.depth = m.heads[index].after, m.heads[index].depth
+		m.entriesRead++
+		found, err := m.sources[index].next(&m.heads[index])
+		if err != nil {
+			return merged, err
+		}
+		if !found {
+			m.heap[0] = m.heap[len(m.heap)-1]
+			if m.heap = m.heap[:len(m.heap)-1]; len(m.heap) == 0 {
+				return merged, nil
+			}
+		}
+		if m.siftDown(0); !bytes.Equal(m.heads[m.heap[0]].key, merged.key) {
+			return merged, nil
+		}
+	}
+}
+
+func (m *merger) isBefore(a, b int32) bool {
+	order := bytes.Compare(m.heads[a].key, m.heads[b].key)
+	return order < 0 || order == 0 && a < b
+}
+
+func (m *merger) siftDown(position int) {
+	heap := m.heap
+	for child := 2*position + 1; child < len(heap); position, child = child, 2*child+1 {
+		if child+1 < len(heap) && m.isBefore(heap[child+1], heap[child]) {
+			child++
+		}
+		if !m.isBefore(heap[child], heap[position]) {
+			return
+		}
+		heap[position], heap[child] = heap[child], heap[position]
+	}
+}
+
+// treeSource yields the diff of two checkpoints. A tree has no entry for a deleted key, so deletes
+// have depth 0.
+type treeSource struct {
+	reader   tree.NodeReader
+	from, to tree.Ref
+	diff     *tree.Diff
+}
+
+func (t *treeSource) seek(keyRange tree.Range) {
+	if t.diff == nil {
+		t.diff = tree.NewDiff(t.reader, t.from, t.to, keyRange)
+	} else {
+		t.diff.SetRange(keyRange)
+	}
+}
+
+func (t *treeSource) next(current *change) (bool, error) {
+	if !t.diff.Next() {
+		return false, classifyTreeError(t.diff.Err())
+	}
+	found := t.diff.Change()
+	*current = change{key: found.Key}
+	if found.HasBefore {
+		current.before = makeValueRef(found.Before)
+	}
+	if found.HasAfter {
+		current.after, current.depth = makeValueRef(found.After), found.After.Depth
+	}
+	return true, nil
+}

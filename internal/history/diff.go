@@ -1,0 +1,259 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	defaultPageBytes = 1 << 20
+	// maxUnchangedKeys bounds the keys that one page examines and finds reverted.
+	maxUnchangedKeys = 16 << 10
+	// maxChangeOverheadBytes bounds the tag and the three lengths of a packed change.
+	maxChangeOverheadBytes = 9
+)
+
+// DiffRequest selects one page of a diff.
+type DiffRequest struct {
+	// From is nil for a snapshot.
+	From *wire.Root
+	To   wire.Root
+	// AfterKey is the LastKey of the previous page.
+	AfterKey []byte
+	// Prefixes must be sorted and disjoint. Without any, all keys match.
+	Prefixes [][]byte
+	// KeysOnly omits all values. Otherwise OldValues adds the values at From.
+	KeysOnly, OldValues bool
+	// MaxBytes (default 1 MiB) bounds Changes, except for a page with a single change. MaxChanges
+	// (default unlimited) bounds ChangeCount.
+	MaxBytes, MaxChanges int
+}
+
+// DiffPage is one page of a diff. It may be empty and not Done, with LastKey advanced.
+type DiffPage struct {
+	// Changes is packed by wire.AppendChange, in key order.
+	Changes     []byte
+	ChangeCount int
+	// LastKey is the last key that the page covers; it is AfterKey if the page examined none.
+	LastKey []byte
+	Done    bool
+	// FromSupersededClockMs is 0 if From is nil or the current root.
+	FromSupersededClockMs uint64
+	// The work done for this page. BytesRead counts stored bytes read from files.
+	NodesRead, ChangeEntriesRead, BytesRead int
+}
+
+// ReadDiffPage returns one page of the net changes between two retained roots. The page is exact,
+// or the error is ErrRootNotRetained, ErrReversedRoots or a read failure.
+func (s *Store) ReadDiffPage(request DiffRequest) (page DiffPage, err error) {
+	for index := 1; index < len(request.Prefixes); index++ {
+		if previous, prefix := request.Prefixes[index-1], request.Prefixes[index]; bytes.Compare(previous, prefix) > 0 || bytes.HasPrefix(prefix, previous) {
+			return page, fmt.Errorf("prefixes %q and %q are not sorted and disjoint", previous, prefix)
+		}
+	}
+	request.MaxBytes, request.MaxChanges = cmp.Or(request.MaxBytes, defaultPageBytes), cmp.Or(request.MaxChanges, math.MaxInt)
+	err = s.read(func(r *reader) (err error) {
+		builder := pageBuilderPool.Get().(*pageBuilder)
+		defer builder.release()
+		builder.reader, builder.request = r, request
+		page, err = builder.buildPage()
+		return err
+	})
+	if err != nil {
+		return DiffPage{}, err
+	}
+	return page, nil
+}
+
+// pageBuilder first selects the changes of a page, and then reads their values in one batch.
+type pageBuilder struct {
+	reader  *reader
+	request DiffRequest
+	plan    plan
+	values  valueBatch
+
+	changes        []change
+	keys           []byte // backs the keys of changes, and lastKey
+	bounds         []byte // backs the key ranges
+	lastKey        []byte
+	pageBytes      int
+	unchangedCount int
+}
+
+var pageBuilderPool = sync.Pool{New: func() any { return new(pageBuilder) }}
+
+func (b *pageBuilder) release() {
+	b.plan.reset()
+	b.values.reset()
+	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount = nil, DiffRequest{}, nil, 0, 0
+	b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
+	pageBuilderPool.Put(b)
+}
+
+func (b *pageBuilder) buildPage() (page DiffPage, err error) {
+	if page.FromSupersededClockMs, err = b.addSources(); err != nil {
+		return page, err
+	}
+	b.lastKey = b.request.AfterKey
+	if page.Done, err = b.selectChanges(); err != nil {
+		return page, err
+	}
+	if page.Changes, err = b.encodeChanges(); err != nil {
+		return page, err
+	}
+	page.ChangeCount, page.LastKey = len(b.changes), bytes.Clone(b.lastKey)
+	page.NodesRead, page.ChangeEntriesRead = b.reader.nodesRead, b.plan.entriesRead
+	page.BytesRead = b.reader.blocks.BytesRead + b.values.bytesRead
+	return page, nil
+}
+
+func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
+	to, err := b.reader.locateRoot(b.request.To)
+	if err != nil {
+		return 0, err
+	}
+	if b.request.From == nil {
+		return 0, b.plan.addSnapshot(b.reader, to.point)
+	}
+	from, err := b.reader.locateRoot(*b.request.From)
+	switch {
+	case err != nil:
+		return 0, err
+	case from.root.Compare(to.root.Position) > 0:
+		return 0, fmt.Errorf("%w: from %s to %s", ErrReversedRoots, from.root.Position, to.root.Position)
+	case from.root.Hash == to.root.Hash:
+		return from.supersededMs, nil
+	}
+	return from.supersededMs, b.plan.addDiff(b.reader, from.point, to.point)
+}
+
+// makeKeyRange returns the keys that have prefix and follow AfterKey.
+func (b *pageBuilder) makeKeyRange(prefix []byte) (keyRange tree.Range, isEmpty bool) {
+	keyRange.Start = prefix
+	if afterKey := b.request.AfterKey; len(afterKey) > 0 && bytes.Compare(afterKey, prefix) >= 0 {
+		if !bytes.HasPrefix(afterKey, prefix) {
+			return keyRange, true
+		}
+		keyRange.Start = b.appendBound(afterKey, 0)
+	}
+	for length := len(prefix); length > 0; length-- {
+		if last := prefix[length-1]; last < math.MaxUint8 {
+			keyRange.End = b.appendBound(prefix[:length-1], last+1)
+			break
+		}
+	}
+	return keyRange, false
+}
+
+func (b *pageBuilder) appendBound(head []byte, last byte) []byte {
+	start := len(b.bounds)
+	b.bounds = append(append(b.bounds, head...), last)
+	return b.bounds[start:]
+}
+
+var allKeysPrefixes = [][]byte{nil}
+
+// selectChanges fills b.changes up to the limits, and reports whether the diff is complete.
+func (b *pageBuilder) selectChanges() (done bool, err error) {
+	prefixes := b.request.Prefixes
+	if len(prefixes) == 0 {
+		prefixes = allKeysPrefixes
+	}
+	for _, prefix := range prefixes {
+		keyRange, isEmpty := b.makeKeyRange(prefix)
+		if isEmpty {
+			continue
+		}
+		if err := b.plan.seek(keyRange); err != nil {
+			return false, err
+		}
+		for b.plan.hasNext() {
+			if isFull, err := b.examineNextKey(); isFull || err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
+	if b.unchangedCount >= maxUnchangedKeys {
+		return true, nil
+	}
+	next, err := b.plan.next(&b.keys)
+	if err != nil {
+		return false, err
+	}
+	isEqual, err := b.compareValues(next.before, next.after)
+	if err != nil {
+		return false, err
+	}
+	if isEqual {
+		b.unchangedCount++
+	} else {
+		// From here on, the sizes are those of the values that the page carries.
+		if b.request.KeysOnly {
+			next.after.size = 0
+		}
+		if b.request.KeysOnly || !b.request.OldValues {
+			next.before.size = 0
+		}
+		pageBytes := b.pageBytes + maxChangeOverheadBytes + len(next.key) + int(next.before.size) + int(next.after.size)
+		if len(b.changes) > 0 && (pageBytes > b.request.MaxBytes || len(b.changes) >= b.request.MaxChanges) {
+			return true, nil
+		}
+		b.changes, b.pageBytes = append(b.changes, next), pageBytes
+	}
+	b.lastKey = next.key
+	return false, nil
+}
+
+// compareValues is exact: it reads both values if nothing else tells them apart.
+func (b *pageBuilder) compareValues(first, second valueRef) (isEqual bool, err error) {
+	if first == second {
+		return true, nil
+	}
+	if first.size != second.size || first.fingerprint != second.fingerprint || first.isPresent() != second.isPresent() {
+		return false, nil
+	}
+	defer b.values.clear()
+	b.values.add(b.reader, first)
+	b.values.add(b.reader, second)
+	data, err := b.values.read(b.reader)
+	return err == nil && bytes.Equal(data[:first.size], data[first.size:]), err
+}
+
+func (b *pageBuilder) encodeChanges() ([]byte, error) {
+	if len(b.changes) == 0 {
+		return nil, nil
+	}
+	b.values.reserve(b.pageBytes)
+	for index := range b.changes {
+		b.values.add(b.reader, b.changes[index].after)
+		b.values.add(b.reader, b.changes[index].before)
+	}
+	data, err := b.values.read(b.reader)
+	if err != nil {
+		return nil, err
+	}
+	encoded := make([]byte, 0, b.pageBytes)
+	for index := range b.changes {
+		selected := &b.changes[index]
+		packed := wire.Change{Kind: wire.ChangeUpdate, Depth: selected.depth, Key: selected.key}
+		if !selected.before.isPresent() {
+			packed.Kind = wire.ChangeAdd
+		} else if !selected.after.isPresent() {
+			packed.Kind = wire.ChangeDelete
+		}
+		packed.Value, data = data[:selected.after.size], data[selected.after.size:]
+		packed.OldValue, data = data[:selected.before.size], data[selected.before.size:]
+		encoded = wire.AppendChange(encoded, packed)
+	}
+	return encoded, nil
+}

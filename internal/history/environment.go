@@ -1,0 +1,184 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/maypok86/otter/v2"
+
+	"github.com/fourwinds-freight/rootdiff/internal/segment"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	defaultCacheBytes   = 64 << 20
+	defaultMaxOpenFiles = 8192
+	maxBlockTableBytes  = 64 << 20
+
+	maxConcurrentFlushes     = 8
+	maxConcurrentCompactions = 2
+	maintenanceInterval      = time.Second
+)
+
+// Config configures an Environment. Zero fields take defaults.
+type Config struct {
+	// FS defaults to the operating system's filesystem.
+	FS vfs.FS
+	// CacheBytes bounds the cache of stored tree nodes and segment indexes. Default: 64 MiB.
+	CacheBytes int64
+	// TreeBytes is the target for the live trees of all stores. Default: 160 MiB and 2 MiB per store.
+	TreeBytes int64
+	// UnflushedBytes is the target for the memtables of all stores. Default: 32 MiB and 1.5 MiB per store.
+	UnflushedBytes int64
+	// MaxOpenFiles bounds the segment files that are open for reading. Default: 8,192.
+	MaxOpenFiles int
+	// Logger receives background failures. Default: discard.
+	Logger *slog.Logger
+}
+
+// Environment holds the caches, budgets and background work that the stores of one node share.
+type Environment struct {
+	config Config
+	policy policy
+	files  *segment.FileCache
+	cache  *otter.Cache[cacheKey, cacheEntry]
+
+	flushSlots, compactionSlots chan struct{}
+	stop                        chan struct{}
+	maintenance                 sync.WaitGroup
+
+	storeCount, treeBytes, unflushedBytes        atomic.Int64
+	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
+	flushCount, checkpointCount, compactionCount atomic.Uint64
+
+	mutex       sync.Mutex
+	stores      map[*Store]struct{} // nil after Close
+	lastStoreID uint64
+}
+
+type cacheKey struct {
+	storeID uint64
+	locator tree.Locator
+}
+
+// cacheEntry holds either a tree node or a section of a segment's index.
+type cacheEntry struct {
+	node    *tree.Node
+	section []byte
+}
+
+func weighCacheEntry(_ cacheKey, entry cacheEntry) uint32 {
+	const overheadBytes = 128
+	if entry.node != nil {
+		return uint32(entry.node.MemorySize() + overheadBytes)
+	}
+	return uint32(len(entry.section) + overheadBytes)
+}
+
+// EnvironmentStats is a snapshot of node-wide counters.
+type EnvironmentStats struct {
+	StoreCount, OpenFileCount int
+	// MemoryBytes is the size of the live trees and of the memtables that are not yet durable.
+	CacheBytes, MemoryBytes                         int64
+	CacheHits, CacheMisses, BytesWritten, BytesRead uint64
+	FlushCount, CheckpointCount, CompactionCount    uint64
+}
+
+// NewEnvironment starts an Environment. The caller must Close it.
+func NewEnvironment(config Config) *Environment {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	environment := &Environment{
+		config: config,
+		policy: defaultPolicy,
+		files:  segment.NewFileCache(config.FS, cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles), maxBlockTableBytes),
+		cache: otter.Must(&otter.Options[cacheKey, cacheEntry]{
+			MaximumWeight: uint64(cmp.Or(config.CacheBytes, defaultCacheBytes)),
+			Weigher:       weighCacheEntry,
+		}),
+		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
+		compactionSlots: make(chan struct{}, maxConcurrentCompactions),
+		stop:            make(chan struct{}),
+		stores:          map[*Store]struct{}{},
+	}
+	environment.maintenance.Go(environment.runMaintenance)
+	return environment
+}
+
+func (e *Environment) runMaintenance() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-e.stop:
+			return
+		case now := <-ticker.C:
+			e.mutex.Lock()
+			for store := range e.stores {
+				store.releaseDurableMemtable(now)
+				store.scheduleCompaction(now)
+			}
+			e.mutex.Unlock()
+		}
+	}
+}
+
+func (e *Environment) allocateStoreID() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.lastStoreID++
+	return e.lastStoreID
+}
+
+func (e *Environment) register(store *Store) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.stores == nil {
+		return ErrClosed
+	}
+	e.stores[store] = struct{}{}
+	e.storeCount.Store(int64(len(e.stores)))
+	return nil
+}
+
+// unregister guarantees that no maintenance of store starts after it returns.
+func (e *Environment) unregister(store *Store) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.stores, store)
+	e.storeCount.Store(int64(len(e.stores)))
+}
+
+// Stats returns the current counters.
+func (e *Environment) Stats() EnvironmentStats {
+	openFileCount, bytesRead := e.files.GetUsage()
+	return EnvironmentStats{
+		StoreCount: int(e.storeCount.Load()), OpenFileCount: openFileCount,
+		CacheBytes: int64(e.cache.WeightedSize()), MemoryBytes: e.treeBytes.Load() + e.unflushedBytes.Load(),
+		CacheHits: e.cacheHits.Load(), CacheMisses: e.cacheMisses.Load(), BytesWritten: e.bytesWritten.Load(), BytesRead: bytesRead,
+		FlushCount: e.flushCount.Load(), CheckpointCount: e.checkpointCount.Load(), CompactionCount: e.compactionCount.Load(),
+	}
+}
+
+// Close closes the stores that are still open, whose writers must have stopped.
+func (e *Environment) Close() (err error) {
+	e.mutex.Lock()
+	stores := slices.Collect(maps.Keys(e.stores))
+	if e.stores != nil {
+		close(e.stop)
+	}
+	e.stores = nil
+	e.mutex.Unlock()
+	e.maintenance.Wait()
+	for _, store := range stores {
+		err = errors.Join(err, store.Close())
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package history
+
+import (
+	"errors"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+var errNodeNotLoaded = errors.New("tree node is not loaded")
+
+// nodeLoader is the live tree's tree.NodeReader, guarded by Store.mutex. For the writer it reads the
+// node. For Get, which must not hold the mutex during I/O, it offers only the nodes that Get has
+// read already, and names the one that is missing.
+type nodeLoader struct {
+	store       *Store
+	nonblocking bool
+	prefetched  map[tree.Ref]*tree.Node
+	missing     tree.Ref
+}
+
+func (l *nodeLoader) ReadNode(ref tree.Ref) (node *tree.Node, err error) {
+	if l.nonblocking {
+		if node = l.prefetched[ref]; node == nil {
+			l.missing = ref
+			return nil, errNodeNotLoaded
+		}
+		return node, nil
+	}
+	err = l.store.read(func(r *reader) (err error) {
+		node, _, err = r.readVerifiedNode(ref)
+		return err
+	})
+	return node, err
+}
+
+// inspectTree runs inspect under s.mutex, repeatedly while it needs nodes that are not loaded.
+// Afterwards r has a view that contains every value of the tree that inspect saw.
+func (s *Store) inspectTree(r *reader, inspect func() error) error {
+	var prefetched map[tree.Ref]*tree.Node
+	for {
+		s.mutex.Lock()
+		r.view = s.view.Load()
+		s.loader.nonblocking, s.loader.prefetched = true, prefetched
+		err := s.err
+		if err == nil {
+			err = inspect()
+		}
+		missing := s.loader.missing
+		s.loader = nodeLoader{store: s}
+		if err == nil && prefetched != nil {
+			s.limitTreeMemory()
+		}
+		s.mutex.Unlock()
+		if !errors.Is(err, errNodeNotLoaded) {
+			return classifyTreeError(err)
+		}
+		if prefetched == nil {
+			prefetched = map[tree.Ref]*tree.Node{}
+		}
+		if prefetched[missing], _, err = r.readVerifiedNode(missing); err != nil {
+			return err
+		}
+	}
+}
+
+// Get returns a copy of key's value, including unpublished writes.
+func (s *Store) Get(key []byte) (value []byte, valueHash tree.Hash, found bool, err error) {
+	err = s.read(func(r *reader) error {
+		var write *pendingWrite
+		var latest tree.Value
+		err := s.inspectTree(r, func() (err error) {
+			if write, latest, found, err = s.findLatest(key); found && write != nil {
+				value = append([]byte{}, s.pending.getValue(write)...)
+			}
+			return err
+		})
+		if valueHash = latest.Hash; err == nil && found && write == nil {
+			value, err = r.readValue(latest)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, tree.Hash{}, false, err
+	}
+	return value, valueHash, found, nil
+}
+
+// GetWithProof returns key's value at the current published root, and the proof of it or of its absence.
+func (s *Store) GetWithProof(key []byte) (root wire.Root, value []byte, found bool, proof tree.Proof, err error) {
+	err = s.read(func(r *reader) error {
+		var published tree.Value
+		err := s.inspectTree(r, func() (err error) {
+			if published, found, err = s.tree.Get(key); err == nil {
+				proof, err = s.tree.Prove(key)
+			}
+			return err
+		})
+		if root = r.view.active.Root; err == nil && found {
+			value, err = r.readValue(published)
+		}
+		return err
+	})
+	if err != nil {
+		return wire.Root{}, nil, false, nil, err
+	}
+	return root, value, found, proof, nil
+}

@@ -1,0 +1,170 @@
+package history
+
+import (
+	"bytes"
+	"sort"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/fourwinds-freight/rootdiff/internal/segment"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// maxUnmergedSets is the longest range of change sets that a diff reads one by one. Live diffs are
+// shorter, and so never pay for merged blocks.
+const maxUnmergedSets = 64
+
+// mergedBlockSets lists the sizes of the aligned blocks of change sets that readers merge, largest first.
+var mergedBlockSets = [...]int{256, 16}
+
+// memtable is a segment in memory. It only grows by appending, so a copy is an immutable snapshot.
+type memtable struct {
+	boundary
+	records    segment.Buffer // values; once sealed, also the checkpoint's nodes
+	valueBytes int            // the prefix of records that holds values; set when sealed
+	state      []byte         // set when sealed
+	sets       []*changeSet
+	setBytes   int64
+}
+
+func (m *memtable) getMemoryBytes() int64 { return int64(m.records.Len()+len(m.state)) + m.setBytes }
+
+// changeSet is the diff from one root to the next.
+type changeSet struct {
+	changeList
+	from         wire.Root
+	supersededMs uint64 // of from
+	// merged caches the compositions of the blocks that start at this set, by level.
+	merged [len(mergedBlockSets)]atomic.Pointer[changeList]
+}
+
+func (c *changeSet) getMemoryBytes() int64 {
+	return int64(unsafe.Sizeof(*c)) + int64(cap(c.entries))*int64(unsafe.Sizeof(changeEntry{})) + int64(cap(c.keys))
+}
+
+// changeList is a sequence of changes in key order.
+type changeList struct {
+	entries []changeEntry
+	keys    []byte
+}
+
+// changeEntry is a transition and the position of its key, packed into 40 bytes.
+type changeEntry struct {
+	before, after valueRef
+	keyOffset     uint32
+	keyLength     uint16
+	depth         uint8
+}
+
+func (l *changeList) append(key []byte, t transition) {
+	l.entries = append(l.entries, changeEntry{t.before, t.after, uint32(len(l.keys)), uint16(len(key)), t.depth})
+	l.keys = append(l.keys, key...)
+}
+
+func (l *changeList) getKey(entry *changeEntry) []byte {
+	return l.keys[entry.keyOffset:][:entry.keyLength]
+}
+
+// listSource yields the changes of a changeList.
+type listSource struct {
+	changeList // the unread entries
+	end        []byte
+}
+
+func (l *listSource) seek(keyRange tree.Range) {
+	l.end = keyRange.End
+	if len(keyRange.Start) > 0 {
+		l.entries = l.entries[sort.Search(len(l.entries), func(index int) bool {
+			return bytes.Compare(l.getKey(&l.entries[index]), keyRange.Start) >= 0
+		}):]
+	}
+}
+
+func (l *listSource) next(current *change) (bool, error) {
+	if len(l.entries) == 0 {
+		return false, nil
+	}
+	entry := &l.entries[0]
+	key := l.getKey(entry)
+	if isPastEnd(key, l.end) {
+		return false, nil
+	}
+	*current, l.entries = change{key, transition{entry.before, entry.after, entry.depth}}, l.entries[1:]
+	return true, nil
+}
+
+// appendSources appends the sources of the change sets with ordinals in [start, end).
+func (m *memtable) appendSources(sources []listSource, start, end int) []listSource {
+	useBlocks := end-start > maxUnmergedSets
+	for ordinal := start; ordinal < end; {
+		list, setCount := &m.sets[ordinal].changeList, 1
+		for level, blockSets := range mergedBlockSets {
+			if useBlocks && ordinal%blockSets == 0 && ordinal+blockSets <= end {
+				list, setCount = getMergedBlock(m.sets[ordinal:ordinal+blockSets], level), blockSets
+				break
+			}
+		}
+		sources, ordinal = append(sources, listSource{changeList: *list}), ordinal+setCount
+	}
+	return sources
+}
+
+// getMergedBlock composes sets on first use. Concurrent first uses compute the same result.
+func getMergedBlock(sets []*changeSet, level int) *changeList {
+	slot := &sets[0].merged[level]
+	if list := slot.Load(); list != nil {
+		return list
+	}
+	groups := groupByKey(sets)
+	list := &changeList{entries: make([]changeEntry, 0, groups.keys.getCount()), keys: make([]byte, 0, len(groups.keys.keys))}
+	for _, index := range groups.keys.sortIndexes() {
+		group := &groups.groups[index]
+		last := &groups.versions[group.last]
+		list.append(groups.keys.getKey(index), transition{group.before, last.value, last.depth})
+	}
+	slot.Store(list)
+	return list
+}
+
+// keyGroups is a sequence of change sets, regrouped by key.
+type keyGroups struct {
+	keys     keyTable
+	groups   []keyGroup // by key index
+	versions []version
+}
+
+// keyGroup is one key's initial state and the ends of its linked list of versions.
+type keyGroup struct {
+	before      valueRef
+	first, last int32
+}
+
+// version is a key's state after the change set with the given ordinal.
+type version struct {
+	value   valueRef
+	ordinal uint32
+	next    int32
+	depth   uint8
+}
+
+func groupByKey(sets []*changeSet) *keyGroups {
+	entryCount := 0
+	for _, set := range sets {
+		entryCount += len(set.entries)
+	}
+	result := &keyGroups{versions: make([]version, 0, entryCount), groups: make([]keyGroup, 0, entryCount)}
+	for ordinal, set := range sets {
+		for entryIndex := range set.entries {
+			entry, versionIndex := &set.entries[entryIndex], int32(len(result.versions))
+			result.versions = append(result.versions, version{value: entry.after, ordinal: uint32(ordinal), depth: entry.depth})
+			if index, isNew := result.keys.insert(set.getKey(entry)); isNew {
+				result.groups = append(result.groups, keyGroup{entry.before, versionIndex, versionIndex})
+			} else {
+				group := &result.groups[index]
+				result.versions[group.last].next, group.last = versionIndex, versionIndex
+			}
+		}
+	}
+	return result
+}

@@ -1,0 +1,145 @@
+package history
+
+import (
+	"cmp"
+	"time"
+)
+
+// policy holds the thresholds of flushes, checkpoints and compaction. They affect cost, never
+// results. journal/history-storage.md has the measurements behind them.
+type policy struct {
+	// A memtable is flushed when it reaches one of these, scaled by a random factor in [0.5, 1).
+	maxMemtableBytes int64
+	maxMemtableRoots int
+	maxMemtableAgeMs uint64
+
+	// A flush is a checkpoint when the segments since the last one reach one of these limits, which
+	// bound the edges of a diff and the work of a restart, or are checkpointRatio times as large as
+	// the dirty nodes.
+	maxIntervalChanges  uint64
+	maxIntervalSegments int
+	checkpointRatio     uint64
+
+	// durableMemtableLifetime is how long live diffs can read a flushed memtable from memory.
+	durableMemtableLifetime time.Duration
+
+	// minGarbageBytes is the least amount worth a compaction, or a flush of an idle store.
+	minGarbageBytes uint64
+	// compactedFileBytes is the target size of a compaction's output, before compression.
+	compactedFileBytes uint64
+	// compactionWindowBytes bounds the input of one tree walk, and so its list of live records.
+	compactionWindowBytes uint64
+}
+
+var defaultPolicy = policy{
+	maxMemtableBytes:        24 << 20,
+	maxMemtableRoots:        8192,
+	maxMemtableAgeMs:        600_000,
+	maxIntervalChanges:      256 << 10,
+	maxIntervalSegments:     16,
+	checkpointRatio:         8,
+	durableMemtableLifetime: 1500 * time.Millisecond,
+	minGarbageBytes:         64 << 10,
+	compactedFileBytes:      32 << 20,
+	compactionWindowBytes:   512 << 20,
+}
+
+// budget is a node-wide memory target. While usage exceeds it, the stores above their share release
+// memory, so one busy store can use what idle stores do not.
+type budget struct{ usedBytes, limitBytes, shareBytes int64 }
+
+func (b budget) isExceeded() bool { return b.usedBytes > b.limitBytes }
+
+func (e *Environment) getTreeBudget() budget {
+	storeCount := max(e.storeCount.Load(), 1)
+	limitBytes := cmp.Or(e.config.TreeBytes, 160<<20+storeCount*(2<<20))
+	return budget{e.treeBytes.Load(), limitBytes, limitBytes / storeCount}
+}
+
+func (e *Environment) getUnflushedBudget() budget {
+	storeCount := max(e.storeCount.Load(), 1)
+	limitBytes := cmp.Or(e.config.UnflushedBytes, 32<<20+storeCount*(3<<19))
+	return budget{e.unflushedBytes.Load(), limitBytes, limitBytes / storeCount}
+}
+
+// interval accumulates the segments since the last checkpoint, including the active memtable.
+type interval struct {
+	segmentCount              int
+	changeCount, payloadBytes uint64
+	garbageBytes              uint64 // change entries and replaced values, which expiry will free
+}
+
+// ShouldFlush reports whether a flush is due and none is running.
+func (s *Store) ShouldFlush() bool {
+	if s.runningFlushCount.Load() > 0 {
+		return false
+	}
+	if s.needsCheckpoint.Load() || s.hasExpiredGarbage() {
+		return true
+	}
+	active, limits := &s.active, &s.environment.policy
+	if len(active.sets) == 0 {
+		return false
+	}
+	memoryBytes, unflushed := float64(active.getMemoryBytes()), s.environment.getUnflushedBudget()
+	return memoryBytes >= s.flushJitter*float64(limits.maxMemtableBytes) ||
+		float64(len(active.sets)) >= s.flushJitter*float64(limits.maxMemtableRoots) ||
+		float64(active.ClockMs-active.sets[0].supersededMs) >= s.flushJitter*float64(limits.maxMemtableAgeMs) ||
+		unflushed.isExceeded() && memoryBytes >= 2*s.flushJitter*float64(unflushed.shareBytes)
+}
+
+// hasExpiredGarbage reports whether all history has expired and only a checkpoint is missing to
+// reclaim it.
+func (s *Store) hasExpiredGarbage() bool {
+	return s.interval.garbageBytes >= s.environment.policy.minGarbageBytes && s.active.ClockMs < s.horizonMs.Load()
+}
+
+// isCheckpointDue requires s.mutex.
+func (s *Store) isCheckpointDue() bool {
+	limits := &s.environment.policy
+	return s.needsCheckpoint.Load() || s.hasExpiredGarbage() ||
+		s.interval.changeCount >= limits.maxIntervalChanges || s.interval.segmentCount >= limits.maxIntervalSegments ||
+		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes())
+}
+
+// limitTreeMemory reports the tree's size to the environment. Over budget, it drops clean nodes and
+// requests a checkpoint if too many are dirty. It requires s.mutex.
+func (s *Store) limitTreeMemory() {
+	s.reportTreeBytes()
+	trees := s.environment.getTreeBudget()
+	// An unload visits every loaded node, so it is repeated only after some growth.
+	if !trees.isExceeded() || s.treeBytes <= max(trees.shareBytes, s.unloadedTreeBytes+trees.shareBytes/8) {
+		return
+	}
+	s.unloadTree(trees.shareBytes)
+	if s.treeBytes > trees.shareBytes*7/8 && s.tree.DirtyBytes() > 0 {
+		s.needsCheckpoint.Store(true)
+	}
+}
+
+// unloadTree drops the clean leaves, and the clean internal nodes too if the tree remains large.
+func (s *Store) unloadTree(shareBytes int64) {
+	if s.tree.UnloadLeaves(); int64(s.tree.MemoryBytes()) > shareBytes/2 {
+		s.tree.Unload()
+	}
+	s.reportTreeBytes()
+	s.unloadedTreeBytes = s.treeBytes
+}
+
+func (s *Store) reportTreeBytes() {
+	if treeBytes := int64(s.tree.MemoryBytes()); treeBytes != s.treeBytes {
+		s.environment.treeBytes.Add(treeBytes - s.treeBytes)
+		s.treeBytes = treeBytes
+	}
+}
+
+// throttleWriter waits for this store's running flush while the disk is far behind the writes.
+func (s *Store) throttleWriter() {
+	if s.runningFlushCount.Load() == 0 {
+		return
+	}
+	unflushed := s.environment.getUnflushedBudget()
+	if unflushed.usedBytes > 3*unflushed.limitBytes || s.active.getMemoryBytes() > 2*s.environment.policy.maxMemtableBytes {
+		<-s.lastFlush.written
+	}
+}

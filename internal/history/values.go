@@ -1,0 +1,85 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// A batch with many values in files is split between goroutines, which overlaps cold reads and
+// spreads decompression.
+const (
+	minReadsPerGoroutine = 256
+	maxReadGoroutines    = 4
+)
+
+// valueBatch concatenates values. It reads those in files in locator order, so that each block is
+// read once.
+type valueBatch struct {
+	data      []byte
+	fileReads []valueRead
+	bytesRead int // by additional goroutines
+}
+
+type valueRead struct {
+	locator      tree.Locator
+	offset, size int // in data
+}
+
+func (b *valueBatch) clear() { b.data, b.fileReads = b.data[:0], b.fileReads[:0] }
+
+func (b *valueBatch) reset() {
+	b.clear()
+	b.bytesRead = 0
+}
+
+func (b *valueBatch) reserve(size int) { b.data = slices.Grow(b.data, size) }
+
+func (b *valueBatch) add(r *reader, value valueRef) {
+	offset, size := len(b.data), int(value.size)
+	if size == 0 {
+		return
+	}
+	b.data = slices.Grow(b.data, size)[:offset+size]
+	if !r.copyFromMemory(value.locator, b.data[offset:]) {
+		b.fileReads = append(b.fileReads, valueRead{value.locator, offset, size})
+	}
+}
+
+// read returns the added values, which are valid until clear.
+func (b *valueBatch) read(r *reader) ([]byte, error) {
+	slices.SortFunc(b.fileReads, func(a, b valueRead) int { return cmp.Compare(a.locator, b.locator) })
+	partCount := min(len(b.fileReads)/minReadsPerGoroutine, maxReadGoroutines)
+	if partCount <= 1 {
+		return b.data, b.readPart(r, b.fileReads)
+	}
+	var group sync.WaitGroup
+	var errs [maxReadGoroutines]error
+	var bytesRead [maxReadGoroutines]int
+	for index := range partCount {
+		part := b.fileReads[index*len(b.fileReads)/partCount : (index+1)*len(b.fileReads)/partCount]
+		group.Go(func() {
+			partReader := r.store.acquireReader(r.view)
+			defer partReader.release()
+			errs[index] = b.readPart(partReader, part)
+			bytesRead[index] = partReader.blocks.BytesRead
+		})
+	}
+	group.Wait()
+	for _, count := range bytesRead {
+		b.bytesRead += count
+	}
+	return b.data, errors.Join(errs[:]...)
+}
+
+func (b *valueBatch) readPart(r *reader, reads []valueRead) error {
+	for _, read := range reads {
+		if err := r.readRecord(read.locator, b.data[read.offset:][:read.size]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
