@@ -576,12 +576,10 @@ func (x *MetadataSnapshot) GetConsumers() []*ConsumerRecord {
 
 // MembershipFile is a node's identity and its copy of the state.
 type MembershipFile struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	DiskId uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// True on the disk that bootstraps the metadata group.
-	IsFounder     bool          `protobuf:"varint,3,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
-	State         *ClusterState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskId        uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	State         *ClusterState          `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,13 +626,6 @@ func (x *MembershipFile) GetDiskId() uint64 {
 		return x.DiskId
 	}
 	return 0
-}
-
-func (x *MembershipFile) GetIsFounder() bool {
-	if x != nil {
-		return x.IsFounder
-	}
-	return false
 }
 
 func (x *MembershipFile) GetState() *ClusterState {
@@ -940,7 +931,8 @@ type SyncRequest struct {
 	DiskId        uint64                 `protobuf:"varint,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	ProcessId     uint64                 `protobuf:"varint,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	Report        *NodeReport            `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	Consumers     []*v1.ConsumerReport   `protobuf:"bytes,6,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	Consumers     []*AgedConsumerReport  `protobuf:"bytes,6,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	KnownVersion  uint64                 `protobuf:"varint,7,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,20 +1002,81 @@ func (x *SyncRequest) GetReport() *NodeReport {
 	return nil
 }
 
-func (x *SyncRequest) GetConsumers() []*v1.ConsumerReport {
+func (x *SyncRequest) GetConsumers() []*AgedConsumerReport {
 	if x != nil {
 		return x.Consumers
 	}
 	return nil
 }
 
+func (x *SyncRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
+type AgedConsumerReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Report *v1.ConsumerReport     `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// How long the report waited in the sending node.
+	AgeMs         int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgedConsumerReport) Reset() {
+	*x = AgedConsumerReport{}
+	mi := &file_internal_peerpb_placement_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgedConsumerReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgedConsumerReport) ProtoMessage() {}
+
+func (x *AgedConsumerReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_placement_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgedConsumerReport.ProtoReflect.Descriptor instead.
+func (*AgedConsumerReport) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AgedConsumerReport) GetReport() *v1.ConsumerReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *AgedConsumerReport) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type SyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The records that changed after the report's state_version; unset if there are none.
+	// The records that changed after known_version; unset if there are none.
 	Delta    *ClusterState `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	IsLeader bool          `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	// From a node that is not the leader: the leader if known, and addresses that are not yet registered.
-	Leader        uint32         `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The metadata leader, or 0 if it is unknown.
+	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	// From a node that is not the leader.
 	AddressHints  []*AddressHint `protobuf:"bytes,4,rep,name=address_hints,json=addressHints,proto3" json:"address_hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1031,7 +1084,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1096,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1109,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{15}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SyncResponse) GetDelta() *ClusterState {
@@ -1100,7 +1153,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1165,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1178,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{16}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -1150,21 +1203,22 @@ func (x *AddressHint) GetRecordVersion() uint64 {
 }
 
 type NodeReport struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	StateVersion    uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	HasBootstrapped bool                   `protobuf:"varint,2,opt,name=has_bootstrapped,json=hasBootstrapped,proto3" json:"has_bootstrapped,omitempty"`
-	Replicas        []*ReplicaReport       `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	FreeDiskBytes   uint64                 `protobuf:"varint,4,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
-	TotalDiskBytes  uint64                 `protobuf:"varint,5,opt,name=total_disk_bytes,json=totalDiskBytes,proto3" json:"total_disk_bytes,omitempty"`
-	IsDiskFull      bool                   `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	SubscriberCount uint32                 `protobuf:"varint,7,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version whose placements the node's Raft groups had been given when it reported.
+	StateVersion    uint64           `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	HasBootstrapped bool             `protobuf:"varint,2,opt,name=has_bootstrapped,json=hasBootstrapped,proto3" json:"has_bootstrapped,omitempty"`
+	Replicas        []*ReplicaReport `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	FreeDiskBytes   uint64           `protobuf:"varint,4,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
+	TotalDiskBytes  uint64           `protobuf:"varint,5,opt,name=total_disk_bytes,json=totalDiskBytes,proto3" json:"total_disk_bytes,omitempty"`
+	IsDiskFull      bool             `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	SubscriberCount uint32           `protobuf:"varint,7,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1230,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1243,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{17}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -1260,7 +1314,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1326,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1339,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{18}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1399,13 +1453,11 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"\x10MetadataSnapshot\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\x12>\n" +
-	"\tconsumers\x18\x03 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\"\x97\x01\n" +
+	"\tconsumers\x18\x03 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\"x\n" +
 	"\x0eMembershipFile\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
-	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x1d\n" +
-	"\n" +
-	"is_founder\x18\x03 \x01(\bR\tisFounder\x124\n" +
-	"\x05state\x18\x04 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"D\n" +
+	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x124\n" +
+	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"D\n" +
 	"\n" +
 	"NodeTarget\x12\x1d\n" +
 	"\n" +
@@ -1429,7 +1481,7 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\x04R\tprocessId\"]\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
-	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xfc\x01\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xaa\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12%\n" +
@@ -1437,8 +1489,12 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"\adisk_id\x18\x03 \x01(\x04R\x06diskId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x04 \x01(\x04R\tprocessId\x124\n" +
-	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v1.NodeReportR\x06report\x129\n" +
-	"\tconsumers\x18\x06 \x03(\v2\x1b.rootdiff.v1.ConsumerReportR\tconsumers\"\xbd\x01\n" +
+	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v1.NodeReportR\x06report\x12B\n" +
+	"\tconsumers\x18\x06 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\tconsumers\x12#\n" +
+	"\rknown_version\x18\a \x01(\x04R\fknownVersion\"`\n" +
+	"\x12AgedConsumerReport\x123\n" +
+	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xbd\x01\n" +
 	"\fSyncResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -1488,7 +1544,7 @@ func file_internal_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_peerpb_placement_proto_goTypes = []any{
 	(*ClusterState)(nil),           // 0: rootdiff.peer.v1.ClusterState
 	(*NodeRecord)(nil),             // 1: rootdiff.peer.v1.NodeRecord
@@ -1505,59 +1561,61 @@ var file_internal_peerpb_placement_proto_goTypes = []any{
 	(*JoinRequest)(nil),            // 12: rootdiff.peer.v1.JoinRequest
 	(*JoinResponse)(nil),           // 13: rootdiff.peer.v1.JoinResponse
 	(*SyncRequest)(nil),            // 14: rootdiff.peer.v1.SyncRequest
-	(*SyncResponse)(nil),           // 15: rootdiff.peer.v1.SyncResponse
-	(*AddressHint)(nil),            // 16: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),             // 17: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),          // 18: rootdiff.peer.v1.ReplicaReport
-	(*v1.ClusterConfig)(nil),       // 19: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                // 20: rootdiff.v1.Node
-	(v1.NodeState)(0),              // 21: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),      // 22: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),               // 23: rootdiff.v1.Token
-	(*v1.ConsumerReport)(nil),      // 24: rootdiff.v1.ConsumerReport
-	(*v1.ConfirmDiskResponse)(nil), // 25: rootdiff.v1.ConfirmDiskResponse
+	(*AgedConsumerReport)(nil),     // 15: rootdiff.peer.v1.AgedConsumerReport
+	(*SyncResponse)(nil),           // 16: rootdiff.peer.v1.SyncResponse
+	(*AddressHint)(nil),            // 17: rootdiff.peer.v1.AddressHint
+	(*NodeReport)(nil),             // 18: rootdiff.peer.v1.NodeReport
+	(*ReplicaReport)(nil),          // 19: rootdiff.peer.v1.ReplicaReport
+	(*v1.ClusterConfig)(nil),       // 20: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                // 21: rootdiff.v1.Node
+	(v1.NodeState)(0),              // 22: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),      // 23: rootdiff.v1.ShardPlacement
+	(*v1.Token)(nil),               // 24: rootdiff.v1.Token
+	(*v1.ConsumerReport)(nil),      // 25: rootdiff.v1.ConsumerReport
+	(*v1.ConfirmDiskResponse)(nil), // 26: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_peerpb_placement_proto_depIdxs = []int32{
-	19, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	20, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
 	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
 	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
 	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
-	20, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	21, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	21, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
+	22, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 7: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	22, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	23, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
 	4,  // 9: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	23, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
-	24, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	24, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
+	25, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
 	0,  // 12: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
 	5,  // 13: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
 	0,  // 14: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
 	5,  // 15: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
 	0,  // 16: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	20, // 17: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	21, // 17: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
 	0,  // 18: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	20, // 19: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	17, // 20: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	24, // 21: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 22: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	16, // 23: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	18, // 24: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	10, // 25: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	12, // 26: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	14, // 27: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	9,  // 28: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	9,  // 29: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	11, // 30: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	13, // 31: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	15, // 32: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	17, // 33: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	25, // 34: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	30, // [30:35] is the sub-list for method output_type
-	25, // [25:30] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 19: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	18, // 20: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	15, // 21: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	25, // 22: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 23: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	17, // 24: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	19, // 25: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	10, // 26: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	12, // 27: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	14, // 28: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	9,  // 29: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	9,  // 30: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	11, // 31: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	13, // 32: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	16, // 33: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	18, // 34: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	26, // 35: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	31, // [31:36] is the sub-list for method output_type
+	26, // [26:31] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_placement_proto_init() }
@@ -1571,7 +1629,7 @@ func file_internal_peerpb_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_placement_proto_rawDesc), len(file_internal_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

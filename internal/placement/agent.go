@@ -1,53 +1,216 @@
-// Package placement keeps cluster membership and the shard map.
 package placement
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
-// Agent is one node's part of placement.
-type Agent struct{}
+// view is an immutable state with what is derived from it.
+type view struct {
+	state    *peerpb.ClusterState // nil until the node has an identity.
+	topology *rootdiffv1.Topology
+	tokens   tokenIndex
+	// superseded is closed when a newer view is published.
+	superseded chan struct{}
+}
+
+// Agent is one node's part of placement. It is safe for concurrent use.
+type Agent struct {
+	config    Config
+	directory directory
+	processID uint64
+	// pool carries the calls to the metadata leader. It is private because silent connections are reset.
+	pool      *rpc.Pool
+	ctx       context.Context
+	cancel    context.CancelFunc
+	fatalOnce sync.Once
+
+	// identityMutex serialises joining and founding. identity is stored before the first view with a state.
+	identityMutex sync.Mutex
+	identity      atomic.Pointer[Identity]
+	isFounding    atomic.Bool
+
+	view   atomic.Pointer[view]
+	host   atomic.Pointer[multiraft.Host] // nil before Start.
+	leader atomic.Pointer[leader]         // Set while this node leads the metadata group.
+	// leaderID is the metadata leader that answered the last Sync, or 0.
+	leaderID       atomic.Uint32
+	lastSyncedAt   atomic.Pointer[time.Time]
+	hostVersion    atomic.Uint64 // The last state version that was handed to the host.
+	isBootstrapped atomic.Bool
+	rates          rateTracker
+
+	// mutex guards the fields below, the publication of views, and additions to workers.
+	mutex           sync.Mutex
+	workers         sync.WaitGroup
+	addressHints    map[uint32]*peerpb.AddressHint
+	consumerReports map[consumerKey]queuedReport
+}
 
 // NewAgent loads the identity and the local copy of the metadata, if there are any.
-func NewAgent(Config) (*Agent, error) { return nil, errors.ErrUnsupported }
-
-// Register adds the Admin and Placement services.
-func (a *Agent) Register(grpc.ServiceRegistrar) {}
-
-// AwaitIdentity returns the stored identity, or blocks until the node has joined or founded a cluster.
-func (a *Agent) AwaitIdentity(context.Context) (Identity, error) {
-	return Identity{}, errors.ErrUnsupported
+func NewAgent(config Config) (*Agent, error) {
+	a := &Agent{
+		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(),
+		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{},
+	}
+	if err := a.directory.create(); err != nil {
+		return nil, err
+	}
+	membership, err := a.directory.readMembership()
+	if err != nil {
+		return nil, fmt.Errorf("the node's identity is unreadable; empty the data directory to rejoin and rebuild: %w", err)
+	}
+	a.pool = rpc.NewPool(config.DialOptions...)
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.view.Store(&view{superseded: make(chan struct{})})
+	a.lastSyncedAt.Store(new(time.Now()))
+	if membership != nil {
+		a.adoptMembership(membership)
+	}
+	return a, nil
 }
 
-// WrapMachineFactory returns a factory that handles MetadataGroup and passes other groups to shards.
-func (a *Agent) WrapMachineFactory(shards multiraft.MachineFactory) multiraft.MachineFactory {
-	return shards
+// Register adds the Admin and Placement services. They may be called before the node has an identity.
+func (a *Agent) Register(server grpc.ServiceRegistrar) {
+	rootdiffv1.RegisterAdminServer(server, adminService{agent: a})
+	peerpb.RegisterPlacementServer(server, peerService{agent: a})
 }
 
-// Start starts the heartbeat and hands placements to host.
-func (a *Agent) Start(*multiraft.Host) error { return errors.ErrUnsupported }
+// Start hands placements to host, now and whenever they change, and starts the heartbeat.
+func (a *Agent) Start(host *multiraft.Host) error {
+	state := a.getState()
+	if state.Version == foundingVersion {
+		if err := host.BootstrapGroups(map[multiraft.GroupID][]multiraft.NodeID{multiraft.MetadataGroup: state.Metadata.Placement.NodeIds}); err != nil {
+			return fmt.Errorf("bootstrap the metadata group: %w", err)
+		}
+	}
+	a.host.Store(host)
+	a.startWorker(a.runApplyLoop)
+	a.startWorker(a.runSyncLoop)
+	return nil
+}
 
-// GetTopology returns nil until the shard map exists.
-func (a *Agent) GetTopology() *rootdiffv1.Topology { return nil }
+// Close stops the agent and ends the calls that wait in it.
+func (a *Agent) Close() {
+	a.mutex.Lock()
+	a.cancel()
+	a.mutex.Unlock()
+	a.workers.Wait()
+	a.pool.Close()
+}
 
-// ResolveAddress returns a node's gRPC address.
-func (a *Agent) ResolveAddress(nodeID uint32) (address string, found bool) { return "", false }
+// GetTopology returns the immutable topology without locking, or nil until the shard map exists.
+func (a *Agent) GetTopology() *rootdiffv1.Topology { return a.view.Load().topology }
 
-// LookupToken returns the principal of a token's secret.
-func (a *Agent) LookupToken(secret string) (auth.Principal, bool) { return auth.Principal{}, false }
+// ResolveAddress returns the gRPC address of a member.
+func (a *Agent) ResolveAddress(nodeID uint32) (address string, found bool) {
+	record := getNode(a.getState(), nodeID)
+	if record == nil || record.State == nodeRemoved {
+		return "", false
+	}
+	if nodeID == a.identity.Load().NodeID {
+		return a.config.GRPCAddress, true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if hint := a.addressHints[nodeID]; hint != nil && hint.RecordVersion >= record.Version {
+		return hint.GrpcAddress, true
+	}
+	return record.Node.GrpcAddress, true
+}
 
-// ReportConsumer queues a report for the metadata leader.
-func (a *Agent) ReportConsumer(*rootdiffv1.ConsumerReport) error { return errors.ErrUnsupported }
+// Stats returns the agent's gauges.
+func (a *Agent) Stats() Stats {
+	stats := Stats{TopologyVersion: a.GetTopology().GetVersion(), SyncAge: time.Since(*a.lastSyncedAt.Load())}
+	if l := a.leader.Load(); l != nil {
+		l.addStats(&stats)
+	}
+	return stats
+}
 
-// Stats returns gauges.
-func (a *Agent) Stats() Stats { return Stats{} }
+func (a *Agent) getState() *peerpb.ClusterState { return a.view.Load().state }
 
-// Close stops the agent. Call it before closing the host.
-func (a *Agent) Close() {}
+// getMemberState returns the state, or unavailable if the node has no identity.
+func (a *Agent) getMemberState() (*peerpb.ClusterState, error) {
+	if state := a.getState(); state != nil {
+		return state, nil
+	}
+	return nil, apierror.New(apierror.Unavailable, `node %s belongs to no cluster yet: run "rootdiff cluster init", or start it with --join`, a.config.GRPCAddress)
+}
+
+// publishState makes state the current one, unless it is nil or not newer.
+func (a *Agent) publishState(state *peerpb.ClusterState) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	old := a.view.Load()
+	if state.GetVersion() <= old.state.GetVersion() {
+		return
+	}
+	next := &view{state: state, topology: buildTopology(state), tokens: old.tokens, superseded: make(chan struct{})}
+	if state.Tokens.GetVersion() != old.state.GetTokens().GetVersion() {
+		next.tokens = buildTokenIndex(state.Tokens)
+	}
+	a.view.Store(next)
+	close(old.superseded)
+}
+
+// startWorker runs work in a goroutine that Close waits for, unless the agent is closed.
+func (a *Agent) startWorker(work func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.ctx.Err() == nil {
+		a.workers.Go(work)
+	}
+}
+
+func (a *Agent) reportFatal(err error) { a.fatalOnce.Do(func() { a.config.OnFatal(err) }) }
+
+// describeSelf returns this node as it should be registered.
+func (a *Agent) describeSelf(id uint32) *rootdiffv1.Node {
+	return &rootdiffv1.Node{Id: id, GrpcAddress: a.config.GRPCAddress, HttpAddress: a.config.HTTPAddress, Zone: a.config.Zone}
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// callOnce makes one call to the Placement service at address, on a connection that it then closes.
+func callOnce[Response any](ctx context.Context, a *Agent, address string, timeout time.Duration, method string, request any) (*Response, error) {
+	pool := rpc.NewPool(a.config.DialOptions...)
+	defer pool.Close()
+	return call[Response](ctx, pool, address, timeout, method, request)
+}
+
+// call makes one unary call and returns any error as an *apierror.Error.
+func call[Response any](ctx context.Context, pool *rpc.Pool, address string, timeout time.Duration, method string, request any) (*Response, error) {
+	connection, err := pool.Get(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response := new(Response)
+	if err := connection.Invoke(ctx, method, request, response); err != nil {
+		return nil, apierror.Convert(err)
+	}
+	return response, nil
+}

@@ -1,0 +1,103 @@
+// Package planner decides where replicas, leaders, metadata voters and relays belong. It is pure: no
+// I/O, no clock, and the same input gives the same output.
+//
+// The planner only edits the desired nodes of a group. The group's Raft leader carries out a change by
+// adding before it removes, so a wrong or outdated plan costs work but never data.
+package planner
+
+import "slices"
+
+// Health is what the metadata leader knows about a node.
+type Health int
+
+const (
+	// Unknown nodes have not reported to a new metadata leader yet. They neither gain nor lose a role.
+	Unknown Health = iota
+	// Live nodes have reported recently.
+	Live
+	// Down nodes have been silent for less than the repair grace period.
+	Down
+	// Dead nodes have been silent for longer.
+	Dead
+)
+
+// Node is a member of the cluster.
+type Node struct {
+	ID         uint32
+	Zone       string
+	Health     Health
+	IsDraining bool
+	// IsDiskLow keeps new replicas away; IsDiskFull also moves leaders away.
+	IsDiskLow, IsDiskFull bool
+}
+
+func (n *Node) canLead() bool { return n.Health == Live && !n.IsDraining && !n.IsDiskFull }
+
+func (n *Node) canReceive() bool { return n.canLead() && !n.IsDiskLow }
+
+// Report is a group's configuration according to its leader.
+type Report struct {
+	Leader                     uint32
+	Voters, Learners, CaughtUp []uint32
+	// IsCurrent is true if the leader knew the group's present desired nodes when it reported.
+	IsCurrent bool
+}
+
+// Group is the placement of one Raft group. The planner replaces its slices and never modifies them.
+type Group struct {
+	// Nodes should host the group; the first is the preferred leader.
+	Nodes []uint32
+	// Leaving may still host it. It is empty unless a move is in progress.
+	Leaving []uint32
+	// Report is nil if the group has no known leader.
+	Report *Report
+	// Writes per second. Leaders follow the recent rate; replicas, which are costly to move, the sustained one.
+	WriteRate, SustainedWriteRate float64
+}
+
+// canChange reports whether the group has a quorum that can carry out a change.
+func (g *Group) canChange() bool {
+	return g.Report != nil && g.Report.IsCurrent && len(g.Report.CaughtUp) > len(g.Report.Voters)/2
+}
+
+// isSettled reports whether the group's members are exactly the desired nodes.
+func (g *Group) isSettled() bool {
+	return g.canChange() && len(g.Leaving) == 0 && len(g.Report.Learners) == 0 &&
+		len(g.Report.Voters) == len(g.Nodes) && len(subtract(g.Nodes, g.Report.Voters)) == 0
+}
+
+// setNodes changes the desired nodes. The group takes no further change until its leader has reported again.
+func (g *Group) setNodes(nodes []uint32) {
+	g.Leaving = subtract(slices.Concat(g.Leaving, g.Nodes), nodes)
+	g.Nodes = nodes
+	if g.Report != nil {
+		report := *g.Report
+		report.IsCurrent = false
+		g.Report = &report
+	}
+}
+
+// Cluster is the planner's input and output.
+type Cluster struct {
+	// Nodes includes every node in the Nodes of a group.
+	Nodes           []Node
+	Shards          []Group
+	Metadata        Group
+	Relays          []uint32
+	SubscriberCount int
+}
+
+// subtract returns the distinct elements of ids that are not in excluded, in their order.
+func subtract(ids, excluded []uint32) []uint32 {
+	var result []uint32
+	for _, id := range ids {
+		if !slices.Contains(excluded, id) && !slices.Contains(result, id) {
+			result = append(result, id)
+		}
+	}
+	return result
+}
+
+func without(ids []uint32, id uint32) []uint32 { return subtract(ids, []uint32{id}) }
+
+func moveToFront(ids []uint32, id uint32) []uint32 { return append([]uint32{id}, without(ids, id)...) }

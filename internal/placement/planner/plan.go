@@ -1,0 +1,198 @@
+package planner
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
+
+// nodeLoad is a node with the weight of what the plan so far assigns to it.
+type nodeLoad struct {
+	Node
+	replicaLoad, leaderLoad float64
+	incomingMoveCount       int
+}
+
+// plan is the working state of one call.
+type plan struct {
+	*Cluster
+	nodesByID map[uint32]*nodeLoad
+	// receivers are the nodes that can take a replica, in ascending order of replicaLoad.
+	receivers                     []*nodeLoad
+	receiverZoneCount             int
+	replicaWeights, leaderWeights []float64
+	moveCount                     int
+}
+
+func newPlan(cluster *Cluster) *plan {
+	p := &plan{Cluster: cluster, nodesByID: make(map[uint32]*nodeLoad, len(cluster.Nodes))}
+	zones := map[string]bool{}
+	loads := make([]nodeLoad, len(cluster.Nodes))
+	for index, node := range cluster.Nodes {
+		loads[index].Node = node
+		p.nodesByID[node.ID] = &loads[index]
+		if node.canReceive() {
+			p.receivers = append(p.receivers, &loads[index])
+			zones[node.Zone] = true
+		}
+	}
+	p.receiverZoneCount = len(zones)
+	p.replicaWeights = computeWeights(cluster.Shards, func(g *Group) float64 { return g.SustainedWriteRate })
+	p.leaderWeights = computeWeights(cluster.Shards, func(g *Group) float64 { return g.WriteRate })
+	for shard := range cluster.Shards {
+		p.addLoad(shard, 1)
+	}
+	p.sortReceivers()
+	return p
+}
+
+// Plan makes one round of changes to cluster, the most urgent first.
+func Plan(cluster *Cluster) {
+	p := newPlan(cluster)
+	p.updateLeaving(&cluster.Metadata)
+	for shard := range cluster.Shards {
+		p.updateLeaving(&cluster.Shards[shard])
+	}
+	p.planMetadata()
+	p.countMoves()
+	p.evictReplicas(func(n *nodeLoad) bool { return n.Health == Dead })
+	p.evictReplicas(func(n *nodeLoad) bool { return n.IsDraining })
+	p.spreadZones()
+	p.balanceReplicas()
+	p.evictLeaders()
+	p.balanceLeaders(maxLeaderChangesPerRound, leaderHysteresis)
+	p.planRelays()
+}
+
+// PlaceShards returns the initial nodes of each shard. nodes must hold at least replicaCount live nodes.
+func PlaceShards(nodes []Node, shardCount, replicaCount int) [][]uint32 {
+	p := newPlan(&Cluster{Nodes: nodes, Shards: make([]Group, shardCount)})
+	// Equally loaded nodes are taken in random order, so that a node's shards have many different
+	// peers to take over their leadership.
+	random := rand.New(rand.NewPCG(uint64(shardCount), uint64(len(nodes))))
+	for shard := range p.Shards {
+		random.Shuffle(len(p.receivers), func(i, j int) { p.receivers[i], p.receivers[j] = p.receivers[j], p.receivers[i] })
+		p.sortReceivers()
+		var chosen []uint32
+		for range replicaCount {
+			chosen = append(chosen, p.findReceiver(chosen).ID)
+		}
+		slices.SortStableFunc(chosen, p.compareLeaderLoad)
+		p.Shards[shard] = Group{Nodes: chosen, Report: &Report{Voters: chosen, CaughtUp: chosen, IsCurrent: true}}
+		p.addLoad(shard, 1)
+	}
+	p.balanceLeaders(shardCount, 0)
+	placements := make([][]uint32, shardCount)
+	for shard := range placements {
+		placements[shard] = p.Shards[shard].Nodes
+	}
+	return placements
+}
+
+const (
+	// A shard weighs 1, plus its write rate in excess of hotFactor times the mean rate, in units of the
+	// mean rate. Ordinary variation between shards therefore moves nothing.
+	hotFactor = 3
+	// minimumMeanRate keeps a trickle of writes in an idle cluster from counting as hot.
+	minimumMeanRate = 100
+)
+
+func computeWeights(shards []Group, getRate func(*Group) float64) []float64 {
+	totalRate := 0.0
+	for shard := range shards {
+		totalRate += getRate(&shards[shard])
+	}
+	meanRate := max(totalRate/float64(max(len(shards), 1)), minimumMeanRate)
+	weights := make([]float64, len(shards))
+	for shard := range shards {
+		weights[shard] = 1 + max(getRate(&shards[shard])/meanRate-hotFactor, 0)
+	}
+	return weights
+}
+
+// addLoad adds (sign 1) or subtracts (sign -1) a shard's weight on its desired nodes.
+func (p *plan) addLoad(shard int, sign float64) {
+	for index, id := range p.Shards[shard].Nodes {
+		p.nodesByID[id].replicaLoad += sign * p.replicaWeights[shard]
+		if index == 0 {
+			p.nodesByID[id].leaderLoad += sign * p.leaderWeights[shard]
+		}
+	}
+}
+
+func (p *plan) setShardNodes(shard int, nodes []uint32) {
+	p.addLoad(shard, -1)
+	p.Shards[shard].setNodes(nodes)
+	p.addLoad(shard, 1)
+}
+
+func (p *plan) sortReceivers() {
+	slices.SortStableFunc(p.receivers, func(a, b *nodeLoad) int { return cmp.Compare(a.replicaLoad, b.replicaLoad) })
+}
+
+func (p *plan) compareLeaderLoad(a, b uint32) int {
+	return cmp.Compare(p.nodesByID[a].leaderLoad, p.nodesByID[b].leaderLoad)
+}
+
+// countInZone returns how many of ids are in zone.
+func (p *plan) countInZone(ids []uint32, zone string) (count int) {
+	for _, id := range ids {
+		if p.nodesByID[id].Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// findReceiver returns the best node to add to members: in the zone that has the fewest of them, and
+// then the least loaded. It returns nil if there is none.
+func (p *plan) findReceiver(members []uint32) *nodeLoad {
+	var best *nodeLoad
+	bestCount := len(members) + 1
+	lowestPossibleCount := 0
+	if p.receiverZoneCount == 1 {
+		lowestPossibleCount = p.countInZone(members, p.receivers[0].Zone)
+	}
+	for _, node := range p.receivers {
+		if count := p.countInZone(members, node.Zone); count < bestCount && !slices.Contains(members, node.ID) {
+			if best, bestCount = node, count; count == lowestPossibleCount {
+				break
+			}
+		}
+	}
+	return best
+}
+
+// findZoneImprovement returns a member in a crowded zone and a replacement in an emptier one.
+func (p *plan) findZoneImprovement(members []uint32) (source uint32, target *nodeLoad) {
+	countPeers := func(id uint32) int { return p.countInZone(members, p.nodesByID[id].Zone) }
+	source = slices.MaxFunc(members, func(a, b uint32) int {
+		return cmp.Or(cmp.Compare(countPeers(a), countPeers(b)), cmp.Compare(p.nodesByID[a].replicaLoad, p.nodesByID[b].replicaLoad))
+	})
+	if countPeers(source) == 1 || p.receiverZoneCount == 1 {
+		return 0, nil
+	}
+	if target = p.findReceiver(members); target == nil || p.countInZone(members, target.Zone)+1 >= countPeers(source) {
+		return 0, nil
+	}
+	return source, target
+}
+
+// isHealthy reports whether the group is settled and every replica is live and current.
+func (p *plan) isHealthy(group *Group) bool {
+	return group.isSettled() && !slices.ContainsFunc(group.Nodes, func(id uint32) bool {
+		return p.nodesByID[id].Health != Live || !slices.Contains(group.Report.CaughtUp, id)
+	})
+}
+
+// updateLeaving sets Leaving to the members that the leader still has beyond the desired nodes.
+func (p *plan) updateLeaving(group *Group) {
+	if group.Report == nil || !group.Report.IsCurrent {
+		return
+	}
+	leaving := slices.DeleteFunc(subtract(slices.Concat(group.Report.Voters, group.Report.Learners), group.Nodes),
+		func(id uint32) bool { return p.nodesByID[id] == nil })
+	if len(leaving) != len(group.Leaving) || len(subtract(leaving, group.Leaving)) > 0 {
+		group.Leaving = leaving
+	}
+}

@@ -1,0 +1,129 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+)
+
+// CountMetadataVoters returns how many voters the metadata group should have.
+func CountMetadataVoters(activeNodeCount int) int {
+	switch {
+	case activeNodeCount >= 5:
+		return 5
+	case activeNodeCount >= 3:
+		return 3
+	}
+	return 1
+}
+
+// planMetadata makes at most one change to the metadata group. Its present leader stays the preferred
+// one, because a new leader must first learn the state of every node.
+func (p *plan) planMetadata() {
+	group := &p.Metadata
+	if !group.canChange() {
+		return
+	}
+	nodes := p.chooseMetadataVoters()
+	if leader := p.nodesByID[group.Report.Leader]; slices.Contains(nodes, group.Report.Leader) && leader.canLead() {
+		nodes = moveToFront(nodes, leader.ID)
+	} else if !p.nodesByID[nodes[0]].canLead() {
+		if candidate := p.findLeaderCandidate(&Group{Nodes: nodes, Report: group.Report}); candidate != nil {
+			nodes = moveToFront(nodes, candidate.ID)
+		}
+	}
+	if !slices.Equal(nodes, group.Nodes) {
+		group.setNodes(nodes)
+	}
+}
+
+func (p *plan) chooseMetadataVoters() []uint32 {
+	group := &p.Metadata
+	activeNodeCount := 0
+	for _, node := range p.Nodes {
+		if !node.IsDraining {
+			activeNodeCount++
+		}
+	}
+	voterCount := CountMetadataVoters(activeNodeCount)
+	if len(group.Nodes) > voterCount && group.isSettled() {
+		return p.dropMetadataVoter()
+	}
+	if source, target := p.findEviction(group, func(n *nodeLoad) bool { return n.Health == Dead || n.IsDraining }); target != nil {
+		return append(without(group.Nodes, source), target.ID)
+	}
+	if !group.isSettled() {
+		return group.Nodes
+	}
+	grown := slices.Clone(group.Nodes)
+	for len(grown) < voterCount {
+		target := p.findReceiver(grown)
+		if target == nil {
+			break
+		}
+		grown = append(grown, target.ID)
+	}
+	// An even number of voters tolerates no more failures than one fewer.
+	if oddCount := len(grown) - 1 + len(grown)%2; oddCount > len(group.Nodes) {
+		return grown[:oddCount]
+	}
+	if source, target := p.findZoneImprovement(group.Nodes); target != nil && p.isHealthy(group) {
+		return append(without(group.Nodes, source), target.ID)
+	}
+	return group.Nodes
+}
+
+// dropMetadataVoter removes the least useful voter. Voters that are not caught up go first, so the
+// remainder always has a quorum.
+func (p *plan) dropMetadataVoter() []uint32 {
+	group := &p.Metadata
+	getRank := func(id uint32) int {
+		node := p.nodesByID[id]
+		switch {
+		case !slices.Contains(group.Report.CaughtUp, id):
+			return len(group.Nodes) + 2
+		case node.IsDraining:
+			return len(group.Nodes) + 1
+		case id == group.Report.Leader:
+			return 0
+		}
+		return p.countInZone(group.Nodes, node.Zone)
+	}
+	return without(group.Nodes, slices.MaxFunc(group.Nodes, func(a, b uint32) int { return cmp.Compare(getRank(a), getRank(b)) }))
+}
+
+const (
+	minimumRelayCount   = 8
+	subscribersPerRelay = 400
+)
+
+// planRelays keeps the relays that work and fills up with lightly loaded nodes, spread over zones.
+func (p *plan) planRelays() {
+	relayCount := max(minimumRelayCount, (p.SubscriberCount+subscribersPerRelay-1)/subscribersPerRelay)
+	var relays []uint32
+	hasUnknown := slices.ContainsFunc(p.Nodes, func(n Node) bool { return n.Health == Unknown })
+	for _, id := range p.Relays {
+		if node := p.nodesByID[id]; node != nil && !node.IsDraining && (node.Health == Live || node.Health == Unknown) {
+			relays = append(relays, id)
+		}
+	}
+	// Subscribers come and go, and the count is incomplete until every node has reported.
+	if !hasUnknown && len(relays) > 2*relayCount {
+		relays = relays[:relayCount]
+	}
+	for len(relays) < relayCount {
+		target := p.findReceiver(relays)
+		if target == nil {
+			break
+		}
+		relays = append(relays, target.ID)
+	}
+	if len(relays) == 0 {
+		return
+	}
+	if !hasUnknown {
+		if source, target := p.findZoneImprovement(relays); target != nil {
+			relays = append(without(relays, source), target.ID)
+		}
+	}
+	p.Relays = relays
+}
