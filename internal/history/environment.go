@@ -92,12 +92,14 @@ type EnvironmentStats struct {
 }
 
 // NewEnvironment starts an Environment. The caller must Close it.
-func NewEnvironment(config Config) *Environment {
+func NewEnvironment(config Config) *Environment { return newEnvironment(config, defaultPolicy) }
+
+func newEnvironment(config Config, limits policy) *Environment {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	environment := &Environment{
 		config: config,
-		policy: defaultPolicy,
+		policy: limits,
 		files:  segment.NewFileCache(config.FS, cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles), maxBlockTableBytes),
 		cache: otter.Must(&otter.Options[cacheKey, cacheEntry]{
 			MaximumWeight: uint64(cmp.Or(config.CacheBytes, defaultCacheBytes)),

@@ -1,0 +1,168 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// TestEveryDiffEqualsModel runs random histories with flushes, checkpoints, crashes, expiry,
+// compaction and transfers, and compares every read with a brute-force model.
+func TestEveryDiffEqualsModel(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			config := Config{FS: vfs.NewCrashableMem()}
+			if seed%2 == 1 {
+				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, 8<<10, 2
+			}
+			h := newHarness(t, seed, config, smallPolicy)
+			var compactionCount uint64
+			for range 500 {
+				previousCount, environment := h.environment.Stats().CompactionCount, h.environment
+				h.runRandomStep()
+				compactionCount += environment.Stats().CompactionCount - previousCount
+				h.checkRandomReads()
+			}
+			h.checkRetainedRoots()
+			require.NotZero(t, compactionCount)
+		})
+	}
+}
+
+func (h *harness) runRandomStep() {
+	switch choice := h.random.IntN(100); {
+	case choice < 58:
+		h.writeRandomKeys(h.random.IntN(40))
+		h.checkGet(h.drawKey())
+		if h.publish(); h.store.ShouldFlush() {
+			h.flush()
+		}
+	case choice < 61:
+		h.revertTo(h.roots[h.random.IntN(len(h.roots))])
+	case choice < 80:
+		h.flush()
+	case choice < 85:
+		releaseMemtables(h.store)
+	case choice < 94:
+		h.expireBefore(max(0, len(h.roots)-1-h.random.IntN(120)))
+		require.NoError(h.t, h.store.compact())
+	case choice < 98:
+		h.crashDuringBackgroundWork()
+	default:
+		h.transfer()
+	}
+}
+
+func (h *harness) revertTo(target modelRoot) {
+	for _, key := range slices.Sorted(maps.Keys(h.contents)) {
+		h.delete(key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(target.contents)) {
+		h.put(key, target.contents[key])
+	}
+	require.Equal(h.t, target.Hash, h.publish().Hash)
+}
+
+func (h *harness) crashDuringBackgroundWork() {
+	done := make(chan error, 1)
+	go func() { done <- h.store.compact() }()
+	flushed := h.startFlush()
+	crashed := h.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(h.t, <-flushed)
+	require.NoError(h.t, <-done)
+	h.restart(crashed)
+}
+
+func (h *harness) transfer() {
+	var exported bytes.Buffer
+	state, err := h.store.Export(&exported)
+	require.NoError(h.t, err)
+	if h.durableCount > 1 {
+		require.Equal(h.t, fmt.Sprint(h.durableCount), string(state))
+	}
+	target := vfs.NewCrashableMem()
+	receiver := NewEnvironment(Config{FS: target})
+	require.NoError(h.t, receiver.Import(testDirectory, &exported))
+	require.NoError(h.t, receiver.Close())
+	require.Zero(h.t, exported.Len())
+	h.restart(target.CrashClone(vfs.CrashCloneCfg{}))
+}
+
+func (h *harness) checkGet(key string) {
+	expected, exists := h.contents[key]
+	value, valueHash, found, err := h.store.Get([]byte(key))
+	require.NoError(h.t, err)
+	require.Equal(h.t, exists, found)
+	require.Equal(h.t, expected, string(value))
+	lookupHash, found, err := h.store.Lookup([]byte(key))
+	require.NoError(h.t, err)
+	require.Equal(h.t, exists, found)
+	if exists {
+		require.Equal(h.t, tree.HashValue(value), valueHash)
+		require.Equal(h.t, valueHash, lookupHash)
+	}
+
+	root, value, found, proof, err := h.store.GetWithProof([]byte(key))
+	require.NoError(h.t, err)
+	expected, exists = h.getLatest().contents[key]
+	require.Equal(h.t, h.getLatest().Root, root)
+	require.Equal(h.t, exists, found)
+	require.Equal(h.t, expected, string(value))
+	_, isProven, err := tree.VerifyProof(root.Hash, []byte(key), proof)
+	require.NoError(h.t, err)
+	require.Equal(h.t, exists, isProven)
+}
+
+func (h *harness) checkRandomReads() {
+	h.checkGet(h.drawKey())
+	// The range includes two expired roots, if there are any.
+	oldestIndex := max(0, sort.Search(len(h.roots), h.isRetained)-2)
+	fromIndex := oldestIndex + h.random.IntN(len(h.roots)-oldestIndex)
+	toIndex := min(fromIndex+h.random.IntN(2*(len(h.roots)-fromIndex)), len(h.roots)-1)
+	if h.random.IntN(6) == 0 {
+		h.checkDiff(-1, toIndex, drawRequest(h.random))
+	} else {
+		h.checkDiff(fromIndex, toIndex, drawRequest(h.random))
+	}
+
+	latestIndex := toIndex
+	for h.roots[latestIndex].Hash != h.roots[fromIndex].Hash {
+		latestIndex--
+	}
+	root, err := h.store.FindRoot(h.roots[fromIndex].Hash, h.roots[toIndex].Position)
+	if h.isRetained(latestIndex) {
+		require.NoError(h.t, err)
+		require.Equal(h.t, h.roots[latestIndex].Root, root)
+	} else {
+		require.ErrorIs(h.t, err, ErrRootNotRetained)
+	}
+	require.Equal(h.t, len(h.roots) > 1 && h.isRetained(len(h.roots)-2), h.store.HasSupersededRoots())
+	require.EqualValues(h.t, len(h.contents), h.store.Stats().KeyCount)
+}
+
+// TestLongRangesInOneSegment covers merged blocks in memory, and many versions per key on disk.
+func TestLongRangesInOneSegment(t *testing.T) {
+	h := newHarness(t, 1, Config{FS: vfs.NewMem()}, defaultPolicy)
+	h.keyCount = 200
+	for range 700 {
+		h.writeRandomKeys(h.random.IntN(4))
+		h.publish()
+	}
+	for range 2 {
+		for range 100 {
+			toIndex := h.random.IntN(len(h.roots))
+			h.checkDiff(h.random.IntN(toIndex+2)-1, toIndex, drawRequest(h.random))
+		}
+		h.flush()
+		releaseMemtables(h.store)
+	}
+}
