@@ -10,8 +10,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// entryOverheadBytes is an upper bound on an entry's protobuf size without its data.
-const entryOverheadBytes = 30
+const (
+	// entryOverheadBytes is an upper bound on an entry's protobuf size without its data.
+	entryOverheadBytes = 30
+	// indexLimit keeps index arithmetic from overflowing.
+	indexLimit uint64 = 1 << 62
+)
 
 // entryLocation is the pointer-free index element of one entry.
 type entryLocation struct {
@@ -192,6 +196,9 @@ func (group *Group) applyRecord(change *record, dataPosition int64) error {
 		return nil
 	}
 
+	if change.index >= indexLimit || change.extra >= indexLimit {
+		return fmt.Errorf("expected values below %d, actual index %d and extra field %d", indexLimit, change.index, change.extra)
+	}
 	group.version++
 	switch change.kind {
 	case kindEntry:

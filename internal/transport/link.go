@@ -14,7 +14,7 @@ const (
 	// Timeouts count ticks that this process observed, so its own pauses are not
 	// attributed to the peer.
 	tickInterval = 100 * time.Millisecond
-	// backoffDecayTicks without a stall halve a raised acknowledgement timeout.
+	// backoffDecayTicks in which the base timeout sufficed halve a raised timeout.
 	backoffDecayTicks = 100
 	// minSessionLifetime paces the redialling of a peer that breaks every stream.
 	minSessionLifetime = 50 * time.Millisecond
@@ -28,7 +28,7 @@ var classLimits = [classCount]struct {
 	backoffShift uint
 }{
 	Control: {queueBytes: 4 << 20, backoffShift: 2},
-	Bulk:    {queueBytes: 32 << 20, backoffShift: 7},
+	Bulk:    {queueBytes: 64 << 20, backoffShift: 7},
 }
 
 // messageQueue holds concatenated messages.
@@ -219,8 +219,8 @@ func (l *link) run() {
 // when the link has stopped.
 func (s *supervisor) watchSession() bool {
 	session, config := s.current, &s.transport.config
-	stalledTicks := 0
-	for tickCount := 1; ; tickCount++ {
+	stalledTicks, healthyTicks := 0, 0
+	for {
 		select {
 		case <-session.ctx.Done():
 			s.dropSession(context.Cause(session.ctx))
@@ -231,15 +231,18 @@ func (s *supervisor) watchSession() bool {
 		if s.stopIfIdle(config.IdleTimeout) {
 			return false
 		}
-		if tickCount%backoffDecayTicks == 0 && s.backoffShift > 0 {
-			s.backoffShift--
-		}
 		timeoutTicks, waiting := session.checkProgress()
 		if stalledTicks++; !waiting {
 			stalledTicks = 0
-		} else if stalledTicks > timeoutTicks<<s.backoffShift {
+		}
+		if stalledTicks > timeoutTicks<<s.backoffShift {
 			s.transport.counters.stalledStreams.Add(1)
 			return true
+		}
+		if healthyTicks++; stalledTicks > timeoutTicks {
+			healthyTicks = 0
+		} else if healthyTicks%backoffDecayTicks == 0 && s.backoffShift > 0 {
+			s.backoffShift--
 		}
 	}
 }
