@@ -161,5 +161,6 @@ func (l *leader) setConfig(ctx context.Context, request *rootdiffv1.SetConfigReq
 	if err != nil {
 		return nil, err
 	}
+	l.awaitDistribution(ctx)
 	return l.agent.getState().Config, nil
 }

@@ -82,6 +82,9 @@ func NewAgent(config Config) (*Agent, error) {
 	return a, nil
 }
 
+// HasIdentity reports whether the node belongs to a cluster.
+func (a *Agent) HasIdentity() bool { return a.getState() != nil }
+
 // Register adds the Admin and Placement services. They may be called before the node has an identity.
 func (a *Agent) Register(server grpc.ServiceRegistrar) {
 	rootdiffv1.RegisterAdminServer(server, adminService{agent: a})
@@ -191,6 +194,16 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// shortenDeadline returns a context that ends after limit, and early enough to leave the caller of ctx
+// time to receive a partial result or the reason for a timeout.
+func shortenDeadline(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, found := ctx.Deadline(); found {
+		remaining := time.Until(deadline)
+		limit = min(limit, remaining-min(remaining/4, time.Second))
+	}
+	return context.WithTimeout(ctx, limit)
 }
 
 // callOnce makes one call to the Placement service at address, on a connection that it then closes.

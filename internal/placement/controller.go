@@ -21,6 +21,8 @@ const (
 type heartbeat struct {
 	report     *peerpb.NodeReport
 	receivedAt time.Time
+	// knownVersion is the state that the node had published.
+	knownVersion uint64
 	// isDisconnected is set when the node's call broke off, which a killed process causes at once.
 	isDisconnected bool
 }

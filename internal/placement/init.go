@@ -27,9 +27,9 @@ const (
 )
 
 const (
-	minimumDuration  = time.Second
-	maximumDuration  = 10 * 365 * 24 * time.Hour
-	initPollInterval = 20 * time.Millisecond
+	minimumDuration    = time.Second
+	maximumDuration    = 10 * 365 * 24 * time.Hour
+	foundingRetryDelay = 20 * time.Millisecond
 )
 
 func checkDurations(config *rootdiffv1.ClusterConfig) error {
@@ -69,12 +69,8 @@ func (s adminService) Init(ctx context.Context, request *rootdiffv1.InitRequest)
 	if err != nil {
 		return nil, err
 	}
-	// Ending ahead of the deadline lets the caller receive the reason.
-	if deadline, found := ctx.Deadline(); found {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/10, time.Second)))
-		defer cancel()
-	}
+	ctx, cancel := shortenDeadline(ctx, forwardTimeout)
+	defer cancel()
 	if !isForwarded(ctx) {
 		if err := s.agent.foundCluster(ctx, request); err != nil {
 			return nil, err
@@ -99,7 +95,7 @@ func (a *Agent) foundCluster(ctx context.Context, request *rootdiffv1.InitReques
 	for {
 		isDone, err := a.tryFounding(ctx, request)
 		// The random delay breaks the tie between two nodes that were both asked to found a cluster.
-		if isDone || !sleep(ctx, initPollInterval+rand.N(5*initPollInterval)) {
+		if isDone || !sleep(ctx, foundingRetryDelay+rand.N(5*foundingRetryDelay)) {
 			return err
 		}
 	}

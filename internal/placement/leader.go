@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,8 +12,11 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 )
 
-// maxBatchedMutations bounds the queue of mutations, all of which go into one log entry.
-const maxBatchedMutations = 1024
+const (
+	// maxBatchedMutations bounds the queue of mutations, all of which go into one log entry.
+	maxBatchedMutations = 1024
+	distributionTimeout = 2 * time.Second
+)
 
 // errNotLeader means that the request had no effect, or is safe to repeat, and should go to another node.
 var errNotLeader = apierror.New(apierror.NotLeader, "the node does not lead the metadata group")
@@ -80,6 +84,24 @@ func (l *leader) mutate(ctx context.Context, edit func(*draft) error) error {
 	case <-ctx.Done():
 	}
 	return apierror.New(apierror.OutcomeUnknown, "the metadata group did not confirm the change in time, or changed its leader; it may still take effect")
+}
+
+// awaitDistribution waits until every node that is not known to be down has the current state, so that a
+// change is in force everywhere when its request returns. It gives up in time for the caller to get the
+// result, since the change is committed either way.
+func (l *leader) awaitDistribution(ctx context.Context) {
+	ctx, cancel := shortenDeadline(ctx, distributionTimeout)
+	defer cancel()
+	state := l.agent.getState()
+	members := listMembers(state)
+	isPending := func(record *peerpb.NodeRecord) bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		h, found := l.heartbeats[record.Node.Id]
+		return !found || h.knownVersion < state.Version && !h.isDisconnected && time.Since(h.receivedAt) < livenessTimeout
+	}
+	for slices.ContainsFunc(members, isPending) && l.ctx.Err() == nil && sleep(ctx, 5*time.Millisecond) {
+	}
 }
 
 func (l *leader) runMutations() {

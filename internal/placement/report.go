@@ -99,12 +99,8 @@ type nodeReports map[uint32]*peerpb.NodeReport
 
 // pollReports asks each of ids that reports lacks for its report, and adds those that answer.
 func (a *Agent) pollReports(ctx context.Context, reports nodeReports, ids []uint32) {
-	if deadline, found := ctx.Deadline(); found {
-		// An incomplete answer is better than none.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)*3/4)
-		defer cancel()
-	}
+	ctx, cancel := shortenDeadline(ctx, forwardTimeout)
+	defer cancel()
 	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id uint32) bool { return reports[id] != nil })
 	polled := make([]*peerpb.NodeReport, len(ids))
 	var pollers errgroup.Group

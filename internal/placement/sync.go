@@ -175,7 +175,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 	}
 	now := time.Now()
 	l.mutex.Lock()
-	l.heartbeats[id] = heartbeat{report: request.Report, receivedAt: now}
+	l.heartbeats[id] = heartbeat{report: request.Report, receivedAt: now, knownVersion: request.KnownVersion}
 	l.mutex.Unlock()
 	l.recordConsumers(request.Consumers, now)
 

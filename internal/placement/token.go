@@ -94,6 +94,7 @@ func (l *leader) createToken(ctx context.Context, request *rootdiffv1.CreateToke
 	if err != nil {
 		return nil, err
 	}
+	l.awaitDistribution(ctx)
 	return &rootdiffv1.CreateTokenResponse{Token: record.Token, Secret: secret}, nil
 }
 
@@ -117,5 +118,6 @@ func (l *leader) revokeToken(ctx context.Context, request *rootdiffv1.RevokeToke
 	if err != nil {
 		return nil, err
 	}
+	l.awaitDistribution(ctx)
 	return &rootdiffv1.RevokeTokenResponse{}, nil
 }

@@ -1,0 +1,229 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+)
+
+func init() { addCommand(newNodeCommand) }
+
+func newNodeCommand(global *globalFlags) *cobra.Command {
+	return newCommandGroup("node", "List, drain and remove nodes", newNodeListCommand(global), newNodeDrainCommand(global),
+		newNodeRemoveCommand(global), newNodeSafeToStopCommand(global), newNodeConfirmDiskCommand(global))
+}
+
+func parseNodeID(argument string) (uint32, error) {
+	id, err := strconv.ParseUint(argument, 10, 32)
+	if err != nil || id == 0 {
+		return 0, newUsageError(`node ID is %q, expected a number from "rootdiff node list"`, argument)
+	}
+	return uint32(id), nil
+}
+
+func formatNodeState(state rootdiffv1.NodeState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "NODE_STATE_"))
+}
+
+func printNodes(output io.Writer, nodes []*rootdiffv1.NodeStatus) {
+	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tHEALTH\tSTATE\tREPLICAS\tLEADERS\tWRITES/S\tDISK FREE\tROLES")
+	for _, node := range nodes {
+		health, freeDisk := "down", "-"
+		if node.IsLive {
+			health, freeDisk = "live", fmt.Sprintf("%.1f GiB", float64(node.FreeDiskBytes)/(1<<30))
+		}
+		var roles []string
+		if node.IsMetadataVoter {
+			roles = append(roles, "metadata")
+		}
+		if node.IsRelay {
+			roles = append(roles, "relay")
+		}
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s\n", node.Id, node.GrpcAddress, formatList([]string{node.Zone}, ""), health,
+			formatNodeState(node.State), node.ReplicaCount, node.LeaderCount, node.WriteRate, freeDisk, formatList(roles, ","))
+	}
+}
+
+func newNodeListCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the nodes",
+		Example: "  rootdiff node list\n  rootdiff node list -o json | jq '.nodes[] | select(.is_live | not)'",
+		Args:    requireArguments(cobra.NoArgs),
+		RunE: func(command *cobra.Command, _ []string) error {
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ListNodes, &rootdiffv1.ListNodesRequest{})
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) { printNodes(output, response.Nodes) })
+		},
+	}
+}
+
+func checkDrained(id, remainingGroupCount uint32, wait time.Duration) error {
+	if wait > 0 && remainingGroupCount > 0 {
+		return apierror.New(apierror.Unavailable, "node %d still hosts %d groups after %s; the moves continue", id, remainingGroupCount, wait)
+	}
+	return nil
+}
+
+func newNodeDrainCommand(global *globalFlags) *cobra.Command {
+	request := &rootdiffv1.DrainRequest{}
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:     "drain ID",
+		Short:   "Move every replica off a node, which stays a member",
+		Example: "  rootdiff node drain 4 --wait 1h\n  rootdiff node drain 4 --cancel",
+		Args:    requireArguments(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if request.NodeId, err = parseNodeID(arguments[0]); err != nil {
+				return err
+			}
+			var response *rootdiffv1.DrainResponse
+			err = pollUntil(command.Context(), wait, func() (isDone bool, err error) {
+				response, err = callAdmin(command.Context(), global, rootdiffv1.AdminClient.Drain, request)
+				return err == nil && response.RemainingGroupCount == 0, err
+			})
+			if err == nil {
+				err = checkDrained(request.NodeId, response.RemainingGroupCount, wait)
+			}
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) {
+				switch {
+				case request.Cancel:
+					fmt.Fprintf(output, "Node %d is active.\n", request.NodeId)
+				case response.RemainingGroupCount == 0:
+					fmt.Fprintf(output, "Node %d is drained.\n", request.NodeId)
+				default:
+					fmt.Fprintf(output, "Node %d is draining; it still hosts %d groups.\n", request.NodeId, response.RemainingGroupCount)
+				}
+			})
+		},
+	}
+	command.Flags().BoolVar(&request.Cancel, "cancel", false, "return a draining or removing node to service")
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long until the node hosts nothing")
+	command.MarkFlagsMutuallyExclusive("cancel", "wait")
+	return command
+}
+
+func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:   "remove ID",
+		Short: "Drain a node, live or dead, and then remove it for good",
+		Long: "Drain a node, live or dead, and then remove it for good.\n\n" +
+			"Once its replicas are elsewhere, the node's process exits and its data directory is refused.",
+		Example: "  rootdiff node remove 4 --wait 1h --force",
+		Args:    requireArguments(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := parseNodeID(arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := confirmAction(command, "Node %d will be drained and removed; its data directory cannot be used again.", id); err != nil {
+				return err
+			}
+			var response *rootdiffv1.RemoveResponse
+			err = pollUntil(command.Context(), wait, func() (isDone bool, err error) {
+				response, err = callAdmin(command.Context(), global, rootdiffv1.AdminClient.Remove, &rootdiffv1.RemoveRequest{NodeId: id})
+				return response.GetIsRemoved(), err
+			})
+			if err == nil {
+				err = checkDrained(id, response.RemainingGroupCount, wait)
+			}
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) {
+				if response.IsRemoved {
+					fmt.Fprintf(output, "Node %d is removed.\n", id)
+				} else {
+					fmt.Fprintf(output, "Node %d will be removed once its %d groups have moved.\n", id, response.RemainingGroupCount)
+				}
+			})
+		},
+	}
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long until the node is removed")
+	addForceFlag(command)
+	return command
+}
+
+func newNodeSafeToStopCommand(global *globalFlags) *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:     "safe-to-stop ID...",
+		Short:   "Check that every shard keeps a quorum without these nodes; exit with code 4 if not",
+		Example: "  rootdiff node safe-to-stop 2 --wait 5m && systemctl restart rootdiff\n  rootdiff node safe-to-stop 1 4 7",
+		Args:    requireArguments(cobra.MinimumNArgs(1)),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request := &rootdiffv1.SafeToStopRequest{}
+			for _, argument := range arguments {
+				id, err := parseNodeID(argument)
+				if err != nil {
+					return err
+				}
+				request.NodeIds = append(request.NodeIds, id)
+			}
+			var response *rootdiffv1.SafeToStopResponse
+			err := pollUntil(command.Context(), wait, func() (isDone bool, err error) {
+				response, err = callAdmin(command.Context(), global, rootdiffv1.AdminClient.SafeToStop, request)
+				return response.GetIsSafe(), err
+			})
+			if err != nil {
+				return err
+			}
+			err = printResponse(command, global, response, func(output io.Writer) {
+				if response.IsSafe {
+					fmt.Fprintln(output, "Safe to stop.")
+				}
+				for _, reason := range response.Reasons {
+					fmt.Fprintln(output, reason)
+				}
+			})
+			if err == nil && !response.IsSafe {
+				return apierror.New(apierror.ConditionFailed, "it is not safe to stop node %s", formatNodeIDs(request.NodeIds...))
+			}
+			return err
+		},
+	}
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long until it is safe")
+	return command
+}
+
+func newNodeConfirmDiskCommand(global *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "confirm-disk ID",
+		Short: "Declare that a rebooted node's disk was not rolled back",
+		Long: "Declare that a rebooted node's disk was not rolled back.\n\n" +
+			"After a reboot, a node votes only once all other replicas have answered it. If one of them is\n" +
+			"dead, the shards that they share stall, and this command releases them. It needs no metadata\n" +
+			"leader. Never use it on a disk that was restored from a copy or a snapshot.",
+		Example: "  rootdiff node confirm-disk 2",
+		Args:    requireArguments(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := parseNodeID(arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := confirmAction(command, "If the disk of node %d was restored from a copy or a snapshot, acknowledged writes can be lost.", id); err != nil {
+				return err
+			}
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ConfirmDisk, &rootdiffv1.ConfirmDiskRequest{NodeId: id})
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) { fmt.Fprintf(output, "The disk of node %d is confirmed.\n", id) })
+		},
+	}
+	addForceFlag(command)
+	return command
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+)
+
+func init() { addCommand(newTokenCommand) }
+
+func newTokenCommand(global *globalFlags) *cobra.Command {
+	return newCommandGroup("token", "Create, list and revoke access tokens",
+		newTokenCreateCommand(global), newTokenListCommand(global), newTokenRevokeCommand(global))
+}
+
+func newTokenCreateCommand(global *globalFlags) *cobra.Command {
+	request := &rootdiffv1.CreateTokenRequest{}
+	var prefixes []string
+	command := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Create a token and print its secret, which cannot be shown again",
+		Example: "  rootdiff token create billing --rights read --prefix parcel/ > billing.token\n" +
+			"  rootdiff token create scanners --rights read,write --prefix parcel/ --prefix container/",
+		Args: requireArguments(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Name = arguments[0]
+			for _, prefix := range prefixes {
+				request.Prefixes = append(request.Prefixes, []byte(prefix))
+			}
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.CreateToken, request)
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) { fmt.Fprintln(output, response.Secret) })
+		},
+	}
+	command.Flags().StringSliceVar(&request.Rights, "rights", []string{"read"}, "any of read, write and admin; none implies another")
+	command.Flags().StringArrayVar(&prefixes, "prefix", nil, "limit the token to keys with this prefix; repeatable (default: all keys)")
+	return command
+}
+
+func newTokenListCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the tokens",
+		Example: "  rootdiff token list",
+		Args:    requireArguments(cobra.NoArgs),
+		RunE: func(command *cobra.Command, _ []string) error {
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ListTokens, &rootdiffv1.ListTokensRequest{})
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) {
+				fmt.Fprintln(output, "NAME\tRIGHTS\tPREFIXES\tCREATED")
+				for _, token := range response.Tokens {
+					var prefixes []string
+					for _, prefix := range token.Prefixes {
+						prefixes = append(prefixes, strconv.Quote(string(prefix)))
+					}
+					fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", token.Name, formatList(token.Rights, ","), formatList(prefixes, ","),
+						time.UnixMilli(token.CreatedUnixMs).UTC().Format(time.RFC3339))
+				}
+			})
+		},
+	}
+}
+
+func newTokenRevokeCommand(global *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "Revoke a token",
+		Example: "  rootdiff token revoke billing --force",
+		Args:    requireArguments(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			name := arguments[0]
+			if err := confirmAction(command, "Every client that uses token %q will lose access.", name); err != nil {
+				return err
+			}
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.RevokeToken, &rootdiffv1.RevokeTokenRequest{Name: name})
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) { fmt.Fprintf(output, "Token %q is revoked.\n", name) })
+		},
+	}
+	addForceFlag(command)
+	return command
+}
