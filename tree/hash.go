@@ -13,13 +13,14 @@ const HashSize = sha256.Size
 const (
 	valueDomain    = 0x00
 	nodeDomain     = 0x01
-	boundaryDomain = 0x02
+	priorityDomain = 0x02
+	keysDomain     = 0x03
 )
 
 // Hash is the SHA-256 digest of a value or of a tree node. Its text form is hexadecimal.
 type Hash [HashSize]byte
 
-var emptyRoot = Hash(sha256.Sum256([]byte{nodeDomain, 0, 0}))
+var emptyRoot = buildNode(0, nil).Hash()
 
 // EmptyRoot returns the root hash of a tree without keys.
 func EmptyRoot() Hash { return emptyRoot }

@@ -1,0 +1,157 @@
+package tree
+
+import "bytes"
+
+// Diff iterates in key order over the keys whose value hashes differ between two stored trees. It
+// skips subtrees with equal hashes, so it reads O(height) nodes per change at most, and O(height)
+// nodes to reach the start of a range. A Diff has one user at a time.
+type Diff struct {
+	reader        NodeReader
+	from, to      Ref
+	keyRange      Range
+	before, after diffCursor
+	change        Change
+	started       bool
+	nodesRead     int
+	err           error
+}
+
+// diffCursor is a path whose last step is the first unconsumed entry, at any level. It is empty at
+// the end of the tree.
+type diffCursor []step
+
+// NewDiff returns the changes from one tree to another within keyRange. It retains keyRange, and
+// reads nothing before Next.
+func NewDiff(reader NodeReader, from, to Ref, keyRange Range) *Diff {
+	return &Diff{reader: reader, from: from, to: to, keyRange: keyRange}
+}
+
+// Change returns the current change, which Next overwrites. Its Key points into an immutable node:
+// it stays valid and must not be modified.
+func (d *Diff) Change() *Change { return &d.change }
+
+// Err returns the error that ended the iteration. The changes are complete only if it is nil.
+func (d *Diff) Err() error { return d.err }
+
+// NodesRead returns the number of calls to NodeReader.ReadNode so far.
+func (d *Diff) NodesRead() int { return d.nodesRead }
+
+// SetRange continues the iteration in another range, and reuses the nodes already read. The range
+// must not start before the end of the previous one.
+func (d *Diff) SetRange(keyRange Range) {
+	d.keyRange = keyRange
+	d.before.skipToKey(keyRange.Start)
+	d.after.skipToKey(keyRange.Start)
+}
+
+// Next advances to the next change. It returns false at the end of the range or after an error.
+func (d *Diff) Next() bool {
+	if !d.started {
+		d.started = true
+		if d.from.Hash != d.to.Hash {
+			d.openRoot(&d.before, d.from)
+			d.openRoot(&d.after, d.to)
+		}
+	}
+	for d.err == nil && len(d.before)+len(d.after) > 0 {
+		before, beforeLevel := d.before.getTop()
+		after, afterLevel := d.after.getTop()
+		order := afterLevel - beforeLevel
+		if order == 0 {
+			order = bytes.Compare(before.node.getKey(before.index), after.node.getKey(after.index))
+		}
+		equalEntries := order == 0 && *before.node.getEntryHash(before.index) == *after.node.getEntryHash(after.index)
+		if !equalEntries && max(beforeLevel, afterLevel) > 0 {
+			if beforeLevel >= afterLevel {
+				d.descendCursor(&d.before)
+			}
+			if afterLevel >= beforeLevel {
+				d.descendCursor(&d.after)
+			}
+			continue
+		}
+		// The entries are two equal subtrees, or one or two leaf entries. Consume the lowest key.
+		lowest := before
+		if order > 0 {
+			lowest = after
+		}
+		key := lowest.node.getKey(lowest.index)
+		if d.keyRange.endsAtOrBefore(key) {
+			return false
+		}
+		if equalEntries {
+			d.before.advanceEntry()
+			d.after.advanceEntry()
+			continue
+		}
+		d.change = Change{Key: key, HasBefore: order <= 0, HasAfter: order >= 0}
+		if d.change.HasBefore {
+			d.change.Before = before.node.getValue(before.index)
+			d.before.advanceEntry()
+		}
+		if d.change.HasAfter {
+			d.change.After = after.node.getValue(after.index)
+			d.after.advanceEntry()
+		}
+		return true
+	}
+	return false
+}
+
+func (d *Diff) openRoot(cursor *diffCursor, root Ref) {
+	if d.err == nil && !root.IsEmpty() {
+		node, err := readNode(d.reader, root)
+		d.pushNode(cursor, node, err)
+	}
+}
+
+func (d *Diff) descendCursor(cursor *diffCursor) {
+	if d.err == nil {
+		parent, _ := cursor.getTop()
+		node, err := readChild(d.reader, parent.node, parent.index)
+		d.pushNode(cursor, node, err)
+	}
+}
+
+func (d *Diff) pushNode(cursor *diffCursor, node *Node, err error) {
+	d.nodesRead++
+	if d.err = err; err == nil {
+		*cursor = append(*cursor, step{node: node})
+		cursor.skipToKey(d.keyRange.Start)
+	}
+}
+
+// getTop returns the first unconsumed entry and its level, which is -1 at the end of the tree.
+func (c diffCursor) getTop() (step, int) {
+	if len(c) == 0 {
+		return step{}, -1
+	}
+	return c[len(c)-1], int(c[len(c)-1].node.level)
+}
+
+func (c *diffCursor) advanceEntry() {
+	for len(*c) > 0 {
+		top := &(*c)[len(*c)-1]
+		if top.index++; top.index < top.node.getLength() {
+			return
+		}
+		*c = (*c)[:len(*c)-1]
+	}
+}
+
+// skipToKey consumes the entries whose keys are less than key, without reading nodes.
+func (c *diffCursor) skipToKey(key []byte) {
+	for len(*c) > 0 {
+		top := &(*c)[len(*c)-1]
+		if top.index = max(top.index, top.node.searchKey(key)); top.index < top.node.getLength() {
+			return
+		}
+		*c = (*c)[:len(*c)-1]
+		c.advanceEntry()
+	}
+}
+
+// endsAtOrBefore reports whether key and all greater keys are outside the range.
+func (r Range) endsAtOrBefore(key []byte) bool {
+	return len(r.End) > 0 && bytes.Compare(r.End, key) <= 0
+}

@@ -1,0 +1,204 @@
+package tree
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+)
+
+// Tree is a sorted map from keys to Values that is modified in place. No method is safe for
+// concurrent use, including Get, which loads nodes.
+//
+// If Apply fails to read a node or Flush fails to write one, the Tree discards its contents: Root
+// returns the zero Hash and the other methods return that error. Open the last flushed Ref to recover.
+type Tree struct {
+	// anchor is a node outside the tree whose only entry is the root, so the root has a parent too.
+	anchor      *Node
+	reader      NodeReader
+	memoryBytes int
+	dirtyBytes  int
+	failure     error
+	prefetchSum byte // keeps the result of Node.prefetchData live
+}
+
+// New returns an empty tree that stays in memory: Unload does nothing. For an empty tree with
+// storage, use Open(Ref{}, reader).
+func New() *Tree { return Open(Ref{}, nil) }
+
+// Open returns the tree stored at root. It reads nodes on demand.
+func Open(root Ref, reader NodeReader) *Tree {
+	if root.IsEmpty() {
+		root = Ref{Hash: emptyRoot}
+	}
+	anchor := buildNode(maxLevel+1, []entry{{value: Value{Hash: root.Hash, Locator: root.Locator}}})
+	return &Tree{anchor: anchor, reader: reader}
+}
+
+// Get returns the value of key, and whether key exists.
+func (t *Tree) Get(key []byte) (Value, bool, error) {
+	node, err := t.loadRoot()
+	for err == nil {
+		if node.level == 0 {
+			t.prefetchSum += node.prefetchData()
+		}
+		index := node.searchKey(key)
+		if node.level == 0 && node.hasKeyAt(index, key) {
+			return node.getValue(index), true, nil
+		}
+		if node.level == 0 || index == node.getLength() {
+			break
+		}
+		node, err = t.loadChild(node, index)
+	}
+	return Value{}, false, err
+}
+
+// Root returns the root hash. Apply defers all hashing to the next Root, Prove or Flush, so a node
+// that several calls modify is hashed once.
+func (t *Tree) Root() Hash {
+	if t.failure != nil {
+		return Hash{}
+	}
+	rehashChildren(t.anchor)
+	return *t.anchor.getEntryHash(0)
+}
+
+func rehashChildren(node *Node) {
+	for ; node.staleMask != 0; node.staleMask &= node.staleMask - 1 {
+		index := bits.TrailingZeros64(node.staleMask)
+		child := node.children[index]
+		rehashChildren(child)
+		*node.getEntryHash(index) = child.Hash()
+	}
+}
+
+// Flush writes the dirty nodes, children before parents, and returns the root. The nodes must be
+// readable through the tree's NodeReader before the next Unload or UnloadLeaves.
+func (t *Tree) Flush(writer NodeWriter) (Ref, error) {
+	if t.failure != nil {
+		return Ref{}, t.failure
+	}
+	rehashChildren(t.anchor)
+	var buffer []byte
+	if err := t.flushChildren(t.anchor, writer, &buffer); err != nil {
+		return Ref{}, t.discardContents(err)
+	}
+	return t.anchor.getRef(0), nil
+}
+
+func (t *Tree) flushChildren(parent *Node, writer NodeWriter, buffer *[]byte) error {
+	for index, child := range parent.children {
+		if child == nil || !child.dirty {
+			continue
+		}
+		if err := t.flushChildren(child, writer, buffer); err != nil {
+			return err
+		}
+		var locator Locator
+		if child.count > 0 {
+			var err error
+			*buffer = child.appendEncoded((*buffer)[:0])
+			if locator, err = writer.WriteNode(*buffer); err != nil {
+				return fmt.Errorf("write tree node %s: %w", parent.getEntryHash(index), err)
+			}
+		}
+		parent.setLocator(index, locator)
+		child.dirty = false
+		t.dirtyBytes -= child.estimateEncodedSize()
+	}
+	return nil
+}
+
+// DirtyBytes estimates the number of bytes that Flush would write. It takes constant time.
+func (t *Tree) DirtyBytes() int { return t.dirtyBytes }
+
+// MemoryBytes returns the approximate heap size of the loaded nodes. It takes constant time.
+func (t *Tree) MemoryBytes() int { return t.memoryBytes }
+
+// Unload drops all clean nodes from memory.
+func (t *Tree) Unload() { t.unloadChildren(t.anchor, maxLevel) }
+
+// UnloadLeaves drops the clean leaves and keeps the internal nodes, which are about 1/14 of a fully
+// loaded tree. A later Get then reads one node.
+func (t *Tree) UnloadLeaves() { t.unloadChildren(t.anchor, 0) }
+
+func (t *Tree) unloadChildren(parent *Node, highestLevel uint8) {
+	if t.reader == nil {
+		return
+	}
+	for index, child := range parent.children {
+		if child == nil {
+			continue
+		}
+		t.unloadChildren(child, highestLevel)
+		if !child.dirty && child.level <= highestLevel {
+			t.releaseNode(child)
+			parent.children[index] = nil
+		}
+	}
+}
+
+func (t *Tree) loadRoot() (*Node, error) {
+	if t.failure != nil {
+		return nil, t.failure
+	}
+	return t.loadChild(t.anchor, 0)
+}
+
+func (t *Tree) loadChild(parent *Node, index int) (*Node, error) {
+	if child := parent.children[index]; child != nil {
+		return child, nil
+	}
+	var stored *Node
+	var err error
+	switch ref := parent.getRef(index); {
+	case parent != t.anchor:
+		stored, err = readChild(t.reader, parent, index)
+	case ref.IsEmpty():
+		stored = buildNode(0, nil)
+	default:
+		stored, err = readNode(t.reader, ref)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The reader may share stored with other goroutines, so the tree modifies a copy.
+	child := *stored
+	child.data = bytes.Clone(stored.data)
+	if child.level > 0 {
+		child.children = make([]*Node, child.count)
+	}
+	parent.children[index] = &child
+	t.memoryBytes += child.MemorySize()
+	return &child, nil
+}
+
+// createNode returns a dirty node that is included in the byte counts.
+func (t *Tree) createNode(level uint8, entries []entry) *Node {
+	node := buildNode(level, entries)
+	t.memoryBytes += node.MemorySize()
+	t.markDirty(node)
+	return node
+}
+
+// releaseNode subtracts node, without its children, from the byte counts.
+func (t *Tree) releaseNode(node *Node) {
+	t.memoryBytes -= node.MemorySize()
+	if node.dirty {
+		t.dirtyBytes -= node.estimateEncodedSize()
+	}
+}
+
+func (t *Tree) markDirty(node *Node) {
+	if !node.dirty {
+		node.dirty = true
+		t.dirtyBytes += node.estimateEncodedSize()
+	}
+}
+
+// discardContents makes the tree unusable, so that a partial modification is never observed.
+func (t *Tree) discardContents(cause error) error {
+	*t = *New()
+	t.failure = cause
+	return cause
+}
