@@ -30,7 +30,7 @@ const (
 func NewDialOptions() []grpc.DialOption {
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		WithSourceAddress(nil),
+		grpc.WithContextDialer(NewDialer(nil)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.3, MaxDelay: 200 * time.Millisecond},
 			MinConnectTimeout: handshakeTimeout,
@@ -57,15 +57,16 @@ func NewServerOptions() []grpc.ServerOption {
 	}
 }
 
-// WithSourceAddress dials from source, or from any local address if it is nil.
-func WithSourceAddress(source net.IP) grpc.DialOption {
+// NewDialer returns a function that opens TCP connections from source, or from any local address if
+// source is nil.
+func NewDialer(source net.IP) func(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	if source != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: source}
 	}
-	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", address)
-	})
+	}
 }
 
 // IsLoopback reports whether address, a host with or without a port, names this machine only.

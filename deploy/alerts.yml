@@ -1,0 +1,39 @@
+groups:
+  - name: rootdiff
+    rules:
+      - alert: RootdiffQuorumLost
+        expr: rootdiff_cluster_leaderless_shards > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards have no leader. Run rootdiff status."}
+      - alert: RootdiffMetadataUnreachable
+        expr: rootdiff_metadata_sync_age_seconds > 60
+        labels: {severity: page}
+        annotations: {summary: "The node cannot reach the metadata leader, so repairs and token revocations wait."}
+      - alert: RootdiffUnderReplicated
+        expr: rootdiff_cluster_under_replicated_shards > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} shards lack a replica."}
+      - alert: RootdiffReplicaDamaged
+        expr: increase(rootdiff_damaged_replicas_total[1h]) + increase(rootdiff_diverged_replicas_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A replica was discarded and rebuilt. Check the node's disk and memory."}
+      - alert: RootdiffConsumerLagging
+        expr: rootdiff_cluster_max_consumer_lag_seconds > 300
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A consumer is more than 5 minutes behind. Run rootdiff consumer list."}
+      - alert: RootdiffCursorExpiring
+        expr: rootdiff_cluster_max_consumer_lag_seconds > 0.75 * rootdiff_retention_seconds
+        labels: {severity: page}
+        annotations: {summary: "A consumer has used 75% of the retention period. Restart it or raise the retention."}
+      - alert: RootdiffDiskFilling
+        expr: predict_linear(rootdiff_disk_free_bytes[1h], 6 * 3600) < rootdiff_disk_reserve_bytes
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "At this rate the node refuses writes within 6 hours."}
+      - alert: RootdiffCertificateExpiring
+        expr: rootdiff_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The node's certificate expires within 21 days."}

@@ -1,0 +1,64 @@
+# A healthy node for 10 minutes, and then every fault. Run: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: rootdiff_cluster_leaderless_shards, values: 0x9 2x120}
+      - {series: rootdiff_metadata_sync_age_seconds, values: 1x9 90x120}
+      - {series: rootdiff_cluster_under_replicated_shards, values: 0x9 2x120}
+      - {series: rootdiff_damaged_replicas_total, values: 0x99 1x30}
+      - {series: rootdiff_diverged_replicas_total, values: 0x130}
+      - {series: rootdiff_cluster_max_consumer_lag_seconds, values: 0x9 70000x120}
+      - {series: rootdiff_retention_seconds, values: 86400x130}
+      - {series: rootdiff_disk_free_bytes, values: 1000x9 1000-5x120}
+      - {series: rootdiff_disk_reserve_bytes, values: 100x130}
+      - {series: rootdiff_certificate_expiry_timestamp_seconds, values: 1818000x130}
+    alert_rule_test:
+      - {alertname: RootdiffQuorumLost, eval_time: 9m}
+      - alertname: RootdiffQuorumLost
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "2 shards have no leader. Run rootdiff status."}
+      - {alertname: RootdiffMetadataUnreachable, eval_time: 9m}
+      - alertname: RootdiffMetadataUnreachable
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The node cannot reach the metadata leader, so repairs and token revocations wait."}
+      - {alertname: RootdiffUnderReplicated, eval_time: 9m}
+      - alertname: RootdiffUnderReplicated
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "2 shards lack a replica."}
+      - {alertname: RootdiffReplicaDamaged, eval_time: 9m}
+      - alertname: RootdiffReplicaDamaged
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A replica was discarded and rebuilt. Check the node's disk and memory."}
+      - {alertname: RootdiffConsumerLagging, eval_time: 9m}
+      - alertname: RootdiffConsumerLagging
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A consumer is more than 5 minutes behind. Run rootdiff consumer list."}
+      - {alertname: RootdiffCursorExpiring, eval_time: 9m}
+      - alertname: RootdiffCursorExpiring
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A consumer has used 75% of the retention period. Restart it or raise the retention."}
+      - {alertname: RootdiffDiskFilling, eval_time: 9m}
+      - alertname: RootdiffDiskFilling
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "At this rate the node refuses writes within 6 hours."}
+      - {alertname: RootdiffCertificateExpiring, eval_time: 9m}
+      - alertname: RootdiffCertificateExpiring
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The node's certificate expires within 21 days."}

@@ -1,0 +1,272 @@
+package shard
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/history"
+	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const testRetention = time.Hour
+
+// fixture is a single replica whose log and clock the test drives.
+type fixture struct {
+	*testing.T
+	manager   *Manager
+	replica   *Replica
+	now       time.Time
+	index     uint64
+	published []wire.Root
+}
+
+func (f *fixture) Wake()                       {}
+func (f *fixture) ReadIndex(done func(error))  { done(nil) }
+func (f *fixture) GetStatus() multiraft.Status { return multiraft.Status{Leader: 2} }
+func (f *fixture) ReportDamage(err error)      { f.Error(err) }
+func (f *fixture) Clear(uint32)                {}
+
+func (f *fixture) Publish(_ uint32, root wire.Root, _ uint8) { f.published = append(f.published, root) }
+
+func newFixture(t *testing.T) *fixture {
+	f, filesystem := &fixture{T: t}, vfs.NewMem()
+	environment := history.NewEnvironment(history.Config{FS: filesystem})
+	var err error
+	f.manager, err = NewManager(Config{
+		FS: filesystem, Directory: "/shards", History: environment, Publisher: f,
+		GetRetention: func() time.Duration { return testRetention }, ObserveCommit: func(time.Duration, int) {}, OnFatal: func(err error) { t.Error(err) },
+	})
+	require.NoError(t, err)
+	f.openAsLeader()
+	t.Cleanup(func() {
+		require.NoError(t, f.replica.Close())
+		require.NoError(t, environment.Close())
+	})
+	return f
+}
+
+func (f *fixture) openAsLeader() {
+	var err error
+	f.replica, err = f.manager.openReplica(0, f)
+	require.NoError(f, err)
+	f.applyProposal(multiraft.Proposal{})
+	f.replica.SetLeader(true)
+	f.now, f.published = time.Now(), nil
+}
+
+func (f *fixture) applyProposal(proposal multiraft.Proposal) {
+	f.index++
+	require.NoError(f, f.replica.Apply([]multiraft.Entry{{Term: 1, Index: f.index, Data: proposal.Data, Context: proposal.Context}}))
+}
+
+// commitAfter advances time and commits the entry that is then due, if there is one.
+func (f *fixture) commitAfter(delay time.Duration) (wakeAfter time.Duration) {
+	f.now = f.now.Add(delay)
+	proposal, wakeAfter := f.replica.TakeProposal(f.now)
+	if proposal.Data != nil {
+		f.applyProposal(proposal)
+	}
+	return wakeAfter
+}
+
+func (f *fixture) flush() {
+	f.replica.RequestFlush()
+	require.Eventually(f, func() bool { return f.replica.GetDurableIndex() == f.index }, time.Minute, time.Millisecond)
+}
+
+type completion struct {
+	Result
+	refusal *apierror.Error
+}
+
+func (f *fixture) propose(command Command) *completion {
+	outcome := &completion{}
+	f.replica.Propose(Write{Command: command, Done: func(result Result, refusal *apierror.Error) { *outcome = completion{result, refusal} }})
+	return outcome
+}
+
+func (f *fixture) execute(command Command) completion {
+	outcome := f.propose(command)
+	f.commitAfter(publishInterval)
+	return *outcome
+}
+
+func (f *fixture) requireValue(key, expected string) {
+	value, _, _, err := f.replica.store.Get([]byte(key))
+	require.NoError(f, err)
+	require.Equal(f, expected, string(value))
+}
+
+func newPut(key, value string) wire.Operation {
+	return wire.Operation{Kind: wire.OperationPut, Key: []byte(key), Value: []byte(value)}
+}
+
+func newCommand(session byte, sequence uint64, operations ...wire.Operation) Command {
+	return Command{Session: SessionID{session}, Sequence: sequence, Transactions: wire.AppendTransaction(nil, 0, operations)}
+}
+
+func TestRetryReturnsTheFirstResultAcrossARestart(t *testing.T) {
+	f := newFixture(t)
+	first := f.execute(newCommand(1, 1, newPut("k", "first")))
+	f.execute(newCommand(2, 1, newPut("k", "second")))
+	f.flush()
+	require.NoError(t, f.replica.Close())
+	f.openAsLeader()
+	require.Equal(t, first, f.execute(newCommand(1, 1, newPut("k", "first"))))
+	f.requireValue("k", "second")
+	require.ErrorIs(t, f.execute(newCommand(1, 3, newPut("k", "gap"))).refusal, apierror.SequenceGap)
+	f.requireValue("k", "second")
+}
+
+func TestExpiredSessionCannotApplyAgain(t *testing.T) {
+	f := newFixture(t)
+	command := newCommand(1, 1, newPut("k", "first"))
+	f.execute(command)
+	f.now = f.now.Add(wire.SessionLifetime - time.Second)
+	f.execute(newCommand(2, 1, newPut("k", "second")))
+	require.Len(t, f.replica.sessions, 2)
+	f.now = f.now.Add(2 * time.Minute)
+	refusal := f.execute(command).refusal
+	require.ErrorIs(t, refusal, apierror.SessionExpired)
+	f.requireValue("k", "second")
+
+	renewed := newCommand(3, 1, newPut("k", "third"))
+	renewed.KnownIndex = refusal.KnownIndex
+	require.Nil(t, f.execute(renewed).refusal)
+	f.requireValue("k", "third")
+}
+
+func TestIdempotencyKeySpansSessions(t *testing.T) {
+	f := newFixture(t)
+	executeWithKey := func(session byte, value string) completion {
+		command := newCommand(session, 1, newPut("k", value))
+		command.IdempotencyKey = []byte("request")
+		return f.execute(command)
+	}
+	first := executeWithKey(1, "first")
+	f.execute(newCommand(2, 1, newPut("k", "second")))
+	require.Equal(t, first, executeWithKey(3, "first"))
+	require.Equal(t, []byte{wire.OutcomeIdempotencyMismatch}, executeWithKey(4, "other").Outcomes)
+	f.requireValue("k", "second")
+}
+
+func TestConditionsAndNoOpsLeaveThePositionAlone(t *testing.T) {
+	f := newFixture(t)
+	position := f.execute(newCommand(1, 1, newPut("k", "v"))).Position
+	guard := func(condition wire.ConditionKind, key, value string) wire.Operation {
+		return wire.Operation{Kind: wire.OperationCheck, Condition: condition, Key: []byte(key), ValueHash: tree.HashValue([]byte(value))}
+	}
+	for index, test := range []struct {
+		expected   wire.Outcome
+		operations []wire.Operation
+	}{
+		{wire.OutcomeUnchanged, []wire.Operation{newPut("k", "v"), guard(wire.ConditionValueHash, "k", "v"), guard(wire.ConditionAbsent, "x", "")}},
+		{wire.OutcomeUnchanged, []wire.Operation{newPut("k", "intermediate"), newPut("k", "v"), {Kind: wire.OperationDelete, Key: []byte("x")}}},
+		{wire.OutcomeConditionFailed, []wire.Operation{newPut("x", "1"), guard(wire.ConditionAbsent, "k", "")}},
+		{wire.OutcomeConditionFailed, []wire.Operation{newPut("x", "1"), guard(wire.ConditionPresent, "x", "")}},
+		{wire.OutcomeConditionFailed, []wire.Operation{newPut("x", "1"), guard(wire.ConditionValueHash, "k", "other")}},
+	} {
+		require.Equal(t, Result{position, []byte{test.expected}}, f.execute(newCommand(1, uint64(index)+2, test.operations...)).Result, "case %d", index)
+	}
+	require.Len(t, f.published, 1)
+}
+
+func TestBusyShardPublishesOnceWritesStop(t *testing.T) {
+	f := newFixture(t)
+	f.execute(newCommand(1, 1, newPut("k", "1")))
+	second := f.propose(newCommand(1, 2, newPut("k", "2")))
+	wakeAfter := f.commitAfter(time.Millisecond)
+	var current wire.Root
+	f.replica.ReadCurrentRoot(func(root wire.Root, _ error) { current = root })
+	require.Len(t, f.published, 1)
+	require.Zero(t, current)
+	f.commitAfter(wakeAfter)
+	require.Equal(t, second.Position, current.Position)
+	require.Equal(t, current, f.published[1])
+}
+
+func TestLostLeadershipReportsWhichWritesMayApply(t *testing.T) {
+	f := newFixture(t)
+	proposed := f.propose(newCommand(1, 1, newPut("k", "1")))
+	proposal, _ := f.replica.TakeProposal(f.now)
+	queued := f.propose(newCommand(1, 2, newPut("k", "2")))
+	f.replica.SetLeader(false)
+	f.applyProposal(proposal)
+	require.True(t, proposed.refusal.MayApply)
+	require.False(t, queued.refusal.MayApply)
+	require.ErrorIs(t, f.propose(newCommand(1, 2, newPut("k", "2"))).refusal, apierror.NotLeader)
+	require.Zero(t, f.manager.GetPendingBytes())
+}
+
+func TestIdleShardExpiresRootsByItsClock(t *testing.T) {
+	f := newFixture(t)
+	f.execute(newCommand(1, 1, newPut("k", "1")))
+	f.execute(newCommand(1, 2, newPut("k", "2")))
+	request := history.DiffRequest{From: &f.published[0], To: f.published[1]}
+	f.commitAfter(testRetention + wire.GetRetentionMargin(testRetention))
+	_, err := f.replica.store.ReadDiffPage(request)
+	require.NoError(t, err)
+	f.commitAfter(testRetention / 50)
+	_, err = f.replica.store.ReadDiffPage(request)
+	require.ErrorIs(t, err, history.ErrRootNotRetained)
+
+	index := f.index
+	f.commitAfter(testRetention)
+	require.Equal(t, index, f.index, "a shard with nothing to expire proposed an entry")
+}
+
+func TestWriteBacksAreShedFirst(t *testing.T) {
+	f := newFixture(t)
+	for sequence := range uint64(9) {
+		f.propose(newCommand(1, sequence+1, newPut("k", string(make([]byte, wire.MaxValueBytes)))))
+	}
+	var refusal *apierror.Error
+	f.replica.Propose(Write{Command: newCommand(2, 1, newPut("k", "")), IsWriteBack: true, Done: func(_ Result, err *apierror.Error) { refusal = err }})
+	require.ErrorIs(t, refusal, apierror.Overloaded)
+	require.Nil(t, f.propose(newCommand(3, 1, newPut("k", ""))).refusal)
+}
+
+func TestSnapshotCarriesSessionsAndHistory(t *testing.T) {
+	source, target := newFixture(t), newFixture(t)
+	first := source.execute(newCommand(1, 1, newPut("k", "1")))
+	source.execute(newCommand(1, 2, newPut("k", "2")))
+	source.flush()
+	var snapshot bytes.Buffer
+	index, err := source.replica.WriteSnapshot(&snapshot)
+	require.NoError(t, err)
+	require.NoError(t, target.replica.Close())
+	require.NoError(t, target.manager.Restore(0, &snapshot))
+	target.index = index
+	target.openAsLeader()
+	require.Equal(t, first, target.execute(newCommand(1, 1, newPut("k", "1"))))
+	page, err := target.replica.store.ReadDiffPage(history.DiffRequest{From: &source.published[0], To: source.published[1]})
+	require.NoError(t, err)
+	require.Equal(t, 1, page.ChangeCount)
+}
+
+func FuzzDecode(f *testing.F) {
+	command := newCommand(1, 1, newPut("k", "v"))
+	f.Add(appendCommand(appendHeader(nil, entryHeader{publish: true, clockMs: 5}), &command))
+	f.Add((&state{sessions: map[SessionID]*session{{1}: {results: []Result{{}}}}}).encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, err := decodeState(data); err == nil {
+			again, err := decodeState(decoded.encode())
+			require.NoError(t, err)
+			require.Equal(t, decoded, again)
+		}
+		_, commands, _ := decodeEntry(data, nil)
+		var reader wire.TransactionReader
+		for _, command := range commands {
+			for reader.Reset(command.Transactions); reader.Next(); {
+				require.LessOrEqual(t, len(reader.Operations), wire.MaxBatchOperations)
+			}
+		}
+	})
+}

@@ -1,0 +1,145 @@
+// Package mirror keeps an in-memory copy of whole shards and checks it against the published root
+// after every diff. Readers see verified states only.
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// ErrRootMismatch reports a diff that does not lead to the root that it names.
+var ErrRootMismatch = errors.New("the copy does not match the root")
+
+// Mirror is a verified copy. The zero value is empty. It is safe for concurrent use.
+type Mirror struct {
+	shards sync.Map // uint32 to *shardCopy.
+}
+
+// State describes the verified copy of one shard.
+type State struct {
+	Position    client.Position
+	Root        tree.Hash
+	Cursor      client.Cursor
+	RecordCount int
+}
+
+type shardCopy struct {
+	mutex  sync.RWMutex
+	state  State
+	values map[string][]byte
+	hashes *tree.Tree
+	// pending holds the unverified changes of the diff in progress.
+	pending []client.Change
+}
+
+// Follow keeps the copy of shards (none means all) current until ctx ends or a diff fails
+// verification. A later call resumes from the verified states. Calls must not overlap on a shard.
+func (m *Mirror) Follow(ctx context.Context, source *client.Client, shards ...uint32) error {
+	options := client.FollowOptions{Shards: shards, LoadCursors: m.loadCursors, AllowResnapshot: true, Concurrency: runtime.GOMAXPROCS(0)}
+	return source.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
+		if err := m.Apply(batch); err != nil {
+			return client.StopFollow(err)
+		}
+		return nil
+	})
+}
+
+func (m *Mirror) loadCursors(context.Context) (map[uint32]client.Cursor, error) {
+	cursors := map[uint32]client.Cursor{}
+	for shard, state := range m.GetStates() {
+		cursors[shard] = state.Cursor
+	}
+	return cursors, nil
+}
+
+// Apply takes a batch of an unfiltered Follow. The last batch of a diff makes the whole diff visible,
+// or fails with ErrRootMismatch and leaves the copy as it was before the diff.
+func (m *Mirror) Apply(batch *client.Batch) error {
+	loaded, found := m.shards.Load(batch.Shard)
+	if !found {
+		loaded, _ = m.shards.LoadOrStore(batch.Shard, &shardCopy{values: map[string][]byte{}, hashes: tree.New()})
+	}
+	shard := loaded.(*shardCopy)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if batch.SnapshotBegin || batch.PreviousCursor == shard.state.Cursor {
+		shard.pending = nil // A diff that an earlier Follow left unfinished starts over.
+	}
+	for _, change := range batch.Changes {
+		shard.pending = append(shard.pending, client.Change{Kind: change.Kind, Key: bytes.Clone(change.Key), Value: append([]byte{}, change.Value...)})
+	}
+	if !batch.Done {
+		return nil
+	}
+	return shard.commitDiff(batch)
+}
+
+func newEdit(key, value []byte, isPresent bool) tree.Edit {
+	return tree.Edit{Key: key, Value: tree.Value{Hash: tree.HashValue(value)}, Delete: !isPresent}
+}
+
+func (s *shardCopy) commitDiff(batch *client.Batch) error {
+	changes, values, hashes := s.pending, s.values, s.hashes
+	s.pending = nil
+	if batch.SnapshotEnd {
+		values, hashes = make(map[string][]byte, len(changes)), tree.New()
+	}
+	edits := make([]tree.Edit, len(changes))
+	for index, change := range changes {
+		edits[index] = newEdit(change.Key, change.Value, change.Kind != client.ChangeDelete)
+	}
+	if err := hashes.Apply(edits); err != nil {
+		return fmt.Errorf("shard %d: %w", batch.Shard, err)
+	}
+	if actual := hashes.Root(); actual != batch.Root {
+		for index, change := range changes {
+			value, isPresent := values[string(change.Key)]
+			edits[index] = newEdit(change.Key, value, isPresent)
+		}
+		return errors.Join(fmt.Errorf("shard %d at %s: %w: expected %s, actual %s", batch.Shard, batch.Position, ErrRootMismatch, batch.Root, actual), hashes.Apply(edits))
+	}
+	for _, change := range changes {
+		if change.Kind == client.ChangeDelete {
+			delete(values, string(change.Key))
+		} else {
+			values[string(change.Key)] = change.Value
+		}
+	}
+	s.values, s.hashes = values, hashes
+	s.state = State{Position: batch.Position, Root: batch.Root, Cursor: batch.Cursor, RecordCount: len(values)}
+	return nil
+}
+
+// Get returns the value of key in shard (see client.Client.Locate). It must not be modified.
+func (m *Mirror) Get(shard uint32, key []byte) (value []byte, found bool) {
+	loaded, found := m.shards.Load(shard)
+	if !found {
+		return nil, false
+	}
+	copied := loaded.(*shardCopy)
+	copied.mutex.RLock()
+	defer copied.mutex.RUnlock()
+	value, found = copied.values[string(key)]
+	return value, found
+}
+
+// GetStates returns the state of every shard that has a verified copy.
+func (m *Mirror) GetStates() map[uint32]State {
+	states := map[uint32]State{}
+	for shard, loaded := range m.shards.Range {
+		copied := loaded.(*shardCopy)
+		copied.mutex.RLock()
+		if copied.state.Cursor != "" {
+			states[shard.(uint32)] = copied.state
+		}
+		copied.mutex.RUnlock()
+	}
+	return states
+}
