@@ -1,0 +1,237 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// storeServer implements rootdiff.v1.Store.
+type storeServer struct {
+	rootdiffv1.UnimplementedStoreServer
+	gateway *Gateway
+}
+
+// convertError returns err in the form that gRPC turns into a status with an error code.
+func convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return apierror.Convert(err)
+}
+
+func (s storeServer) Put(ctx context.Context, request *rootdiffv1.PutRequest) (*rootdiffv1.WriteResponse, error) {
+	operation := &rootdiffv1.Operation{Kind: rootdiffv1.Operation_KIND_PUT, Key: request.Key, Value: request.Value, Condition: request.Condition}
+	return s.Batch(ctx, &rootdiffv1.BatchRequest{Operations: []*rootdiffv1.Operation{operation}, Options: request.Options})
+}
+
+func (s storeServer) Delete(ctx context.Context, request *rootdiffv1.DeleteRequest) (*rootdiffv1.WriteResponse, error) {
+	operation := &rootdiffv1.Operation{Kind: rootdiffv1.Operation_KIND_DELETE, Key: request.Key, Condition: request.Condition}
+	return s.Batch(ctx, &rootdiffv1.BatchRequest{Operations: []*rootdiffv1.Operation{operation}, Options: request.Options})
+}
+
+func (s storeServer) Batch(ctx context.Context, request *rootdiffv1.BatchRequest) (*rootdiffv1.WriteResponse, error) {
+	operations := make([]client.Operation, len(request.Operations))
+	for index, message := range request.Operations {
+		var err error
+		if operations[index], err = parseOperation(index, message); err != nil {
+			return nil, err
+		}
+	}
+	result, err := s.gateway.writeOperations(ctx, operations, request.Options)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return &rootdiffv1.WriteResponse{Shard: result.Shard, Epoch: result.Position.Epoch, Generation: result.Position.Generation, Changed: result.Changed}, nil
+}
+
+func parseOperation(index int, message *rootdiffv1.Operation) (client.Operation, error) {
+	operation := client.Operation{Key: message.Key, Value: message.Value}
+	switch message.Kind {
+	case rootdiffv1.Operation_KIND_PUT:
+		operation.Kind = client.OperationPut
+	case rootdiffv1.Operation_KIND_DELETE:
+		operation.Kind = client.OperationDelete
+	case rootdiffv1.Operation_KIND_CHECK:
+		operation.Kind = client.OperationCheck
+	default:
+		return operation, newInvalidArgument("operation %d: kind is %s, expected KIND_PUT, KIND_DELETE or KIND_CHECK", index, message.Kind)
+	}
+	if operation.Kind != client.OperationPut && len(operation.Value) > 0 {
+		return operation, newInvalidArgument("operation %d: %s takes no value", index, message.Kind)
+	}
+	switch condition := message.Condition; {
+	case condition.GetKind() == nil:
+	case condition.GetAbsent():
+		operation.Condition = client.ConditionAbsent
+	case condition.GetPresent():
+		operation.Condition = client.ConditionPresent
+	case len(condition.GetValueHash()) == len(tree.Hash{}):
+		operation.Condition, operation.ValueHash = client.ConditionValueHash, tree.Hash(condition.GetValueHash())
+	default:
+		return operation, newInvalidArgument("operation %d: a condition must be absent = true, present = true or a value_hash of %d bytes", index, len(tree.Hash{}))
+	}
+	return operation, nil
+}
+
+func (s storeServer) Get(ctx context.Context, request *rootdiffv1.GetRequest) (*rootdiffv1.GetResponse, error) {
+	if !request.WithProof {
+		record, err := s.gateway.getRecord(ctx, request.Key)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		return &rootdiffv1.GetResponse{Value: record.Value, ValueHash: record.ValueHash[:], Found: true}, nil
+	}
+	record, err := s.gateway.getProvenRecord(ctx, request.Key)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	response := &rootdiffv1.GetResponse{Found: record.Found, Proof: record.Proof, Root: convertShardRoot(record.Root)}
+	if record.Found {
+		response.Value, response.ValueHash = record.Value, record.ValueHash[:]
+	}
+	return response, nil
+}
+
+func convertShardRoot(root client.ShardRoot) *rootdiffv1.ShardRoot {
+	return &rootdiffv1.ShardRoot{
+		Shard: root.Shard, Epoch: root.Position.Epoch, Generation: root.Position.Generation,
+		Root: root.Root[:], Cursor: string(root.Cursor), Leader: root.Leader,
+	}
+}
+
+func (s storeServer) ListShards(ctx context.Context, request *rootdiffv1.ListShardsRequest) (*rootdiffv1.ListShardsResponse, error) {
+	roots, err := s.gateway.listShards(ctx, request.Shards)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	response := &rootdiffv1.ListShardsResponse{}
+	for _, root := range roots {
+		response.Shards = append(response.Shards, convertShardRoot(root))
+	}
+	return response, nil
+}
+
+func (s storeServer) Locate(ctx context.Context, request *rootdiffv1.LocateRequest) (*rootdiffv1.LocateResponse, error) {
+	shard, err := s.gateway.locateKey(ctx, request.Key)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return &rootdiffv1.LocateResponse{Shard: shard}, nil
+}
+
+func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStreamingServer[rootdiffv1.ScanResponse]) error {
+	response, byteCount := &rootdiffv1.ScanResponse{}, 0
+	flush := func() error {
+		full := response
+		response, byteCount = &rootdiffv1.ScanResponse{}, 0
+		return sendWithTimeout(stream, full, dataSendTimeout)
+	}
+	err := s.gateway.scanRecords(stream.Context(), request, func(record client.Record) error {
+		message := &rootdiffv1.Record{Key: record.Key, Value: record.Value}
+		response.Records = append(response.Records, message)
+		if byteCount += message.SizeVT(); byteCount < streamChunkBytes {
+			return nil
+		}
+		return flush()
+	})
+	if err == nil && byteCount > 0 {
+		err = flush()
+	}
+	return convertError(err)
+}
+
+func convertChanges(changes []client.Change) []*rootdiffv1.Change {
+	messages, pointers := make([]rootdiffv1.Change, len(changes)), make([]*rootdiffv1.Change, len(changes))
+	for index := range changes {
+		change, message := &changes[index], &messages[index]
+		message.Kind, message.Depth = rootdiffv1.Change_Kind(change.Kind), uint32(change.Depth)
+		message.Key, message.Value, message.OldValue = change.Key, change.Value, change.OldValue
+		pointers[index] = message
+	}
+	return pointers
+}
+
+func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStreamingServer[rootdiffv1.DiffResponse]) error {
+	return convertError(s.gateway.readDiff(stream.Context(), request, func(page client.Page) error {
+		response := &rootdiffv1.DiffResponse{Changes: convertChanges(page.Changes), Cursor: string(page.Cursor), Done: page.Done}
+		if page.Done {
+			response.Root = page.Root[:]
+		}
+		return sendWithTimeout(stream, response, dataSendTimeout)
+	}))
+}
+
+func (s storeServer) Watch(request *rootdiffv1.WatchRequest, stream grpc.ServerStreamingServer[rootdiffv1.WatchResponse]) error {
+	sink := streamSink{
+		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
+			return appendMessage(buffer, &rootdiffv1.WatchResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
+		},
+		send: func(data []byte) error { return sendWithTimeout(stream, rpc.Raw(data), watchSendTimeout) },
+	}
+	return convertError(s.gateway.watchRoots(stream.Context(), request, sink, func(buffer []byte, doorbells []client.Doorbell) []byte {
+		response := &rootdiffv1.WatchResponse{Doorbells: make([]*rootdiffv1.Doorbell, len(doorbells))}
+		for index := range doorbells {
+			doorbell := &doorbells[index]
+			response.Doorbells[index] = &rootdiffv1.Doorbell{
+				Shard: doorbell.Shard, Epoch: doorbell.Position.Epoch, Generation: doorbell.Position.Generation,
+				Root: doorbell.Root[:], Cursor: string(doorbell.Cursor()), Depth: uint32(doorbell.Depth),
+			}
+			if doorbell.PriorRoot != (tree.Hash{}) {
+				response.Doorbells[index].PriorRoot = doorbell.PriorRoot[:]
+			}
+		}
+		return appendMessage(buffer, response)
+	}))
+}
+
+func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.ServerStreamingServer[rootdiffv1.FollowResponse]) error {
+	sink := streamSink{
+		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
+			return appendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
+		},
+		send: func(data []byte) error { return sendWithTimeout(stream, rpc.Raw(data), dataSendTimeout) },
+	}
+	return convertError(s.gateway.followChanges(stream.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {
+		message := &rootdiffv1.ChangeBatch{
+			Shard: batch.Shard, Changes: convertChanges(batch.Changes), PreviousCursor: string(batch.PreviousCursor), Cursor: string(batch.Cursor),
+			SnapshotBegin: batch.SnapshotBegin, SnapshotEnd: batch.SnapshotEnd, CaughtUp: batch.CaughtUp, Depth: uint32(batch.Depth),
+		}
+		if batch.Done {
+			message.Root = batch.Root[:]
+		}
+		return appendMessage(buffer, &rootdiffv1.FollowResponse{Batches: []*rootdiffv1.ChangeBatch{message}})
+	}))
+}
+
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func appendMessage(buffer []byte, message encodable) []byte {
+	start, size := len(buffer), message.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, _ = message.MarshalToSizedBufferVT(buffer[start:]) // These messages have no field that can fail to encode.
+	return buffer
+}
+
+// sendWithTimeout sends message. After a timeout the handler must return, which ends the blocked send.
+func sendWithTimeout(stream grpc.ServerStream, message any, timeout time.Duration) error {
+	sent := make(chan error, 1)
+	go func() { sent <- stream.SendMsg(message) }()
+	select {
+	case err := <-sent:
+		return err
+	case <-time.After(timeout):
+		return newSlowReaderError(timeout)
+	}
+}

@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/doorbell"
+)
+
+const (
+	// streamChunkBytes is the size at which small results are sent without waiting for more.
+	streamChunkBytes = 256 << 10
+	// A reader that blocks one send for this long is disconnected. Reading data slowly is ordinary
+	// back-pressure, so that timeout only frees the pages of a reader that has stopped.
+	watchSendTimeout = doorbell.SlowSubscriberTimeout
+	dataSendTimeout  = 2 * time.Minute
+	// heartbeatInterval also delays the first heartbeat, so that an early failure gets its HTTP status.
+	heartbeatInterval = 400 * time.Millisecond
+	// After a send, a stream pauses for pausePerStream per open stream, which keeps the node's
+	// streams to about 4,000 messages per second, but never for longer than maxPause.
+	pausePerStream = 250 * time.Microsecond
+	maxPause       = 100 * time.Millisecond
+)
+
+func newSlowReaderError(timeout time.Duration) error {
+	return apierror.New(apierror.SlowSubscriber, "the stream was not read for %s; resume from the last cursors", timeout)
+}
+
+// streamSink is the protocol of a Watch or Follow stream. In both protocols the concatenation of
+// encoded messages is a valid message.
+type streamSink struct {
+	appendHeartbeat func(buffer []byte, staleShards []uint32) []byte
+	// send owns its argument.
+	send func([]byte) error
+}
+
+// outbox passes encoded messages from the client's callbacks to the goroutine that sends them.
+type outbox struct {
+	limitBytes        int
+	hasOutput, isFree chan struct{}
+
+	mutex        sync.Mutex
+	data         []byte
+	staleShards  []uint32
+	heartbeatAt  time.Time
+	hasHeartbeat bool
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// appendData waits until the outbox holds less than limitBytes. Calls must not overlap.
+func (o *outbox) appendData(ctx context.Context, encode func([]byte) []byte) error {
+	o.mutex.Lock()
+	for len(o.data) >= o.limitBytes {
+		o.mutex.Unlock()
+		select {
+		case <-o.isFree:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		o.mutex.Lock()
+	}
+	o.data = encode(o.data)
+	o.mutex.Unlock()
+	notify(o.hasOutput)
+	return nil
+}
+
+// setHeartbeat replaces the pending heartbeat and does not wait for the reader.
+func (o *outbox) setHeartbeat(staleShards []uint32) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if now := time.Now(); now.Sub(o.heartbeatAt) >= heartbeatInterval {
+		o.staleShards, o.heartbeatAt, o.hasHeartbeat = slices.Clone(staleShards), now, true
+		notify(o.hasOutput)
+	}
+}
+
+// flush sends what the outbox holds and returns its size.
+func (o *outbox) flush(sink streamSink) (byteCount int, err error) {
+	o.mutex.Lock()
+	data := o.data
+	if o.hasHeartbeat {
+		data = sink.appendHeartbeat(data, o.staleShards)
+	}
+	o.data, o.hasHeartbeat = nil, false
+	o.mutex.Unlock()
+	notify(o.isFree)
+	if len(data) == 0 {
+		return 0, nil
+	}
+	return len(data), sink.send(data)
+}
+
+// runStream sends what produce puts into its outbox, until either fails.
+func (g *Gateway) runStream(ctx context.Context, sink streamSink, limitBytes int, produce func(context.Context, *outbox) error) error {
+	g.streamCount.Add(1)
+	defer g.streamCount.Add(-1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outbox := &outbox{limitBytes: limitBytes, hasOutput: make(chan struct{}, 1), isFree: make(chan struct{}, 1), heartbeatAt: time.Now()}
+	produced := make(chan error, 1)
+	go func() { produced <- produce(ctx, outbox) }()
+	for {
+		select {
+		case err := <-produced:
+			if _, sendErr := outbox.flush(sink); sendErr != nil {
+				return sendErr
+			}
+			return err
+		case <-outbox.hasOutput:
+		}
+		byteCount, err := outbox.flush(sink)
+		if err != nil {
+			g.logger.Debug("stream ended", "error", err)
+			return err
+		}
+		if byteCount < streamChunkBytes {
+			time.Sleep(min(time.Duration(g.streamCount.Load())*pausePerStream, maxPause))
+		}
+	}
+}
