@@ -148,7 +148,8 @@ func TestDiffSharesNodesWithLiveTree(t *testing.T) {
 	var group sync.WaitGroup
 	group.Go(func() { concurrent = collectChanges(NewDiff(reader, Ref{}, root, Range{})) })
 	f.tree = Open(root, reader)
-	for random := newRandom(1); len(f.expected) > 1500; {
+	random := newRandom(1)
+	for range 100 {
 		f.applyEdits(generateEdits(random, keys, 100, 0.2))
 	}
 	f.checkContents()
