@@ -41,6 +41,8 @@ type Agent struct {
 	identityMutex sync.Mutex
 	identity      atomic.Pointer[Identity]
 	isFounding    atomic.Bool
+	// firstSavedState is the state that this process stored with a new identity.
+	firstSavedState *peerpb.ClusterState
 
 	view   atomic.Pointer[view]
 	host   atomic.Pointer[multiraft.Host] // nil before Start.

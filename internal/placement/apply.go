@@ -17,7 +17,7 @@ const lazySaveDelay = 15 * time.Second
 
 // runApplyLoop saves each new state and then hands its placements to the host.
 func (a *Agent) runApplyLoop() {
-	var saved *peerpb.ClusterState // nil at first, which also restores a damaged copy of the file.
+	saved := a.firstSavedState     // nil after a restart, which then also restores a damaged copy of the file.
 	var saveTimer <-chan time.Time // Set while there is something to save.
 	isSaveDue := false
 	for {

@@ -51,6 +51,7 @@ func (a *Agent) createIdentity(membership *peerpb.MembershipFile) error {
 	if err := a.directory.writeFiles(membership, membershipFileNames...); err != nil {
 		return fmt.Errorf("save the node's identity: %w", err)
 	}
+	a.firstSavedState = membership.State
 	a.adoptMembership(membership)
 	a.config.Logger.Info("became a cluster member", "cluster_id", fmt.Sprintf("%x", membership.State.ClusterId), "node_id", membership.NodeId)
 	return nil
