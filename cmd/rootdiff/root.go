@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/certificate"
 )
 
 // globalFlags holds the flags that every command takes.
@@ -18,6 +19,8 @@ type globalFlags struct {
 	endpoints []string
 	timeout   time.Duration
 	output    string
+	tlsFiles  certificate.Files
+	tokenPath string
 }
 
 var commandConstructors []func(*globalFlags) *cobra.Command
@@ -51,6 +54,10 @@ func newRootCommand() *cobra.Command {
 	flags.StringSliceVar(&global.endpoints, "endpoints", []string{"127.0.0.1:7400"}, "gRPC addresses of nodes")
 	flags.DurationVar(&global.timeout, "timeout", 5*time.Second, "timeout of one request")
 	flags.StringVarP(&global.output, "output", "o", "text", "output format: text or json")
+	flags.StringVar(&global.tlsFiles.Authority, "cacert", "", "CA certificate file; enables TLS")
+	flags.StringVar(&global.tlsFiles.Certificate, "cert", "", "certificate file of this node or administrator")
+	flags.StringVar(&global.tlsFiles.Key, "key", "", "private key file for --cert")
+	flags.StringVar(&global.tokenPath, "token-file", "", "file that holds a token (or set ROOTDIFF_TOKEN)")
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor(global))
 	}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/internal/certificate"
+)
+
+func init() { addCommand(newCertCommand) }
+
+func newCertCommand(global *globalFlags) *cobra.Command {
+	const year = 365 * 24 * time.Hour
+	var directory string
+	group := &cobra.Command{Use: "cert", Short: "Create TLS certificates"}
+	group.PersistentFlags().StringVar(&directory, "dir", "certs", "directory of the CA and of the new files")
+
+	addSubcommand := func(command *cobra.Command, lifetime time.Duration, create func(name string, hosts []string, lifetime time.Duration) error) {
+		command.Flags().DurationVar(&lifetime, "lifetime", lifetime, "time until the certificate expires")
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				arguments = []string{certificate.AuthorityName}
+			}
+			name := arguments[0]
+			if name != filepath.Base(name) || lifetime <= 0 {
+				return newUsageError("expected a file name and a positive --lifetime, actual %q and %s", name, lifetime)
+			}
+			if err := create(name, arguments, lifetime); err != nil {
+				return err
+			}
+			certificatePath, keyPath := certificate.GetPaths(directory, name)
+			if global.isJSON() {
+				return writeJSON(command.OutOrStdout(), map[string]string{"certificate": certificatePath, "key": keyPath})
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "wrote %s and %s\n", certificatePath, keyPath)
+			return err
+		}
+		group.AddCommand(command)
+	}
+	addSubcommand(&cobra.Command{
+		Use: "create-ca", Short: "Create the cluster's certificate authority", Args: cobra.NoArgs,
+		Example: "  rootdiff cert create-ca --dir certs",
+	}, 10*year, func(_ string, _ []string, lifetime time.Duration) error {
+		return certificate.CreateAuthority(directory, lifetime)
+	})
+	addSubcommand(&cobra.Command{
+		Use: "create-node HOST...", Short: "Create a node's certificate for its names and IP addresses", Args: cobra.MinimumNArgs(1),
+		Example: "  rootdiff cert create-node a1.example.com 192.0.2.11 localhost",
+	}, year, func(name string, hosts []string, lifetime time.Duration) error {
+		return certificate.Create(directory, name, certificate.RoleNode, hosts, lifetime)
+	})
+	addSubcommand(&cobra.Command{
+		Use: "create-admin NAME", Short: "Create a client certificate with the read, write and admin rights", Args: cobra.ExactArgs(1),
+		Example: "  rootdiff cert create-admin operator",
+	}, year, func(name string, _ []string, lifetime time.Duration) error {
+		return certificate.Create(directory, name, certificate.RoleAdmin, nil, lifetime)
+	})
+	return group
+}

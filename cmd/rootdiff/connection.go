@@ -1,0 +1,39 @@
+package main
+
+import (
+	"crypto/tls"
+	"os"
+	"strings"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+)
+
+// loadClientConfig returns the endpoints and credentials that the global flags name.
+func (g *globalFlags) loadClientConfig() (config client.Config, err error) {
+	config = client.Config{Endpoints: g.endpoints, Timeout: g.timeout, Token: os.Getenv("ROOTDIFF_TOKEN")}
+	if g.tokenPath != "" {
+		data, err := os.ReadFile(g.tokenPath)
+		if err != nil {
+			return config, newUsageError("--token-file: %v", err)
+		}
+		config.Token = string(data)
+	}
+	config.Token = strings.TrimSpace(config.Token)
+	if !g.tlsFiles.IsEmpty() {
+		var tlsConfig *tls.Config
+		if tlsConfig, err = g.tlsFiles.Load(); err != nil {
+			return config, newUsageError("%v", err)
+		}
+		config.TLS = tlsConfig
+	}
+	return config, nil
+}
+
+// newClient returns a client that the caller must close.
+func (g *globalFlags) newClient() (*client.Client, error) {
+	config, err := g.loadClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"runtime/debug"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/internal/server"
+)
+
+const (
+	// workingMemoryBytes is the default memory limit beyond the cache.
+	workingMemoryBytes = 2560 << 20
+	// garbageCollectionPercent trades memory, up to the limit, for fewer collections.
+	garbageCollectionPercent = 200
+)
+
+// byteSize is a flag value such as 512MiB.
+type byteSize int64
+
+func (s *byteSize) String() string { return humanize.IBytes(uint64(*s)) }
+func (s *byteSize) Type() string   { return "size" }
+
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	*s = byteSize(size)
+	return err
+}
+
+func init() { addCommand(newServeCommand) }
+
+func newServeCommand(global *globalFlags) *cobra.Command {
+	var config server.Config
+	var logLevel slog.Level
+	var logFormat string
+	var memoryLimit byteSize
+	cacheSize := byteSize(1 << 30)
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: "Run one node. A new node waits until it can join a cluster through --join, or until\n" +
+			"\"rootdiff cluster init\" reaches it. SIGINT or SIGTERM hands over leadership and stops it.",
+		Example: "  rootdiff serve --data-dir /var/lib/rootdiff --listen :7400 --http-listen :7401 --advertise a1:7400 \\\n" +
+			"    --zone a --join a1:7400,b1:7400,c1:7400 --cacert ca.crt --cert a1.crt --key a1.key",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			switch options := (&slog.HandlerOptions{Level: logLevel}); logFormat {
+			case "text":
+				config.Logger = slog.New(slog.NewTextHandler(os.Stderr, options))
+			case "json":
+				config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, options))
+			default:
+				return newUsageError("--log-format is %q, expected text or json", logFormat)
+			}
+			if memoryLimit == 0 {
+				memoryLimit = cacheSize + workingMemoryBytes
+			} else if !command.Flags().Changed("cache-size") {
+				cacheSize = min(cacheSize, memoryLimit/3)
+			}
+			if cacheSize <= 0 || memoryLimit <= cacheSize {
+				return newUsageError("--cache-size is %s, expected above 0 and below --memory-limit (%s)", &cacheSize, &memoryLimit)
+			}
+			debug.SetMemoryLimit(int64(memoryLimit))
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(garbageCollectionPercent)
+			}
+			config.CacheBytes, config.TLS = int64(cacheSize), global.tlsFiles
+			return server.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the node's data (required)")
+	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7400", "gRPC address for clients and nodes")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "HTTP address (default: the port after --listen)")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "gRPC address that others dial (default: --listen)")
+	flags.IPVar(&config.SourceAddress, "dial-from", nil, "local IP address of outgoing connections")
+	flags.StringVar(&config.Zone, "zone", "", "failure zone; a shard's replicas are spread over zones")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "gRPC addresses of a few nodes of the cluster")
+	flags.StringVar(&config.MarkerDirectory, "marker-dir", server.GetDefaultMarkerDirectory(), "tmpfs directory for the sync marker; never back it up or restore it")
+	flags.Var(&cacheSize, "cache-size", "memory for tree nodes, values and diff pages")
+	flags.Var(&memoryLimit, "memory-limit", "soft limit on the node's memory; 0 means the cache size plus 2.5 GiB")
+	flags.BoolVar(&config.AllowInsecure, "insecure", false, "allow plaintext, unauthenticated listeners beyond loopback")
+	flags.StringSliceVar(&config.AllowedOrigins, "allow-origin", nil, "web origins that may use the HTTP API, such as https://docks.example.com")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	return command
+}

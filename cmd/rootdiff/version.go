@@ -1,0 +1,31 @@
+package main
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set by the release build.
+var version string
+
+func init() { addCommand(newVersionCommand) }
+
+func newVersionCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+				version = info.Main.Version
+			}
+			if global.isJSON() {
+				return writeJSON(command.OutOrStdout(), map[string]string{"version": version})
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), "rootdiff", version)
+			return err
+		},
+	}
+}

@@ -1,0 +1,163 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/gateway"
+	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+)
+
+// listeners runs the gRPC and HTTP servers. They start before the node has joined a cluster, so that
+// it can be initialized and probed.
+type listeners struct {
+	grpc   *grpc.Server
+	http   *http.Server
+	health *health.Server
+	client *client.Client
+	// These services need the node's identity. gRPC wants them registered before it serves, so they
+	// are filled in later and refused until then.
+	transport struct{ peerpb.TransportServer }
+	feed      struct{ peerpb.RootFeedServer }
+}
+
+var errStarting = apierror.New(apierror.Unavailable, `this node is starting or has not joined a cluster; a new cluster needs "rootdiff cluster init"`)
+
+func startListeners(n *node) (_ *listeners, err error) {
+	grpcListener, grpcErr := net.Listen("tcp", n.config.ListenAddress)
+	httpListener, httpErr := net.Listen("tcp", n.config.HTTPListenAddress)
+	defer func() {
+		for _, listener := range []net.Listener{grpcListener, httpListener} {
+			if err != nil && listener != nil {
+				_ = listener.Close()
+			}
+		}
+	}()
+	if err := errors.Join(grpcErr, httpErr); err != nil {
+		return nil, err
+	}
+	l := &listeners{health: health.NewServer()}
+	if l.client, err = client.New(client.Config{Endpoints: []string{n.config.AdvertiseAddress}, DialOptions: n.dialOptions}); err != nil {
+		return nil, err
+	}
+	publicAPI := gateway.New(gateway.Config{Client: l.client, Logger: n.logger})
+	authenticator := &auth.Authenticator{IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken}
+
+	options := append(append(rpc.NewServerOptions(), authenticator.NewServerOptions()...), n.newStartupInterceptors()...)
+	if n.certificates != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
+		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())
+	}
+	l.grpc = grpc.NewServer(options...)
+	l.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	grpc_health_v1.RegisterHealthServer(l.grpc, l.health)
+	reflection.Register(l.grpc)
+	rootdiffv1.RegisterReplicaServer(l.grpc, &replicaService{node: n})
+	peerpb.RegisterTransportServer(l.grpc, &l.transport)
+	peerpb.RegisterRootFeedServer(l.grpc, &l.feed)
+	publicAPI.Register(l.grpc)
+	n.agent.Register(l.grpc)
+
+	l.http = &http.Server{
+		Handler: n.newHTTPHandler(authenticator, publicAPI.Handler()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+	}
+	go func() { n.fail(fmt.Errorf("gRPC server stopped: %w", l.grpc.Serve(grpcListener))) }()
+	go func() { n.fail(fmt.Errorf("HTTP server stopped: %w", l.http.Serve(httpListener))) }()
+	return l, nil
+}
+
+// RegisterService implements grpc.ServiceRegistrar for the services that start late.
+func (l *listeners) RegisterService(_ *grpc.ServiceDesc, service any) {
+	switch service := service.(type) {
+	case peerpb.TransportServer:
+		l.transport.TransportServer = service
+	case peerpb.RootFeedServer:
+		l.feed.RootFeedServer = service
+	}
+}
+
+func (l *listeners) stop() {
+	_ = l.http.Close()
+	l.grpc.Stop()
+	_ = l.client.Close()
+}
+
+// checkStarted refuses the methods that need the data path until it runs.
+func (n *node) checkStarted(method string) error {
+	if n.isStarted.Load() {
+		return nil
+	}
+	for _, prefix := range []string{"/grpc.", "/" + rootdiffv1.Admin_ServiceDesc.ServiceName + "/", "/" + peerpb.Placement_ServiceDesc.ServiceName + "/"} {
+		if strings.HasPrefix(method, prefix) {
+			return nil
+		}
+	}
+	return errStarting
+}
+
+func (n *node) newStartupInterceptors() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := n.checkStarted(info.FullMethod); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := n.checkStarted(info.FullMethod); err != nil {
+				return err
+			}
+			return handler(service, stream)
+		}),
+	}
+}
+
+func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.Handler) http.Handler {
+	const anyRight = auth.Read | auth.Write | auth.Admin
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	operations := http.NewServeMux()
+	operations.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+		apierror.WriteHTTP(response, apierror.New(apierror.NotFound, "path %q does not exist; the API is under /v1/", request.URL.Path))
+	})
+	operations.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	operations.HandleFunc("GET /readyz", n.serveReadiness)
+	operations.Handle("GET /metrics", authenticator.Authenticate(anyRight, n.metrics.newHandler()))
+	operations.Handle("/debug/pprof/", authenticator.Authenticate(auth.Admin, profiles))
+	publicAPI = authenticator.Authenticate(anyRight, publicAPI)
+
+	policy := auth.OriginPolicy{AllowedOrigins: n.config.AllowedOrigins, RequireLoopbackHost: n.certificates == nil && !n.config.AllowInsecure}
+	return policy.Enforce(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		// ServeMux would redirect keys that contain "//" or "..".
+		switch {
+		case !strings.HasPrefix(request.URL.Path, "/v1/"):
+			operations.ServeHTTP(response, request)
+		case n.isStarted.Load():
+			publicAPI.ServeHTTP(response, request)
+		default:
+			apierror.WriteHTTP(response, errStarting)
+		}
+	}))
+}

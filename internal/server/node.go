@@ -1,0 +1,263 @@
+// Package server wires the packages of one node together and serves its gRPC and HTTP listeners.
+package server
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/fourwinds-freight/rootdiff/internal/catchup"
+	"github.com/fourwinds-freight/rootdiff/internal/certificate"
+	"github.com/fourwinds-freight/rootdiff/internal/doorbell"
+	"github.com/fourwinds-freight/rootdiff/internal/history"
+	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/placement"
+	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/shard"
+	"github.com/fourwinds-freight/rootdiff/internal/transport"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// The subdirectories of a data directory.
+const (
+	logDirectory       = "log"
+	shardsDirectory    = "shards"
+	placementDirectory = "placement"
+)
+
+const handoverTimeout = 3 * time.Second
+
+// node holds the components of a running node.
+type node struct {
+	config       Config
+	logger       *slog.Logger
+	certificates *certificate.Node // nil without TLS.
+	dialOptions  []grpc.DialOption
+	agent        *placement.Agent
+	listeners    *listeners
+	metrics      *metrics
+	// fail stops the node with an error.
+	fail context.CancelCauseFunc
+	// closers run in reverse order.
+	closers []func() error
+
+	// The fields below are set before isStarted and do not change afterwards.
+	identity  placement.Identity
+	log       *raftlog.Log
+	history   *history.Environment
+	shards    *shard.Manager
+	transport *transport.GRPC
+	host      *multiraft.Host
+	relay     *doorbell.Relay
+	catchup   *catchup.Service
+
+	isStarted, isStopping atomic.Bool
+	diskUsage             atomic.Pointer[vfs.DiskUsage]
+}
+
+// Run runs a node until ctx ends, which stops it gracefully, or until it fails.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(config.DataDirectory, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("lock %s, which another node may be using: %w", config.DataDirectory, err)
+	}
+	defer lock.Close()
+
+	err = runNode(ctx, config)
+	if lost, ok := errors.AsType[*lostLogError](err); ok {
+		if err := quarantineData(config, lost); err != nil {
+			return err
+		}
+		config.JoinAddresses = append(slices.Clone(config.JoinAddresses), lost.peerAddresses...)
+		return runNode(ctx, config)
+	}
+	return err
+}
+
+func runNode(parent context.Context, config Config) (err error) {
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics()}
+	defer func() {
+		n.isStopping.Store(true)
+		for _, closer := range slices.Backward(n.closers) {
+			if closeErr := closer(); err == nil {
+				err = closeErr
+			}
+		}
+	}()
+	if err = n.start(ctx); err == nil {
+		n.logger.Info("node started", "grpc_address", config.AdvertiseAddress, "http_address", config.getAdvertisedHTTPAddress())
+		n.runMaintenance(ctx)
+	}
+	switch {
+	case ctx.Err() == nil:
+		return err
+	case parent.Err() == nil:
+		return context.Cause(ctx)
+	case n.isStarted.Load():
+		n.isStopping.Store(true)
+		n.handOverLeaderships(context.WithoutCancel(ctx))
+	}
+	return nil
+}
+
+func (n *node) handOverLeaderships(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	if err := n.host.TransferLeaderships(ctx); err != nil {
+		n.logger.Warn("some leaderships were not handed over", "error", err)
+	}
+}
+
+func (n *node) addCloser(closer io.Closer) { n.closers = append(n.closers, closer.Close) }
+
+func (n *node) addCleanup(cleanup func()) {
+	n.closers = append(n.closers, func() error { cleanup(); return nil })
+}
+
+func (n *node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
+
+func (n *node) start(ctx context.Context) (err error) {
+	config := &n.config
+	n.dialOptions = []grpc.DialOption{grpc.WithContextDialer(rpc.NewDialer(config.SourceAddress))}
+	if !config.TLS.IsEmpty() {
+		if n.certificates, err = certificate.LoadNode(config.TLS); err != nil {
+			return newConfigError("%v", err)
+		}
+		n.dialOptions = append(n.dialOptions, grpc.WithTransportCredentials(n.certificates.NewPeerCredentials()))
+	}
+	n.agent, err = placement.NewAgent(placement.Config{
+		FS: vfs.Default, Directory: n.getPath(placementDirectory),
+		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone,
+		JoinAddresses: config.JoinAddresses, DialOptions: n.dialOptions,
+		GetLoad: n.getLoad, OnFatal: n.fail, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	hadIdentity := n.agent.HasIdentity()
+	// The agent and the listeners start first and stop first.
+	defer n.addCleanup(n.agent.Close)
+	if n.listeners, err = startListeners(n); err != nil {
+		return err
+	}
+	defer n.addCleanup(n.listeners.stop)
+
+	if n.identity, err = n.agent.AwaitIdentity(ctx); err != nil {
+		return err
+	}
+	n.logger = n.logger.With("node", n.identity.NodeID)
+	if err := n.openLog(hadIdentity); err != nil {
+		return err
+	}
+	if err := n.startDataPath(); err != nil {
+		return err
+	}
+	n.metrics.registerComponents(n)
+	n.transport.Register(n.listeners)
+	n.relay.RegisterPeerService(n.listeners)
+	n.isStarted.Store(true)
+	return n.agent.Start(n.host)
+}
+
+// openLog opens the write-ahead log. A node that may have voted before and has lost its log gets a
+// lostLogError.
+func (n *node) openLog(hadIdentity bool) (err error) {
+	markerName := fmt.Sprintf("%x-%d-%x", n.identity.ClusterID, n.identity.NodeID, n.identity.DiskID)
+	n.log, err = raftlog.Open(raftlog.Config{
+		Directory: n.getPath(logDirectory), MarkerPath: filepath.Join(n.config.MarkerDirectory, markerName), Logger: n.logger,
+	})
+	if errors.Is(err, raftlog.ErrDamaged) {
+		return n.newLostLogError(err)
+	} else if err != nil {
+		return err
+	}
+	n.addCloser(n.log)
+	if state := n.log.GetDiskState(); hadIdentity == (state == raftlog.Empty) {
+		return n.newLostLogError(fmt.Errorf("the write-ahead log (%s) and the node's identity (present: %t) do not belong together", state, hadIdentity))
+	}
+	return nil
+}
+
+func (n *node) startDataPath() (err error) {
+	n.history = history.NewEnvironment(history.Config{FS: vfs.Default, CacheBytes: n.config.CacheBytes - n.config.CacheBytes/4, Logger: n.logger})
+	n.addCloser(n.history)
+	slots := doorbell.NewSlots(wire.MaxShardCount)
+	n.shards, err = shard.NewManager(shard.Config{
+		FS: vfs.Default, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots,
+		GetRetention:  func() time.Duration { return time.Duration(n.agent.GetTopology().GetRetentionMs()) * time.Millisecond },
+		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	n.checkDiskSpace()
+
+	n.transport = transport.NewGRPC(transport.Config{
+		NodeID: n.identity.NodeID, ClusterID: hex.EncodeToString(n.identity.ClusterID[:]), Resolve: n.agent.ResolveAddress,
+		DialOptions: n.dialOptions, Dial: rpc.NewDialer(n.config.SourceAddress), Logger: n.logger,
+	})
+	n.addCleanup(n.transport.Close)
+	n.host, err = multiraft.NewHost(multiraft.Config{
+		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
+		Logger: n.logger, OnFatal: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(n.host)
+
+	feedPool := rpc.NewPool(n.dialOptions...)
+	n.addCleanup(feedPool.Close)
+	n.relay = doorbell.NewRelay(doorbell.Config{
+		NodeID: n.identity.NodeID, Slots: slots, GetTopology: n.agent.GetTopology, GetReplicaStatus: n.getReplicaStatus,
+		Pool: feedPool, Logger: n.logger,
+	})
+	n.addCleanup(n.relay.Close)
+	n.catchup = catchup.NewService(catchup.Config{
+		GetShard:         func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
+		GetCommitLatency: n.shards.GetCommitLatency, CacheBytes: n.config.CacheBytes / 4, Logger: n.logger,
+	})
+	n.addCleanup(n.catchup.Close)
+	return nil
+}
+
+func (n *node) getReplicaStatus(shardIndex uint32) (_ doorbell.ReplicaStatus, hosted bool) {
+	replica := n.shards.GetReplica(shardIndex)
+	if replica == nil {
+		return doorbell.ReplicaStatus{}, false
+	}
+	status := replica.GetStatus()
+	return doorbell.ReplicaStatus{IsLeader: status.IsLeader, Leader: status.Leader, ConfirmedAt: status.ConfirmedAt}, status.Serving
+}
+
+func (n *node) getLoad() placement.Load {
+	usage := n.diskUsage.Load()
+	load := placement.Load{
+		WriteCounts: map[uint32]uint64{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
+		IsDiskFull: isDiskFull(usage), SubscriberCount: n.relay.Stats().SubscriberCount,
+	}
+	for shardIndex, replica := range n.shards.ListReplicas() {
+		load.WriteCounts[shardIndex] = replica.GetWriteCount()
+	}
+	return load
+}

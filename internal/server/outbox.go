@@ -1,0 +1,153 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+)
+
+const (
+	// heartbeatInterval is the longest silence of a stream that has unanswered requests.
+	heartbeatInterval = 150 * time.Millisecond
+	// maxResponseMessageBytes is exceeded by at most one response.
+	maxResponseMessageBytes = 1 << 20
+	responseOverheadBytes   = 128
+)
+
+// outbox batches the responses of one stream. Adding a response never blocks, so apply workers can
+// do it. Responses that are ready when a request message has been dispatched are sent by the
+// receiving goroutine, which saves a wake-up and stops it from reading while the client does not;
+// later ones are sent by runSender.
+type outbox struct {
+	stream  grpc.ServerStream
+	onSent  func(*rootdiffv1.Responses)
+	wake    chan struct{}
+	drained chan struct{}
+
+	sendMutex sync.Mutex // Serializes SendMsg. Taken before mutex.
+
+	mutex            sync.Mutex
+	messages         []*rootdiffv1.Responses
+	lastMessageBytes int
+	unansweredCount  int
+	isDispatching    bool
+	isHeartbeating   bool
+	isDraining       bool
+}
+
+func newOutbox(stream grpc.ServerStream, onSent func(*rootdiffv1.Responses)) *outbox {
+	return &outbox{stream: stream, onSent: onSent, wake: make(chan struct{}, 1), drained: make(chan struct{})}
+}
+
+func (o *outbox) wakeSender() {
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+}
+
+// beginRequests expects count more responses and returns how many are now unanswered.
+func (o *outbox) beginRequests(count int) int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.unansweredCount += count
+	o.isDispatching = true
+	return o.unansweredCount
+}
+
+// endRequests sends the responses that are ready.
+func (o *outbox) endRequests() error {
+	o.mutex.Lock()
+	o.isDispatching = false
+	isReady, needsHeartbeat := len(o.messages) > 0, o.unansweredCount > 0 && !o.isHeartbeating
+	o.mutex.Unlock()
+	if needsHeartbeat {
+		o.wakeSender()
+	}
+	if !isReady {
+		return nil
+	}
+	_, err := o.sendMessages(false)
+	return err
+}
+
+// addResponse answers one request: add puts a response with payloadBytes into a message.
+func (o *outbox) addResponse(payloadBytes int, add func(*rootdiffv1.Responses)) {
+	o.mutex.Lock()
+	needsWake := len(o.messages) == 0 && !o.isDispatching
+	if len(o.messages) == 0 || o.lastMessageBytes >= maxResponseMessageBytes {
+		o.messages, o.lastMessageBytes = append(o.messages, &rootdiffv1.Responses{}), 0
+	}
+	add(o.messages[len(o.messages)-1])
+	o.lastMessageBytes += responseOverheadBytes + payloadBytes
+	o.unansweredCount--
+	o.mutex.Unlock()
+	if needsWake {
+		o.wakeSender()
+	}
+}
+
+// sendMessages sends what is queued, or else an empty message if isHeartbeatDue.
+func (o *outbox) sendMessages(isHeartbeatDue bool) (hasSent bool, err error) {
+	o.sendMutex.Lock()
+	defer o.sendMutex.Unlock()
+	o.mutex.Lock()
+	messages := o.messages
+	o.messages = nil
+	o.mutex.Unlock()
+	if len(messages) == 0 && isHeartbeatDue {
+		messages = append(messages, &rootdiffv1.Responses{})
+	}
+	for _, message := range messages {
+		if err := o.stream.SendMsg(message); err != nil {
+			return false, err
+		}
+		o.onSent(message)
+	}
+	return len(messages) > 0, nil
+}
+
+// runSender sends responses and heartbeats until the stream ends or is drained.
+func (o *outbox) runSender() {
+	defer close(o.drained)
+	heartbeat := time.NewTimer(heartbeatInterval)
+	heartbeat.Stop()
+	defer heartbeat.Stop()
+	for {
+		isHeartbeatDue := false
+		select {
+		case <-o.wake:
+		case <-heartbeat.C:
+			isHeartbeatDue = true
+		case <-o.stream.Context().Done():
+			return
+		}
+		hasSent, err := o.sendMessages(isHeartbeatDue)
+		o.mutex.Lock()
+		wasHeartbeating, isHeartbeating := o.isHeartbeating, o.unansweredCount > 0
+		o.isHeartbeating = isHeartbeating
+		isDrained := o.isDraining && !isHeartbeating && len(o.messages) == 0
+		o.mutex.Unlock()
+		switch {
+		case err != nil || isDrained:
+			return
+		case !isHeartbeating:
+			heartbeat.Stop()
+		case hasSent || !wasHeartbeating:
+			heartbeat.Reset(heartbeatInterval)
+		}
+	}
+}
+
+// drain waits until every request is answered or the stream has ended.
+func (o *outbox) drain() error {
+	o.mutex.Lock()
+	o.isDraining = true
+	o.mutex.Unlock()
+	o.wakeSender()
+	<-o.drained
+	return o.stream.Context().Err()
+}

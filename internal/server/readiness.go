@@ -1,0 +1,58 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+)
+
+// checkReadiness returns nil if the node has a shard map and is in touch with the cluster. Any node
+// forwards requests, so one that has some working replica, or none at all, is useful to clients.
+func (n *node) checkReadiness() error {
+	switch {
+	case !n.isStarted.Load():
+		return errStarting
+	case n.isStopping.Load():
+		return apierror.New(apierror.Unavailable, "this node is stopping")
+	case n.agent.GetTopology() == nil:
+		return errNotInitialized
+	}
+	if replicaCount, workingCount := n.countReplicas(); replicaCount > 0 && workingCount == 0 {
+		return apierror.New(apierror.Unavailable, "none of this node's %d replicas is serving and has a leader", replicaCount)
+	}
+	return nil
+}
+
+func (n *node) countReplicas() (replicaCount, workingCount int) {
+	for _, replica := range n.shards.ListReplicas() {
+		replicaCount++
+		if status := replica.GetStatus(); status.Serving && status.Leader != 0 {
+			workingCount++
+		}
+	}
+	return replicaCount, workingCount
+}
+
+func (n *node) serveReadiness(response http.ResponseWriter, request *http.Request) {
+	if err := n.checkReadiness(); err != nil {
+		apierror.WriteHTTP(response, err)
+		return
+	}
+	if request.URL.Query().Has("verbose") {
+		replicaCount, workingCount := n.countReplicas()
+		fmt.Fprintf(response, "node %d: %d of %d replicas are serving and have a leader\n", n.identity.NodeID, workingCount, replicaCount)
+	}
+	fmt.Fprintln(response, "ok")
+}
+
+// updateHealth makes the gRPC health service agree with /readyz.
+func (n *node) updateHealth() {
+	status := grpc_health_v1.HealthCheckResponse_SERVING
+	if n.checkReadiness() != nil {
+		status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	}
+	n.listeners.health.SetServingStatus("", status)
+}
