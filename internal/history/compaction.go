@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,11 +23,10 @@ type compactionState struct {
 	cancel    chan struct{} // closed by Store.Close
 	isRunning atomic.Bool
 
-	// mutex serialises compactions. The maintenance goroutine reads the fields below only while
-	// isRunning is false.
-	mutex sync.Mutex
+	// The fields below belong to the running compaction, or else to the maintenance goroutine.
+
 	// examinedNumber is the last base that was compacted or found to free too little.
-	examinedNumber atomic.Uint32
+	examinedNumber uint32
 	retryAt        time.Time
 }
 
@@ -64,7 +62,7 @@ func (s *Store) scheduleCompaction(now time.Time) {
 // findNewBase returns the last durable checkpoint before which every root has expired, or nil if
 // that checkpoint has been examined already.
 func (s *Store) findNewBase(current *view) *segmentFile {
-	files := current.files[current.findFileIndex(max(current.baseNumber, s.compaction.examinedNumber.Load())+1):]
+	files := current.files[current.findFileIndex(max(current.baseNumber, s.compaction.examinedNumber)+1):]
 	horizonMs := s.horizonMs.Load()
 	expiredCount := sort.Search(len(files), func(index int) bool { return files[index].End.ClockMs >= horizonMs })
 	for _, file := range slices.Backward(files[:expiredCount]) {
@@ -75,11 +73,9 @@ func (s *Store) findNewBase(current *view) *segmentFile {
 	return nil
 }
 
-// compact moves the base forward and rewrites the files up to it, once about half of their contents
-// is garbage. Damage makes the writer fail, so that the replica is rebuilt.
+// compact moves the base forward and rewrites the files up to it, once about half of their
+// contents is garbage. Damage makes the writer fail, so that the replica is rebuilt.
 func (s *Store) compact() error {
-	s.compaction.mutex.Lock()
-	defer s.compaction.mutex.Unlock()
 	current := s.view.Load()
 	if base := s.findNewBase(current); base != nil {
 		err := s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1])
@@ -91,7 +87,7 @@ func (s *Store) compact() error {
 		if err != nil {
 			return errors.Join(err, s.deleteObsoleteFiles())
 		}
-		s.compaction.examinedNumber.Store(base.End.Number)
+		s.compaction.examinedNumber = base.End.Number
 	}
 	return s.deleteObsoleteFiles()
 }

@@ -24,7 +24,6 @@ const (
 
 	maxConcurrentFlushes     = 8
 	maxConcurrentCompactions = 2
-	maintenanceInterval      = time.Second
 )
 
 // Config configures an Environment. Zero fields take defaults.
@@ -115,7 +114,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 }
 
 func (e *Environment) runMaintenance() {
-	ticker := time.NewTicker(maintenanceInterval)
+	ticker := time.NewTicker(e.policy.maintenanceInterval)
 	defer ticker.Stop()
 	for {
 		select {

@@ -20,6 +20,8 @@ type policy struct {
 	maxIntervalSegments int
 	checkpointRatio     uint64
 
+	// maintenanceInterval is the period of the checks for compactions and for memtables to release.
+	maintenanceInterval time.Duration
 	// durableMemtableLifetime is how long live diffs can read a flushed memtable from memory.
 	durableMemtableLifetime time.Duration
 
@@ -38,6 +40,7 @@ var defaultPolicy = policy{
 	maxIntervalChanges:      256 << 10,
 	maxIntervalSegments:     16,
 	checkpointRatio:         8,
+	maintenanceInterval:     time.Second,
 	durableMemtableLifetime: 1500 * time.Millisecond,
 	minGarbageBytes:         64 << 10,
 	compactedFileBytes:      32 << 20,

@@ -63,13 +63,17 @@ func (h *harness) runRandomStep() {
 }
 
 func (h *harness) revertTo(target modelRoot) {
+	h.setContents(target.contents)
+	require.Equal(h.t, target.Hash, h.publish().Hash)
+}
+
+func (h *harness) setContents(contents map[string]string) {
 	for _, key := range slices.Sorted(maps.Keys(h.contents)) {
 		h.delete(key)
 	}
-	for _, key := range slices.Sorted(maps.Keys(target.contents)) {
-		h.put(key, target.contents[key])
+	for _, key := range slices.Sorted(maps.Keys(contents)) {
+		h.put(key, contents[key])
 	}
-	require.Equal(h.t, target.Hash, h.publish().Hash)
 }
 
 func (h *harness) crashDuringBackgroundWork() {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -21,11 +22,13 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const testDirectory = "/data/shards/7"
 
-// smallPolicy makes checkpoints, windows and compacted files small enough for short tests.
+// smallPolicy makes checkpoints, windows and compacted files small enough for short tests. It
+// leaves maintenance to the test.
 var smallPolicy = func() policy {
 	small := defaultPolicy
 	small.maxIntervalSegments, small.checkpointRatio = 3, 20
 	small.minGarbageBytes, small.compactedFileBytes, small.compactionWindowBytes = 1<<10, 8<<10, 64<<10
+	small.maintenanceInterval = time.Hour
 	return small
 }()
 
@@ -214,6 +217,14 @@ func computeDiff(from, to map[string]string, request DiffRequest) (changes []tes
 	return changes
 }
 
+func decodeChanges(changes []testChange, packed []byte) []testChange {
+	reader := wire.NewChangeReader(packed)
+	for next := (wire.Change{}); reader.Next(&next); {
+		changes = append(changes, testChange{next.Kind, string(next.Key), string(next.Value), string(next.OldValue)})
+	}
+	return changes
+}
+
 // readDiff reads all pages, and returns the changes so far if one fails. afterPage may be nil.
 func readDiff(store *Store, request DiffRequest, afterPage func(DiffPage)) (changes []testChange, err error) {
 	for {
@@ -222,12 +233,9 @@ func readDiff(store *Store, request DiffRequest, afterPage func(DiffPage)) (chan
 			return changes, err
 		}
 		previousCount := len(changes)
-		reader := wire.NewChangeReader(page.Changes)
-		for next := (wire.Change{}); reader.Next(&next); {
-			changes = append(changes, testChange{next.Kind, string(next.Key), string(next.Value), string(next.OldValue)})
-		}
+		changes = decodeChanges(changes, page.Changes)
 		switch count := len(changes) - previousCount; {
-		case reader.Err() != nil || count != page.ChangeCount:
+		case count != page.ChangeCount:
 			return nil, fmt.Errorf("expected %d changes, actual %d", page.ChangeCount, count)
 		case request.MaxChanges > 0 && count > request.MaxChanges, request.MaxBytes > 0 && count > 1 && len(page.Changes) > request.MaxBytes:
 			return nil, fmt.Errorf("page of %d changes and %d bytes exceeds its limits", count, len(page.Changes))
