@@ -292,6 +292,22 @@ func TestDrainEmptiesNodeAndShrinksMetadataGroup(t *testing.T) {
 	require.NotContains(t, s.Relays, uint32(1))
 }
 
+func TestDeadNodeDoesNotBlockDrainOfMetadataVoter(t *testing.T) {
+	s := newSimulation(t, 6, 1, 8, 3)
+	s.converge()
+	s.getNode(subtract([]uint32{1, 2, 3, 4, 5, 6}, s.Metadata.Nodes)[0]).Health = Dead
+	s.getNode(1).IsDraining = true
+	s.converge()
+	require.Len(t, s.selectRunning(s.Metadata.Nodes), 3)
+	require.NotContains(t, s.Metadata.Nodes, uint32(1))
+
+	s = newSimulation(t, 3, 1, 8, 3)
+	s.converge()
+	s.getNode(3).Health = Dead
+	s.converge()
+	require.Len(t, s.Metadata.Nodes, 3)
+}
+
 func TestFullDiskLosesLeadersAndGainsNoReplicas(t *testing.T) {
 	s := newSimulation(t, 4, 1, 64, 3)
 	s.getNode(2).IsDiskFull = true

@@ -38,13 +38,17 @@ func (p *plan) planMetadata() {
 
 func (p *plan) chooseMetadataVoters() []uint32 {
 	group := &p.Metadata
-	activeNodeCount := 0
+	activeNodeCount, deadNodeCount := 0, 0
 	for _, node := range p.Nodes {
 		if !node.IsDraining {
 			activeNodeCount++
+			if node.Health == Dead {
+				deadNodeCount++
+			}
 		}
 	}
-	voterCount := CountMetadataVoters(activeNodeCount)
+	// Dead nodes can shrink the group to three voters, but never to one, which would be a single copy.
+	voterCount := CountMetadataVoters(max(activeNodeCount-deadNodeCount, min(activeNodeCount, 3)))
 	if len(group.Nodes) > voterCount && group.isSettled() {
 		return p.dropMetadataVoter()
 	}
