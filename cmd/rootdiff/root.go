@@ -61,7 +61,26 @@ func newRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor(global))
 	}
+	classifyArgumentErrors(root)
 	return root
+}
+
+// classifyArgumentErrors makes an unknown command or a wrong number of arguments a usage error.
+func classifyArgumentErrors(command *cobra.Command) {
+	if !command.Runnable() {
+		command.Args, command.RunE = cobra.NoArgs, func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+	if check := command.Args; check != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := check(command, arguments); err != nil {
+				return newUsageError("%v; see \"%s --help\"", err, command.CommandPath())
+			}
+			return nil
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		classifyArgumentErrors(subcommand)
+	}
 }
 
 // applyEnvironment sets each flag that the command line left unset from its ROOTDIFF_ variable.

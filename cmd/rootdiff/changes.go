@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/jsonform"
+)
+
+func init() {
+	addCommand(newWatchCommand)
+	addCommand(newDiffCommand)
+}
+
+type filterFlags struct {
+	jsonform.Fields
+	prefixes []string
+}
+
+func addFilterFlags(command *cobra.Command, filter *filterFlags) {
+	flags := command.Flags()
+	flags.StringArrayVar(&filter.prefixes, "prefix", nil, "only keys with this prefix; may be repeated")
+	flags.BoolVar(&filter.KeysOnly, "keys-only", false, "leave out the values")
+	flags.BoolVar(&filter.OldValues, "old-values", false, "include the values before each change")
+	addHexFlag(command)
+}
+
+func parseShards(texts ...string) (shards []uint32, err error) {
+	for _, text := range texts {
+		shard, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return nil, newUsageError("shard is %q, expected a number", text)
+		}
+		shards = append(shards, uint32(shard))
+	}
+	return shards, nil
+}
+
+// newStalenessReporter returns a heartbeat handler that reports on standard error when the set of
+// stale shards changes.
+func (c *dataCommand) newStalenessReporter() func(staleShards []uint32) {
+	var reported []uint32
+	return func(staleShards []uint32) {
+		if !slices.Equal(reported, staleShards) {
+			reported = slices.Clone(staleShards)
+			fmt.Fprintf(c.ErrOrStderr(), "rootdiff: %d shards are stale\n", len(staleShards))
+		}
+	}
+}
+
+func newWatchCommand(global *globalFlags) *cobra.Command {
+	var shardTexts, cursors []string
+	command := &cobra.Command{
+		Use: "watch", Short: "Print doorbells, starting with the current roots",
+		Example: "  rootdiff watch --shards 0,5 -o json",
+		Args:    cobra.NoArgs,
+		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, _ []string) (err error) {
+			options := client.WatchOptions{OnHeartbeat: command.newStalenessReporter()}
+			if options.Shards, err = parseShards(shardTexts...); err != nil {
+				return err
+			}
+			for _, cursor := range cursors {
+				options.Cursors = append(options.Cursors, client.Cursor(cursor))
+			}
+			// Watch retries for ever, which would hide a wrong --endpoints.
+			if _, err := command.client.GetShardCount(ctx); err != nil {
+				return err
+			}
+			return ignoreInterrupt(ctx, command.client.Watch(ctx, options, func(_ context.Context, doorbells []client.Doorbell) error {
+				for index := range doorbells {
+					if doorbell := &doorbells[index]; command.isJSON() {
+						command.writeLine(jsonform.AppendDoorbell(command.getBuffer(), doorbell))
+					} else {
+						command.writeLine(fmt.Appendf(command.getBuffer(), "shard %d at %s root %s", doorbell.Shard, doorbell.Position, doorbell.Root))
+					}
+				}
+				return command.stdout.Flush()
+			}))
+		}),
+	}
+	command.Flags().StringSliceVar(&shardTexts, "shards", nil, "shards to watch (default: all)")
+	command.Flags().StringSliceVar(&cursors, "cursor", nil, "skip the doorbells at or below these cursors")
+	return command
+}
+
+func newDiffCommand(global *globalFlags) *cobra.Command {
+	var filter filterFlags
+	var shardText, from, to string
+	command := &cobra.Command{
+		Use: "diff [SHARD]", Short: "Print one shard's net changes between two roots",
+		Long: "Print one shard's net changes between two roots, in key order. Without --from it is a snapshot.\n" +
+			"SHARD may be left out if --from is a cursor. Text output ends with the new cursor on standard error.",
+		Example: "  rootdiff diff 5\n  rootdiff diff 5 --from \"$ROOT\" --old-values -o json",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) (err error) {
+			options := client.DiffOptions{From: client.Cursor(from), To: client.Cursor(to), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues}
+			if options.Prefixes, err = command.parseArguments(filter.prefixes...); err != nil {
+				return err
+			}
+			if len(arguments) == 1 {
+				shardText = arguments[0]
+			}
+			if shardText != "" {
+				shards, err := parseShards(shardText)
+				if err != nil {
+					return err
+				}
+				options.Shard = shards[0]
+			} else if info, err := client.ParseCursor(options.From); err == nil {
+				options.Shard = info.Shard
+			} else {
+				return newUsageError("expected a SHARD argument, or a cursor in --from")
+			}
+			return command.client.Diff(ctx, options, func(page client.Page) error { return command.printPage(&page, filter.Fields) })
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&shardText, "shard", "", "the same as the SHARD argument")
+	flags.StringVar(&from, "from", "", "cursor or root to start from")
+	flags.StringVar(&to, "to", "", "cursor or root to end at (default: the current root)")
+	addFilterFlags(command, &filter)
+	return command
+}
+
+func (c *dataCommand) printPage(page *client.Page, fields jsonform.Fields) error {
+	for index := range page.Changes {
+		change := &page.Changes[index]
+		if c.isJSON() {
+			c.writeLine(jsonform.AppendChange(c.getBuffer(), change, fields))
+			continue
+		}
+		line := c.appendText(append(append(c.getBuffer(), change.Kind.String()...), '\t'), change.Key)
+		if !fields.KeysOnly {
+			line = c.appendText(append(line, '\t'), change.Value)
+		}
+		if fields.OldValues {
+			line = c.appendText(append(line, '\t'), change.OldValue)
+		}
+		c.writeLine(line)
+	}
+	if c.isJSON() {
+		c.writeLine(jsonform.AppendPageEnd(c.getBuffer(), page))
+	}
+	err := c.stdout.Flush()
+	if err == nil && page.Done && !c.isJSON() {
+		fmt.Fprintf(c.ErrOrStderr(), "root %s\ncursor %s\n", page.Root, page.Cursor)
+	}
+	return err
+}

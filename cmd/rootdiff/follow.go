@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/jsonform"
+)
+
+func init() { addCommand(newFollowCommand) }
+
+func newFollowCommand(global *globalFlags) *cobra.Command {
+	var options client.FollowOptions
+	var filter filterFlags
+	var shardTexts, cursorTexts []string
+	var partition string
+	command := &cobra.Command{
+		Use: "follow", Short: "Print a snapshot and then changes and cursors, as JSON Lines",
+		Long: "Print a snapshot and then changes, as JSON Lines. A line with a \"cursor\" ends each batch of a shard.\n" +
+			"To resume, pass the last cursor of each shard.",
+		Example: "  rootdiff follow --prefix parcels/ --old-values\n  rootdiff follow --partition 0/4 --name search --cursor \"$CURSOR\"",
+		Args:    cobra.NoArgs,
+		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, _ []string) (err error) {
+			options.KeysOnly, options.OldValues, options.OnHeartbeat = filter.KeysOnly, filter.OldValues, command.newStalenessReporter()
+			if options.Shards, err = parseShards(shardTexts...); err != nil {
+				return err
+			}
+			if options.Prefixes, err = command.parseArguments(filter.prefixes...); err != nil {
+				return err
+			}
+			if partition != "" {
+				if _, err := fmt.Sscanf(partition+"\n", "%d/%d\n", &options.Partition.Index, &options.Partition.Count); err != nil {
+					return newUsageError("--partition is %q, expected INDEX/COUNT", partition)
+				}
+			}
+			cursors := map[uint32]client.Cursor{}
+			for _, text := range cursorTexts {
+				info, err := client.ParseCursor(client.Cursor(text))
+				if err != nil {
+					return err
+				}
+				cursors[info.Shard] = client.Cursor(text)
+			}
+			options.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil }
+			// Follow retries for ever, which would hide a wrong --endpoints.
+			if _, err := command.client.GetShardCount(ctx); err != nil {
+				return err
+			}
+			return ignoreInterrupt(ctx, command.client.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
+				for index := range batch.Changes {
+					command.writeLine(jsonform.AppendShardChange(command.getBuffer(), batch.Shard, &batch.Changes[index], filter.Fields))
+				}
+				command.writeLine(jsonform.AppendBatchEnd(command.getBuffer(), batch))
+				if err := command.stdout.Flush(); err != nil {
+					return client.StopFollow(err)
+				}
+				return nil
+			}))
+		}),
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&shardTexts, "shards", nil, "shards to follow (default: all)")
+	flags.StringVar(&partition, "partition", "", "follow the shards of partition INDEX/COUNT")
+	flags.StringSliceVar(&cursorTexts, "cursor", nil, "cursors to resume from, one per shard")
+	flags.BoolVar(&options.AllowResnapshot, "allow-resnapshot", false, "start a new snapshot of a shard whose cursor has expired")
+	flags.StringVar(&options.ConsumerName, "name", "", `name under which "consumer list" shows the lag`)
+	addFilterFlags(command, &filter)
+	return command
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/hex"
+	"errors"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+)
+
+// dataCommand is the state of a command that uses the client.
+type dataCommand struct {
+	*cobra.Command
+	*globalFlags
+	client *client.Client
+	stdout *bufio.Writer
+	isHex  bool
+}
+
+// newDataRunner returns a RunE function that gives run a client and buffered output.
+func newDataRunner(global *globalFlags, run func(ctx context.Context, command *dataCommand, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		store, err := global.newClient()
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		data := &dataCommand{Command: command, globalFlags: global, client: store, stdout: bufio.NewWriterSize(command.OutOrStdout(), 256<<10)}
+		data.isHex, _ = command.Flags().GetBool("hex")
+		err = run(command.Context(), data, arguments)
+		if flushErr := data.stdout.Flush(); err == nil {
+			return flushErr
+		}
+		return err
+	}
+}
+
+func addHexFlag(command *cobra.Command) {
+	command.Flags().Bool("hex", false, "keys, prefixes and values are hexadecimal in arguments and text output")
+}
+
+// parseArguments returns the bytes that command-line arguments stand for.
+func (c *dataCommand) parseArguments(arguments ...string) ([][]byte, error) {
+	parsed := make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		parsed[index] = []byte(argument)
+		if c.isHex {
+			var err error
+			if parsed[index], err = hex.DecodeString(argument); err != nil {
+				return nil, newUsageError("%q is not hexadecimal, which --hex requires", argument)
+			}
+		}
+	}
+	return parsed, nil
+}
+
+// appendText appends data for a terminal: as it is if that is unambiguous and printable, else quoted.
+func (c *dataCommand) appendText(buffer, data []byte) []byte {
+	if c.isHex {
+		return hex.AppendEncode(buffer, data)
+	}
+	text := string(data)
+	if strings.HasPrefix(text, `"`) || !utf8.Valid(data) || strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
+		return strconv.AppendQuote(buffer, text)
+	}
+	return append(buffer, data...)
+}
+
+// getBuffer returns an empty buffer to build the argument of writeLine in.
+func (c *dataCommand) getBuffer() []byte { return c.stdout.AvailableBuffer() }
+
+// writeLine buffers a line. A write error is permanent and reported by the next Flush.
+func (c *dataCommand) writeLine(line []byte) { _, _ = c.stdout.Write(append(line, '\n')) }
+
+// ignoreInterrupt makes a signal the normal end of an endless command.
+func ignoreInterrupt(ctx context.Context, err error) error {
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
