@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -106,20 +107,67 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	return c.saveLayout()
 }
 
-// WaitUntilReady waits until every node that runs and is not paused is ready and every shard has
-// a leader, and then rewrites cluster.json. It fails at once if a node has crashed.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	var active []Node
+// listActiveNodes returns the nodes that run and are not paused. It fails if there is none, or one has crashed.
+func (c *Cluster) listActiveNodes() (active []Node, err error) {
 	for index, node := range c.Nodes() {
 		if p := c.getProcess(index); p.isRunning() && !p.paused.Load() {
 			active = append(active, node)
 		}
 	}
 	if err := c.findCrashedNode(); err != nil {
-		return err
+		return nil, err
 	}
 	if len(active) == 0 {
-		return errors.New("no node is running")
+		return nil, errors.New("no node is running")
+	}
+	return active, nil
+}
+
+func (n Node) dialListener() (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+n.ListenAddress, rpc.NewDialOptions()...)
+}
+
+// WaitUntilReplicated waits until every replica that the shard map names is current, and on a node
+// that runs and is not paused. It reads the cluster's status, which lags by about a heartbeat.
+func (c *Cluster) WaitUntilReplicated(ctx context.Context) error {
+	active, err := c.listActiveNodes()
+	if err != nil {
+		return err
+	}
+	activeIDs := map[uint32]bool{}
+	for _, node := range active {
+		activeIDs[node.ID] = true
+	}
+	connection, err := active[0].dialListener()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return c.pollUntilSuccess(ctx, "every shard to have all of its replicas", func(ctx context.Context) error {
+		status, err := rootdiffv1.NewAdminClient(connection).Status(ctx, &rootdiffv1.StatusRequest{AllShards: true})
+		if err != nil {
+			return err
+		}
+		if len(status.Shards) != c.ShardCount() {
+			return fmt.Errorf("the status lists %d of %d shards: %v", len(status.Shards), c.ShardCount(), status.Problems)
+		}
+		for _, shard := range status.Shards {
+			for _, id := range shard.NodeIds {
+				if !activeIDs[id] || !slices.Contains(shard.CaughtUpNodeIds, id) {
+					return fmt.Errorf("shard %d has no current replica on node %d: %v", shard.Shard, id, shard.Problems)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// WaitUntilReady waits until every node that runs and is not paused is ready and every shard has
+// a leader, and then rewrites cluster.json. It fails at once if a node has crashed.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	active, err := c.listActiveNodes()
+	if err != nil {
+		return err
 	}
 	for _, node := range active {
 		if err := c.waitForPath(ctx, node, "/readyz"); err != nil {
@@ -170,7 +218,7 @@ func fetchLeaders(ctx context.Context, node Node) ([]uint32, error) {
 
 // loadNodeIDs sets every running node's ID from the topology that source has.
 func (c *Cluster) loadNodeIDs(ctx context.Context, source Node) error {
-	connection, err := grpc.NewClient("passthrough:///"+source.ListenAddress, rpc.NewDialOptions()...)
+	connection, err := source.dialListener()
 	if err != nil {
 		return err
 	}

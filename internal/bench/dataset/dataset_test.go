@@ -1,0 +1,117 @@
+package dataset
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	testConfig = Config{Seed: 1, RunID: 7, ShardCount: 512, DepotCount: 2800}
+	testMix    = Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1}
+)
+
+func TestKeysRoundTripAndStartWithTheirGroupPrefix(t *testing.T) {
+	for _, binaryKeys := range []bool{false, true} {
+		config := testConfig
+		config.BinaryKeys = binaryKeys
+		data := New(config)
+		config.RunID++
+		otherRun := New(config)
+		for number := uint32(0); number < 1<<31; number += 100_003 {
+			key := data.AppendKey(nil, number)
+			actual, ok := data.ParseKey(key)
+			require.True(t, ok)
+			require.Equal(t, number, actual)
+			require.True(t, bytes.HasPrefix(key, data.GetPrefix(data.GetGroup(number))))
+			_, ok = otherRun.ParseKey(key)
+			require.False(t, ok)
+		}
+	}
+}
+
+func TestValuesHaveTheStatedSizesAndEntropy(t *testing.T) {
+	const count = 20_000
+	encoder, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	for incompressible, maxRatio := range map[bool]float64{false: 3.5, true: 1.01} {
+		config := testConfig
+		config.Incompressible = incompressible
+		data := New(config)
+		var all []byte
+		for index := range uint32(count) {
+			value := data.AppendValue(nil, index%100, index)
+			require.True(t, len(value) >= 150 && len(value) <= 400, "size %d", len(value))
+			require.True(t, incompressible || json.Valid(value), "%s", value)
+			all = append(all, value...)
+		}
+		require.InDelta(t, 250, float64(len(all))/count, 2)
+		ratio := float64(len(all)) / float64(len(encoder.EncodeAll(all, nil)))
+		t.Logf("incompressible %t: zstd ratio %.2f, sample %q", incompressible, ratio, data.AppendValue(nil, 3, 9))
+		require.Less(t, ratio, maxRatio)
+	}
+	for _, size := range []int{MinValueBytes, 16, 150, 65536} {
+		config := testConfig
+		config.ValueBytes = size
+		require.Len(t, New(config).AppendValue(nil, 1, 1<<31), size)
+	}
+}
+
+func TestOperationsFollowTheMixAndMatchTheRecord(t *testing.T) {
+	const recordCount, operationCount = 200_000, 400_000
+	data := New(testConfig)
+	generators := data.NewGenerators(Traffic{recordCount, ZipfExponent, testMix, func(_, shard uint32) int { return int(shard % 4) }}, 4)
+	versions, seen := map[uint32]uint32{}, map[[2]uint32]bool{}
+	counts := map[string]float64{}
+	for index, generator := range generators {
+		for record := range generator.ListRecords() {
+			versions[record.Number], seen[[2]uint32{record.Number, record.Version}] = record.Version, true
+		}
+		for range int(generator.Share * operationCount) {
+			operation := generator.DrawOperation()
+			before, kind := versions[operation.Number], "update"
+			switch {
+			case operation.IsDelete:
+				kind = "delete"
+			case before == 0:
+				kind = "insert"
+			case before == operation.Version:
+				kind = "rewrite"
+			case seen[[2]uint32{operation.Number, operation.Version}]:
+				kind = "revert"
+			}
+			if int(operation.Shard)%4 != index || operation.ChangesState != (before != operation.Version) {
+				t.Fatalf("generator %d drew %+v at version %d", index, operation, before)
+			}
+			counts[kind]++
+			counts[[]string{"other", "customs", "depot"}[min(operation.Group, FirstDepotGroup)]]++
+			versions[operation.Number], seen[[2]uint32{operation.Number, operation.Version}] = operation.Version, true
+		}
+	}
+	for kind, expected := range map[string]float64{"update": 85, "insert": 8, "delete": 4, "revert": 2, "rewrite": 1, "depot": 20, "customs": 2} {
+		require.InEpsilon(t, expected, 100*counts[kind]/operationCount, 0.1, kind)
+	}
+	for _, generator := range generators {
+		for record := range generator.ListRecords() {
+			require.True(t, versions[record.Number] == record.Version)
+			delete(versions, record.Number)
+		}
+	}
+	for _, version := range versions {
+		require.Zero(t, version)
+	}
+}
+
+func BenchmarkGenerateWrite(b *testing.B) {
+	data := New(testConfig)
+	generator := data.NewGenerators(Traffic{5_000_000, ZipfExponent, testMix, func(_, shard uint32) int { return int(shard % 8) }}, 8)[0]
+	var key, value []byte
+	for b.Loop() {
+		generator.DrawInterval()
+		operation := generator.DrawOperation()
+		key, value = data.AppendKey(key[:0], operation.Number), data.AppendValue(value[:0], operation.Number, operation.Version)
+	}
+}

@@ -1,0 +1,104 @@
+// Package bench runs the benchmark workloads against a store and checks every answer.
+//
+// Writers send an open-loop schedule (load.go). Consumers keep copies as fingerprints (follower.go)
+// and check doorbells (watcher.go). Both only queue timestamps; one goroutine matches them up by
+// position (recorder.go). A workload (workload_*.go) is a sequence of phases, and result.go turns
+// the phases' measurements into a Result.
+package bench
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+)
+
+// Driver starts or connects to the store under test.
+type Driver func(ctx context.Context, spec ClusterSpec) (Store, error)
+
+// ClusterSpec is the cluster that a workload needs. A driver may shard its store differently.
+type ClusterSpec struct {
+	NodeCount, ShardCount int
+	// ZoneCount, if positive, puts node i in zone i modulo ZoneCount.
+	ZoneCount int
+	// MaxRSSBytes, if positive, is a memory limit that the workload defines for each node.
+	MaxRSSBytes int64
+	// NeedsIsolation is true if the workload calls Cluster.Isolate.
+	NeedsIsolation bool
+}
+
+// Store is the system under test. A key's shard must be that of keyspace.LocateKey.
+type Store interface {
+	GetInfo() StoreInfo
+	// Connect returns a client that shares nothing with any other.
+	Connect(ConnectOptions) (Connection, error)
+	ReadUsage(ctx context.Context) (Usage, error)
+	// ReadCounters returns cumulative counters, summed over the nodes, by their name in a Result.
+	ReadCounters(ctx context.Context) (map[string]float64, error)
+	// CaptureProfiles saves CPU profiles of the nodes in directory. It takes duration.
+	CaptureProfiles(ctx context.Context, directory string, duration time.Duration) error
+	// GetCluster returns nil if the driver does not control the store's processes.
+	GetCluster() Cluster
+	// Err reports nodes that crashed or were killed for exceeding their memory limit.
+	Err() error
+	Close() error
+}
+
+// StoreInfo describes a Store.
+type StoreInfo struct {
+	Name                                string
+	NodeCount, ShardCount, ReplicaCount int
+	// CacheBytes is each node's cache budget.
+	CacheBytes int64
+	// HasDoorbells is false if Connection.Watch must not be called.
+	HasDoorbells bool
+	// HasNetDiffs is true if a batch is in key order and holds only keys whose value differs, and
+	// WriteResult.Changed is exact. Otherwise a batch may be a list of events.
+	HasNetDiffs bool
+}
+
+// ConnectOptions configures a Connection.
+type ConnectOptions struct {
+	// Dial, if set, must open all of the connection's sockets.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// OnStreamEnd, if set, is called when a subscription's stream ends. byServer is false if the
+	// client ended it, for example because it had fallen silent.
+	OnStreamEnd func(byServer bool)
+}
+
+// Connection is the part of client.Client that the workloads use. Another store's driver sets
+// Position.Generation to a number that grows with each change of a shard, and Batch.Done whenever
+// the consumer has every change up to Batch.Position, at the end of a snapshot too.
+type Connection interface {
+	PutAsync(ctx context.Context, key, value []byte, done func(client.WriteResult, error), options ...client.WriteOption) error
+	DeleteAsync(ctx context.Context, key []byte, done func(client.WriteResult, error), options ...client.WriteOption) error
+	Flush(ctx context.Context) error
+	Watch(ctx context.Context, options client.WatchOptions, handler func(context.Context, []client.Doorbell) error) error
+	Follow(ctx context.Context, options client.FollowOptions, handler func(context.Context, *client.Batch) error) error
+	Close() error
+}
+
+// Usage is the resource consumption of a store's nodes.
+type Usage struct {
+	// CPUTime is cumulative, over all nodes.
+	CPUTime time.Duration
+	// MaxRSSBytes is the current resident memory of the largest node.
+	MaxRSSBytes int64
+}
+
+// Cluster controls a store's processes. Nodes are named by index.
+type Cluster interface {
+	Kill(node int)
+	Restart(node int) error
+	Pause(node int) error
+	Resume(node int) error
+	Isolate(node int)
+	Heal()
+	// WaitUntilReady waits until every shard has a leader.
+	WaitUntilReady(ctx context.Context) error
+	// WaitUntilReplicated waits until every shard has all of its replicas on running nodes, and they are current.
+	WaitUntilReplicated(ctx context.Context) error
+	// ListDataDirectories returns the directories whose files a cold start evicts from the page cache.
+	ListDataDirectories() []string
+}

@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	maxKeyNumber = 1 << 31
+	pageEntries  = 1 << 16
+)
+
+// computeFingerprint identifies a record with 63 bits. It is never 0, which means an absent key.
+func computeFingerprint(keyHash uint64, value []byte) uint64 {
+	high, low := bits.Mul64(keyHash|1, xxhash.Sum64(value))
+	return (high ^ low) | 1
+}
+
+// fingerprintTable is a copy of records, indexed by key number. Consumers whose keys are disjoint
+// may share one and use it concurrently.
+type fingerprintTable struct {
+	// stride is the least difference between the numbers of two keys in the table.
+	stride uint32
+	pages  [maxKeyNumber / pageEntries]atomic.Pointer[[pageEntries]uint64]
+}
+
+// getEntry needs number to be below maxKeyNumber.
+func (t *fingerprintTable) getEntry(number uint32) *uint64 {
+	index := number / t.stride
+	page := &t.pages[index/pageEntries]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new([pageEntries]uint64))
+	}
+	return &page.Load()[index%pageEntries]
+}
+
+// cloneTable must not run concurrently with a change to t.
+func (t *fingerprintTable) cloneTable() *fingerprintTable {
+	clone := &fingerprintTable{stride: t.stride}
+	for index := range t.pages {
+		if page := t.pages[index].Load(); page != nil {
+			clone.pages[index].Store(new(*page))
+		}
+	}
+	return clone
+}

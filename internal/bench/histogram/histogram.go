@@ -1,0 +1,72 @@
+// Package histogram records latencies in mergeable log-linear buckets.
+package histogram
+
+import (
+	"math"
+	"math/bits"
+)
+
+// subBucketBits gives 64 buckets per power of two, so a quantile is at most 1.6% too high.
+const subBucketBits = 6
+
+// Histogram counts latencies in microseconds. The zero value is empty. It is not safe for concurrent use.
+type Histogram struct {
+	Buckets []uint64 `json:"buckets"`
+	Count   uint64   `json:"count"`
+	MaxUs   int64    `json:"max_us"`
+}
+
+func (h *Histogram) growBuckets(size int) {
+	h.Buckets = append(h.Buckets, make([]uint64, max(size-len(h.Buckets), 0))...)
+}
+
+// Record adds count samples of latencyUs. A negative latency counts as 0.
+func (h *Histogram) Record(latencyUs int64, count uint64) {
+	latencyUs = max(latencyUs, 0)
+	shift := max(bits.Len64(uint64(latencyUs))-subBucketBits-1, 0)
+	index := shift<<subBucketBits + int(latencyUs>>shift)
+	if index >= len(h.Buckets) {
+		h.growBuckets(index + 1)
+	}
+	h.Buckets[index] += count
+	h.Count += count
+	h.MaxUs = max(h.MaxUs, latencyUs)
+}
+
+// Merge adds the samples of other.
+func (h *Histogram) Merge(other *Histogram) {
+	h.growBuckets(len(other.Buckets))
+	for index, count := range other.Buckets {
+		h.Buckets[index] += count
+	}
+	h.Count += other.Count
+	h.MaxUs = max(h.MaxUs, other.MaxUs)
+}
+
+// GetQuantileMs returns an upper bound of the quantile, in milliseconds; 0 without samples.
+func (h *Histogram) GetQuantileMs(quantile float64) float64 {
+	rank := uint64(math.Ceil(quantile * float64(h.Count)))
+	var seen uint64
+	for index, count := range h.Buckets {
+		if seen += count; seen >= rank {
+			shift := max(index>>subBucketBits-1, 0)
+			upperUs := int64(index-shift<<subBucketBits+1)<<shift - 1
+			return float64(min(upperUs, h.MaxUs)) / 1000
+		}
+	}
+	return 0
+}
+
+// Summary holds the reported quantiles of a Histogram.
+type Summary struct {
+	Count  uint64  `json:"count"`
+	P50Ms  float64 `json:"p50_ms"`
+	P99Ms  float64 `json:"p99_ms"`
+	P999Ms float64 `json:"p999_ms"`
+	MaxMs  float64 `json:"max_ms"`
+}
+
+// Summarize returns the reported quantiles.
+func (h *Histogram) Summarize() Summary {
+	return Summary{h.Count, h.GetQuantileMs(0.5), h.GetQuantileMs(0.99), h.GetQuantileMs(0.999), float64(h.MaxUs) / 1000}
+}

@@ -1,0 +1,65 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// collectInterval is how often the recorder drains its queues.
+const collectInterval = 100 * time.Millisecond
+
+func printProgress(options *Options, format string, arguments ...any) {
+	if options.Progress != nil {
+		fmt.Fprintf(options.Progress, "%s: %s\n", options.Workload, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// setStage names what the run is doing, for the progress display.
+func (r *run) setStage(format string, arguments ...any) {
+	r.stage.Store(new(fmt.Sprintf(format, arguments...)))
+}
+
+// readUsage returns zero, which the result shows as not measured, where the store cannot tell.
+func (r *run) readUsage(ctx context.Context) Usage {
+	usage, _ := r.store.ReadUsage(ctx)
+	for peak := r.peakRSSBytes.Load(); usage.MaxRSSBytes > peak && !r.peakRSSBytes.CompareAndSwap(peak, usage.MaxRSSBytes); {
+		peak = r.peakRSSBytes.Load()
+	}
+	return usage
+}
+
+// describeCurrentPhase returns the latest phase's p99 latencies so far.
+func (r *recorder) describeCurrentPhase() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	phase := r.phases[len(r.phases)-1]
+	if phase == nil {
+		return ""
+	}
+	var applyMs float64
+	for class := classDoorbell + 1; class < classCount; class++ {
+		applyMs = max(applyMs, phase.byClass[class].GetQuantileMs(0.99))
+	}
+	return fmt.Sprintf("  p99 write %.1f, doorbell %.0f, apply %.0f ms", phase.write.GetQuantileMs(0.99), phase.byClass[classDoorbell].GetQuantileMs(0.99), applyMs)
+}
+
+// newProgressReporter returns a function that samples the nodes' memory, prints the rates since its
+// last call, and aborts the run if a node has crashed.
+func (r *run) newProgressReporter(ctx context.Context) func() {
+	r.setStage("starting")
+	lastTime, lastCount := time.Now(), uint64(0)
+	lastServerTime, lastGeneratorTime := r.readUsage(ctx).CPUTime, readProcessCPUTime()
+	return func() {
+		if err := r.store.Err(); err != nil {
+			r.abort(err)
+		}
+		usage, generatorTime := r.readUsage(ctx), readProcessCPUTime()
+		count, seconds := r.recorder.acknowledgedCount.Load(), time.Since(lastTime).Seconds()
+		printProgress(&r.options, "%4.0fs %-26s %8.0f writes/s  cores %4.1f + load %4.1f  RSS %4d MiB%s",
+			time.Since(r.recorder.origin).Seconds(), *r.stage.Load(), float64(count-lastCount)/seconds,
+			max(usage.CPUTime-lastServerTime, 0).Seconds()/seconds, (generatorTime-lastGeneratorTime).Seconds()/seconds,
+			usage.MaxRSSBytes>>20, r.recorder.describeCurrentPhase())
+		lastTime, lastCount, lastServerTime, lastGeneratorTime = time.Now(), count, usage.CPUTime, generatorTime
+	}
+}

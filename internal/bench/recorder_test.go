@@ -1,0 +1,56 @@
+package bench
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/bench/dataset"
+	"github.com/fourwinds-freight/rootdiff/internal/bench/histogram"
+)
+
+func TestRecorderTimesEveryCoveredWrite(t *testing.T) {
+	r := newRecorder(2, 1)
+	phase, arrivals := r.addPhase(), r.addArrivalQueue()
+	indexer := r.addObserver(classIndexer, dataset.AllKeys, 1)
+	display := r.addObserver(classDisplay, dataset.FirstDepotGroup, 1)
+	subscriber := r.addObserver(classDoorbell, dataset.AllKeys, 1)
+	r.acknowledgements[1].push(
+		acknowledgement{generation: 5, scheduledUs: 1000, acknowledgedUs: 2000, phase: phase, changesState: true},
+		acknowledgement{generation: 6, scheduledUs: 3000, acknowledgedUs: 4000, phase: phase, changesState: true, group: dataset.FirstDepotGroup},
+		acknowledgement{generation: 6, scheduledUs: 3500, acknowledgedUs: 4000, phase: phase},
+	)
+	arrivals.push(arrival{indexer, 7, 10_000}, arrival{display, 5, 11_000}, arrival{display, 7, 20_000}, arrival{subscriber, 7, 9000})
+	r.collect()
+	// This write reached the consumers before its acknowledgement reached the writer.
+	r.acknowledgements[1].push(acknowledgement{generation: 7, scheduledUs: 5000, acknowledgedUs: 30_000, phase: phase, changesState: true})
+	r.finish()
+
+	latencies := r.phases[phase]
+	for class, expected := range map[consumerClass][2]int64{classIndexer: {3, 9000}, classDisplay: {1, 17_000}, classDoorbell: {3, 7000}} {
+		actual := latencies.byClass[class]
+		require.Equal(t, expected, [2]int64{int64(actual.Count), actual.MaxUs}, classNames[class])
+	}
+	require.EqualValues(t, 4, latencies.write.Count)
+	require.EqualValues(t, 4, latencies.applyByShard[1].Count)
+	require.EqualValues(t, 25_000, latencies.longestGapUs)
+}
+
+func TestOneSlowShardFailsTheRun(t *testing.T) {
+	latencies := phaseLatencies{applyByShard: make([]histogram.Histogram, 512)}
+	for shard := range latencies.applyByShard {
+		latencyUs := int64(1000)
+		if shard == 77 {
+			latencyUs = 1_500_000
+		}
+		latencies.applyByShard[shard].Record(latencyUs, 100)
+		latencies.byClass[classIndexer].Record(latencyUs, 100)
+	}
+	phase := &phaseMeasurement{phaseSpec: phaseSpec{Name: "steady", IsSteady: true, IsMain: true}}
+	phase.addLatencies(&latencies)
+	result, err := summarizeMeasurement(&Measurement{Setup: Setup{Workload: "peak"}, Phases: []*phaseMeasurement{phase}})
+	require.NoError(t, err)
+	require.False(t, result.Passed)
+	require.Equal(t, 1500.0, result.ApplyP99Ms)
+	require.Equal(t, 77, result.Phases[0].WorstShard)
+}

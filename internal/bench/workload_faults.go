@@ -1,0 +1,238 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const largeClusterZoneCount = 10
+
+var faultNames = []string{"kill", "pause", "isolate"}
+
+var stormWorkload = workload{
+	name: "storm", description: "3,000 consumers drop out, every node restarts, and all reconnect at once",
+	rate: 100_000, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, mix: peakMix, needsCluster: true,
+	getCluster: getPeakCluster,
+	execute: func(r *run, ctx context.Context) error {
+		return r.runPeakTraffic(ctx, func() error { return r.runStormPhases(ctx) })
+	},
+	listTargets: func(result *Result) []Target {
+		return slices.Concat(
+			result.newDetailCeiling("first_doorbells_seconds", 2),
+			result.newDetailCeiling(catchUpDetail, 15),
+			[]Target{newCeiling("write p99", result.WriteP99Ms, 100, "ms"), newMemoryTarget(result)})
+	},
+}
+
+var failoverWorkload = workload{
+	name: "failover", description: "peak's traffic while a node is killed, then paused, then isolated",
+	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix, needsCluster: true,
+	getCluster: func(options *Options) ClusterSpec {
+		spec := getPeakCluster(options)
+		spec.NeedsIsolation = slices.Contains(options.Faults, "isolate")
+		return spec
+	},
+	execute: func(r *run, ctx context.Context) error {
+		return r.runPeakTraffic(ctx, func() error { return r.runFailoverPhases(ctx) })
+	},
+	listTargets: func(result *Result) (targets []Target) {
+		for index, limitMs := range []float64{500, 1200, 1200} {
+			if phase := result.findPhase(faultNames[index]); phase.Name != "" {
+				targets = append(targets, newCeiling("longest write gap after "+phase.Name, phase.LongestWriteGapMs, limitMs, "ms"))
+				targets = append(targets, result.newDetailCeiling(phase.Name+"_latest_root_seconds", 2)...)
+			}
+		}
+		return targets
+	},
+}
+
+var largeClusterWorkload = workload{
+	name: "large-cluster", description: "1,000 nodes in 10 zones, one of which is killed",
+	rate: 2000, recordCount: 500_000, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix,
+	getCluster: func(options *Options) ClusterSpec {
+		return ClusterSpec{NodeCount: max(scaleCount(1000, options.Scale), largeClusterZoneCount), ShardCount: 512, ZoneCount: largeClusterZoneCount}
+	},
+	execute: (*run).runLargeCluster,
+	listTargets: func(result *Result) []Target {
+		targets := []Target{newCeiling("apply p99", result.ApplyP99Ms, syncBoundMs, "ms"), newCeiling("doorbell p99.9", result.DoorbellP999Ms, syncBoundMs, "ms")}
+		if _, isOwnCluster := result.Details["idle_node_rss_mb"]; !isOwnCluster {
+			return targets
+		}
+		return slices.Concat(targets, result.newDetailCeiling("ready_seconds", 60), result.newDetailCeiling("idle_node_rss_mb", 50),
+			result.newDetailCeiling("zone_latest_root_seconds", 2))
+	},
+}
+
+func (r *run) listNodes() (nodes []int) {
+	for node := range r.info.NodeCount {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func (r *run) killNodes(nodes []int) {
+	for _, node := range nodes {
+		r.store.GetCluster().Kill(node)
+	}
+}
+
+func (r *run) restartNodes(nodes []int) error {
+	for _, node := range nodes {
+		if err := r.store.GetCluster().Restart(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restartAllNodes starts the nodes, which are down, and records the time until every shard has a leader.
+func (r *run) restartAllNodes(ctx context.Context) error {
+	start := time.Now()
+	if err := r.restartNodes(r.listNodes()); err != nil {
+		return err
+	}
+	if err := r.waitForCluster(ctx, Cluster.WaitUntilReady); err != nil {
+		return err
+	}
+	r.recordSeconds("restart_seconds", start)
+	return nil
+}
+
+// ignoreDisconnects keeps the streams that a fault ends during action from counting against the run.
+func (r *run) ignoreDisconnects(action func() error) error {
+	before := r.disconnectCount.Load()
+	defer r.disconnectCount.Store(before)
+	return action()
+}
+
+func (r *run) runStormPhases(ctx context.Context) error {
+	consumers := r.listHealthyConsumers()
+	for _, c := range consumers {
+		c.stopMeasuring()
+	}
+	rand.New(rand.NewPCG(r.options.Seed, 0)).Shuffle(len(consumers), func(i, j int) { consumers[i], consumers[j] = consumers[j], consumers[i] })
+	if err := r.runPhase(ctx, phaseSpec{Name: "dropping out"}, func() error {
+		start := time.Now()
+		for index, c := range consumers {
+			if err := sleepFor(ctx, r.options.Duration*time.Duration(index+1)/time.Duration(len(consumers))-time.Since(start)); err != nil {
+				return err
+			}
+			c.disconnect()
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	r.setStage("restarting every node")
+	r.killNodes(r.listNodes())
+	if err := r.restartAllNodes(ctx); err != nil {
+		return err
+	}
+	start := time.Now()
+	return r.recordCounters(ctx, "", func() error {
+		return r.runPhase(ctx, phaseSpec{Name: "reconnecting", IsMain: true}, func() error {
+			generations := r.recorder.getLastGenerations()
+			if err := connectConsumers(ctx, consumers); err != nil {
+				return err
+			}
+			if err := r.waitForConsumers(ctx, consumers, generations, findLaggingDoorbell); err != nil {
+				return err
+			}
+			r.recordSeconds("first_doorbells_seconds", start)
+			if err := r.waitForConsumers(ctx, consumers, generations, findLaggingCopy); err != nil {
+				return err
+			}
+			r.recordSeconds(catchUpDetail, start)
+			return sleepFor(ctx, minCatchUpPhase-time.Since(start))
+		})
+	})
+}
+
+// runFaultPhase runs fault, which injects a fault and heals it, under load. It records how long after
+// healing every healthy consumer had doorbells for the writes acknowledged until then, and when all
+// replicas were current again.
+func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error) error {
+	return r.ignoreDisconnects(func() error {
+		return r.runPhase(ctx, phaseSpec{Name: name}, func() error {
+			if err := fault(); err != nil {
+				return err
+			}
+			healed, consumers := time.Now(), r.listHealthyConsumers()
+			if err := r.waitForConsumers(ctx, consumers, r.recorder.getLastGenerations(), findLaggingDoorbell); err != nil {
+				return err
+			}
+			r.recordSeconds(name+"_latest_root_seconds", healed)
+			if err := r.waitForCluster(ctx, Cluster.WaitUntilReady); err != nil {
+				return err
+			}
+			if err := r.waitForCluster(ctx, Cluster.WaitUntilReplicated); err != nil {
+				return err
+			}
+			r.recordSeconds(name+"_recovery_seconds", healed)
+			return r.synchronizeConsumers(ctx, consumers)
+		})
+	})
+}
+
+func (r *run) runFailoverPhases(ctx context.Context) error {
+	cluster, period := r.store.GetCluster(), r.options.Duration/6
+	if err := r.runTimedPhase(ctx, phaseSpec{Name: "steady", IsSteady: true, IsMain: true}, period); err != nil {
+		return err
+	}
+	for index, name := range faultNames {
+		if !slices.Contains(r.options.Faults, name) {
+			continue
+		}
+		node := index % r.info.NodeCount
+		inject, heal := func() error { cluster.Kill(node); return nil }, func() error { return cluster.Restart(node) }
+		switch name {
+		case "pause":
+			inject, heal = func() error { return cluster.Pause(node) }, func() error { return cluster.Resume(node) }
+		case "isolate":
+			inject, heal = func() error { cluster.Isolate(node); return nil }, func() error { cluster.Heal(); return nil }
+		}
+		if err := r.runFaultPhase(ctx, name, func() error {
+			if err := inject(); err != nil {
+				return fmt.Errorf("%s node %d: %w", name, node, err)
+			}
+			if err := sleepFor(ctx, period); err != nil {
+				return err
+			}
+			return heal()
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runLargeCluster has only a steady phase against an existing cluster, whose operator injects any fault.
+func (r *run) runLargeCluster(ctx context.Context) error {
+	if r.store.GetCluster() == nil {
+		return r.runPeakTraffic(ctx, func() error { return r.runSteadyPhase(ctx) })
+	}
+	if err := r.measureIdleUsage(ctx); err != nil {
+		return err
+	}
+	zone := slices.DeleteFunc(r.listNodes(), func(node int) bool { return node%largeClusterZoneCount != 0 })
+	return r.runPeakTraffic(ctx, func() error {
+		if err := r.runSteadyPhase(ctx); err != nil {
+			return err
+		}
+		if err := r.runFaultPhase(ctx, "zone", func() error {
+			start := time.Now()
+			r.killNodes(zone)
+			if err := r.waitForCluster(ctx, Cluster.WaitUntilReplicated); err != nil {
+				return err
+			}
+			r.recordSeconds("zone_repair_seconds", start)
+			return r.restartNodes(zone)
+		}); err != nil {
+			return err
+		}
+		return r.runTimedPhase(ctx, phaseSpec{Name: "after the fault", IsSteady: true}, r.options.Duration/3)
+	})
+}
