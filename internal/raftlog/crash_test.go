@@ -144,7 +144,9 @@ func TestRecoveryRewritesLastFrameBeforeMarker(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, "unsynced", string(openLog(t, newTestConfig(recordingFS, recordingFS)).GetNodeMetadata()))
-	require.Equal(t, []string{"0000000000000001.log sync=false", "0000000000000001.log sync=true", "marker sync=false"}, operations)
+	durableWrite := []string{"0000000000000001.log sync=false", "0000000000000001.log sync=true"}
+	// The first write is the last frame; the second erases what follows it.
+	require.Equal(t, slices.Concat(durableWrite, durableWrite, []string{"marker sync=false"}), operations)
 }
 
 func TestScenarioDiskFull(t *testing.T) {
@@ -185,4 +187,32 @@ func TestMarkerFailureStopsAcknowledgements(t *testing.T) {
 	var batch Batch
 	batch.Remove(1)
 	require.ErrorContains(t, log.Write(&batch), "write sync marker")
+}
+
+func TestInterruptedDirectoryCreationIsCompletedDurably(t *testing.T) {
+	fs, markerFS := vfs.NewCrashableMem(), vfs.NewMem()
+	require.NoError(t, fs.MkdirAll(fs.PathDir(testDirectory), 0o700))
+	writeEntries(t, openLog(t, newTestConfig(fs, markerFS)), 1, 1)
+	requireDiskState(t, Current, cloneSyncedData(fs), markerFS, nil)
+}
+
+// Two frames at one offset begin with the same salt and sequence number. If those
+// bytes end a disk block, a torn write of the second could complete the first.
+func TestDiscardedFrameIsNeverRecoveredLater(t *testing.T) {
+	fs := vfs.NewMem()
+	var offset int64
+	requireDiskState(t, Empty, fs, vfs.NewMem(), func(log *Log) {
+		writeEntries(t, log, 1, 2)
+		offset = log.lastFrame.offset
+		_ = log.recordFailure(errorfs.ErrInjected)
+		require.Error(t, log.Close())
+	})
+	sharedBytes := getFileData(t, fs, listLogFiles(t, fs)[0])[offset:][:16]
+	original := slices.Clone(sharedBytes)
+	requireOneEntry := func(log *Log) { require.Len(t, readModel(t, log).groups[1].entries, 1) }
+
+	clear(sharedBytes)
+	requireDiskState(t, PossiblyOld, fs, vfs.NewMem(), requireOneEntry)
+	copy(sharedBytes, original)
+	requireDiskState(t, PossiblyOld, fs, vfs.NewMem(), requireOneEntry)
 }

@@ -153,13 +153,14 @@ func syncDirectory(fs vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// createDirectory creates path and its missing ancestors durably.
+// createDirectory creates path and its missing ancestors durably. It also syncs
+// the entry of the deepest existing one, which an interrupted call may have left.
 func createDirectory(fs vfs.FS, path string) error {
 	parent := fs.PathDir(path)
 	if parent == path {
 		return nil
 	}
-	if _, err := fs.Stat(parent); err != nil {
+	if _, err := fs.Stat(path); err != nil {
 		if err := createDirectory(fs, parent); err != nil {
 			return err
 		}

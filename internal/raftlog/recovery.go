@@ -291,5 +291,7 @@ func (replay *recovery) prepareForWriting() error {
 		log.files = log.files[:len(log.files)-1]
 		log.activateFileLocked(active)
 	}
-	return nil
+	// Erasing the header of a torn frame prevents a later torn write from completing it.
+	active := log.files[len(log.files)-1]
+	return writeDurably(active.handle, make([]byte, frameHeaderBytes), active.getOffset(log.pending.position))
 }
