@@ -36,7 +36,7 @@ type Group struct {
 
 	// Writers of groupState hold Log.mutex and then mutex; readers hold either.
 	mutex sync.Mutex
-	// version increases with every change to the entries.
+	// version increases with every change to the entries, except an append at the end.
 	version uint64
 	groupState
 }
@@ -199,7 +199,9 @@ func (group *Group) applyRecord(change *record, dataPosition int64) error {
 	if change.index >= indexLimit || change.extra >= indexLimit {
 		return fmt.Errorf("expected values below %d, actual index %d and extra field %d", indexLimit, change.index, change.extra)
 	}
-	group.version++
+	if change.kind != kindEntry || change.index <= group.getLastIndex() {
+		group.version++
+	}
 	switch change.kind {
 	case kindEntry:
 		return group.appendEntry(change, dataPosition)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -185,4 +186,39 @@ func TestConcurrentGroups(t *testing.T) {
 	expected := readModel(t, log)
 	require.NoError(t, log.Close())
 	require.True(t, readModel(t, openLog(t, config)).isEqual(expected))
+}
+
+func TestRewriteKeepsConcurrentChanges(t *testing.T) {
+	for name, index := range map[string]uint64{"append": 3, "overwrite": 2} {
+		t.Run(name, func(t *testing.T) {
+			var duringRead func()
+			config := newTestConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if run := duringRead; run != nil && operation.Kind == errorfs.OpFileReadAt {
+					duringRead = nil
+					run()
+				}
+				return nil
+			})), nil)
+			log := openLog(t, config)
+			writeEntries(t, log, 1, 2)
+			writeEntries(t, log, 2, 100)
+			duringRead = func() {
+				var batch Batch
+				batch.AppendEntries(1, []*raftpb.Entry{newEntry(index, 2, name)})
+				log.Append(&batch, nil)
+			}
+			var batch Batch
+			batch.Remove(2)
+			require.NoError(t, log.Write(&batch))
+			require.Nil(t, duringRead)
+			require.Equal(t, name == "append", log.Stats().RewrittenBytes > 0)
+			require.NoError(t, log.Sync())
+			require.Equal(t, 1, log.Stats().FileCount)
+			require.NoError(t, log.Close())
+
+			entries := readModel(t, openLog(t, config)).groups[1].entries
+			require.Len(t, entries, int(index))
+			require.Equal(t, modelEntry{2, name}, entries[index-1])
+		})
+	}
 }

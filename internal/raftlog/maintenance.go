@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3"
 )
 
 const (
@@ -14,9 +16,12 @@ const (
 	// the write rate.
 	targetFramesPerFile = 2048
 	maxFreeFileCount    = 8
-	// maxRewriteBytes bounds the entries copied forward to release one file.
-	maxRewriteBytes       = 4 << 20
-	maintenanceRetryDelay = time.Second
+	// maxRewriteBytes bounds the entries copied forward to release one file. The
+	// copy delays the batches in its frame, so the larger bound applies only once the
+	// log exceeds Config.RetentionBytes, as during a slow replica rebuild.
+	maxRewriteBytes        = 4 << 20
+	maxOverdueRewriteBytes = 64 << 20
+	maintenanceRetryDelay  = time.Second
 )
 
 // freeFile is a released file that waits to be recycled.
@@ -196,33 +201,43 @@ func (log *Log) selectRewrites() []*Group {
 		}
 	}
 	retainedBytes := log.durablePosition - log.files[0].startPosition
-	if liveBytes > retainedBytes/2 || selectedBytes > min(retainedBytes/16, maxRewriteBytes) {
+	limit := int64(maxRewriteBytes)
+	if retainedBytes > log.config.RetentionBytes {
+		limit = maxOverdueRewriteBytes
+	}
+	if liveBytes > retainedBytes/2 || selectedBytes > min(retainedBytes/16, limit) {
 		return nil
 	}
 	return selected
 }
 
-// rewriteEntries appends all entries of the selected groups again. A group that
-// changes meanwhile is skipped until the next maintenance run.
+// rewriteEntries appends all entries of the selected groups again, atomically for
+// each group. A group that discards entries meanwhile is skipped until the next
+// maintenance run.
 func (log *Log) rewriteEntries() error {
 	for _, group := range log.selectRewrites() {
 		group.mutex.Lock()
 		version, low, high := group.version, group.baseIndex+1, group.getLastIndex()+1
 		group.mutex.Unlock()
 		entries, err := group.Entries(low, high, math.MaxUint64)
+		if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
+			continue
+		} else if err != nil {
+			return err
+		}
 		var batch Batch
 		batch.AppendEntries(group.id, entries)
 
 		log.mutex.Lock()
-		unchanged := group.version == version
-		if unchanged && err == nil {
+		// Writing an entry discards its successors, so the batch must also hold the
+		// entries appended during the read.
+		appended, uncached, err := group.selectEntries(high, group.getLastIndex()+1, math.MaxUint64)
+		if group.version == version && err == nil && len(uncached) == 0 {
+			batch.AppendEntries(group.id, appended)
 			log.appendLocked(&batch)
 			log.stats.RewrittenBytes += uint64(group.liveBytes)
 		}
 		log.mutex.Unlock()
-		if unchanged && err != nil {
-			return err
-		}
 	}
 	return nil
 }
