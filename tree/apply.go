@@ -69,12 +69,20 @@ func validateKey(key, previousKey []byte, hasPrevious bool) error {
 	return nil
 }
 
-// releaseToPool drops the references to the caller's edits. References to nodes remain until the
-// editor is reused or the garbage collector empties the pool.
+// releaseToPool clears all references, so that a pooled editor keeps no keys or unloaded nodes alive.
+// It drops an editor that a long run of rebuilt nodes has enlarged, because clearing it would be slow.
 func (e *editor) releaseToPool() {
+	if max(cap(e.edits), cap(e.removed), cap(e.created)) > 4*maxBatchEdits {
+		return
+	}
 	clear(e.edits[:cap(e.edits)])
+	clear(e.paths[:cap(e.paths)])
+	clear(e.path[:cap(e.path)])
+	clear(e.pending[:cap(e.pending)])
+	clear(e.removed[:cap(e.removed)])
+	clear(e.created[:cap(e.created)])
 	clear(e.entries[:])
-	e.tree = nil
+	e.tree, e.current = nil, nil
 	editorPool.Put(e)
 }
 
