@@ -1,9 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,9 +40,11 @@ func newTestEnvironment(t testing.TB, config Config, limits policy) *Environment
 	return environment
 }
 
+func scatterIndex(index int) uint64 { return uint64(index) * 0x9e3779b97f4a7c15 }
+
 func appendParcelKey(buffer []byte, index int) []byte {
 	buffer = append(buffer, "parcels/"...)
-	for scattered, shift := uint64(index)*0x9e3779b97f4a7c15, 60; shift >= 0; shift -= 4 {
+	for scattered, shift := scatterIndex(index), 60; shift >= 0; shift -= 4 {
 		buffer = append(buffer, "0123456789abcdef"[scattered>>shift&15])
 	}
 	return buffer
@@ -95,9 +99,15 @@ func (w *workload) publish() {
 // getRoot returns the root that was current age publishes ago.
 func (w *workload) getRoot(age int) wire.Root { return w.roots[len(w.roots)-1-age] }
 
+// loadKeys writes every key once, in key order.
 func (w *workload) loadKeys() {
-	for index := range w.keyCount {
-		if w.put(index); index%2000 == 1999 {
+	indexes := make([]int32, w.keyCount)
+	for index := range indexes {
+		indexes[index] = int32(index)
+	}
+	slices.SortFunc(indexes, func(a, b int32) int { return cmp.Compare(scatterIndex(int(a)), scatterIndex(int(b))) })
+	for count, index := range indexes {
+		if w.put(int(index)); count%2000 == 1999 {
 			w.publish()
 		}
 	}

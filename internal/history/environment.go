@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,9 +50,9 @@ type Environment struct {
 	files  *segment.FileCache
 	cache  *otter.Cache[cacheKey, cacheEntry]
 
-	flushSlots, compactionSlots chan struct{}
-	stop                        chan struct{}
-	maintenance                 sync.WaitGroup
+	flushSlots, compactionSlots, readSlots chan struct{}
+	stop                                   chan struct{}
+	maintenance                            sync.WaitGroup
 
 	storeCount, treeBytes, unflushedBytes        atomic.Int64
 	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
@@ -95,17 +96,19 @@ func NewEnvironment(config Config) *Environment { return newEnvironment(config, 
 
 func newEnvironment(config Config, limits policy) *Environment {
 	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	environment := &Environment{
 		config: config,
 		policy: limits,
 		files:  segment.NewFileCache(config.FS, cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles), maxBlockTableBytes),
 		cache: otter.Must(&otter.Options[cacheKey, cacheEntry]{
-			MaximumWeight: uint64(cmp.Or(config.CacheBytes, defaultCacheBytes)),
+			MaximumWeight: uint64(config.CacheBytes),
 			Weigher:       weighCacheEntry,
 		}),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, maxConcurrentCompactions),
+		readSlots:       make(chan struct{}, max(3, runtime.GOMAXPROCS(0)/4)),
 		stop:            make(chan struct{}),
 		stores:          map[*Store]struct{}{},
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,9 +48,10 @@ func FuzzChangeIndex(f *testing.F) {
 				return nil
 			},
 		}
-		for found, err := true, error(nil); found; {
-			if found, err = source.next(new(change)); err != nil {
-				require.ErrorIs(t, err, ErrCorrupt)
+		for {
+			if found, err := source.next(new(change)); !found {
+				require.True(t, err == nil || errors.Is(err, ErrCorrupt), "%v", err)
+				return
 			}
 		}
 	})

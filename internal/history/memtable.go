@@ -23,6 +23,7 @@ type memtable struct {
 	boundary
 	records    segment.Buffer // values; once sealed, also the checkpoint's nodes
 	valueBytes int            // the prefix of records that holds values; set when sealed
+	nodeCount  int            // set when sealed
 	state      []byte         // set when sealed
 	sets       []*changeSet
 	setBytes   int64

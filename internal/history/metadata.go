@@ -47,7 +47,9 @@ type metadata struct {
 	BaseNumber   uint32 // the base at the compaction that wrote this file
 	End          boundary
 	PayloadBytes uint64 // before compression
-	ChangeCount  uint64
+	ChangeCount  uint64 // versions in the change index
+	EntryCount   uint64 // keys in the change index
+	NodeCount    uint64
 
 	State, Changes, Fences, Roots, HashPrefixes extent
 }

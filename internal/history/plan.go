@@ -7,6 +7,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
+const (
+	// The costs of reading a tree node and of opening a change index, in index entries.
+	entriesPerNodeRead  = 20
+	entriesPerIndexSeek = 1000
+)
+
 // plan selects the sources of a diff and merges them. It reuses its memory after reset.
 type plan struct {
 	merger
@@ -25,12 +31,11 @@ func (p *plan) addSnapshot(r *reader, to point) error {
 	return p.addFromTree(r, tree.Ref{}, r.view.findCheckpointBefore(to.number), to)
 }
 
-// addDiff adds the sources of the diff between two points. It uses a tree diff whenever the points
-// enclose two checkpoints and the origin has left memory.
+// addDiff adds the sources of the diff between two points.
 func (p *plan) addDiff(r *reader, from, to point) error {
 	if r.view.getMemtable(from.number) == nil {
 		first, last := r.view.findCheckpointAfter(from, to.number), r.view.findCheckpointBefore(to.number)
-		if first != nil && first.Number < last.Number {
+		if first != nil && first.Number < last.Number && !r.areIndexesCheaper(first.Number, last.Number) {
 			if err := p.addChangeSets(r, from, point{number: first.Number + 1}); err != nil {
 				return err
 			}
@@ -38,6 +43,24 @@ func (p *plan) addDiff(r *reader, from, to point) error {
 		}
 	}
 	return p.addChangeSets(r, from, to)
+}
+
+// areIndexesCheaper reports whether merging the change indexes between two checkpoints costs less
+// than their tree diff, as it does for a few scattered changes per leaf in a large tree. It assumes
+// only that the tree diff reads the nodes of the largest checkpoint between them and their
+// predecessors, so the work that it admits is bounded by one checkpoint, whatever the write count.
+func (r *reader) areIndexesCheaper(firstNumber, lastNumber uint32) bool {
+	if lastNumber-firstNumber > r.store.environment.policy.maxMergedIndexes {
+		return false
+	}
+	var entryCount, maxNodeCount uint64
+	for _, file := range r.view.files[r.view.findFileIndex(firstNumber+1):] {
+		if file.End.Number > lastNumber {
+			break
+		}
+		entryCount, maxNodeCount = entryCount+file.EntryCount+entriesPerIndexSeek, max(maxNodeCount, file.NodeCount)
+	}
+	return entryCount <= 2*maxNodeCount*entriesPerNodeRead
 }
 
 // addFromTree adds the tree diff from origin to checkpoint, and the change sets from there to a point.

@@ -20,6 +20,9 @@ type policy struct {
 	maxIntervalSegments int
 	checkpointRatio     uint64
 
+	// maxMergedIndexes bounds the change indexes that replace a tree diff. Each page opens all of them.
+	maxMergedIndexes uint32
+
 	// maintenanceInterval is the period of the checks for compactions and for memtables to release.
 	maintenanceInterval time.Duration
 	// durableMemtableLifetime is how long live diffs can read a flushed memtable from memory.
@@ -40,6 +43,7 @@ var defaultPolicy = policy{
 	maxIntervalChanges:      256 << 10,
 	maxIntervalSegments:     16,
 	checkpointRatio:         8,
+	maxMergedIndexes:        128,
 	maintenanceInterval:     time.Second,
 	durableMemtableLifetime: 1500 * time.Millisecond,
 	minGarbageBytes:         64 << 10,

@@ -17,6 +17,7 @@ import (
 // TestEveryDiffEqualsModel runs random histories with flushes, checkpoints, crashes, expiry,
 // compaction and transfers, and compares every read with a brute-force model.
 func TestEveryDiffEqualsModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -24,7 +25,11 @@ func TestEveryDiffEqualsModel(t *testing.T) {
 			if seed%2 == 1 {
 				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, 8<<10, 2
 			}
-			h := newHarness(t, seed, config, smallPolicy)
+			limits := smallPolicy
+			if seed%3 == 2 {
+				limits.maxMergedIndexes = defaultPolicy.maxMergedIndexes
+			}
+			h := newHarness(t, seed, config, limits)
 			var compactionCount uint64
 			for range 500 {
 				previousCount, environment := h.environment.Stats().CompactionCount, h.environment

@@ -14,6 +14,9 @@ const (
 	// A stored node is preceded by its length.
 	nodeHeaderBytes = 4
 	maxNodeBytes    = 16 << 20
+
+	alwaysCachedNodes = 32
+	cachedBytesPerKey = 100
 )
 
 // reader reads the records of one view, on one goroutine.
@@ -140,9 +143,14 @@ func (r *reader) readCached(locator tree.Locator, load func() (cacheEntry, error
 	return entry, err
 }
 
-// ReadNode implements tree.NodeReader for diffs. It relies on block checksums, and caches the node.
+// ReadNode implements tree.NodeReader for diffs. It relies on block checksums. A tree too large for
+// the cache would only evict other entries, so a page caches just the nodes of its first descent.
 func (r *reader) ReadNode(ref tree.Ref) (*tree.Node, error) {
 	r.nodesRead++
+	if r.nodesRead > alwaysCachedNodes && r.view.active.KeyCount*cachedBytesPerKey > uint64(r.store.environment.config.CacheBytes)/4 {
+		node, _, err := r.decodeNode(ref.Locator)
+		return node, err
+	}
 	entry, err := r.readCached(ref.Locator, func() (entry cacheEntry, err error) {
 		entry.node, _, err = r.decodeNode(ref.Locator)
 		return entry, err

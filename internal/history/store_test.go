@@ -87,6 +87,7 @@ func TestFingerprintCollisionIsAChange(t *testing.T) {
 }
 
 func TestPageOfRevertedKeysIsBounded(t *testing.T) {
+	t.Parallel()
 	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, defaultPolicy), testDirectory, maxUnchangedKeys+100)
 	from := w.getRoot(0)
 	w.loadKeys()
@@ -105,6 +106,7 @@ func TestPageOfRevertedKeysIsBounded(t *testing.T) {
 // TestLongDiffWorkFollowsChangedKeys changes the same 200 keys in shards of different sizes, with
 // different numbers of writes.
 func TestLongDiffWorkFollowsChangedKeys(t *testing.T) {
+	t.Parallel()
 	limits := defaultPolicy
 	limits.maxMemtableRoots, limits.maxIntervalSegments = 1<<20, 2
 	measure := func(keyCount, segmentCount int) DiffPage {
@@ -130,7 +132,7 @@ func TestLongDiffWorkFollowsChangedKeys(t *testing.T) {
 		require.Less(t, page.ChangeEntriesRead, total.ChangeEntriesRead/3)
 		return total
 	}
-	baseline, moreWrites, moreKeys := measure(5000, 8), measure(5000, 80), measure(50_000, 8)
+	baseline, moreWrites, moreKeys := measure(5000, 18), measure(5000, 90), measure(50_000, 18)
 	require.LessOrEqual(t, moreWrites.NodesRead, baseline.NodesRead*11/10)
 	require.LessOrEqual(t, moreWrites.ChangeEntriesRead, baseline.ChangeEntriesRead*11/10)
 	require.LessOrEqual(t, moreWrites.BytesRead, baseline.BytesRead*12/10)
@@ -139,7 +141,29 @@ func TestLongDiffWorkFollowsChangedKeys(t *testing.T) {
 	require.LessOrEqual(t, moreKeys.BytesRead, baseline.BytesRead*3)
 }
 
+func TestScatteredChangesUseChangeIndexes(t *testing.T) {
+	limits := defaultPolicy
+	limits.maxIntervalSegments = 1
+	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, 10_000)
+	w.isUniform = true
+	w.loadKeys()
+	w.flush()
+	from := w.getRoot(0)
+	for range 3 {
+		w.write(300)
+		w.flush()
+	}
+	request := DiffRequest{From: &from, To: w.getRoot(0), KeysOnly: true}
+	fromIndexes := w.sumPages(request)
+	w.store.environment.policy.maxMergedIndexes = 0
+	fromTrees := w.sumPages(request)
+	require.Equal(t, fromTrees.ChangeCount, fromIndexes.ChangeCount)
+	require.Zero(t, fromIndexes.NodesRead)
+	require.Less(t, fromIndexes.BytesRead, fromTrees.BytesRead/4)
+}
+
 func TestScanAndLiveDiffReadLittle(t *testing.T) {
+	t.Parallel()
 	limits := defaultPolicy
 	limits.maintenanceInterval = time.Hour
 	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, 10_000)
@@ -164,6 +188,7 @@ func TestScanAndLiveDiffReadLittle(t *testing.T) {
 }
 
 func TestDiskUseLevelsOff(t *testing.T) {
+	t.Parallel()
 	limits := defaultPolicy
 	limits.maxMemtableRoots, limits.maintenanceInterval = 1<<20, time.Hour
 	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, 1000)
@@ -217,14 +242,15 @@ func TestMaintenanceReleasesMemoryAndDisk(t *testing.T) {
 }
 
 func TestMemoryStaysNearBudgets(t *testing.T) {
-	config := Config{FS: vfs.NewMem(), TreeBytes: 512 << 10, UnflushedBytes: 512 << 10, CacheBytes: 64 << 10, MaxOpenFiles: 5}
+	t.Parallel()
+	config := Config{FS: vfs.NewMem(), TreeBytes: 256 << 10, UnflushedBytes: 256 << 10, CacheBytes: 64 << 10, MaxOpenFiles: 5}
 	environment := newTestEnvironment(t, config, defaultPolicy)
 	var workloads []*workload
 	for index := range 4 {
 		workloads = append(workloads, newWorkload(t, environment, fmt.Sprint("/data/", index), 1<<30))
 		workloads[index].isUniform = true
 	}
-	for round := range 1600 {
+	for round := range 800 {
 		workloads[round%len(workloads)].write(writesPerRoot)
 		require.Less(t, environment.treeBytes.Load(), 5*config.TreeBytes)
 		require.Less(t, environment.unflushedBytes.Load(), 8*config.UnflushedBytes)

@@ -10,10 +10,11 @@ import (
 )
 
 // A batch with many values in files is split between goroutines, which overlaps cold reads and
-// spreads decompression.
+// spreads decompression. Environment.readSlots bounds the additional goroutines of all batches, so
+// many concurrent diffs use about one core each.
 const (
 	minReadsPerGoroutine = 256
-	maxReadGoroutines    = 4
+	maxReadGoroutines    = 8
 )
 
 // valueBatch concatenates values. It reads those in files in locator order, so that each block is
@@ -52,22 +53,29 @@ func (b *valueBatch) add(r *reader, value valueRef) {
 // read returns the added values, which are valid until clear.
 func (b *valueBatch) read(r *reader) ([]byte, error) {
 	slices.SortFunc(b.fileReads, func(a, b valueRead) int { return cmp.Compare(a.locator, b.locator) })
-	partCount := min(len(b.fileReads)/minReadsPerGoroutine, maxReadGoroutines)
-	if partCount <= 1 {
+	slots, partCount := r.store.environment.readSlots, 1
+	for partCount < min(len(b.fileReads)/minReadsPerGoroutine, maxReadGoroutines) && tryAcquireSlot(slots) {
+		partCount++
+	}
+	if partCount == 1 {
 		return b.data, b.readPart(r, b.fileReads)
+	}
+	getPart := func(index int) []valueRead {
+		return b.fileReads[index*len(b.fileReads)/partCount : (index+1)*len(b.fileReads)/partCount]
 	}
 	var group sync.WaitGroup
 	var errs [maxReadGoroutines]error
 	var bytesRead [maxReadGoroutines]int
-	for index := range partCount {
-		part := b.fileReads[index*len(b.fileReads)/partCount : (index+1)*len(b.fileReads)/partCount]
+	for index := 1; index < partCount; index++ {
 		group.Go(func() {
 			partReader := r.store.acquireReader(r.view)
-			defer partReader.release()
-			errs[index] = b.readPart(partReader, part)
+			errs[index] = b.readPart(partReader, getPart(index))
 			bytesRead[index] = partReader.blocks.BytesRead
+			partReader.release()
+			<-slots
 		})
 	}
+	errs[0] = b.readPart(r, getPart(0))
 	group.Wait()
 	for _, count := range bytesRead {
 		b.bytesRead += count
@@ -82,4 +90,13 @@ func (b *valueBatch) readPart(r *reader, reads []valueRead) error {
 		}
 	}
 	return nil
+}
+
+func tryAcquireSlot(slots chan<- struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }

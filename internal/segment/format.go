@@ -16,7 +16,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 )
 
 // BlockBytes is the uncompressed size of a block, the unit of compression and checksums.
@@ -34,7 +34,7 @@ const (
 	blockSuffixBytes    = 5
 	maxStoredBlockBytes = BlockBytes + blockSuffixBytes
 	encodingRaw         = 0
-	encodingS2          = 1
+	encodingMinLZ       = 1
 
 	maxFileBytes = math.MaxUint32
 )
@@ -58,10 +58,10 @@ func computeBlockChecksum(number uint64, data []byte) uint32 {
 // appendBlock appends the stored form of block. It compresses only if that saves an eighth.
 func appendBlock(output []byte, number uint64, block []byte) []byte {
 	start := len(output)
-	output = slices.Grow(output, s2.MaxEncodedLen(BlockBytes)+blockSuffixBytes)
-	compressed := s2.Encode(output[start:cap(output)], block)
-	if len(compressed) <= BlockBytes-BlockBytes/8 {
-		output = append(output[:start+len(compressed)], encodingS2)
+	output = slices.Grow(output, minlz.MaxEncodedLen(BlockBytes)+blockSuffixBytes)
+	compressed := minlz.TryEncode(output[start:cap(output)], block, minlz.LevelSuperFast)
+	if compressed != nil && len(compressed) <= BlockBytes-BlockBytes/8 {
+		output = append(output[:start+len(compressed)], encodingMinLZ)
 	} else {
 		output = append(append(output, block...), encodingRaw)
 	}
@@ -87,8 +87,8 @@ func decodeBlock(block *[BlockBytes]byte, number uint64, stored []byte) error {
 		copy(block[:], payload)
 		return nil
 	}
-	if length, err := s2.DecodedLen(payload); encoding == encodingS2 && err == nil && length == BlockBytes {
-		if _, err := s2.Decode(block[:], payload); err == nil {
+	if length, err := minlz.DecodedLen(payload); encoding == encodingMinLZ && err == nil && length == BlockBytes {
+		if decoded, err := minlz.Decode(block[:], payload); err == nil && len(decoded) == BlockBytes {
 			return nil
 		}
 	}

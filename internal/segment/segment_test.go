@@ -134,7 +134,7 @@ func TestMisuseIsRefused(t *testing.T) {
 // FuzzDecodeBlock supplies a valid checksum, so that the input reaches the decompressor.
 func FuzzDecodeBlock(f *testing.F) {
 	stored := appendBlock(nil, 7, bytes.Repeat([]byte("parcels/"), BlockBytes/8))
-	f.Add(stored[:len(stored)-blockSuffixBytes], byte(encodingS2))
+	f.Add(stored[:len(stored)-blockSuffixBytes], byte(encodingMinLZ))
 	f.Fuzz(func(t *testing.T, payload []byte, encoding byte) {
 		stored := append(bytes.Clone(payload), encoding)
 		stored = binary.LittleEndian.AppendUint32(stored, computeBlockChecksum(7, stored))
