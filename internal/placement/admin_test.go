@@ -111,6 +111,19 @@ func TestNodeRestartsAndReportsWithoutMetadataGroup(t *testing.T) {
 	})
 }
 
+func TestRequestWaitsOutMetadataElection(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		follower := c.getFollower()
+		c.getMetadataLeader().stop()
+		time.Sleep(time.Millisecond) // The follower sees its connection close.
+		config, err := follower.getAdmin().SetConfig(c.newContext(testTimeout), &rootdiffv1.SetConfigRequest{RepairGraceMs: 5000})
+		require.NoError(t, err)
+		require.EqualValues(t, 5000, config.RepairGraceMs)
+		require.EqualValues(t, DefaultRetention.Milliseconds(), config.RetentionMs)
+	})
+}
+
 func TestSafeToStop(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, newSmallConfig())

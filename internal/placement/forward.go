@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
@@ -66,6 +67,15 @@ func tryLeader[Request, Response any](ctx context.Context, a *Agent, timeout tim
 	leaderID := a.getLeaderID()
 	address, found := a.ResolveAddress(leaderID)
 	if len(forwardedFrom) > 0 || !found || leaderID == a.identity.Load().NodeID {
+		return nil, errNotLeader
+	}
+	connection, err := a.pool.Get(address)
+	if err != nil {
+		return nil, err
+	}
+	// A request that was never sent is safe to repeat; one that failed on a broken connection may not be.
+	if connection.GetState() != connectivity.Ready {
+		connection.Connect()
 		return nil, errNotLeader
 	}
 	return call[Response](metadata.NewOutgoingContext(ctx, metadata.Pairs(forwardedHeader, clusterID)), a.pool, address, timeout, method, request)
