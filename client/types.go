@@ -136,7 +136,7 @@ type WatchOptions struct {
 	// Cursors suppresses the doorbells at or below them.
 	Cursors []Cursor
 	// OnHeartbeat receives the watched shards that have no recent quorum confirmation (all of them
-	// while no relay is reachable), about four times a second. It never runs concurrently with the
+	// while no relay is reachable), about three times a second. It never runs concurrently with the
 	// handler and must not retain staleShards.
 	OnHeartbeat func(staleShards []uint32)
 }
@@ -177,8 +177,8 @@ type Partition struct {
 
 // FollowOptions selects what Follow delivers.
 type FollowOptions struct {
-	// Shards is the set of shards; empty means all, or those of Partition. If every prefix contains a
-	// complete {tag}, the shards that cannot hold such keys are left out.
+	// Shards is the set of shards; empty means all, or those of Partition. If it is empty and every
+	// prefix contains a complete {tag}, the shards that cannot hold such keys are left out.
 	Shards    []uint32
 	Partition Partition
 	// Prefixes limits changes to keys with one of them. It must not be wider than a cursor's filter.
@@ -186,8 +186,8 @@ type FollowOptions struct {
 	KeysOnly  bool
 	OldValues bool
 	// LoadCursors returns the stored cursors by shard. A shard without one starts with a snapshot. It
-	// is called at the start and, with backoff, after a handler error; calls never overlap. If it is
-	// nil, every shard starts with a snapshot and a handler error ends Follow.
+	// is called at the start and, with backoff, after a handler error, never while a handler runs. If
+	// it is nil, every shard starts with a snapshot and a handler error ends Follow.
 	LoadCursors func(ctx context.Context) (map[uint32]Cursor, error)
 	// AllowResnapshot starts a new snapshot of a shard whose cursor is refused, instead of failing with
 	// ErrResnapshotRequired. It recovers from an outage longer than the retention period unattended. It
@@ -201,8 +201,8 @@ type FollowOptions struct {
 	ConsumerName string
 	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler.
 	OnHeartbeat func(staleShards []uint32)
-	// OnError receives each handler or LoadCursors error that Follow is about to retry. If it is nil,
-	// they are logged with log/slog.
+	// OnError receives each handler, LoadCursors or internal server error that Follow is about to
+	// retry. If it is nil, they are logged with log/slog.
 	OnError func(err error)
 }
 
@@ -225,7 +225,7 @@ type Batch struct {
 	// CaughtUp is true if Done is, and Root was the newest known root when the diff was requested.
 	// Every shard gets such a batch after Follow starts, even if nothing has changed.
 	CaughtUp bool
-	// Depth is the minimum write-back depth of Changes.
+	// Depth is the minimum write-back depth of Changes or, if there are none, of the doorbells.
 	Depth uint8
 	// Position and Root name the target of the diff.
 	Position Position

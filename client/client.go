@@ -1,0 +1,171 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+const defaultTimeout = 10 * time.Second
+
+var errClosed = apierror.New(apierror.Unavailable, "client is closed")
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints lists the gRPC addresses (host:port) of one or more nodes.
+	Endpoints []string
+	// TLS enables TLS if it is not nil.
+	TLS *tls.Config
+	// Token is a bearer token. Without TLS it is only sent to loopback addresses.
+	Token string
+	// Timeout bounds a call whose context has no deadline: for Diff and Scan each page, and for Watch
+	// and Follow the first contact with the cluster. 0 means 10 s.
+	Timeout time.Duration
+	// ConsumerName makes Follow report its lag under this name.
+	ConsumerName string
+	// DialOptions are applied last.
+	DialOptions []grpc.DialOption
+}
+
+// Client is a connection to one cluster. It is safe for concurrent use.
+type Client struct {
+	config Config
+	pool   *rpc.Pool
+	// lifetime ends with Close.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	// cluster is nil until the first topology arrives, and is replaced if the cluster ID changes.
+	cluster     atomic.Pointer[cluster]
+	completions completionQueue
+	// bufferedBytes is the memory charged to writes whose callbacks have not started.
+	bufferedBytes atomic.Int64
+
+	refreshMutex sync.Mutex
+	refreshDone  chan struct{} // Not nil while a refresh runs.
+	refreshError *Error        // Of the last refresh.
+	nextRefresh  time.Duration
+}
+
+// New returns a Client without dialling.
+func New(config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "Config.Endpoints is empty: expected at least one host:port")
+	}
+	if config.Timeout < 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "Config.Timeout is %s: expected 0 or more", config.Timeout)
+	}
+	config.Endpoints, config.Timeout = slices.Clone(config.Endpoints), cmp.Or(config.Timeout, defaultTimeout)
+	c := &Client{config: config}
+	for _, endpoint := range config.Endpoints {
+		if err := c.validateAddress(endpoint); err != nil {
+			return nil, err
+		}
+	}
+	var options []grpc.DialOption
+	if config.TLS != nil {
+		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
+	}
+	if config.Token != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearerToken{"authorization": "Bearer " + config.Token}))
+	}
+	c.pool = rpc.NewPool(append(options, config.DialOptions...)...)
+	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+// Close fails every pending call and releases the connections. Call Flush first to complete
+// asynchronous writes. Their callbacks may still be running when Close returns.
+func (c *Client) Close() error {
+	c.refreshMutex.Lock()
+	c.cancel(errClosed)
+	c.refreshMutex.Unlock()
+	if current := c.cluster.Load(); current != nil {
+		current.close(errClosed)
+	}
+	c.pool.Close()
+	return nil
+}
+
+// GetShardCount returns the cluster's shard count, from the cache after the first call.
+func (c *Client) GetShardCount(ctx context.Context) (uint32, error) {
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return cluster.shardCount, nil
+}
+
+// Locate returns the shard of key.
+func (c *Client) Locate(ctx context.Context, key []byte) (uint32, error) {
+	if err := wire.ValidateKey(key); err != nil {
+		return 0, err
+	}
+	shardCount, err := c.GetShardCount(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return keyspace.LocateKey(key, shardCount), nil
+}
+
+// withTimeout applies Config.Timeout unless ctx has a deadline.
+func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, c.config.Timeout)
+}
+
+// validateAddress refuses a malformed address, and one to which the token would travel in plaintext.
+func (c *Client) validateAddress(address string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return apierror.New(apierror.InvalidArgument, "endpoint %q: expected host:port", address)
+	}
+	if c.config.Token == "" || c.config.TLS != nil || host == "localhost" {
+		return nil
+	}
+	if ip, err := netip.ParseAddr(host); err != nil || !ip.IsLoopback() {
+		return apierror.New(apierror.InvalidArgument, "address %s is not a loopback address: a token requires TLS", address)
+	}
+	return nil
+}
+
+func (c *Client) getConnection(address string) (*grpc.ClientConn, error) {
+	if err := c.validateAddress(address); err != nil {
+		return nil, err
+	}
+	return c.pool.Get(address)
+}
+
+// resetSilentConnection makes the next request to address dial anew. A handshake in progress is left
+// to finish: on a node that thousands of clients dial at once, restarting it only adds load.
+func (c *Client) resetSilentConnection(address string, connection *grpc.ClientConn) {
+	if connection.GetState() == connectivity.Ready {
+		c.pool.Reset(address, connection)
+	}
+}
+
+// bearerToken is the request metadata that carries Config.Token.
+type bearerToken map[string]string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return t, nil
+}
+
+// RequireTransportSecurity is false because validateAddress decides per address.
+func (bearerToken) RequireTransportSecurity() bool { return false }

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// monitorInterval is the period of the only timer of a Client. It detects silent streams and expired
+// writes, and runs only while there is a request or a subscription.
+const monitorInterval = 100 * time.Millisecond
+
+// cluster holds all state that is tied to one cluster ID.
+//
+// Lock order: follower.mutex, shardWriter.mutex or doorbellHub.mutex, then cluster.mutex, node.mutex,
+// exchange.mutex. No lock is held during network I/O or a call of user code.
+type cluster struct {
+	client     *Client
+	id         ClusterID
+	shardCount uint32
+	routing    atomic.Pointer[routingTable]
+	// lifetime carries the cluster ID as metadata. Its cause is an *Error.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+
+	lastRequestID atomic.Uint64
+	// writers is allocated by the first write; see getWriter.
+	writers atomic.Pointer[[]atomic.Pointer[shardWriter]]
+	hub     doorbellHub
+
+	isMonitorArmed atomic.Bool
+	monitorDue     atomic.Int64
+	monitor        *time.Timer
+
+	mutex sync.RWMutex
+	nodes map[uint32]*node
+	// detours names, per shard, the replica that answered after the usual one had failed.
+	detours map[detourKey]detour
+}
+
+func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
+	c := &cluster{client: client, id: ClusterID(topology.ClusterId), shardCount: topology.ShardCount,
+		nodes: map[uint32]*node{}, detours: map[detourKey]detour{}}
+	c.routing.Store(newRoutingTable(topology))
+	c.lifetime, c.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(client.lifetime, wire.ClusterIDHeader, c.id.String()))
+	c.hub.cluster = c
+	c.monitor = time.AfterFunc(time.Hour, c.runMonitor)
+	c.monitor.Stop()
+	return c
+}
+
+// close ends every request and subscription with cause.
+func (c *cluster) close(cause *Error) {
+	c.cancel(cause)
+	c.monitor.Stop()
+	for writer := range c.iterateWriters {
+		writer.abort()
+	}
+}
+
+// getError returns nil until the cluster is closed.
+func (c *cluster) getError() *Error {
+	if c.lifetime.Err() == nil {
+		return nil
+	}
+	return apierror.Convert(context.Cause(c.lifetime))
+}
+
+// bindContext returns a context that also ends, with the cluster's error as its cause, when the
+// cluster is closed.
+func (c *cluster) bindContext(parent context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(c.lifetime, func() { cancel(c.getError()) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
+	}
+}
+
+// selectShards validates shards and returns them sorted and distinct. Empty means all.
+func (c *cluster) selectShards(shards []uint32) ([]uint32, error) {
+	if len(shards) == 0 {
+		all := make([]uint32, c.shardCount)
+		for shard := range all {
+			all[shard] = uint32(shard)
+		}
+		return all, nil
+	}
+	shards = slices.Compact(slices.Sorted(slices.Values(shards)))
+	return shards, wire.ValidateShard(shards[len(shards)-1], c.shardCount)
+}
+
+// getNode returns nil, and refreshes the topology, if that does not name nodeID.
+func (c *cluster) getNode(nodeID uint32) *node {
+	c.mutex.RLock()
+	found := c.nodes[nodeID]
+	c.mutex.RUnlock()
+	if found != nil {
+		return found
+	}
+	address, isKnown := c.routing.Load().findAddress(nodeID)
+	if !isKnown {
+		c.client.refreshTopology()
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.nodes[nodeID] == nil {
+		c.nodes[nodeID] = &node{cluster: c, id: nodeID, address: address}
+	}
+	return c.nodes[nodeID]
+}
+
+// sampleAddresses returns the addresses of up to two nodes in use and of one random node.
+func (c *cluster) sampleAddresses() (addresses []string) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, node := range c.nodes {
+		if len(addresses) < 2 && !node.isDown() {
+			addresses = append(addresses, node.address)
+		}
+	}
+	if all := c.routing.Load().addresses; len(all) > 0 {
+		if address := all[rand.N(len(all))]; !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// selectExchange returns a stream to preferredID, or else to the first replica of shard, counting from
+// startIndex, that is not down. preferredID may be 0.
+func (c *cluster) selectExchange(shard, preferredID uint32, startIndex int, lane lane) (*exchange, *Error) {
+	replicas := c.routing.Load().getReplicas(shard)
+	var lastError *Error
+	for index := -1; index < len(replicas); index++ {
+		nodeID := preferredID
+		if index >= 0 {
+			nodeID = replicas[(startIndex+index)%len(replicas)]
+		}
+		if nodeID == 0 {
+			continue
+		}
+		if node := c.getNode(nodeID); node != nil {
+			stream, err := node.getExchange(lane)
+			if err == nil {
+				return stream, nil
+			}
+			lastError = err
+		}
+	}
+	c.client.refreshTopology()
+	if lastError == nil {
+		lastError = apierror.New(apierror.Unavailable, "shard %d has no replica on a known node", shard)
+	}
+	return nil, lastError
+}
+
+// getIndexAfter returns the startIndex that tries nodeID last among the replicas of shard.
+func (c *cluster) getIndexAfter(shard, nodeID uint32) int {
+	return slices.Index(c.routing.Load().getReplicas(shard), nodeID) + 1
+}
+
+// armMonitor schedules a tick unless one is scheduled. Call it after registering the work to monitor.
+func (c *cluster) armMonitor() {
+	if !c.isMonitorArmed.Load() && c.isMonitorArmed.CompareAndSwap(false, true) {
+		c.monitorDue.Store(int64(getMonotonicTime() + monitorInterval))
+		c.monitor.Reset(monitorInterval)
+	}
+}
+
+func (c *cluster) runMonitor() {
+	now := getMonotonicTime()
+	isLate := now-time.Duration(c.monitorDue.Load()) > monitorInterval/2
+	c.isMonitorArmed.Store(false)
+	if c.lifetime.Err() != nil {
+		return
+	}
+	isActive := c.hub.handleTick(isLate)
+	streams := make([]*exchange, 0, 16)
+	c.mutex.RLock()
+	for _, node := range c.nodes {
+		streams = node.appendExchanges(streams)
+	}
+	c.mutex.RUnlock()
+	for _, stream := range streams {
+		isActive = stream.handleTick(isLate) || isActive
+	}
+	for writer := range c.iterateWriters {
+		isActive = writer.handleTick(now) || isActive
+	}
+	if isActive {
+		c.armMonitor()
+	}
+}

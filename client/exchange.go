@@ -1,0 +1,276 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+)
+
+const (
+	// messageBytes is the size at which a message is sent without waiting for more requests.
+	messageBytes = 1 << 20
+	// exchangeSilenceTicks is 600 to 700 ms; a node sends a message at least every 200 ms.
+	exchangeSilenceTicks = 7
+	// With at least pacingTransactionCount transactions in flight, messages are a quarter of the write
+	// latency apart, up to maxPacingInterval. Below that, nothing is delayed.
+	pacingTransactionCount = 32
+	maxPacingInterval      = 5 * time.Millisecond
+)
+
+// The field numbers of rootdiffv1.Requests.
+const (
+	writesField protowire.Number = iota + 1
+	readsField
+	rootsField
+	pagesField
+)
+
+type requestMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// appendRequest appends one element of an encoded rootdiffv1.Requests.
+func appendRequest(buffer []byte, field protowire.Number, request requestMessage) []byte {
+	size := request.SizeVT()
+	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(size))
+	end := len(buffer) + size
+	buffer = slices.Grow(buffer, size)[:end]
+	// The generated code fails only for nested messages of other packages, which requests do not have.
+	_, _ = request.MarshalToSizedBufferVT(buffer[end-size:])
+	return buffer
+}
+
+// pendingRequest is a read, or an attempt of a write batch, that was sent and is not answered.
+type pendingRequest struct {
+	read             *readCall
+	writer           *shardWriter
+	transactionCount int
+	sentAt           time.Duration
+}
+
+// exchange is one Exchange stream with a sending and a receiving goroutine. Whatever it accepts is
+// reported back exactly once, by a response or by the stream's failure.
+type exchange struct {
+	node       *node
+	lane       lane
+	connection *grpc.ClientConn
+	cancel     context.CancelFunc
+	wake       chan struct{}
+
+	mutex sync.Mutex
+	err   *Error // Set once, when the stream fails.
+	// Writers hand over their batches only when a message is built, so batches grow until then.
+	queuedWriters            []*shardWriter
+	queuedReads              []*readCall
+	pending                  map[uint64]pendingRequest
+	inFlightTransactionCount int
+	writeLatency             time.Duration // A moving average.
+	silence                  silenceDetector
+}
+
+func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange {
+	ctx, cancel := context.WithCancel(node.cluster.lifetime)
+	e := &exchange{node: node, lane: lane, connection: connection, cancel: cancel, wake: make(chan struct{}, 1), pending: map[uint64]pendingRequest{}}
+	go e.runSender(ctx)
+	return e
+}
+
+// enqueue accepts a writer with batches to send, or a read. It returns the error of a failed stream.
+func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
+	e.mutex.Lock()
+	err, wasEmpty := e.err, len(e.queuedWriters)+len(e.queuedReads) == 0
+	if err == nil && writer != nil {
+		e.queuedWriters = append(e.queuedWriters, writer)
+	} else if err == nil {
+		e.queuedReads = append(e.queuedReads, read)
+	}
+	e.mutex.Unlock()
+	if err == nil && wasEmpty {
+		signal(e.wake)
+		e.node.cluster.armMonitor()
+	}
+	return err
+}
+
+// register records a request that is about to be sent. It returns the error of a failed stream.
+func (e *exchange) register(id uint64, request pendingRequest) *Error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.err == nil {
+		e.pending[id] = request
+		e.inFlightTransactionCount += request.transactionCount
+	}
+	return e.err
+}
+
+func (e *exchange) runSender(ctx context.Context) {
+	stream, err := rootdiffv1.NewReplicaClient(e.connection).Exchange(ctx)
+	if err != nil {
+		e.fail(convertStreamError(e.node.address, err), false)
+		return
+	}
+	go e.runReceiver(stream)
+	var (
+		writers []*shardWriter
+		reads   []*readCall
+		buffer  []byte
+		scratch rootdiffv1.ShardWrite
+	)
+	send := func() {
+		// io.EOF means that the stream has ended, and the receiver gets the reason.
+		if err := stream.SendMsg(rpc.Raw(bytes.Clone(buffer))); err != nil && !errors.Is(err, io.EOF) {
+			e.fail(convertStreamError(e.node.address, err), true)
+		}
+		buffer = buffer[:0]
+	}
+	for {
+		select {
+		case <-e.wake:
+		case <-ctx.Done():
+			return
+		}
+		e.mutex.Lock()
+		writers, e.queuedWriters = e.queuedWriters, writers[:0]
+		reads, e.queuedReads = e.queuedReads, reads[:0]
+		e.mutex.Unlock()
+		now, isBacklogged := getMonotonicTime(), false
+		for _, writer := range writers {
+			if buffer = writer.appendWrites(buffer, e, &scratch, now); len(buffer) >= messageBytes {
+				isBacklogged = true
+				send()
+			}
+		}
+		for _, read := range reads {
+			if err := e.register(read.id, pendingRequest{read: read}); err != nil {
+				read.handleFailure(err)
+			} else if buffer = appendRequest(buffer, read.field, read.request); len(buffer) >= messageBytes {
+				send()
+			}
+		}
+		clear(reads)
+		e.node.cluster.armMonitor()
+		if len(buffer) > 0 {
+			send()
+		}
+		if !isBacklogged {
+			time.Sleep(e.getPacingInterval())
+		}
+	}
+}
+
+func (e *exchange) getPacingInterval() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.inFlightTransactionCount < pacingTransactionCount {
+		return 0
+	}
+	return min(e.writeLatency/4, maxPacingInterval)
+}
+
+func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Requests, rootdiffv1.Responses]) {
+	for hasReceived := false; ; hasReceived = true {
+		responses, err := stream.Recv()
+		if err != nil {
+			// A node checks the credential and the cluster ID before it reads a request.
+			code := apierror.Convert(err).Code
+			wasRefused := !hasReceived && (isCredentialError(code) || code == apierror.Resnapshot)
+			e.fail(convertStreamError(e.node.address, err), !wasRefused)
+			return
+		}
+		e.mutex.Lock()
+		e.silence.reset()
+		e.mutex.Unlock()
+		now := getMonotonicTime()
+		for _, result := range responses.Writes {
+			if request := e.takePending(result.Id, now); request.writer != nil {
+				request.writer.handleResult(result)
+			}
+		}
+		deliverReads(e, responses.Reads)
+		deliverReads(e, responses.Roots)
+		deliverReads(e, responses.Pages)
+	}
+}
+
+func deliverReads[Result readResult](e *exchange, results []Result) {
+	for _, result := range results {
+		if request := e.takePending(result.GetId(), 0); request.read != nil {
+			request.read.handleResult(result)
+		}
+	}
+}
+
+// takePending returns the zero value if the stream has failed or id is unknown.
+func (e *exchange) takePending(id uint64, now time.Duration) pendingRequest {
+	if e.node.silenceCount.Load() != 0 {
+		e.node.silenceCount.Store(0)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	request := e.pending[id]
+	delete(e.pending, id)
+	if request.writer != nil {
+		e.inFlightTransactionCount -= request.transactionCount
+		e.writeLatency += (now - request.sentAt - e.writeLatency) / 16
+	}
+	return request
+}
+
+// handleTick fails a silent stream, and reports whether requests are outstanding.
+func (e *exchange) handleTick(isLate bool) bool {
+	limit := exchangeSilenceTicks << min(e.node.silenceCount.Load(), 3)
+	e.mutex.Lock()
+	isActive := len(e.pending)+len(e.queuedWriters)+len(e.queuedReads) > 0
+	if !isActive {
+		e.silence.reset()
+	}
+	isSilent := isActive && e.silence.countTick(limit, isLate)
+	e.mutex.Unlock()
+	if isSilent {
+		e.node.silenceCount.Add(1)
+		// The reset comes first, so that the node's probe cannot get the silent connection.
+		e.node.cluster.client.resetSilentConnection(e.node.address, e.connection)
+		e.fail(apierror.New(apierror.Unavailable, "node %s: no message for %s", e.node.address, time.Duration(limit)*monitorInterval), true)
+	}
+	return isActive
+}
+
+// fail ends the stream and returns its requests to their owners. mayApply is false only if the node
+// certainly read none of them.
+func (e *exchange) fail(err *Error, mayApply bool) {
+	e.node.removeExchange(e, err)
+	e.mutex.Lock()
+	if e.err != nil {
+		e.mutex.Unlock()
+		return
+	}
+	pending, writers, reads := e.pending, e.queuedWriters, e.queuedReads
+	e.err, e.pending, e.queuedWriters, e.queuedReads = err, nil, nil, nil
+	e.mutex.Unlock()
+	e.cancel()
+	for _, request := range pending {
+		if request.writer != nil {
+			writers = append(writers, request.writer)
+		} else {
+			reads = append(reads, request.read)
+		}
+	}
+	for _, writer := range writers {
+		writer.handleStreamFailure(e, err, mayApply)
+	}
+	for _, read := range reads {
+		read.handleFailure(err)
+	}
+}

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+)
+
+const consumerReportInterval = 5 * time.Second
+
+type stopError struct{ error }
+
+func (e stopError) Unwrap() error { return e.error }
+
+// StopFollow wraps the error of a handler or of LoadCursors so that Follow returns err, which may be nil,
+// instead of retrying.
+func StopFollow(err error) error { return stopError{cmp.Or(err, errStopped)} }
+
+var errStopped = errors.New("follow was stopped")
+
+// Follow delivers each selected shard as a snapshot, or from its stored cursor, and then as diffs, until
+// ctx ends. The batches of a shard arrive in order, one call at a time, and an empty batch still advances
+// the cursor. Writes made with the handler's context are write-backs.
+//
+// After a handler error, Follow waits, reloads the cursors and continues from them; see LoadCursors and
+// StopFollow. It retries unavailable shards indefinitely. It fails with ErrResnapshotRequired if a cursor
+// is expired, unknown or foreign, unless AllowResnapshot is set. No handler runs after Follow returns.
+func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func(context.Context, *Batch) error) error {
+	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
+	if err != nil {
+		return err
+	}
+	if err := options.validate(); err != nil {
+		return err
+	}
+	options.ConsumerName = cmp.Or(options.ConsumerName, c.config.ConsumerName)
+	if options.OnError == nil {
+		options.OnError = func(err error) { slog.WarnContext(ctx, "rootdiff follow is retrying", "error", err) }
+	}
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return err
+	}
+	var cursors map[uint32]Cursor
+	for {
+		if options.LoadCursors != nil {
+			if cursors, err = options.LoadCursors(ctx); err != nil {
+				return fmt.Errorf("load cursors: %w", err)
+			}
+		}
+		f := &follower{cluster: cluster, options: &options, handler: handler}
+		err := f.run(ctx, selection, cursors)
+		if errors.Is(err, errStopped) {
+			return nil
+		}
+		next := c.cluster.Load()
+		if !options.AllowResnapshot || next == cluster || !errors.Is(err, ErrResnapshotRequired) {
+			return err
+		}
+		cluster, cursors = next, map[uint32]Cursor{}
+		for index := range f.shards {
+			cursors[f.shards[index].reader.shard] = f.shards[index].cursor
+		}
+	}
+}
+
+// FollowChanges is Follow with a handler per change, whose context carries that change's depth. commit,
+// which may be nil, is called after the changes of each batch, to store its cursor. The changes since the
+// last commit are delivered again after a failure. A consumer that needs SnapshotBegin before the
+// changes should use Follow.
+func (c *Client) FollowChanges(ctx context.Context, options FollowOptions, handler func(ctx context.Context, shard uint32, change *Change) error, commit func(context.Context, *Batch) error) error {
+	return c.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
+		contexts := causeContexts{parent: ctx, last: ctx, lastDepth: batch.Depth}
+		for index := range batch.Changes {
+			change := &batch.Changes[index]
+			if err := handler(contexts.getContext(change.Depth), batch.Shard, change); err != nil {
+				return err
+			}
+		}
+		if commit == nil {
+			return nil
+		}
+		return commit(ctx, batch)
+	})
+}
+
+func (o *FollowOptions) validate() error {
+	switch {
+	case o.Concurrency < 0:
+		return apierror.New(apierror.InvalidArgument, "concurrency is %d: expected 0 or more", o.Concurrency)
+	case o.Partition == Partition{}:
+		return nil
+	case o.Partition.Index >= o.Partition.Count:
+		return apierror.New(apierror.InvalidArgument, "partition index is %d: expected less than the partition count %d", o.Partition.Index, o.Partition.Count)
+	case len(o.Shards) > 0:
+		return apierror.New(apierror.InvalidArgument, "both shards and a partition are set: expected at most one")
+	}
+	return nil
+}
+
+func (f *follower) selectShards(selection *diffSelection) ([]uint32, error) {
+	if len(f.options.Shards) > 0 {
+		return f.cluster.selectShards(f.options.Shards)
+	}
+	shards, err := f.cluster.selectShards(f.cluster.locatePrefixes(selection.prefixes))
+	if partition := f.options.Partition; partition.Count > 0 {
+		shards = slices.DeleteFunc(shards, func(shard uint32) bool { return shard%partition.Count != partition.Index })
+	}
+	return shards, err
+}
+
+// run follows one cluster until it fails or ctx ends.
+func (f *follower) run(ctx context.Context, selection *diffSelection, cursors map[uint32]Cursor) error {
+	shards, err := f.selectShards(selection)
+	if err != nil {
+		return err
+	}
+	f.ctx, f.cancel = f.cluster.bindContext(ctx)
+	defer f.cancel(nil)
+	f.shardIDs, f.shards = shards, make([]followedShard, len(shards))
+	for index, shard := range shards {
+		f.shards[index].reader = diffReader{cluster: f.cluster, selection: selection, shard: shard}
+		if err := f.resetShard(&f.shards[index], cursors[shard]); err != nil {
+			return err
+		}
+	}
+	f.subscription = f.cluster.hub.subscribe(shards, f.options.OnHeartbeat != nil, f.cancel)
+	defer f.subscription.close()
+	var goroutines sync.WaitGroup
+	// The deferred calls also run when a handler panics on this goroutine.
+	defer goroutines.Wait()
+	defer f.cancel(nil)
+	if f.options.ConsumerName != "" {
+		goroutines.Go(f.runReporter)
+	}
+	for range min(f.options.Concurrency, len(shards)) - 1 {
+		goroutines.Go(f.runWorker)
+	}
+	f.runWorker()
+	return context.Cause(f.ctx)
+}
+
+// runReporter reports the consumer's lag, also while its handlers are blocked. A lost report is replaced
+// by the next.
+func (f *follower) runReporter() {
+	for delay := addJitter(time.Second); sleep(f.ctx, delay); delay = consumerReportInterval {
+		report := f.buildReport()
+		addresses := f.cluster.sampleAddresses()
+		if len(addresses) == 0 {
+			continue
+		}
+		if connection, err := f.cluster.client.getConnection(addresses[0]); err == nil {
+			ctx, cancel := context.WithTimeout(f.ctx, consumerReportInterval)
+			_, _ = rootdiffv1.NewReplicaClient(connection).ReportConsumer(ctx, report)
+			cancel()
+		}
+	}
+}
+
+func (f *follower) buildReport() *rootdiffv1.ConsumerReport {
+	report := &rootdiffv1.ConsumerReport{Name: f.options.ConsumerName, ShardCount: uint32(len(f.shards))}
+	if partition := f.options.Partition; partition.Count > 0 {
+		report.Instance = fmt.Sprintf("%d/%d", partition.Index, partition.Count)
+	} else if len(f.options.Shards) > 0 {
+		report.Instance = fmt.Sprintf("shards %d..%d", f.shardIDs[0], f.shardIDs[len(f.shardIDs)-1])
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.collectDoorbells()
+	signal(f.subscription.wake)
+	now := getMonotonicTime()
+	for index := range f.shards {
+		if shard := &f.shards[index]; shard.isBehind {
+			report.BehindShardCount++
+			report.LagMs = max(report.LagMs, uint64((now - shard.behindSince).Milliseconds()))
+		}
+	}
+	return report
+}

@@ -1,0 +1,426 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+const (
+	// followBufferBytes bounds the pages that one Follow has requested and not yet handed to a handler.
+	followBufferBytes = 8 << 20
+	// The backoff between a handler error and the reload of the cursors.
+	initialReloadDelay = 100 * time.Millisecond
+	maxReloadDelay     = 5 * time.Second
+)
+
+// follower is the state of Follow on one cluster. It has no dispatcher: each of Concurrency workers takes
+// the next job under mutex and runs it outside, so a single-threaded consumer needs no goroutine.
+//
+// A shard has at most one page requested or waiting, and one with a handler. Its reader advances when a
+// page is handed over, and its cursor when the handler has succeeded.
+type follower struct {
+	cluster      *cluster
+	options      *FollowOptions
+	handler      func(context.Context, *Batch) error
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	subscription *subscription
+	shardIDs     []uint32 // Sorted.
+
+	// mutex guards the rest, and makes its holder the owner of subscription.
+	mutex  sync.Mutex
+	shards []followedShard // Parallel to shardIDs.
+	// waiting holds the shards that need a page, and ready those whose page can be handled.
+	waiting, ready shardQueue
+	reservedBytes  int
+	handlerCount   int
+	// A reload is scheduled after a handler error, and runs while no handler does.
+	isReloadScheduled, isReloadDue, isReloading bool
+	loadFailureCount                            int
+	// isNotifying is true while OnHeartbeat or OnError runs.
+	isNotifying bool
+	errors      []error
+}
+
+type followedShard struct {
+	reader diffReader
+	// cursor is the one that the consumer has stored.
+	cursor Cursor
+	// latest is the newest doorbell, and depth the minimum over those that no request has covered.
+	latest           wire.Root
+	depth, callDepth uint8
+	// needsCurrentRoot asks the shard for its root instead of waiting for a doorbell. That validates the
+	// cursor of an idle shard, and needs no relay. isResumed is true while a stored diff is being finished.
+	needsCurrentRoot, isResumed bool
+
+	call          *readCall
+	reservedBytes int
+	// isCallDone is true once call has its result.
+	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
+	// isFailed is true from a handler error until the reload.
+	isFailed                              bool
+	readFailureCount, handlerFailureCount int
+
+	isBehind    bool
+	behindSince time.Duration
+}
+
+// shardQueue is a FIFO queue that reuses its capacity.
+type shardQueue struct {
+	items []*followedShard
+	head  int
+}
+
+func (q *shardQueue) isEmpty() bool { return q.head == len(q.items) }
+
+func (q *shardQueue) push(shard *followedShard) { q.items = append(q.items, shard) }
+
+func (q *shardQueue) pop() *followedShard {
+	shard := q.items[q.head]
+	if q.head++; 2*q.head >= len(q.items) {
+		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
+	}
+	return shard
+}
+
+// resetShard discards what was read ahead for shard and continues from a stored cursor.
+func (f *follower) resetShard(shard *followedShard, cursor Cursor) error {
+	f.dropCall(shard)
+	isTooNarrow, err := shard.reader.seek(cursor)
+	if err != nil && (!f.options.AllowResnapshot || !isTooNarrow && !errors.Is(err, ErrResnapshotRequired)) {
+		return err
+	}
+	shard.cursor, shard.needsCurrentRoot, shard.isResumed, shard.isFailed = cursor, true, shard.reader.isMidDiff(), false
+	shard.markBehind(getMonotonicTime())
+	f.enqueueShard(shard)
+	return nil
+}
+
+func (s *followedShard) markBehind(since time.Duration) {
+	if !s.isBehind || since < s.behindSince {
+		s.isBehind, s.behindSince = true, since
+	}
+}
+
+func (s *followedShard) hasUnreadChanges() bool {
+	return s.needsCurrentRoot || s.reader.isMidDiff() || s.latest.Compare(s.reader.from.Position) > 0
+}
+
+func (s *followedShard) needsPage() bool {
+	return s.call == nil && !s.isFailed && !s.isBackingOff && s.hasUnreadChanges()
+}
+
+func (s *followedShard) hasPage() bool { return s.isCallDone && !s.isHandling }
+
+// enqueueShard puts shard into the queues that its state calls for. The state is checked again on removal.
+func (f *follower) enqueueShard(shard *followedShard) {
+	if !shard.isWaiting && shard.needsPage() {
+		shard.isWaiting = true
+		f.waiting.push(shard)
+	}
+	if !shard.isReady && shard.hasPage() {
+		shard.isReady = true
+		f.ready.push(shard)
+	}
+}
+
+func (f *follower) reserveBytes(shard *followedShard, byteCount int) {
+	f.reservedBytes += byteCount - shard.reservedBytes
+	shard.reservedBytes = byteCount
+}
+
+func (f *follower) dropCall(shard *followedShard) {
+	shard.call, shard.isCallDone = nil, false
+	f.reserveBytes(shard, 0)
+}
+
+// runLater calls action under the mutex after delay, and wakes a worker.
+func (f *follower) runLater(delay time.Duration, action func()) {
+	time.AfterFunc(delay, func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		action()
+		signal(f.subscription.wake)
+	})
+}
+
+func (f *follower) collectDoorbells() {
+	var now time.Duration
+	f.subscription.takeDoorbells(func(shardID uint32, depth uint8, root *wire.Root) {
+		if now == 0 {
+			now = getMonotonicTime()
+		}
+		index, _ := slices.BinarySearch(f.shardIDs, shardID)
+		shard := &f.shards[index]
+		if shard.latest, shard.depth = *root, min(shard.depth, depth); shard.hasUnreadChanges() {
+			shard.markBehind(now)
+			f.enqueueShard(shard)
+		}
+	})
+}
+
+// requestPages starts reads in FIFO order while the buffer has room.
+func (f *follower) requestPages() {
+	for !f.waiting.isEmpty() && f.reservedBytes < followBufferBytes {
+		shard := f.waiting.pop()
+		if shard.isWaiting = false; !shard.needsPage() {
+			continue
+		}
+		reader := &shard.reader
+		if !reader.isMidDiff() {
+			if reader.toKind = rootUnset; !shard.needsCurrentRoot {
+				reader.toKind, reader.to = rootExact, shard.latest
+			}
+			shard.callDepth, shard.depth = shard.depth, wire.MaxDepth
+			if shard.needsCurrentRoot {
+				shard.callDepth = 0
+			}
+		}
+		// A single pass frees the reservation of an unavailable shard for the others.
+		call := f.cluster.newRead(f.ctx, reader.shard, pagesField)
+		call.isSinglePass, call.onDone = true, func() { f.handleCallDone(shard, call) }
+		shard.call = call
+		f.reserveBytes(shard, int(reader.getPageBytes()))
+		reader.startPage(call, reader.getPageBytes(), 0)
+	}
+}
+
+// handleCallDone runs on a stream's goroutine.
+func (f *follower) handleCallDone(shard *followedShard, call *readCall) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if shard.call != call {
+		return
+	}
+	page, _ := call.result.(*rootdiffv1.PageReadResult)
+	f.reserveBytes(shard, len(page.GetChanges()))
+	shard.isCallDone = true
+	f.enqueueShard(shard)
+	signal(f.subscription.wake)
+}
+
+// worker holds the buffers of one goroutine that runs jobs.
+type worker struct {
+	contexts    causeContexts
+	batch       Batch
+	changes     []Change
+	staleShards []uint32
+}
+
+func (f *follower) runWorker() {
+	w := &worker{contexts: causeContexts{parent: f.ctx}}
+	for f.ctx.Err() == nil {
+		if !f.runNextJob(w) {
+			select {
+			case <-f.subscription.wake:
+			case <-f.ctx.Done():
+			}
+		}
+	}
+}
+
+// runUnlocked calls user code. It passes the wake-up on, since other jobs may be waiting.
+func (f *follower) runUnlocked(action func()) {
+	if f.options.Concurrency > 1 {
+		signal(f.subscription.wake)
+	}
+	f.mutex.Unlock()
+	defer f.mutex.Lock()
+	action()
+}
+
+// runNextJob returns false if there was nothing to do.
+func (f *follower) runNextJob(w *worker) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.collectDoorbells()
+	f.requestPages()
+	hasNotified := f.sendNotifications(w)
+	switch {
+	case f.isReloading || f.isReloadDue && f.handlerCount > 0:
+		return hasNotified
+	case f.isReloadDue:
+		f.reloadCursors()
+	case f.ready.isEmpty():
+		return hasNotified
+	default:
+		shard := f.ready.pop()
+		if shard.isReady = false; shard.hasPage() {
+			f.deliverPage(w, shard)
+		}
+	}
+	return true
+}
+
+// sendNotifications calls OnError and OnHeartbeat, on one worker at a time, and reports whether it did.
+func (f *follower) sendNotifications(w *worker) bool {
+	if f.isNotifying {
+		return false
+	}
+	var isHeartbeatDue bool
+	if f.options.OnHeartbeat != nil {
+		w.staleShards, isHeartbeatDue = f.subscription.takeHeartbeat(w.staleShards)
+	}
+	retriedErrors := f.errors
+	if !isHeartbeatDue && len(retriedErrors) == 0 {
+		return false
+	}
+	f.isNotifying, f.errors = true, nil
+	f.runUnlocked(func() {
+		for _, err := range retriedErrors {
+			f.options.OnError(err)
+		}
+		if isHeartbeatDue {
+			f.options.OnHeartbeat(w.staleShards)
+		}
+	})
+	f.isNotifying = false
+	return true
+}
+
+func (f *follower) deliverPage(w *worker, shard *followedShard) {
+	call, reader := shard.call, &shard.reader
+	f.dropCall(shard)
+	if call.err != nil {
+		f.handleReadError(shard, call.err)
+		return
+	}
+	page, isPage := call.result.(*rootdiffv1.PageReadResult)
+	if !isPage {
+		f.handleReadError(shard, reader.newMalformedPageError("the response is of another type"))
+		return
+	}
+	isSnapshot, isFirstPage := reader.fromKind == rootUnset, !reader.isMidDiff()
+	target, err := reader.advance(page)
+	if err != nil {
+		f.handleReadError(shard, apierror.Convert(err))
+		return
+	}
+	cursor, batch := reader.getCursor(), &w.batch
+	*batch = Batch{Shard: reader.shard, PreviousCursor: shard.cursor, Cursor: cursor, Depth: shard.callDepth,
+		SnapshotBegin: isSnapshot && isFirstPage, SnapshotEnd: isSnapshot && page.Done,
+		Done: page.Done, CaughtUp: page.Done && !shard.isResumed, Position: target.Position, Root: target.Hash}
+	if page.Done {
+		shard.needsCurrentRoot, shard.isResumed = shard.isResumed, false
+	}
+	startedAt := getMonotonicTime()
+	shard.markBehind(startedAt - time.Duration(page.FromAgeMs)*time.Millisecond)
+	shard.isHandling, shard.readFailureCount = true, 0
+	f.handlerCount++
+	f.enqueueShard(shard)
+	f.requestPages()
+
+	f.runUnlocked(func() { err = f.callHandler(w, reader, page) })
+
+	shard.isHandling = false
+	f.handlerCount--
+	if err != nil {
+		f.dropCall(shard)
+		shard.isFailed = true
+		shard.handlerFailureCount++
+		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", reader.shard), shard.handlerFailureCount)
+		return
+	}
+	shard.cursor, shard.handlerFailureCount = cursor, 0
+	if page.Done {
+		shard.isBehind, shard.behindSince = shard.hasUnreadChanges(), startedAt
+	}
+	f.enqueueShard(shard)
+}
+
+// callHandler runs without the mutex and uses only the immutable fields of reader.
+func (f *follower) callHandler(w *worker, reader *diffReader, page *rootdiffv1.PageReadResult) (err error) {
+	// Clearing the slice releases the page's message.
+	defer func() { clear(w.changes) }()
+	if w.changes, err = reader.parseChanges(w.changes, page); err != nil {
+		return err
+	}
+	// An empty batch keeps the depth of its doorbells, so that a handler that writes on every batch ends.
+	batch := &w.batch
+	if batch.Changes = w.changes; len(w.changes) > 0 {
+		batch.Depth = wire.MaxDepth
+		for index := range w.changes {
+			batch.Depth = min(batch.Depth, w.changes[index].Depth)
+		}
+	}
+	return f.handler(w.contexts.getContext(batch.Depth), batch)
+}
+
+func (f *follower) handleReadError(shard *followedShard, err *Error) {
+	switch {
+	case f.cluster.getError() != nil:
+		f.cancel(f.cluster.getError())
+	case err.Code == apierror.Resnapshot && f.options.AllowResnapshot:
+		// The stored cursor stays the PreviousCursor of the snapshot's first batch.
+		_, _ = shard.reader.seek("")
+		shard.needsCurrentRoot, shard.isResumed = true, false
+		f.retryRead(shard)
+	case isPermanent(err.Code):
+		f.cancel(err)
+	default:
+		if err.Code == apierror.Internal {
+			f.errors = append(f.errors, err)
+		}
+		shard.depth = min(shard.depth, shard.callDepth)
+		f.retryRead(shard)
+	}
+}
+
+func (f *follower) retryRead(shard *followedShard) {
+	shard.isBackingOff = true
+	shard.readFailureCount++
+	f.runLater(getBackoff(shard.readFailureCount, 20*time.Millisecond, 250*time.Millisecond), func() {
+		shard.isBackingOff = false
+		f.enqueueShard(shard)
+	})
+}
+
+// scheduleReload ends Follow if err cannot or must not be retried.
+func (f *follower) scheduleReload(err error, subject string, failureCount int) {
+	if stop, isStop := errors.AsType[stopError](err); isStop {
+		f.cancel(stop.error)
+		return
+	}
+	if f.options.LoadCursors == nil {
+		f.cancel(err)
+		return
+	}
+	f.errors = append(f.errors, fmt.Errorf("%s: %w", subject, err))
+	if !f.isReloadScheduled {
+		f.isReloadScheduled = true
+		f.runLater(getBackoff(failureCount, initialReloadDelay, maxReloadDelay), func() { f.isReloadDue = true })
+	}
+}
+
+// reloadCursors restarts the failed shards, and those whose stored cursor is not the expected one.
+func (f *follower) reloadCursors() {
+	var (
+		cursors map[uint32]Cursor
+		err     error
+	)
+	f.isReloading = true
+	f.runUnlocked(func() { cursors, err = f.options.LoadCursors(f.ctx) })
+	f.isReloadScheduled, f.isReloadDue, f.isReloading = false, false, false
+	if err != nil {
+		f.loadFailureCount++
+		f.scheduleReload(err, "load cursors", f.loadFailureCount)
+		return
+	}
+	f.loadFailureCount = 0
+	for index, shardID := range f.shardIDs {
+		if shard := &f.shards[index]; shard.isFailed || shard.cursor != cursors[shardID] {
+			if err := f.resetShard(shard, cursors[shardID]); err != nil {
+				f.cancel(err)
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+)
+
+const (
+	probeInterval = 100 * time.Millisecond
+	probeTimeout  = time.Second
+)
+
+// lane separates traffic into streams, so that no kind waits behind another.
+type lane int
+
+const (
+	writeLane lane = iota
+	readLane
+	pageLane
+	laneCount
+)
+
+// node is the client's view of one server. After a stream fails the node is down: it gets no request,
+// even if other replicas still name it as their leader, until it answers a probe.
+type node struct {
+	cluster *cluster
+	id      uint32
+	address string
+	// silenceCount is the number of streams that fell silent since the last response. Each doubles the
+	// silence limit, so a node that is slow, or behind a slow link, is not abandoned for ever.
+	silenceCount atomic.Int32
+
+	mutex     sync.Mutex
+	exchanges [laneCount]*exchange
+	downError *Error // Not nil while the node is down.
+	isProbing bool
+	nextProbe time.Duration
+}
+
+func (n *node) isDown() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.downError != nil
+}
+
+// getExchange returns the stream of lane, which may still be connecting, or the reason that n is down.
+func (n *node) getExchange(lane lane) (*exchange, *Error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.downError != nil {
+		if !n.isProbing && getMonotonicTime() >= n.nextProbe {
+			n.isProbing = true
+			go n.runProbe()
+		}
+		return nil, n.downError
+	}
+	if n.exchanges[lane] == nil {
+		connection, err := n.cluster.client.getConnection(n.address)
+		if err != nil {
+			return nil, apierror.Convert(err)
+		}
+		n.exchanges[lane] = startExchange(n, lane, connection)
+	}
+	return n.exchanges[lane], nil
+}
+
+func (n *node) appendExchanges(streams []*exchange) []*exchange {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, stream := range n.exchanges {
+		if stream != nil {
+			streams = append(streams, stream)
+		}
+	}
+	return streams
+}
+
+// removeExchange forgets a failed stream. A node that refuses the credential is not down.
+func (n *node) removeExchange(stream *exchange, err *Error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.exchanges[stream.lane] == stream {
+		n.exchanges[stream.lane] = nil
+		if !isPermanent(err.Code) {
+			n.downError = err
+		}
+	}
+}
+
+func (n *node) runProbe() {
+	cluster := n.cluster
+	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, cluster.routing.Load().version, probeTimeout)
+	switch {
+	case err != nil && isCredentialError(err.Code):
+		err = nil
+	case err != nil:
+	case ClusterID(topology.ClusterId) != cluster.id:
+		err = apierror.New(apierror.Unavailable, "node %s: expected cluster %s, actual %x", n.address, cluster.id, topology.ClusterId)
+		cluster.client.refreshTopology()
+	case topology.Version > cluster.routing.Load().version:
+		cluster.client.refreshTopology()
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.downError, n.isProbing, n.nextProbe = err, false, getMonotonicTime()+addJitter(probeInterval)
+}

@@ -1,0 +1,278 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// detourLifetime is how long reads of a shard avoid a replica that failed one.
+const detourLifetime = 5 * time.Second
+
+type detourKey struct {
+	shard uint32
+	lane  lane
+}
+
+type detour struct {
+	nodeID    uint32
+	expiresAt time.Duration
+}
+
+type readResult interface {
+	GetId() uint64
+	GetError() *rootdiffv1.Error
+}
+
+// readCall is a read that any replica can answer. It moves between replicas by itself, without a
+// goroutine, and has one attempt at a time.
+type readCall struct {
+	cluster *cluster
+	// ctx stops the retries.
+	ctx     context.Context
+	id      uint64
+	shard   uint32
+	field   protowire.Number
+	request requestMessage
+	// isSinglePass makes the call fail once every replica has failed it.
+	isSinglePass bool
+	// onDone runs once, after result or err is set, never inside start. It must not block. If it is
+	// nil, use wait.
+	onDone func()
+	done   chan struct{}
+
+	nodeID       uint32
+	failureCount int
+	lastError    atomic.Pointer[Error]
+
+	result readResult
+	err    *Error
+}
+
+func (c *cluster) newRead(ctx context.Context, shard uint32, field protowire.Number) *readCall {
+	return &readCall{cluster: c, ctx: ctx, id: c.lastRequestID.Add(1), shard: shard, field: field}
+}
+
+func (r *readCall) start(request requestMessage) *readCall {
+	r.request = request
+	if r.onDone == nil {
+		r.done = make(chan struct{})
+	}
+	r.sendAttempt()
+	return r
+}
+
+func (r *readCall) getLane() lane {
+	if r.field == pagesField {
+		return pageLane
+	}
+	return readLane
+}
+
+// sendAttempt selects a replica. Pages start at the shard's first follower, where the identical
+// requests of all clients share a cache and leave the leader to its writes. Other reads start at the
+// preferred leader, which saves a round trip.
+func (r *readCall) sendAttempt() {
+	cluster, lane := r.cluster, r.getLane()
+	var preferredID uint32
+	startIndex := 0
+	if r.failureCount > 0 {
+		startIndex = cluster.getIndexAfter(r.shard, r.nodeID)
+	} else {
+		if lane == pageLane {
+			startIndex = 1
+		}
+		cluster.mutex.RLock()
+		if detour, found := cluster.detours[detourKey{r.shard, lane}]; found && getMonotonicTime() < detour.expiresAt {
+			preferredID = detour.nodeID
+		}
+		cluster.mutex.RUnlock()
+	}
+	stream, err := cluster.selectExchange(r.shard, preferredID, startIndex, lane)
+	if err == nil {
+		r.nodeID = stream.node.id
+		err = stream.enqueue(nil, r)
+	}
+	if err != nil {
+		go r.handleFailure(err)
+	}
+}
+
+func (r *readCall) handleResult(result readResult) {
+	if message := result.GetError(); message != nil {
+		r.handleFailure(apierror.FromProto(message))
+		return
+	}
+	// Consumers that all left an overloaded replica for seconds would overload the next.
+	if r.failureCount > 0 && r.lastError.Load().Code != apierror.Overloaded {
+		r.cluster.mutex.Lock()
+		r.cluster.detours[detourKey{r.shard, r.getLane()}] = detour{r.nodeID, getMonotonicTime() + detourLifetime}
+		r.cluster.mutex.Unlock()
+	}
+	r.finish(result, nil)
+}
+
+func (r *readCall) handleFailure(err *Error) {
+	if closedError := r.cluster.getError(); closedError != nil {
+		r.finish(nil, closedError)
+		return
+	}
+	if isPermanent(err.Code) {
+		r.finish(nil, err)
+		return
+	}
+	r.lastError.Store(err)
+	r.failureCount++
+	isPassComplete := r.failureCount >= len(r.cluster.routing.Load().getReplicas(r.shard))
+	if err.Code == apierror.NotLeader || isPassComplete && err.Code != apierror.Overloaded {
+		r.cluster.client.refreshTopology()
+	}
+	switch {
+	case r.ctx.Err() != nil:
+		// The caller has stopped waiting.
+	case isPassComplete && (r.isSinglePass || err.Code == apierror.Internal):
+		r.finish(nil, err)
+	case isPassComplete:
+		time.AfterFunc(getRetryDelay(r.failureCount), r.sendAttempt)
+	default:
+		r.sendAttempt()
+	}
+}
+
+func (r *readCall) finish(result readResult, err *Error) {
+	if r.result, r.err = result, err; r.onDone != nil {
+		r.onDone()
+	} else {
+		close(r.done)
+	}
+}
+
+// waitForRead returns the result of call, or an error once ctx ends. call.ctx must be ctx or its parent.
+func waitForRead[Result readResult](ctx context.Context, call *readCall) (result Result, err error) {
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		return result, newTimeoutError(fmt.Sprintf("read of shard %d", call.shard), call.lastError.Load(), ctx.Err())
+	}
+	if call.err != nil {
+		if call.err.Code == apierror.Resnapshot && call.field != pagesField {
+			return result, apierror.New(apierror.Unavailable, "%s", call.err.Message)
+		}
+		return result, call.err
+	}
+	result, isExpected := call.result.(Result)
+	if !isExpected {
+		return result, apierror.New(apierror.Internal, "shard %d: expected a %T, actual %T", call.shard, result, call.result)
+	}
+	return result, nil
+}
+
+// Get is a linearizable read. It fails with ErrNotFound if key is absent.
+func (c *Client) Get(ctx context.Context, key []byte) (Record, error) {
+	_, result, err := c.readKey(ctx, key, false)
+	if err != nil {
+		return Record{}, err
+	}
+	if !result.Found {
+		return Record{}, apierror.New(apierror.NotFound, "key %q does not exist", key)
+	}
+	record := Record{Key: key, Value: result.Value}
+	copy(record.ValueHash[:], result.ValueHash)
+	return record, nil
+}
+
+// GetWithProof reads key at a root that covers every acknowledged write, and verifies the value, or the
+// key's absence, against that root.
+func (c *Client) GetWithProof(ctx context.Context, key []byte) (ProvenRecord, error) {
+	cluster, result, err := c.readKey(ctx, key, true)
+	if err != nil {
+		return ProvenRecord{}, err
+	}
+	root, err := cluster.parseShardRoot(keyspace.LocateKey(key, cluster.shardCount), result.Root)
+	if err != nil {
+		return ProvenRecord{}, err
+	}
+	valueHash, found, err := tree.VerifyProof(root.Root, key, result.Proof)
+	if err != nil {
+		return ProvenRecord{}, fmt.Errorf("%w: %w", apierror.New(apierror.Internal, "key %q at root %s", key, root.Root), err)
+	}
+	if found != result.Found || found && valueHash != tree.HashValue(result.Value) {
+		return ProvenRecord{}, apierror.New(apierror.Internal, "key %q: the value does not match the proof for root %s", key, root.Root)
+	}
+	return ProvenRecord{Record: Record{Key: key, Value: result.Value, ValueHash: valueHash}, Found: found, Proof: result.Proof, Root: root}, nil
+}
+
+func (c *Client) readKey(ctx context.Context, key []byte, withProof bool) (*cluster, *rootdiffv1.KeyReadResult, error) {
+	if err := wire.ValidateKey(key); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	call := cluster.newRead(ctx, keyspace.LocateKey(key, cluster.shardCount), readsField)
+	// The key is copied because the request may outlive a call that timed out.
+	call.start(&rootdiffv1.KeyRead{Id: call.id, Key: append([]byte(nil), key...), WithProof: withProof})
+	result, err := waitForRead[*rootdiffv1.KeyReadResult](ctx, call)
+	return cluster, result, err
+}
+
+// ListShards returns, in shard order, roots that cover every write acknowledged before the call.
+// No shards means all.
+func (c *Client) ListShards(ctx context.Context, shards ...uint32) ([]ShardRoot, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if shards, err = cluster.selectShards(shards); err != nil {
+		return nil, err
+	}
+	calls := make([]*readCall, len(shards))
+	for index, shard := range shards {
+		calls[index] = cluster.startRootRead(ctx, shard)
+	}
+	roots := make([]ShardRoot, len(shards))
+	for index, call := range calls {
+		if roots[index], err = waitForRoot(ctx, call); err != nil {
+			return nil, err
+		}
+	}
+	return roots, nil
+}
+
+func (c *cluster) startRootRead(ctx context.Context, shard uint32) *readCall {
+	call := c.newRead(ctx, shard, rootsField)
+	return call.start(&rootdiffv1.RootRead{Id: call.id, Shard: shard})
+}
+
+func waitForRoot(ctx context.Context, call *readCall) (ShardRoot, error) {
+	result, err := waitForRead[*rootdiffv1.RootReadResult](ctx, call)
+	if err != nil {
+		return ShardRoot{}, err
+	}
+	root, err := call.cluster.parseShardRoot(call.shard, result.Root)
+	root.Leader = result.Leader
+	return root, err
+}
+
+func (c *cluster) parseShardRoot(shard uint32, message *rootdiffv1.Root) (ShardRoot, error) {
+	root, err := wire.ParseRoot(message)
+	if err != nil {
+		return ShardRoot{}, apierror.New(apierror.Internal, "shard %d: %v", shard, err)
+	}
+	info := CursorInfo{ClusterID: c.id, Shard: shard, Position: root.Position, Root: root.Hash}
+	return ShardRoot{Shard: shard, Position: root.Position, Root: root.Hash, Cursor: info.encode()}, nil
+}

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+)
+
+var processStart = time.Now()
+
+// getMonotonicTime returns the time since the process started. It costs half of time.Now.
+func getMonotonicTime() time.Duration { return time.Since(processStart) }
+
+// addJitter returns a random duration between half of delay and delay.
+func addJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(delay/2+1) }
+
+// getBackoff doubles initial for each failure after the first, up to limit, and adds jitter.
+func getBackoff(failureCount int, initial, limit time.Duration) time.Duration {
+	return addJitter(min(initial<<min(max(failureCount-1, 0), 16), limit))
+}
+
+// getRetryDelay returns the delay before a request's next attempt. It stays short for the duration of
+// an election, because it adds to the write gap, and is longer in an outage that outlasts one.
+func getRetryDelay(failureCount int) time.Duration {
+	if failureCount > 40 {
+		return addJitter(250 * time.Millisecond)
+	}
+	return getBackoff(failureCount, 2*time.Millisecond, 50*time.Millisecond)
+}
+
+// sleep waits for delay and reports whether ctx is still active.
+func sleep(ctx context.Context, delay time.Duration) bool {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// signal wakes the receiver of a channel of capacity 1 without blocking.
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+func isCredentialError(code Code) bool {
+	return code == apierror.Unauthenticated || code == apierror.PermissionDenied
+}
+
+// isPermanent reports whether every node would refuse the request in the same way.
+func isPermanent(code Code) bool {
+	switch code {
+	case apierror.InvalidArgument, apierror.TooLarge, apierror.WriteLoop, apierror.Resnapshot:
+		return true
+	}
+	return isCredentialError(code)
+}
+
+// convertStreamError classifies the failure of a stream or connection. A node of another cluster says
+// nothing about the caller's cursors; only a topology with another cluster ID does.
+func convertStreamError(address string, err error) *Error {
+	converted := apierror.Convert(err)
+	if isCredentialError(converted.Code) || converted.Code == apierror.InvalidArgument {
+		return converted
+	}
+	return apierror.New(apierror.Unavailable, "node %s: %s", address, converted.Message)
+}
+
+// newTimeoutError describes a request that had no effect and that cause ended. lastError, which may be
+// nil, is the failure of its last attempt.
+func newTimeoutError(subject string, lastError *Error, cause error) error {
+	if lastError == nil {
+		return fmt.Errorf("%w: %w", apierror.New(apierror.Unavailable, "%s did not complete", subject), cause)
+	}
+	code := apierror.Unavailable
+	if lastError.Code == apierror.Overloaded || lastError.Code == apierror.DiskFull {
+		code = lastError.Code
+	}
+	return fmt.Errorf("%w: %w", apierror.New(code, "%s did not complete (last error: %s)", subject, lastError.Message), cause)
+}
+
+// silenceDetector counts the monitor ticks during which a stream delivered nothing. Counting ticks
+// instead of time makes a pause of this process count as one tick.
+type silenceDetector struct{ tickCount int }
+
+func (d *silenceDetector) reset() { d.tickCount = 0 }
+
+// countTick reports whether the stream has been silent for limit ticks. After a late tick, messages may
+// be waiting for a goroutine that has not run yet, so such a tick decides only at twice the limit.
+func (d *silenceDetector) countTick(limit int, isLate bool) bool {
+	d.tickCount++
+	return d.tickCount >= 2*limit || d.tickCount >= limit && !isLate
+}

@@ -1,0 +1,271 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// This file holds the failure paths of shardWriter. Unless a method locks the mutex, it requires it.
+
+const (
+	// attemptTimeout bounds an attempt that a node, although responsive, does not answer.
+	attemptTimeout = 5 * time.Second
+	// certainExpiryAge is the age up to which session_expired proves that a batch was not applied. The
+	// margin covers clocks that run at different rates.
+	certainExpiryAge = wire.SessionLifetime / 2
+)
+
+func (w *shardWriter) assignSequence(batch *writeBatch) {
+	if w.session == nil {
+		w.session, w.sessionKnownIndex = make([]byte, 16), w.knownIndex
+		rand.Read(w.session)
+	}
+	if batch.liveCount < len(batch.transactions) {
+		batch.removeAbandoned()
+	}
+	w.lastSequence++
+	batch.sequence, batch.isClosed, batch.firstSentAt = w.lastSequence, true, time.Now()
+}
+
+func (w *shardWriter) startDrain(err *Error) {
+	if !w.isDraining {
+		w.isDraining, w.lastError = true, err
+	}
+}
+
+func (w *shardWriter) failAttempt(batch *writeBatch, err *Error, mayApply bool) {
+	batch.attemptID, batch.err, batch.mayApply = 0, err, batch.mayApply || mayApply
+	w.inFlightCount--
+	w.startDrain(err)
+}
+
+func (w *shardWriter) failAllAttempts(err *Error, mayApply bool) {
+	for _, batch := range w.queue {
+		if batch.attemptID != 0 {
+			w.failAttempt(batch, err, mayApply)
+		}
+	}
+	w.startDrain(err)
+}
+
+func (w *shardWriter) handleStreamFailure(stream *exchange, err *Error, mayApply bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.stream == stream {
+		w.failAllAttempts(err, mayApply)
+		w.advance()
+	}
+}
+
+// recoverSession ends a drain: it settles what the failure decides, and arranges the next attempt.
+func (w *shardWriter) recoverSession() {
+	w.isDraining, w.isScheduled, w.stream, w.hasAbandoned = false, false, nil, true
+	if len(w.queue) == 0 {
+		return
+	}
+	oldest := w.queue[0]
+	if oldest.err != nil {
+		w.lastError, oldest.err = oldest.err, nil
+	}
+	err := w.lastError
+	w.failureCount++
+	w.releaseSequences()
+	isImmediate := w.failureCount <= 2
+	switch {
+	case err.Code == apierror.SessionExpired:
+		w.knownIndex, w.leaderID = max(w.knownIndex, err.KnownIndex), w.nodeID
+		w.replaceSession(err, func(batch *writeBatch) bool {
+			// The monotonic clock stops during a system suspend, and the wall clock can be set back.
+			return max(time.Since(batch.firstSentAt), time.Since(batch.firstSentAt.Round(0))) >= certainExpiryAge
+		})
+	case isPermanent(err.Code) && oldest.sequence != 0:
+		w.replaceSession(err, func(*writeBatch) bool { return true })
+	case isPermanent(err.Code) || err.Code == apierror.DiskFull && oldest.sequence == 0:
+		w.refuseOldest(err)
+		w.leaderID, isImmediate = w.nodeID, true
+	case err.Code == apierror.Overloaded || err.Code == apierror.SequenceGap:
+		w.leaderID, isImmediate = w.nodeID, false
+	default:
+		w.leaderID = err.Leader
+		if w.failureCount > 2 {
+			w.cluster.client.refreshTopology()
+		}
+	}
+	var delay time.Duration
+	if !isImmediate {
+		delay = getRetryDelay(w.failureCount)
+	}
+	w.isBackingOff = true
+	time.AfterFunc(delay, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.isBackingOff = false
+		w.advance()
+	})
+}
+
+// releaseSequences takes the sequence from every batch that certainly was not applied.
+func (w *shardWriter) releaseSequences() {
+	if !w.queue[0].mayApply && slices.ContainsFunc(w.queue, func(batch *writeBatch) bool { return batch.mayApply }) {
+		// The shard refuses gaps, so nothing applies behind a sequence that is never sent again.
+		w.replaceSession(nil, func(*writeBatch) bool { return false })
+	}
+	for _, batch := range slices.Backward(w.queue) {
+		if batch.mayApply {
+			break
+		}
+		if batch.sequence != 0 {
+			w.lastSequence, batch.sequence = batch.sequence-1, 0
+		}
+	}
+}
+
+// replaceSession moves the queue to a new session. The batches that may have been applied in the old
+// one, and for which isUncertain holds, fail with outcome_unknown instead.
+func (w *shardWriter) replaceSession(cause *Error, isUncertain func(*writeBatch) bool) {
+	for _, batch := range w.queue {
+		if batch.mayApply && isUncertain(batch) {
+			w.abandonBatch(batch, w.newUnknownOutcomeError(cause))
+		}
+		batch.sequence, batch.mayApply = 0, false
+	}
+	w.session, w.lastSequence = nil, 0
+}
+
+// refuseOldest fails the oldest batch, which was not applied. If the refusal may concern only some of
+// its transactions, each is retried alone instead.
+func (w *shardWriter) refuseOldest(err *Error) {
+	batch := w.queue[0]
+	if len(batch.transactions) <= 1 || err.Code == apierror.DiskFull || err.Code == apierror.Unauthenticated {
+		w.abandonBatch(batch, err)
+		return
+	}
+	var singles []*writeBatch
+	for pending, packed := range batch.iterateLive {
+		single := newWriteBatch(batch.ordinal)
+		single.data, single.isClosed = append(single.data, packed...), true
+		w.charge(single.record(pending))
+		singles = append(singles, single)
+	}
+	w.queue = slices.Replace(w.queue, 0, 1, singles...)
+	w.charge(-batch.chargedBytes)
+	batch.recycle()
+}
+
+func (w *shardWriter) newUnknownOutcomeError(lastError *Error) *Error {
+	if lastError == nil {
+		return apierror.New(apierror.OutcomeUnknown, "shard %d: the write was sent and is not answered", w.shard)
+	}
+	return apierror.New(apierror.OutcomeUnknown, "shard %d: the write may have been applied (last error: %v)", w.shard, lastError)
+}
+
+// newAbandonError describes a transaction of batch whose caller stopped waiting because of cause.
+func (w *shardWriter) newAbandonError(batch *writeBatch, cause error) error {
+	if batch.sequence != 0 {
+		return fmt.Errorf("%w: %w", w.newUnknownOutcomeError(w.lastError), cause)
+	}
+	return newTimeoutError(fmt.Sprintf("write to shard %d", w.shard), w.lastError, cause)
+}
+
+// abandon reports err to the caller of pending, which belongs to batch.
+func (w *shardWriter) abandon(batch *writeBatch, pending *transaction, err error) {
+	if pending.isAbandoned {
+		return
+	}
+	pending.isAbandoned, w.hasAbandoned = true, true
+	batch.liveCount--
+	w.liveCount--
+	if pending.waiter != nil {
+		pending.waiter.complete(WriteResult{Shard: w.shard}, err)
+		return
+	}
+	w.asynchronousCount--
+	w.cluster.client.completions.push(completion{done: pending.done, result: WriteResult{Shard: w.shard}, err: err})
+}
+
+func (w *shardWriter) abandonBatch(batch *writeBatch, err error) {
+	for index := range batch.transactions {
+		w.abandon(batch, &batch.transactions[index], err)
+	}
+}
+
+// discardAbandoned frees the batches that no caller waits for. Those with a sequence become fences.
+func (w *shardWriter) discardAbandoned() {
+	w.hasAbandoned = false
+	w.queue = slices.DeleteFunc(w.queue, func(batch *writeBatch) bool {
+		if batch.liveCount > 0 || batch.attemptID != 0 {
+			return false
+		}
+		w.charge(-batch.chargedBytes)
+		batch.chargedBytes = 0
+		if batch.sequence != 0 {
+			batch.convertToFence()
+			return false
+		}
+		batch.recycle()
+		return true
+	})
+}
+
+// cancelWrite completes waiter with an error unless it is complete already.
+func (w *shardWriter) cancelWrite(waiter *writeWaiter, cause error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if batch := waiter.batch; batch != nil {
+		index := slices.IndexFunc(batch.transactions, func(pending transaction) bool { return pending.waiter == waiter && !pending.isAbandoned })
+		w.abandon(batch, &batch.transactions[index], w.newAbandonError(batch, cause))
+		w.advance()
+	}
+}
+
+// handleTick enforces deadlines, and reports whether writes are pending.
+func (w *shardWriter) handleTick(now time.Duration) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.liveCount == 0 {
+		return false
+	}
+	if slices.ContainsFunc(w.queue, func(batch *writeBatch) bool { return batch.attemptID != 0 && now-batch.sentAt > attemptTimeout }) {
+		w.failAllAttempts(apierror.New(apierror.Unavailable, "node %d did not answer within %s", w.nodeID, attemptTimeout), true)
+	}
+	for _, batch := range w.queue {
+		if batch.earliestDeadline > now {
+			continue
+		}
+		err := w.newAbandonError(batch, context.DeadlineExceeded)
+		batch.earliestDeadline = math.MaxInt64
+		for index := range batch.transactions {
+			if pending := &batch.transactions[index]; pending.deadline <= now {
+				w.abandon(batch, pending, err)
+			} else {
+				batch.earliestDeadline = min(batch.earliestDeadline, pending.deadline)
+			}
+		}
+	}
+	w.advance()
+	return true
+}
+
+// abort fails every write because the cluster is closed.
+func (w *shardWriter) abort() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.closedError = w.cluster.getError()
+	for _, batch := range w.queue {
+		err := apierror.New(apierror.Unavailable, "%s", w.closedError.Message)
+		if batch.sequence != 0 {
+			err = w.newUnknownOutcomeError(err)
+		}
+		w.abandonBatch(batch, err)
+	}
+	w.charge(-w.chargedBytes)
+	w.queue, w.inFlightCount = nil, 0
+	w.advance()
+}

@@ -1,0 +1,263 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// sendWindow is the maximum distance between a batch's sequence and the acknowledged sequence.
+const sendWindow = wire.MaxUnacknowledgedWrites / 2
+
+// shardWriter pipelines the writes of one session to one shard.
+//
+// Batches get consecutive sequence numbers when they are first sent, and all attempts in flight use
+// one stream. After a failed attempt the writer drains: it sends nothing until every attempt has ended.
+// Then recoverSession decides from the oldest batch how to continue, and that batch is retried alone
+// until it succeeds.
+//
+// Invariants: queue is in issue order, and the batches with a sequence precede those without. A batch
+// without a sequence has no attempt that can be applied, so only its transactions are ever reported
+// as not applied.
+type shardWriter struct {
+	cluster *cluster
+	shard   uint32
+
+	mutex       sync.Mutex
+	queue       []*writeBatch
+	nextOrdinal uint64
+	barriers    []flushBarrier
+	// liveCount counts the transactions in queue whose callers wait; asynchronousCount is a subset.
+	liveCount, asynchronousCount int
+	chargedBytes                 int
+	// hasAbandoned is true if discardAbandoned may have work.
+	hasAbandoned bool
+	closedError  *Error
+
+	// session is nil until the next batch is sent.
+	session           []byte
+	sessionKnownIndex uint64
+	lastSequence      uint64
+	// knownIndex is the highest log index that the shard has reported.
+	knownIndex uint64
+
+	// stream is nil until a node is selected; nodeID is the last node selected.
+	stream        *exchange
+	nodeID        uint32
+	leaderID      uint32
+	inFlightCount int
+	// isScheduled is true while stream is due to call appendWrites.
+	isScheduled  bool
+	isDraining   bool
+	isBackingOff bool
+	failureCount int
+	lastError    *Error
+}
+
+// flushBarrier is released when no live transaction remains in the batches before ordinal.
+type flushBarrier struct {
+	ordinal  uint64
+	released chan struct{}
+}
+
+func (w *shardWriter) hasAsynchronousWrites() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.asynchronousCount > 0
+}
+
+// add queues a valid transaction. It returns false and no error while the buffer is full.
+func (w *shardWriter) add(operations []Operation, option *WriteOption, pending transaction) (bool, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.liveCount == 0 && w.closedError == nil {
+		// The writer may be newer than the call of abort.
+		w.closedError = w.cluster.getError()
+	}
+	if w.closedError != nil {
+		return false, apierror.New(apierror.Unavailable, "%s", w.closedError.Message)
+	}
+	if w.chargedBytes >= maxShardBufferedBytes || w.cluster.client.bufferedBytes.Load() >= maxBufferedBytes {
+		return false, nil
+	}
+	var batch *writeBatch
+	if len(w.queue) > 0 {
+		batch = w.queue[len(w.queue)-1]
+	}
+	if batch == nil || batch.isClosed || option.idempotencyKey != "" {
+		batch = newWriteBatch(w.nextOrdinal)
+		batch.idempotencyKey = option.idempotencyKey
+		w.queue, w.nextOrdinal = append(w.queue, batch), w.nextOrdinal+1
+	}
+	batch.data = wire.AppendTransaction(batch.data, option.depth, operations)
+	batch.isClosed = len(batch.data) >= batchBytes || batch.idempotencyKey != ""
+	w.charge(batch.record(pending))
+	if pending.waiter == nil {
+		w.asynchronousCount++
+	}
+	if w.liveCount++; w.liveCount == 1 {
+		w.cluster.armMonitor()
+	}
+	w.schedule()
+	return true, nil
+}
+
+func (w *shardWriter) charge(byteCount int) {
+	w.chargedBytes += byteCount
+	w.cluster.client.bufferedBytes.Add(int64(byteCount))
+}
+
+// getAcknowledgedSequence returns the sequence up to which no batch needs a result.
+func (w *shardWriter) getAcknowledgedSequence() uint64 {
+	if len(w.queue) > 0 && w.queue[0].sequence != 0 {
+		return w.queue[0].sequence - 1
+	}
+	return w.lastSequence
+}
+
+// getNextBatch returns the batch that may be sent now, or nil. Fences wait for a live write.
+func (w *shardWriter) getNextBatch() *writeBatch {
+	// Outside a drain, the batches in flight are the first of the queue.
+	if w.isDraining || w.isBackingOff || w.liveCount == 0 || w.inFlightCount == len(w.queue) || w.failureCount > 0 && w.inFlightCount > 0 {
+		return nil
+	}
+	batch := w.queue[w.inFlightCount]
+	if batch.sequence == 0 && w.lastSequence-w.getAcknowledgedSequence() >= sendWindow {
+		return nil
+	}
+	return batch
+}
+
+// schedule asks a stream to call appendWrites if there is a batch to send.
+func (w *shardWriter) schedule() {
+	if w.isScheduled || w.getNextBatch() == nil {
+		return
+	}
+	var err *Error
+	if w.stream == nil {
+		w.stream, err = w.cluster.selectExchange(w.shard, w.leaderID, w.cluster.getIndexAfter(w.shard, w.nodeID), writeLane)
+	}
+	if err == nil {
+		w.nodeID, err = w.stream.node.id, w.stream.enqueue(w, nil)
+	}
+	if w.isScheduled = err == nil; err != nil {
+		w.startDrain(err)
+		w.advance()
+	}
+}
+
+// appendWrites appends the batches that may be sent to stream's next message.
+func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *rootdiffv1.ShardWrite, now time.Duration) []byte {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.stream != stream || !w.isScheduled {
+		return buffer
+	}
+	w.isScheduled = false
+	for batch := w.getNextBatch(); batch != nil && len(buffer) < messageBytes; batch = w.getNextBatch() {
+		id := w.cluster.lastRequestID.Add(1)
+		if err := stream.register(id, pendingRequest{writer: w, transactionCount: batch.liveCount, sentAt: now}); err != nil {
+			w.startDrain(err)
+			break
+		}
+		if batch.sequence == 0 {
+			w.assignSequence(batch)
+		}
+		batch.attemptID, batch.sentAt, batch.err = id, now, nil
+		w.inFlightCount++
+		request.Id, request.Shard, request.Session, request.KnownIndex = id, w.shard, w.session, w.sessionKnownIndex
+		request.Sequence, request.AcknowledgedSequence = batch.sequence, w.getAcknowledgedSequence()
+		request.Transactions, request.IdempotencyKey = batch.data, batch.idempotencyKey
+		buffer = appendRequest(buffer, writesField, request)
+	}
+	w.advance()
+	return buffer
+}
+
+// handleResult ends the attempt that result answers.
+func (w *shardWriter) handleResult(result *rootdiffv1.ShardWriteResult) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	index := slices.IndexFunc(w.queue, func(batch *writeBatch) bool { return batch.attemptID == result.Id })
+	if index < 0 {
+		return
+	}
+	switch batch := w.queue[index]; {
+	case result.Error != nil:
+		w.failAttempt(batch, apierror.FromProto(result.Error), result.Error.MayApply || Code(result.Error.Code) == apierror.OutcomeUnknown)
+	case batch.liveCount > 0 && len(result.Outcomes) != len(batch.transactions):
+		w.failAttempt(batch, apierror.New(apierror.Internal, "shard %d: expected %d outcomes, actual %d", w.shard, len(batch.transactions), len(result.Outcomes)), true)
+	default:
+		w.completeBatch(index, result)
+	}
+	w.advance()
+}
+
+func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteResult) {
+	batch := w.queue[index]
+	for _, earlier := range w.queue[:index] {
+		earlier.mayApply = true
+	}
+	w.queue = slices.Delete(w.queue, index, index+1)
+	w.inFlightCount--
+	w.knownIndex, w.leaderID = max(w.knownIndex, response.Generation), w.nodeID
+	if !w.isDraining {
+		w.failureCount, w.lastError = 0, nil
+	}
+	result := WriteResult{Shard: w.shard, Position: Position{Epoch: response.Epoch, Generation: response.Generation}}
+	asynchronousCount := batch.liveCount
+	for index := range batch.transactions {
+		if pending := &batch.transactions[index]; pending.waiter != nil && !pending.isAbandoned {
+			pending.waiter.complete(interpretOutcome(result, response.Outcomes[index]))
+			asynchronousCount--
+		}
+	}
+	w.liveCount, w.asynchronousCount = w.liveCount-batch.liveCount, w.asynchronousCount-asynchronousCount
+	if asynchronousCount == 0 {
+		w.charge(-batch.chargedBytes)
+		batch.recycle()
+		return
+	}
+	client := w.cluster.client
+	w.chargedBytes -= batch.chargedBytes
+	client.completions.push(completion{batch: batch, result: result, outcomes: response.Outcomes, bufferedBytes: &client.bufferedBytes})
+}
+
+// advance restores the invariants after an event, and continues sending.
+func (w *shardWriter) advance() {
+	if w.isDraining && w.inFlightCount == 0 {
+		w.recoverSession()
+	}
+	if w.hasAbandoned {
+		w.discardAbandoned()
+	}
+	if len(w.barriers) > 0 {
+		w.releaseBarriers()
+	}
+	w.schedule()
+}
+
+// addBarrier returns a channel that is closed when the queued writes have ended, or nil if there are none.
+func (w *shardWriter) addBarrier() chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.liveCount == 0 {
+		return nil
+	}
+	w.queue[len(w.queue)-1].isClosed = true
+	barrier := flushBarrier{ordinal: w.nextOrdinal, released: make(chan struct{})}
+	w.barriers = append(w.barriers, barrier)
+	return barrier.released
+}
+
+func (w *shardWriter) releaseBarriers() {
+	oldest := slices.IndexFunc(w.queue, func(batch *writeBatch) bool { return batch.liveCount > 0 })
+	for len(w.barriers) > 0 && (oldest < 0 || w.barriers[0].ordinal <= w.queue[oldest].ordinal) {
+		close(w.barriers[0].released)
+		w.barriers = w.barriers[1:]
+	}
+}

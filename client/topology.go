@@ -1,0 +1,255 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+const (
+	// hedgeDelay is how long a topology request waits before it also asks the next node.
+	hedgeDelay      = 300 * time.Millisecond
+	topologyTimeout = 3 * time.Second
+	// The minimum intervals between refreshes, before jitter.
+	firstContactInterval = 100 * time.Millisecond
+	refreshInterval      = time.Second
+)
+
+// routingTable is an immutable, compact form of a topology.
+type routingTable struct {
+	version   uint64
+	nodeIDs   []uint32 // Sorted.
+	addresses []string // Parallel to nodeIDs.
+	relayIDs  []uint32
+	// The replicas of shard s, preferred leader first, are replicaIDs[offsets[s]:offsets[s+1]].
+	replicaIDs, offsets []uint32
+}
+
+func newRoutingTable(topology *rootdiffv1.Topology) *routingTable {
+	table := &routingTable{version: topology.Version, relayIDs: topology.RelayNodeIds, offsets: make([]uint32, 1, len(topology.Shards)+1)}
+	for _, node := range slices.SortedFunc(slices.Values(topology.Nodes), func(a, b *rootdiffv1.Node) int { return cmp.Compare(a.Id, b.Id) }) {
+		table.nodeIDs, table.addresses = append(table.nodeIDs, node.Id), append(table.addresses, node.GrpcAddress)
+	}
+	for _, shard := range topology.Shards {
+		table.replicaIDs = append(append(table.replicaIDs, shard.NodeIds...), shard.LeavingNodeIds...)
+		table.offsets = append(table.offsets, uint32(len(table.replicaIDs)))
+	}
+	return table
+}
+
+func (t *routingTable) getReplicas(shard uint32) []uint32 {
+	return t.replicaIDs[t.offsets[shard]:t.offsets[shard+1]]
+}
+
+func (t *routingTable) findAddress(nodeID uint32) (string, bool) {
+	index, found := slices.BinarySearch(t.nodeIDs, nodeID)
+	if !found {
+		return "", false
+	}
+	return t.addresses[index], true
+}
+
+func shuffle[T any](values []T) []T {
+	values = slices.Clone(values)
+	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+	return values
+}
+
+// GetTopology fetches the cluster's nodes and shard placement from a node.
+func (c *Client) GetTopology(ctx context.Context) (*rootdiffv1.Topology, error) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	var lastError *Error
+	for {
+		if c.lifetime.Err() != nil {
+			return nil, errClosed
+		}
+		topology, err := c.fetchTopology(ctx, 0)
+		if err == nil {
+			c.installTopology(topology)
+			return topology, nil
+		}
+		if isPermanent(err.Code) {
+			return nil, err
+		}
+		if ctx.Err() == nil {
+			lastError = err
+		}
+		if !sleep(ctx, addJitter(firstContactInterval)) {
+			return nil, newTimeoutError("topology request", lastError, ctx.Err())
+		}
+	}
+}
+
+// getCluster returns the current cluster, and waits for the first topology if there is none.
+func (c *Client) getCluster(ctx context.Context) (*cluster, error) {
+	if current := c.cluster.Load(); current != nil {
+		return current, nil
+	}
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	var lastError *Error
+	for c.lifetime.Err() == nil {
+		select {
+		case <-c.refreshTopology():
+		case <-ctx.Done():
+			return nil, newTimeoutError("topology request", lastError, ctx.Err())
+		}
+		c.refreshMutex.Lock()
+		current, err := c.cluster.Load(), c.refreshError
+		c.refreshMutex.Unlock()
+		if current != nil {
+			return current, nil
+		}
+		if lastError = err; err != nil && isPermanent(err.Code) {
+			return nil, err
+		}
+	}
+	return nil, errClosed
+}
+
+// refreshTopology starts a rate-limited refresh unless one runs, and returns a channel that is closed
+// when it ends.
+func (c *Client) refreshTopology() <-chan struct{} {
+	c.refreshMutex.Lock()
+	defer c.refreshMutex.Unlock()
+	if c.refreshDone == nil {
+		c.refreshDone = make(chan struct{})
+		go c.runRefresh(c.nextRefresh - getMonotonicTime())
+	}
+	return c.refreshDone
+}
+
+func (c *Client) runRefresh(delay time.Duration) {
+	interval, knownVersion := firstContactInterval, uint64(0)
+	if current := c.cluster.Load(); current != nil {
+		// A failure reaches every client at the same moment; the jitter spreads their requests.
+		interval, knownVersion, delay = refreshInterval, current.routing.Load().version, max(delay, rand.N(firstContactInterval))
+	}
+	sleep(c.lifetime, delay)
+	topology, err := c.fetchTopology(c.lifetime, knownVersion)
+	if err == nil {
+		c.installTopology(topology)
+	}
+	c.refreshMutex.Lock()
+	defer c.refreshMutex.Unlock()
+	close(c.refreshDone)
+	c.refreshDone, c.refreshError, c.nextRefresh = nil, err, getMonotonicTime()+addJitter(interval)
+}
+
+// installTopology adopts topology unless it is older than the current one.
+func (c *Client) installTopology(topology *rootdiffv1.Topology) {
+	c.refreshMutex.Lock()
+	current, id := c.cluster.Load(), ClusterID(topology.ClusterId)
+	isComplete := len(topology.Shards) > 0
+	var replaced *cluster
+	switch {
+	case c.lifetime.Err() != nil:
+	case current == nil || current.id != id:
+		if isComplete {
+			replaced = c.cluster.Swap(newCluster(c, topology))
+		}
+	case isComplete && topology.Version >= current.routing.Load().version:
+		current.routing.Store(newRoutingTable(topology))
+	case topology.Version == current.routing.Load().version:
+		table := *current.routing.Load()
+		table.relayIDs = topology.RelayNodeIds
+		current.routing.Store(&table)
+	}
+	c.refreshMutex.Unlock()
+	if replaced != nil {
+		replaced.close(apierror.New(apierror.Resnapshot, "cluster ID changed from %s to %s", replaced.id, id))
+	}
+}
+
+// fetchTopology asks known nodes and then the endpoints, with hedging. It returns another cluster's
+// topology only if an endpoint serves it and no node of the current cluster answers, so that one
+// reused address does not end every watch.
+func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootdiffv1.Topology, *Error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	current := c.cluster.Load()
+	var addresses []string
+	if current != nil {
+		addresses = current.sampleAddresses()
+	}
+	for _, endpoint := range shuffle(c.config.Endpoints) {
+		if !slices.Contains(addresses, endpoint) {
+			addresses = append(addresses, endpoint)
+		}
+	}
+	type answer struct {
+		address  string
+		topology *rootdiffv1.Topology
+		err      *Error
+	}
+	answers := make(chan answer, len(addresses))
+	var foreign *rootdiffv1.Topology
+	lastError := apierror.New(apierror.Unavailable, "no node of the cluster answered")
+	for startedCount, answerCount := 0, 0; answerCount < len(addresses); {
+		if startedCount < len(addresses) {
+			address := addresses[startedCount]
+			startedCount++
+			go func() {
+				topology, err := c.requestTopology(ctx, address, knownVersion, topologyTimeout)
+				if err == nil && len(topology.Shards) == 0 && (current == nil || ClusterID(topology.ClusterId) != current.id) {
+					topology, err = c.requestTopology(ctx, address, 0, topologyTimeout)
+				}
+				answers <- answer{address, topology, err}
+			}()
+		}
+		select {
+		case <-time.After(hedgeDelay):
+		case answer := <-answers:
+			answerCount++
+			switch {
+			case ctx.Err() != nil:
+				return nil, lastError
+			case answer.err != nil:
+				if !isPermanent(lastError.Code) {
+					lastError = answer.err
+				}
+			case current == nil || ClusterID(answer.topology.ClusterId) == current.id:
+				return answer.topology, nil
+			case slices.Contains(c.config.Endpoints, answer.address):
+				foreign = answer.topology
+			}
+		}
+	}
+	if foreign != nil {
+		return foreign, nil
+	}
+	return nil, lastError
+}
+
+// requestTopology asks one node and validates its answer.
+func (c *Client) requestTopology(parent context.Context, address string, knownVersion uint64, timeout time.Duration) (*rootdiffv1.Topology, *Error) {
+	connection, err := c.getConnection(address)
+	if err != nil {
+		return nil, apierror.Convert(err)
+	}
+	ctx, cancel := context.WithTimeout(parent, timeout)
+	defer cancel()
+	start := getMonotonicTime()
+	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(ctx, &rootdiffv1.GetTopologyRequest{KnownVersion: knownVersion})
+	if err != nil {
+		// Much more than timeout has passed if this process was paused, which is not the node's fault.
+		if elapsed := getMonotonicTime() - start; elapsed >= timeout && elapsed < timeout+monitorInterval {
+			c.resetSilentConnection(address, connection)
+		}
+		return nil, convertStreamError(address, err)
+	}
+	isOmitted := knownVersion != 0 && len(topology.Shards) == 0
+	if len(topology.ClusterId) != len(ClusterID{}) || !isOmitted &&
+		(topology.ShardCount == 0 || topology.ShardCount > wire.MaxShardCount || len(topology.Shards) != int(topology.ShardCount)) {
+		return nil, apierror.New(apierror.Unavailable, "node %s: topology is incomplete: cluster ID of %d bytes, %d placements for %d shards",
+			address, len(topology.ClusterId), len(topology.Shards), topology.ShardCount)
+	}
+	return topology, nil
+}

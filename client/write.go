@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// The write buffer's limits. The one per shard keeps an unavailable shard from blocking the others.
+const (
+	maxBufferedBytes      = 64 << 20
+	maxShardBufferedBytes = 16 << 20
+)
+
+// Put stores value under key. It returns once a majority of the shard's replicas has it durably.
+func (c *Client) Put(ctx context.Context, key, value []byte, options ...WriteOption) (WriteResult, error) {
+	option := mergeWriteOptions(ctx, options)
+	return c.write(ctx, []Operation{option.newOperation(OperationPut, key, value)}, &option)
+}
+
+// Delete removes key. Deleting an absent key succeeds, with Changed false.
+func (c *Client) Delete(ctx context.Context, key []byte, options ...WriteOption) (WriteResult, error) {
+	option := mergeWriteOptions(ctx, options)
+	return c.write(ctx, []Operation{option.newOperation(OperationDelete, key, nil)}, &option)
+}
+
+// Batch applies operations atomically if all their conditions hold. Their keys must be in one shard,
+// which a common {tag} ensures.
+func (c *Client) Batch(ctx context.Context, operations []Operation, options ...WriteOption) (WriteResult, error) {
+	option := mergeWriteOptions(ctx, options)
+	if option.condition != ConditionNone {
+		return WriteResult{}, errBatchCondition
+	}
+	return c.write(ctx, operations, &option)
+}
+
+// PutAsync is Put without waiting. It copies its arguments and blocks only while the write buffer is
+// full. One goroutine's writes to a shard apply in issue order. The deadline of ctx applies to the
+// write, but cancelling ctx after the call has no effect.
+//
+// If PutAsync returns nil, done is called exactly once. The callbacks of a Client run one at a time,
+// so they should not block. If done is nil, Flush reports a failure.
+func (c *Client) PutAsync(ctx context.Context, key, value []byte, done func(WriteResult, error), options ...WriteOption) error {
+	option := mergeWriteOptions(ctx, options)
+	_, err := c.submit(ctx, []Operation{option.newOperation(OperationPut, key, value)}, &option, transaction{done: done})
+	return err
+}
+
+// DeleteAsync is Delete without waiting; see PutAsync.
+func (c *Client) DeleteAsync(ctx context.Context, key []byte, done func(WriteResult, error), options ...WriteOption) error {
+	option := mergeWriteOptions(ctx, options)
+	_, err := c.submit(ctx, []Operation{option.newOperation(OperationDelete, key, nil)}, &option, transaction{done: done})
+	return err
+}
+
+// BatchAsync is Batch without waiting; see PutAsync.
+func (c *Client) BatchAsync(ctx context.Context, operations []Operation, done func(WriteResult, error), options ...WriteOption) error {
+	option := mergeWriteOptions(ctx, options)
+	if option.condition != ConditionNone {
+		return errBatchCondition
+	}
+	_, err := c.submit(ctx, operations, &option, transaction{done: done})
+	return err
+}
+
+// Flush waits until every earlier write has ended and its callback has returned, so a callback must not
+// call it. It returns the first failure, since the last Flush, of a write without a callback.
+func (c *Client) Flush(ctx context.Context) error {
+	// Each write ends by its own deadline, so Config.Timeout is not applied.
+	wait := func(done chan struct{}) error {
+		select {
+		case <-done:
+			return nil
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", apierror.New(apierror.OutcomeUnknown, "flush ended with writes pending"), ctx.Err())
+		}
+	}
+	var barriers []chan struct{}
+	if cluster := c.cluster.Load(); cluster != nil {
+		for writer := range cluster.iterateWriters {
+			if barrier := writer.addBarrier(); barrier != nil {
+				barriers = append(barriers, barrier)
+			}
+		}
+	}
+	for _, barrier := range barriers {
+		if err := wait(barrier); err != nil {
+			return err
+		}
+	}
+	drained := make(chan struct{})
+	c.completions.push(completion{done: func(WriteResult, error) { close(drained) }})
+	if err := wait(drained); err != nil {
+		return err
+	}
+	return c.completions.takeUnreportedError()
+}
+
+var errBatchCondition = apierror.New(apierror.InvalidArgument, "a condition option does not apply to a batch: set Operation.Condition")
+
+func (o *WriteOption) newOperation(kind OperationKind, key, value []byte) Operation {
+	return Operation{Kind: kind, Condition: o.condition, Key: key, Value: value, ValueHash: o.valueHash}
+}
+
+// writeWaiter receives the result of a synchronous write.
+type writeWaiter struct {
+	ready  chan struct{}
+	result WriteResult
+	err    error
+	// batch holds the transaction until it ends. The shard writer's mutex guards it.
+	batch *writeBatch
+}
+
+var waiterPool = sync.Pool{New: func() any { return &writeWaiter{ready: make(chan struct{}, 1)} }}
+
+func (w *writeWaiter) complete(result WriteResult, err error) {
+	w.result, w.err, w.batch = result, err, nil
+	w.ready <- struct{}{}
+}
+
+func (c *Client) write(ctx context.Context, operations []Operation, option *WriteOption) (WriteResult, error) {
+	waiter := waiterPool.Get().(*writeWaiter)
+	defer waiterPool.Put(waiter)
+	writer, err := c.submit(ctx, operations, option, transaction{waiter: waiter})
+	if err != nil {
+		return WriteResult{}, err
+	}
+	select {
+	case <-waiter.ready:
+	case <-ctx.Done():
+		writer.cancelWrite(waiter, ctx.Err())
+		<-waiter.ready
+	}
+	return waiter.result, waiter.err
+}
+
+// submit validates a transaction and appends it to its shard's queue.
+func (c *Client) submit(ctx context.Context, operations []Operation, option *WriteOption, pending transaction) (*shardWriter, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, newTimeoutError("write", nil, err)
+	}
+	if err := wire.CheckSize("idempotency key size in bytes", len(option.idempotencyKey), wire.MaxIdempotencyKeyBytes); err != nil {
+		return nil, err
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		pending.deadline = deadline.Sub(processStart)
+	} else {
+		pending.deadline = getMonotonicTime() + c.config.Timeout
+	}
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shard, err := wire.ValidateTransaction(option.depth, operations, cluster.shardCount)
+	if err != nil {
+		return nil, err
+	}
+	writer := cluster.getWriter(shard, false)
+	// An overloaded shard sheds write-backs, which would hold up the outside writes behind them. They
+	// use a second session unless they have to stay behind an asynchronous write.
+	if option.depth > 0 && pending.waiter != nil && !writer.hasAsynchronousWrites() {
+		writer = cluster.getWriter(shard, true)
+	}
+	for attempt := 1; ; attempt++ {
+		if isAccepted, err := writer.add(operations, option, pending); isAccepted || err != nil {
+			return writer, err
+		}
+		cause := context.DeadlineExceeded
+		if getMonotonicTime() < pending.deadline {
+			if sleep(ctx, getBackoff(attempt, time.Millisecond, 20*time.Millisecond)) {
+				continue
+			}
+			cause = ctx.Err()
+		}
+		return nil, fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "shard %d: the client's write buffer is full", shard), cause)
+	}
+}
+
+func (c *cluster) getWriter(shard uint32, isForWriteBacks bool) *shardWriter {
+	if c.writers.Load() == nil {
+		c.writers.CompareAndSwap(nil, new(make([]atomic.Pointer[shardWriter], 2*c.shardCount)))
+	}
+	index := shard
+	if isForWriteBacks {
+		index += c.shardCount
+	}
+	slot := &(*c.writers.Load())[index]
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, &shardWriter{cluster: c, shard: shard})
+	}
+	return slot.Load()
+}
+
+func (c *cluster) iterateWriters(yield func(*shardWriter) bool) {
+	if writers := c.writers.Load(); writers != nil {
+		for index := range *writers {
+			if writer := (*writers)[index].Load(); writer != nil && !yield(writer) {
+				return
+			}
+		}
+	}
+}

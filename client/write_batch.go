@@ -1,0 +1,215 @@
+package client
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+const (
+	// batchBytes is the size at which a batch is closed. One more transaction of the largest size
+	// still fits wire.MaxShardWriteBytes.
+	batchBytes = 256 << 10
+	// transactionOverheadBytes is charged per transaction on top of its packed size.
+	transactionOverheadBytes = 32
+)
+
+// transaction is the caller's side of one write. It is synchronous if waiter is set.
+type transaction struct {
+	done     func(WriteResult, error)
+	waiter   *writeWaiter
+	deadline time.Duration
+	// endOffset is the end of the packed transaction in writeBatch.data.
+	endOffset uint32
+	// isAbandoned is true once the caller has been given an error.
+	isAbandoned bool
+}
+
+// writeBatch is the content of one ShardWrite. Its shard writer's mutex guards it.
+type writeBatch struct {
+	data           []byte
+	transactions   []transaction
+	idempotencyKey string
+	// isClosed is true once no transaction may be added.
+	isClosed bool
+	// ordinal orders a writer's batches for Flush.
+	ordinal uint64
+	// liveCount counts the transactions that are not abandoned.
+	liveCount        int
+	earliestDeadline time.Duration
+	chargedBytes     int
+
+	// sequence is 0 while no attempt can be applied. Only then may transactions be removed.
+	sequence    uint64
+	firstSentAt time.Time
+	// attemptID is the request ID of the attempt in flight, or 0.
+	attemptID uint64
+	sentAt    time.Duration
+	// mayApply is true if an attempt ended without a certain refusal.
+	mayApply bool
+	// err is the failure of the last attempt.
+	err *Error
+}
+
+var batchPool = sync.Pool{New: func() any { return new(writeBatch) }}
+
+func newWriteBatch(ordinal uint64) *writeBatch {
+	batch := batchPool.Get().(*writeBatch)
+	batch.ordinal, batch.earliestDeadline = ordinal, math.MaxInt64
+	return batch
+}
+
+func (b *writeBatch) recycle() {
+	clear(b.transactions)
+	*b = writeBatch{data: b.data[:0], transactions: b.transactions[:0]}
+	if cap(b.data) <= 2*batchBytes {
+		batchPool.Put(b)
+	}
+}
+
+// record adds pending, whose packed form was just appended to b.data, and returns the bytes to charge.
+func (b *writeBatch) record(pending transaction) int {
+	pending.endOffset = uint32(len(b.data))
+	b.transactions = append(b.transactions, pending)
+	b.liveCount++
+	b.earliestDeadline = min(b.earliestDeadline, pending.deadline)
+	if pending.waiter != nil {
+		pending.waiter.batch = b
+	}
+	increment := len(b.data) + len(b.transactions)*transactionOverheadBytes - b.chargedBytes
+	b.chargedBytes += increment
+	return increment
+}
+
+// iterateLive yields the transactions that are not abandoned, with their packed forms.
+func (b *writeBatch) iterateLive(yield func(transaction, []byte) bool) {
+	var startOffset uint32
+	for _, pending := range b.transactions {
+		if !pending.isAbandoned && !yield(pending, b.data[startOffset:pending.endOffset]) {
+			return
+		}
+		startOffset = pending.endOffset
+	}
+}
+
+// removeAbandoned compacts b in place. b must have no sequence.
+func (b *writeBatch) removeAbandoned() {
+	data, transactions := b.data[:0], b.transactions[:0]
+	for pending, packed := range b.iterateLive {
+		data = append(data, packed...)
+		pending.endOffset = uint32(len(data))
+		transactions = append(transactions, pending)
+	}
+	clear(b.transactions[len(transactions):])
+	b.data, b.transactions = data, transactions
+}
+
+// convertToFence replaces the content of an abandoned batch by a transaction that changes nothing.
+// Sending it settles the sequence number, so an old attempt cannot apply after the writes behind it.
+func (b *writeBatch) convertToFence() {
+	var reader wire.TransactionReader
+	reader.Reset(b.data)
+	reader.Next()
+	b.data = wire.AppendTransaction(nil, 0, []Operation{{Kind: OperationCheck, Key: reader.Operations[0].Key}})
+	b.transactions, b.idempotencyKey = nil, ""
+}
+
+// interpretOutcome returns the caller's view of one transaction of an applied batch.
+func interpretOutcome(result WriteResult, outcome wire.Outcome) (WriteResult, error) {
+	switch outcome {
+	case wire.OutcomeChanged, wire.OutcomeUnchanged:
+		result.Changed = outcome == wire.OutcomeChanged
+		return result, nil
+	case wire.OutcomeConditionFailed:
+		return result, apierror.New(apierror.ConditionFailed, "shard %d: a condition of the write does not hold", result.Shard)
+	case wire.OutcomeIdempotencyMismatch:
+		return result, apierror.New(apierror.InvalidArgument, "shard %d: the idempotency key was already used for a different write", result.Shard)
+	}
+	return result, apierror.New(apierror.OutcomeUnknown, "shard %d: the node reported the unknown outcome %d", result.Shard, outcome)
+}
+
+// completion is either an applied batch with its outcomes, or one callback with its error.
+type completion struct {
+	batch         *writeBatch
+	result        WriteResult
+	outcomes      []byte
+	bufferedBytes *atomic.Int64
+
+	done func(WriteResult, error)
+	err  error
+}
+
+// completionQueue runs the callbacks of asynchronous writes in order, on a goroutine that exists only
+// while there are any, so that a slow callback never delays a stream. The write buffer bounds the
+// batches in it.
+type completionQueue struct {
+	mutex           sync.Mutex
+	queue, spare    []completion
+	isRunning       bool
+	unreportedError error
+}
+
+func (q *completionQueue) push(item completion) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.queue = append(q.queue, item)
+	if !q.isRunning {
+		q.isRunning = true
+		go q.runCallbacks()
+	}
+}
+
+func (q *completionQueue) runCallbacks() {
+	q.mutex.Lock()
+	for len(q.queue) > 0 {
+		items := q.queue
+		q.queue = q.spare
+		q.mutex.Unlock()
+		for index := range items {
+			q.complete(&items[index])
+		}
+		clear(items)
+		q.mutex.Lock()
+		q.spare = items[:0]
+	}
+	q.isRunning = false
+	q.mutex.Unlock()
+}
+
+func (q *completionQueue) complete(item *completion) {
+	if item.batch == nil {
+		q.invoke(item.done, item.result, item.err)
+		return
+	}
+	item.bufferedBytes.Add(-int64(item.batch.chargedBytes))
+	for index := range item.batch.transactions {
+		if pending := &item.batch.transactions[index]; !pending.isAbandoned && pending.waiter == nil {
+			result, err := interpretOutcome(item.result, item.outcomes[index])
+			q.invoke(pending.done, result, err)
+		}
+	}
+	item.batch.recycle()
+}
+
+func (q *completionQueue) invoke(done func(WriteResult, error), result WriteResult, err error) {
+	if done != nil {
+		done(result, err)
+	} else if err != nil {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if q.unreportedError == nil {
+			q.unreportedError = err
+		}
+	}
+}
+
+func (q *completionQueue) takeUnreportedError() (err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	err, q.unreportedError = q.unreportedError, nil
+	return err
+}
