@@ -115,7 +115,7 @@ func (c *Consumer) Close() {
 // reads will follow, so no consumer ever waits for another. The caller holds Service.mutex.
 func (c *Consumer) hasWindow() bool {
 	window := windowBytes
-	if c.service.stats.UndeliveredBytes > c.service.config.MaxUndeliveredBytes/2 {
+	if c.service.getCommittedBytes() > c.service.config.MaxUndeliveredBytes/2 {
 		window = smallPageBytes
 	}
 	return c.undeliveredBytes+c.runningCount*maxPageBytes < window

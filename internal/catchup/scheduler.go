@@ -107,18 +107,23 @@ func (s *Service) startWorker(p *pool) {
 	}
 }
 
+// getCommittedBytes returns what counts against Config.MaxUndeliveredBytes.
+func (s *Service) getCommittedBytes() int64 { return s.stats.UndeliveredBytes + s.reservedBytes }
+
 func (s *Service) startRunning(t *task) {
 	t.isRunning = true
 	t.consumer.runningCount++
-	if s.stats.UndeliveredBytes > s.config.MaxUndeliveredBytes {
+	if s.getCommittedBytes() > s.config.MaxUndeliveredBytes {
 		t.query.diff.MaxBytes = min(t.query.diff.MaxBytes, smallPageBytes)
 	}
+	s.reservedBytes += int64(t.query.diff.MaxBytes)
 }
 
 func (s *Service) stopRunning(t *task) {
 	if t.isRunning {
 		t.isRunning = false
 		t.consumer.runningCount--
+		s.reservedBytes -= int64(t.query.diff.MaxBytes)
 		s.schedule(t.consumer)
 	}
 }

@@ -68,9 +68,11 @@ type Service struct {
 	pools    [classCount]pool
 	// inlineCount is the number of live pages that are being read on their callers' goroutines.
 	inlineCount int
-	throttle    throttle
-	cache       pageCache
-	stats       Stats
+	// reservedBytes sums the page sizes of the running tasks, of which any number may wait for one read.
+	reservedBytes int64
+	throttle      throttle
+	cache         pageCache
+	stats         Stats
 }
 
 // NewService returns an idle Service.

@@ -185,6 +185,8 @@ func (t *task) handleReadError(err error) {
 		s.stopRunning(t)
 		s.mutex.Unlock()
 		t.confirmReplica()
+	case errors.Is(err, history.ErrReversedRoots):
+		t.fail(t.newBackwardsError())
 	case errors.Is(err, history.ErrClosed):
 		t.fail(apierror.New(apierror.Unavailable, "shard %d: the replica is closed", t.request.Shard))
 	default:

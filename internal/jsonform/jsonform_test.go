@@ -1,0 +1,50 @@
+package jsonform
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+)
+
+func TestRecordsSurviveARoundTrip(t *testing.T) {
+	generator := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) }))
+	rapid.Check(t, func(t *rapid.T) {
+		expectedKey, expectedValue := generator.Draw(t, "key"), generator.Draw(t, "value")
+		encoded := AppendRecord(nil, expectedKey, expectedValue, false)
+		require.NotContains(t, string(encoded), "\n")
+		var record Record
+		require.NoError(t, json.Unmarshal(encoded, &record))
+		key, keyErr := record.GetKey()
+		value, valueErr := record.GetValue()
+		require.NoError(t, errors.Join(keyErr, valueErr))
+		require.Equal(t, []string{string(expectedKey), string(expectedValue)}, []string{string(key), string(value)})
+	})
+}
+
+func TestChangesHaveOnlyTheRequestedValues(t *testing.T) {
+	update := client.Change{Kind: client.ChangeUpdate, Key: []byte("k"), OldValue: []byte{0xff}, Depth: 2}
+	for expected, actual := range map[string][]byte{
+		`{"kind":"update","key":"k","value":"","depth":2}`:                           AppendChange(nil, &update, Fields{}),
+		`{"kind":"update","key":"k","value":"","old_value_base64":"/w==","depth":2}`: AppendChange(nil, &update, Fields{OldValues: true}),
+		`{"shard":3,"kind":"update","key":"k","depth":2}`:                            AppendShardChange(nil, 3, &update, Fields{KeysOnly: true}),
+		`{"kind":"delete","key":"k"}`:                                                AppendChange(nil, &client.Change{Kind: client.ChangeDelete, Key: []byte("k")}, Fields{}),
+		`{"kind":"add","key":"k","value":""}`:                                        AppendChange(nil, &client.Change{Kind: client.ChangeAdd, Key: []byte("k")}, Fields{OldValues: true}),
+	} {
+		require.Equal(t, expected, string(actual))
+	}
+}
+
+func TestTextRefusesWhatWouldBeReplaced(t *testing.T) {
+	var text Text
+	for _, encoded := range []string{"\"\xff\"", `"\ud800"`, `"\\ufffd\udc80"`} {
+		require.Error(t, json.Unmarshal([]byte(encoded), &text), encoded)
+	}
+	for _, encoded := range []string{`"\uFFFD"`, "\"\ufffd\"", `"\ud83d\ude00"`} {
+		require.NoError(t, json.Unmarshal([]byte(encoded), &text), encoded)
+	}
+}
