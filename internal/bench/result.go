@@ -99,6 +99,8 @@ type Result struct {
 	// Passed is true if every answer was right, no write failed, no healthy consumer was
 	// disconnected, and the sync-capacity bounds held in every steady phase. Targets do not affect it.
 	Passed bool `json:"passed"`
+	// Completed is false if the run broke off or a write failed, so that its figures prove nothing.
+	Completed bool `json:"completed"`
 	Setup
 	WritesPerSecond        float64 `json:"writes_per_second"`
 	WriteP50Ms             float64 `json:"write_p50_ms"`
@@ -201,7 +203,7 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 	}
 	r := &Result{Setup: m.Setup, Totals: m.Totals, CatchUpSeconds: m.Details[catchUpDetail]}
 	r.Failures = append([]string{}, m.Failures...)
-	isComplete := len(r.Failures) == 0
+	r.Completed = len(r.Failures) == 0
 	r.addFailureIf(r.ViolationCount > 0, "%d answers were wrong", r.ViolationCount)
 	r.addFailureIf(r.DisconnectCount > 0, "healthy consumers were disconnected %d times", r.DisconnectCount)
 	for _, measured := range m.Phases {
@@ -219,8 +221,7 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 	r.Passed = len(r.Failures) == 0
 	r.Targets = definition.listTargets(r)
 	for index := range r.Targets {
-		// The figures of a run that broke off or lost writes prove nothing.
-		r.Targets[index].Met = r.Targets[index].Met && isComplete
+		r.Targets[index].Met = r.Targets[index].Met && r.Completed
 	}
 	if len(m.WorkerIndexes) < m.WorkerCount {
 		r.WorkerMeasurement = m

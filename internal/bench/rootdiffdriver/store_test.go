@@ -1,0 +1,47 @@
+//go:build cluster
+
+package rootdiffdriver
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/bench"
+	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/localcluster/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// requireExactRun runs a small workload and checks its answers, but not its timings.
+func requireExactRun(t *testing.T, config Config, options bench.Options) {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	options.AddFlags(flags)
+	require.NoError(t, flags.Parse(strings.Fields("--scale 0.005 --shards 16 --duration 3s --warm-up 200ms --history-multiple 2 --convergence-timeout 3m")))
+	result, err := bench.Run(t.Context(), options, New(config))
+	require.NoError(t, err)
+	require.NoError(t, result.WriteText(t.Output()))
+	require.Empty(t, result.Violations)
+	require.True(t, result.Completed, "%v", result.Failures)
+	require.NotZero(t, result.VerifiedCopyCount)
+}
+
+func TestEveryWorkloadEndsWithExactCopies(t *testing.T) {
+	for _, workload := range bench.ListWorkloads() {
+		t.Run(workload, func(t *testing.T) {
+			local := localcluster.Config{Binary: clustertest.GetBinary(t), MaxRSSBytes: 2 << 30}
+			requireExactRun(t, Config{Local: local}, bench.Options{Workload: workload})
+		})
+	}
+}
+
+func TestRunsShareAnExistingCluster(t *testing.T) {
+	config := Config{Client: client.Config{Endpoints: clustertest.Start(t, localcluster.Config{}).Endpoints()}}
+	for runID := range uint32(2) {
+		requireExactRun(t, config, bench.Options{Workload: "peak", RunID: runID})
+	}
+}
