@@ -30,6 +30,9 @@ type ReplicaID uint64
 // GetNodeID returns the node that hosts the replica.
 func (id ReplicaID) GetNodeID() NodeID { return NodeID(id) & MaxNodeID }
 
+// isValid excludes the IDs that Raft reserves: zero, and those with the top bit set.
+func (id ReplicaID) isValid() bool { return id.GetNodeID() != 0 && id <= math.MaxInt64 }
+
 var (
 	// ErrNoLeader means that no leader confirmed a read in time. Retry on another replica.
 	ErrNoLeader = errors.New("no leader confirmed the read")
@@ -111,7 +114,7 @@ type MachineFactory interface {
 
 // Status describes one replica.
 type Status struct {
-	// IsLeader is true while the replica is the Raft leader.
+	// IsLeader is true while the replica is the Raft leader and is serving.
 	IsLeader bool
 	// Leader is the leader's node, or 0 if it is unknown.
 	Leader NodeID

@@ -1,68 +1,380 @@
-// Package multiraft runs many Raft groups on one node.
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
+	"github.com/fourwinds-freight/rootdiff/internal/transport"
 )
 
-// Config holds the dependencies of a Host.
+const (
+	defaultMaxLogBytes = 4 << 30
+	maxWorkerCount     = 4
+	coresPerWorker     = 8
+	// drainDuration is how long a node avoids leadership after TransferLeaderships.
+	drainDuration     = 30 * time.Second
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// Config holds the dependencies of a Host. Close the Host before its Log and Transport.
 type Config struct {
-	NodeID   NodeID
-	Machines MachineFactory
-	Logger   *slog.Logger
-	// OnFatal is called once, when the node can no longer acknowledge writes.
+	NodeID NodeID
+	Log    *raftlog.Log
+	// Transport must not be started; NewHost starts it.
+	Transport transport.Transport
+	Machines  MachineFactory
+	Logger    *slog.Logger
+	// OnFatal is called at most once, on its own goroutine, when the node can no
+	// longer acknowledge writes. Every replica has then stopped or is stopping.
 	OnFatal func(error)
+	// MaxLogBytes is the log size up to which entries are kept for an absent or
+	// lagging follower, which needs a snapshot beyond it. The default is 4 GiB.
+	MaxLogBytes int64
 }
 
-// Host runs the Raft groups of one node.
-type Host struct{}
+// timestamp is a host's wall time at its start plus the monotonic time since, in nanoseconds.
+type timestamp int64
 
-// Group is the handle of one local replica.
-type Group struct{ id GroupID }
+// Host runs the Raft groups of one node. It is safe for concurrent use.
+type Host struct {
+	config    Config
+	scheduler scheduler
+	startTime time.Time
+	workers   []*worker
 
-// NewHost restarts the groups in the log.
-func NewHost(Config) (*Host, error) { return nil, errors.ErrUnsupported }
+	// groups is copied on write, under mutex.
+	groups atomic.Pointer[map[GroupID]*Group]
+	// lastHeard maps a NodeID to the *atomic.Int64 timestamp of its latest packet.
+	lastHeard  sync.Map
+	drainUntil atomic.Int64
 
-// BootstrapGroups creates this node's initial replicas.
-func (h *Host) BootstrapGroups(map[GroupID][]NodeID) error { return errors.ErrUnsupported }
+	mutex  sync.Mutex
+	record nodeRecord
 
-// SetDesiredNodes sets the nodes that should host group; nodes[0] is the preferred leader.
-func (h *Host) SetDesiredNodes(group GroupID, nodes []NodeID) {}
+	// stopped is done, with a cause, after Close or a fatal error.
+	stopped     context.Context
+	cancel      context.CancelCauseFunc
+	failOnce    sync.Once
+	openWorkers sync.WaitGroup
 
-// GetGroup returns the local replica of a group, or nil.
-func (h *Host) GetGroup(GroupID) *Group { return nil }
+	sendingSnapshots, receivingSnapshots atomic.Int32
+	counters                             struct {
+		proposals, elections, snapshotsSent, snapshotsReceived, damaged, diverged atomic.Uint64
+	}
+}
+
+// NewHost restarts the groups in the log, and returns once their machines are open.
+func NewHost(config Config) (*Host, error) {
+	live := newLiveScheduler(config.Transport)
+	workerCount := min(maxWorkerCount, (runtime.GOMAXPROCS(0)+coresPerWorker-1)/coresPerWorker)
+	opened := make(chan struct{})
+	host, err := newHost(config, live, workerCount, rand.Uint64(), func() { close(opened) })
+	if err != nil {
+		return nil, err
+	}
+	live.start(host.workers)
+	config.Transport.Start(peerHandler{host})
+	if err := host.waitFor(opened); err != nil {
+		_ = host.Close()
+		return nil, err
+	}
+	return host, nil
+}
+
+func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, onOpened func()) (*Host, error) {
+	if config.NodeID == 0 || config.NodeID > MaxNodeID {
+		return nil, fmt.Errorf("node ID %d is outside [1, %d]", config.NodeID, MaxNodeID)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
+	h := &Host{config: config, scheduler: scheduler, startTime: scheduler.getTime()}
+	h.groups.Store(&map[GroupID]*Group{})
+	records, err := h.loadRecords()
+	if err != nil {
+		return nil, err
+	}
+
+	h.stopped, h.cancel = context.WithCancelCause(context.Background())
+	h.openWorkers.Add(workerCount)
+	for index := range workerCount {
+		h.workers = append(h.workers, newWorker(h, rand.New(rand.NewPCG(seed, uint64(index)))))
+	}
+	opening := newCountdown(onOpened)
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		w, done := h.getWorker(id), opening.add()
+		w.post(func() { w.restartGroup(id, records[id], done) })
+	}
+	opening.finish()
+	return h, nil
+}
+
+// loadRecords decodes the log's metadata, and flags it if the disk is possibly old.
+func (h *Host) loadRecords() (map[GroupID]replicaRecord, error) {
+	log := h.config.Log
+	var err error
+	if h.record, err = decodeNodeRecord(log.GetNodeMetadata()); err != nil {
+		return nil, fmt.Errorf("node record: %w", err)
+	}
+	records := map[GroupID]replicaRecord{}
+	for _, id := range log.ListGroups() {
+		record, err := decodeReplicaRecord(log.GetGroup(id).GetMetadata())
+		if err != nil {
+			return nil, fmt.Errorf("record of group %d: %w", id, err)
+		}
+		if owner := record.id.GetNodeID(); owner != h.config.NodeID {
+			return nil, fmt.Errorf("record of group %d: expected node %d, actual %d", id, h.config.NodeID, owner)
+		}
+		records[id] = record
+	}
+	if log.GetDiskState() == raftlog.PossiblyOld {
+		err = h.markUnproven(records)
+	}
+	return records, err
+}
+
+// BootstrapGroups creates this node's initial replicas, and returns once they are
+// durable and open. Groups that do not list this node are skipped, and the first
+// node listed campaigns at once.
+//
+// It takes effect at most once per disk and kind: a map that contains
+// MetadataGroup is of the metadata kind, and any other, even an empty one, of the
+// shard kind. Until the call for shards, the node does not declare shard replicas
+// lost. A node that may have lost its disk must pass an empty map, because a
+// second bootstrap would reuse replica IDs.
+func (h *Host) BootstrapGroups(groups map[GroupID][]NodeID) error {
+	for id, nodes := range groups {
+		if err := validateNodes(nodes); err != nil {
+			return fmt.Errorf("group %d: %w", id, err)
+		}
+	}
+	finished := make(chan struct{})
+	h.bootstrapGroups(groups, func() { close(finished) })
+	return h.waitFor(finished)
+}
+
+func (h *Host) bootstrapGroups(groups map[GroupID][]NodeID, onFinished func()) {
+	_, hasMetadata := groups[MetadataGroup]
+	hasShards := !hasMetadata || len(groups) > 1
+	record := h.getRecord()
+	creating := newCountdown(func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.record.hasBootstrappedMetadata = h.record.hasBootstrappedMetadata || hasMetadata
+		h.record.hasBootstrappedShards = h.record.hasBootstrappedShards || hasShards
+		var batch raftlog.Batch
+		batch.SetNodeMetadata(h.record.encode())
+		h.appendToLog(&batch, onFinished)
+	})
+	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		if nodes := slices.Clone(groups[id]); !record.hasBootstrapped(id) && slices.Contains(nodes, h.config.NodeID) {
+			w, done := h.getWorker(id), creating.add()
+			w.post(func() { w.bootstrapGroup(id, nodes, record.wasPossiblyOld, done) })
+		}
+	}
+	creating.finish()
+}
+
+func validateNodes(nodes []NodeID) error {
+	sorted := slices.Sorted(slices.Values(nodes))
+	if len(nodes) == 0 || sorted[0] == 0 || sorted[len(nodes)-1] > MaxNodeID || len(slices.Compact(sorted)) != len(nodes) {
+		return fmt.Errorf("expected one or more distinct node IDs in [1, %d], actual %v", MaxNodeID, nodes)
+	}
+	return nil
+}
+
+// SetDesiredNodes sets the nodes that should host a group; nodes[0] is the
+// preferred leader. It has an effect wherever the group's leader is, so call it on
+// every node. An invalid list is logged and ignored.
+func (h *Host) SetDesiredNodes(group GroupID, nodes []NodeID) {
+	if err := validateNodes(nodes); err != nil {
+		h.config.Logger.Error("ignoring desired nodes", "group", group, "error", err)
+		return
+	}
+	w, nodes := h.getWorker(group), slices.Clone(nodes)
+	w.post(func() { w.desiredNodes[group] = nodes })
+}
+
+// GetGroup returns the local replica of a group, or nil. It takes no lock.
+func (h *Host) GetGroup(id GroupID) *Group { return (*h.groups.Load())[id] }
 
 // ListGroups returns the local replicas in order of ID.
-func (h *Host) ListGroups() []*Group { return nil }
+func (h *Host) ListGroups() []*Group {
+	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
+}
 
-// ConfirmDisk declares that the disk is current.
-func (h *Host) ConfirmDisk() {}
+// setGroup publishes a handle, or withdraws it if group is nil.
+func (h *Host) setGroup(id GroupID, group *Group) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	groups := maps.Clone(*h.groups.Load())
+	if groups[id] = group; group == nil {
+		delete(groups, id)
+	}
+	h.groups.Store(&groups)
+}
 
-// TransferLeaderships hands every leadership to another node.
-func (h *Host) TransferLeaderships(context.Context) error { return errors.ErrUnsupported }
+// ConfirmDisk declares that the disk was not rolled back, so unproven replicas stop
+// waiting for their peers. If that is false, acknowledged writes can be lost.
+func (h *Host) ConfirmDisk() {
+	for _, w := range h.workers {
+		w.post(func() { w.visitReplicas((*replica).confirmDisk) })
+	}
+}
 
-// Close stops the host.
-func (h *Host) Close() error { return nil }
+// TransferLeaderships hands every leadership to a caught-up voter on another node,
+// and makes this node avoid leadership for 30 s. It returns an error if ctx ends
+// first, or if a group with other voters has none that can take over.
+func (h *Host) TransferLeaderships(ctx context.Context) error {
+	h.drainUntil.Store(int64(h.getTimestamp()) + int64(drainDuration))
+	for {
+		var transferringCount, remainingCount atomic.Int32
+		counted := make(chan struct{})
+		counting := newCountdown(func() { close(counted) })
+		for _, w := range h.workers {
+			done := counting.add()
+			w.post(func() {
+				w.visitReplicas(func(r *replica) {
+					if r.leadership != nil && len(r.configuration.voters) > 1 {
+						remainingCount.Add(1)
+						transferringCount.Add(int32(encodeBool(r.yieldLeadership())))
+					}
+				})
+				done()
+			})
+		}
+		counting.finish()
+		if err := h.waitFor(counted); err != nil || remainingCount.Load() == 0 {
+			return err
+		}
+		if transferringCount.Load() == 0 {
+			return fmt.Errorf("%d groups have no voter that can take over leadership", remainingCount.Load())
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("still the leader of %d groups: %w", remainingCount.Load(), ctx.Err())
+		case <-time.After(drainPollInterval):
+		}
+	}
+}
 
-// Stats returns gauges and counters.
-func (h *Host) Stats() Stats { return Stats{} }
+// Close stops every replica, and flushes and closes its machine. It returns the
+// fatal error, if there was one.
+func (h *Host) Close() error {
+	h.stop(ErrClosed)
+	h.openWorkers.Wait()
+	h.scheduler.stop()
+	if err := context.Cause(h.stopped); err != ErrClosed { //nolint:errorlint // A fatal error may wrap ErrClosed.
+		return err
+	}
+	return nil
+}
 
-// GetID returns the group's ID.
-func (g *Group) GetID() GroupID { return g.id }
+// Stats returns the current gauges and counters.
+func (h *Host) Stats() Stats {
+	stats := Stats{
+		ProposalCount: h.counters.proposals.Load(), ElectionCount: h.counters.elections.Load(),
+		SnapshotsSent: h.counters.snapshotsSent.Load(), SnapshotsReceived: h.counters.snapshotsReceived.Load(),
+		DamagedReplicaCount: h.counters.damaged.Load(), DivergedReplicaCount: h.counters.diverged.Load(),
+	}
+	for _, group := range *h.groups.Load() {
+		status := group.GetStatus()
+		stats.GroupCount++
+		stats.LeaderCount += int(encodeBool(status.IsLeader))
+		stats.StalledCount += int(encodeBool(!status.Serving))
+	}
+	for _, w := range h.workers {
+		stats.BatchWindow = max(stats.BatchWindow, time.Duration(w.batchWindow.Load()))
+	}
+	return stats
+}
 
-// Wake reports that the machine has something to propose.
-func (g *Group) Wake() {}
+func (h *Host) getWorker(id GroupID) *worker { return h.workers[id%uint32(len(h.workers))] }
 
-// ReadIndex calls done once this replica has applied everything committed before the call.
-func (g *Group) ReadIndex(done func(error)) { done(ErrClosed) }
+func (h *Host) getRecord() nodeRecord {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.record
+}
 
-// GetStatus describes the replica.
-func (g *Group) GetStatus() Status { return Status{} }
+func (h *Host) getTimestamp() timestamp {
+	return timestamp(h.startTime.UnixNano() + int64(h.scheduler.getTime().Sub(h.startTime)))
+}
 
-// GetMembers returns the configuration.
-func (g *Group) GetMembers() Members { return Members{} }
+func (h *Host) convertTimestamp(t timestamp) time.Time {
+	return h.startTime.Add(time.Duration(int64(t) - h.startTime.UnixNano()))
+}
 
-// ReportDamage stops the replica from serving and has it rebuilt.
-func (g *Group) ReportDamage(error) {}
+// appendToLog calls onDurable after the batch is durable, or else fails the host.
+func (h *Host) appendToLog(batch *raftlog.Batch, onDurable func()) {
+	h.config.Log.Append(batch, func(err error) {
+		if err != nil {
+			h.fail(fmt.Errorf("write-ahead log: %w", err))
+			return
+		}
+		onDurable()
+	})
+}
+
+func (h *Host) waitFor(finished <-chan struct{}) error {
+	select {
+	case <-finished:
+		return nil
+	case <-h.stopped.Done():
+		return context.Cause(h.stopped)
+	}
+}
+
+func (h *Host) stop(cause error) {
+	h.cancel(cause)
+	for _, w := range h.workers {
+		h.scheduler.wakeWorker(w)
+	}
+}
+
+// fail stops the host for good, unless it has stopped already.
+func (h *Host) fail(err error) {
+	h.failOnce.Do(func() {
+		h.stop(err)
+		if !errors.Is(context.Cause(h.stopped), err) {
+			return
+		}
+		h.config.Logger.Error("replication has stopped", "error", err)
+		if h.config.OnFatal != nil {
+			h.scheduler.startTask(func() { h.config.OnFatal(err) })
+		}
+	})
+}
+
+// countdown calls a function after finish and every function returned by add have been called.
+type countdown struct {
+	remaining  atomic.Int32
+	onFinished func()
+}
+
+func newCountdown(onFinished func()) *countdown {
+	c := &countdown{onFinished: onFinished}
+	c.remaining.Store(1)
+	return c
+}
+
+func (c *countdown) add() (done func()) {
+	c.remaining.Add(1)
+	return c.finish
+}
+
+func (c *countdown) finish() {
+	if c.remaining.Add(-1) == 0 {
+		c.onFinished()
+	}
+}

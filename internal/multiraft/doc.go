@@ -1,0 +1,28 @@
+// Package multiraft runs many Raft groups on one node, over one write-ahead log
+// and one transport. docs/replication.md describes its behaviour.
+//
+// # Structure
+//
+// Each group belongs to one worker. A worker owns all state of its replicas and
+// needs no lock for it; other goroutines post events to its inbox. In one round
+// it handles the events, ticks, collects proposals, and then emits one packet per
+// peer and one log batch. A worker never waits for an fsync or a state machine.
+//
+// Calls into a state machine that may block go through the group's machineQueue,
+// which runs them in order on a separate pool.
+//
+// Time, randomness and goroutines come from a scheduler, so the same code runs in
+// a deterministic simulation. For that reason Raft is never ticked on a follower:
+// election.go owns the election timer.
+//
+// # Invariants
+//
+//   - A message that depends on a log write is sent after that write is durable.
+//   - A replica ID is created once. A replica that lost state never votes again
+//     under its ID, and only a createRequest or BootstrapGroups creates a replica.
+//   - A replica on a possibly old disk is unproven until recovery.go clears it.
+//   - A voter's data is deleted only after its removal is committed.
+//   - A leader proposes no data while a configuration change is uncommitted, so
+//     every data entry is committed under the last configuration before it.
+//   - The log is truncated only up to the state machine's durable index.
+package multiraft

@@ -1,0 +1,171 @@
+package multiraft
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// leaseTicks is the silence after which a follower votes for another candidate.
+	leaseTicks = 10
+	// electionTimeoutTicks is the silence after which the first-ranked follower campaigns.
+	electionTimeoutTicks = 13
+	// busyLeaderTimeoutTicks replaces it while the leader's node is heard in other groups.
+	busyLeaderTimeoutTicks = 2 * ticksPerSecond
+	// rankDelayTicks separates the followers' campaigns, so that votes do not split.
+	rankDelayTicks = 3
+	// preVoteRetryTicks is the least delay between pre-votes. They change no state,
+	// so they need no backoff.
+	preVoteRetryTicks = 4
+	// voteTimeoutTicks doubles with each term that ends without a leader, up to
+	// maxVoteDoublings times, so that an election eventually outlasts a slow fsync.
+	voteTimeoutTicks = 8
+	maxVoteDoublings = 3
+	// reluctanceTicks delays the campaign of a replica that would be a poor leader.
+	reluctanceTicks = ticksPerSecond
+	// bootstrapTimeoutTicks leaves the first election to the preferred leader.
+	bootstrapTimeoutTicks = 3 * ticksPerSecond
+)
+
+// electionState is the election timer of a replica that is not the leader.
+type electionState struct {
+	// silentTicks counts from the latest message of a leader.
+	silentTicks int64
+	// The replica campaigns when electionTicks reaches campaignTicks.
+	electionTicks, campaignTicks int64
+	// lastLeader is the latest known leader, which does not count for the rank.
+	lastLeader      ReplicaID
+	leaderlessTerms int
+	isBootstrapping bool
+}
+
+func (r *replica) getDesiredNodes() []NodeID {
+	if nodes, found := r.worker.desiredNodes[r.slot.id]; found {
+		return nodes
+	}
+	return r.configuration.desiredNodes
+}
+
+// listVotersByPreference returns the voters in the order of the desired nodes, then the others.
+func (r *replica) listVotersByPreference() []ReplicaID {
+	desired := r.getDesiredNodes()
+	getRank := func(id ReplicaID) int {
+		if index := slices.Index(desired, id.GetNodeID()); index >= 0 {
+			return index
+		}
+		return len(desired)
+	}
+	return slices.SortedStableFunc(slices.Values(r.configuration.voters), func(a, b ReplicaID) int { return getRank(a) - getRank(b) })
+}
+
+// setElectionTimer schedules a campaign after baseTicks plus this replica's delay.
+func (r *replica) setElectionTimer(baseTicks int64) {
+	voters := slices.DeleteFunc(r.listVotersByPreference(), func(id ReplicaID) bool { return id == r.lastLeader && id != r.id })
+	r.electionTicks, r.campaignTicks = 0, baseTicks
+	if rank := int64(slices.Index(voters, r.id)); rank > 0 {
+		r.campaignTicks += rank*rankDelayTicks + r.worker.random.Int64N(2)
+	}
+}
+
+func (r *replica) startElectionTimer() {
+	isBootstrapping := r.isBootstrapping
+	r.isBootstrapping = false
+	switch {
+	case r.node == nil:
+	case len(r.configuration.voters) == 1, isBootstrapping && r.configuration.voters[0] == r.id:
+		r.campaign()
+	case isBootstrapping:
+		r.setElectionTimer(bootstrapTimeoutTicks)
+	default:
+		r.setElectionTimer(electionTimeoutTicks)
+	}
+}
+
+// restartElectionTimer runs after a change of term or leader.
+func (r *replica) restartElectionTimer(previousTerm uint64, previousLeader ReplicaID) {
+	switch {
+	case r.leader != 0:
+		r.lastLeader, r.leaderlessTerms, r.silentTicks = r.leader, 0, 0
+		r.setElectionTimer(electionTimeoutTicks)
+	case previousLeader == r.id && (r.term == previousTerm || r.vote == 0):
+		// Deposed with no successor in sight, for example by a recovering replica's term.
+		r.electionTicks, r.campaignTicks = 0, 1
+	case r.term != previousTerm:
+		timeout := int64(voteTimeoutTicks) << min(r.leaderlessTerms, maxVoteDoublings)
+		r.setElectionTimer(timeout + r.worker.random.Int64N(timeout/2))
+		r.leaderlessTerms++
+	}
+}
+
+func (r *replica) tickElection() {
+	w := r.worker
+	// An election cannot finish before this replica's vote is durable.
+	if r.node == nil || r.leader == 0 && r.lastWrite != nil {
+		return
+	}
+	r.electionTicks++
+	timeout := r.campaignTicks
+	if r.electionTicks >= timeout && (!r.hasOpenMachine() || w.avoidsLeadership()) {
+		timeout += reluctanceTicks
+	}
+	if r.electionTicks >= timeout && !r.isLeaderAlive() && !w.isDiskStalled() {
+		r.campaign()
+	}
+}
+
+// isLeaderAlive reports whether the leader deserves more time: it was heard within
+// the lease, or its node is heard and the group's own messages are merely late.
+func (r *replica) isLeaderAlive() bool {
+	if r.leader == 0 {
+		return false
+	}
+	nodeSilence := r.worker.now - r.worker.host.getLastHeard(r.leader.GetNodeID())
+	return r.silentTicks < leaseTicks ||
+		r.silentTicks < busyLeaderTimeoutTicks && nodeSilence < leaseTicks*timestamp(tickInterval)
+}
+
+// campaign is allowed even without a state machine. A damaged replica may hold the
+// only log that can win; as the leader it replicates that log and then yields.
+func (r *replica) campaign() {
+	r.electionTicks, r.campaignTicks = 0, preVoteRetryTicks+r.worker.random.Int64N(preVoteRetryTicks)
+	if r.proof != proofComplete || !r.configuration.isVoter(r.id) {
+		return
+	}
+	_ = r.node.Campaign()
+	r.markDirty()
+}
+
+// forgetLeader ends the lease of a leader that is known to lead no longer, and
+// campaigns after delayTicks plus this replica's rank.
+func (r *replica) forgetLeader(delayTicks int64) {
+	_ = r.node.ForgetLeader()
+	r.handleReady()
+	r.setElectionTimer(delayTicks)
+	if r.node != nil && r.campaignTicks == 0 && r.hasOpenMachine() && !r.worker.avoidsLeadership() {
+		r.campaign()
+	}
+}
+
+// prepareVote reports whether Raft may see a vote request. It also ends the lease,
+// which Raft cannot do because followers are not ticked.
+func (r *replica) prepareVote(from ReplicaID, m *pb.Message) bool {
+	if r.leadership == nil && r.leader != 0 && m.GetTerm() > r.term {
+		if from == r.leader {
+			r.forgetLeader(voteTimeoutTicks)
+		} else if r.silentTicks >= leaseTicks {
+			r.forgetLeader(rankDelayTicks)
+		}
+	}
+	return r.node != nil && r.canVoteFor(entryID{m.GetLogTerm(), m.GetIndex()})
+}
+
+func (r *replica) handleUnreachableNode(node NodeID, isGone bool) {
+	if r.leadership != nil {
+		if id := r.configuration.findReplica(node); id != 0 && id != r.id {
+			r.node.ReportUnreachable(uint64(id))
+		}
+	} else if isGone && r.node != nil && r.leader.GetNodeID() == node {
+		r.forgetLeader(0)
+	}
+}

@@ -1,0 +1,128 @@
+package multiraft
+
+import (
+	"time"
+)
+
+const (
+	// maxCurrentLag is the apply lag up to which a replica counts as caught up. It
+	// includes the interval between two heartbeats.
+	maxCurrentLag = 500 * time.Millisecond
+	// A replica without a leader asks its peers at this interval whether it has been removed.
+	orphanPollTicks = ticksPerSecond
+	// unclaimedTimeoutTicks is how long a fresh replica waits to be added.
+	unclaimedTimeoutTicks = 10 * ticksPerSecond
+)
+
+// timedIndex pairs a log index with a time.
+type timedIndex struct {
+	index uint64
+	time  timestamp
+}
+
+// indexWaiter finds the latest offered time whose index has been applied. It keeps
+// the oldest unreached offer, so that it advances even if the applied index always
+// trails the newest.
+type indexWaiter struct {
+	oldest, newest timedIndex
+	reachedTime    timestamp
+}
+
+func (w *indexWaiter) offer(offer timedIndex) {
+	if offer.time <= max(w.reachedTime, w.newest.time) {
+		return
+	}
+	if w.newest = offer; w.oldest.time == 0 {
+		w.oldest = offer
+	}
+}
+
+func (w *indexWaiter) advance(appliedIndex uint64) timestamp {
+	switch {
+	case w.oldest.time == 0:
+	case w.newest.index <= appliedIndex:
+		w.reachedTime, w.oldest = w.newest.time, timedIndex{}
+	case w.oldest.index <= appliedIndex:
+		w.reachedTime, w.oldest = w.oldest.time, w.newest
+	}
+	return w.reachedTime
+}
+
+// followerState is what a replica knows from heartbeats, its own included.
+type followerState struct {
+	// confirmation yields Status.ConfirmedAt.
+	confirmation indexWaiter
+	// lag yields the arrival time of the latest heartbeat whose commit index is applied.
+	lag indexWaiter
+	// matchedIndex and pinnedIndex are the leader's; see heartbeat. Followers keep
+	// the same entries as the leader, so that a new leader can still send them.
+	matchedIndex, pinnedIndex uint64
+}
+
+func (r *replica) updateConfirmation() {
+	if r.hasOpenMachine() {
+		appliedIndex := r.group.appliedIndex.Load()
+		r.group.confirmedAt.Store(int64(r.confirmation.advance(appliedIndex)))
+		r.lag.advance(appliedIndex)
+	}
+}
+
+func (r *replica) tickFollower() {
+	r.silentTicks++
+	switch {
+	case r.silentTicks >= unclaimedTimeoutTicks && !r.configuration.isMember(r.id):
+		// Promotion requires a durable configuration that has the replica, so this one is no voter.
+		r.remove()
+		return
+	case r.proof == proofPolling:
+		r.tickRecovery()
+	case r.silentTicks%orphanPollTicks == 0:
+		r.pollPeers(0)
+	}
+	r.tickElection()
+}
+
+func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
+	w := r.worker
+	if r.proof == proofPolling {
+		// The sender may be unknown to an old configuration.
+		r.silentTicks = 0
+		r.send(from, &poll{r.recovery.nonce})
+		return
+	}
+	// Raft's heartbeat precedes this one, and may have brought the term.
+	if m.term > r.term {
+		r.handleReady()
+	}
+	if r.node == nil || m.term != r.term {
+		return
+	}
+	r.matchedIndex, r.pinnedIndex = m.matchedIndex, m.pinnedIndex
+	r.lag.offer(timedIndex{m.commitIndex, w.now})
+	// The range check excludes a time from this node's previous process.
+	if int64(m.confirmedAt) >= w.host.startTime.UnixNano() && m.confirmedAt <= w.now {
+		r.confirmation.offer(timedIndex{m.commitIndex, m.confirmedAt})
+	}
+	r.updateConfirmation()
+	r.checkDigest(m.majorityDigest)
+	r.send(from, &heartbeatReply{
+		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags(),
+		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex),
+	})
+}
+
+func (r *replica) getFlags() replicaFlags {
+	var flags replicaFlags
+	switch {
+	case r.damage != nil:
+		flags = flagDamaged
+	case r.machineState == machineRestoring:
+		flags = flagRestoring
+	case r.proof == proofComplete && r.hasOpenMachine() && r.worker.now-r.lag.reachedTime <= timestamp(maxCurrentLag):
+		flags = flagCurrent
+	}
+	if r.worker.avoidsLeadership() {
+		flags |= flagAvoidsLeadership
+	}
+	return flags
+}

@@ -1,0 +1,129 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Group is the handle of one local replica. It is safe for concurrent use. A
+// replica that is removed or rebuilt leaves its handle not serving for good.
+type Group struct {
+	id     GroupID
+	worker *worker
+	// replica may be dereferenced only by the worker.
+	replica *replica
+
+	status        atomic.Pointer[Status]
+	configuration atomic.Pointer[configuration]
+	caughtUpNodes atomic.Pointer[[]NodeID]
+	confirmedAt   atomic.Int64
+	appliedIndex  atomic.Uint64
+	// isWoken is true from Wake until just before the next TakeProposal.
+	isWoken   atomic.Bool
+	isDamaged atomic.Bool
+
+	readMutex    sync.Mutex
+	waitingReads []func(error)
+	isClosed     bool
+}
+
+// GetID returns the group's ID.
+func (g *Group) GetID() GroupID { return g.id }
+
+// Wake reports that the machine has something to propose. It is cheap and never blocks.
+func (g *Group) Wake() {
+	if !g.isWoken.Load() && !g.isWoken.Swap(true) {
+		g.worker.postProposer(g.replica)
+	}
+}
+
+// ReadIndex calls done exactly once. With nil, this replica has applied everything
+// that was committed before the call, and done is serialised with Apply. With
+// ErrNoLeader or ErrClosed, done may run on any goroutine, the caller's included.
+// done must not block. Concurrent reads share one confirmation.
+func (g *Group) ReadIndex(done func(error)) {
+	g.readMutex.Lock()
+	if g.isClosed {
+		g.readMutex.Unlock()
+		done(ErrClosed)
+		return
+	}
+	g.waitingReads = append(g.waitingReads, done)
+	isFirst := len(g.waitingReads) == 1
+	g.readMutex.Unlock()
+	if isFirst {
+		g.worker.post(g.replica.startReads)
+	}
+}
+
+// takeReads returns the waiting reads; with isFinal, later ones are refused.
+func (g *Group) takeReads(isFinal bool) []func(error) {
+	g.readMutex.Lock()
+	defer g.readMutex.Unlock()
+	reads := g.waitingReads
+	g.waitingReads, g.isClosed = nil, g.isClosed || isFinal
+	return reads
+}
+
+// GetStatus describes the replica. It takes no lock.
+func (g *Group) GetStatus() Status {
+	status := *g.status.Load()
+	if confirmedAt := g.confirmedAt.Load(); confirmedAt != 0 {
+		status.ConfirmedAt = g.worker.host.convertTimestamp(timestamp(confirmedAt))
+	}
+	status.AppliedIndex = g.appliedIndex.Load()
+	if status.Serving && g.isDamaged.Load() {
+		status.Serving, status.IsLeader, status.StalledReason = false, false, ErrDamaged.Error()
+	}
+	return status
+}
+
+// GetMembers returns the latest configuration that this replica knows to be committed.
+func (g *Group) GetMembers() Members {
+	configuration := g.configuration.Load()
+	members := Members{Voters: listNodes(configuration.voters), Learners: listNodes(configuration.learners)}
+	if caughtUp := g.caughtUpNodes.Load(); caughtUp != nil {
+		members.CaughtUp = slices.Clone(*caughtUp)
+	}
+	return members
+}
+
+// ReportDamage stops the replica from serving at once, and has it rebuilt. It never blocks.
+func (g *Group) ReportDamage(err error) {
+	if !g.isDamaged.Swap(true) {
+		g.worker.post(func() { g.replica.markDamaged(err) })
+	}
+}
+
+func (r *replica) publishStatus() {
+	reason := r.getStalledReason()
+	r.isServing = reason == ""
+	r.group.status.Store(&Status{
+		IsLeader: r.leadership != nil && r.isServing, Leader: r.leader.GetNodeID(), Term: r.term,
+		Serving: r.isServing, StalledReason: reason,
+	})
+}
+
+func (r *replica) getStalledReason() string {
+	switch {
+	case r.isClosed:
+		return ErrClosed.Error()
+	case r.proof == proofPolling:
+		return fmt.Sprintf("the disk may be old: waiting for the replicas on nodes %v to report their logs",
+			listNodes(r.listMissingAnswers()))
+	case r.damage != nil:
+		return fmt.Sprintf("waiting for a leader to rebuild this damaged replica: %v", r.damage)
+	case r.proof == proofCatchingUp:
+		return fmt.Sprintf("the disk may be old: waiting for a leader to replicate entry %d of term %d",
+			r.requiredEntry.index, r.requiredEntry.term)
+	case r.machineState == machineRestoring:
+		return "receiving a snapshot"
+	case r.machineState != machineOpen:
+		return "opening the state machine"
+	case !r.configuration.isVoter(r.id):
+		return "new replica: waiting to catch up and be promoted by the leader"
+	}
+	return ""
+}

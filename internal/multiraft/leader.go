@@ -1,0 +1,282 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	heartbeatIntervalTicks = 2
+	// checkQuorumHeartbeats is the period within which a leader must hear a quorum.
+	checkQuorumHeartbeats = 10
+	// liveTimeoutTicks is the silence after which a leader treats a peer as down.
+	liveTimeoutTicks = ticksPerSecond / 2
+)
+
+// leadership is a replica's state for one term as the leader.
+type leadership struct {
+	term uint64
+	// firstIndex is that of the term's first entry.
+	firstIndex uint64
+	// isActive is true from queueing SetLeader(true) until queueing SetLeader(false).
+	isActive bool
+	// isAcceptingProposals is true while isActive, once SetLeader(true) has returned.
+	isAcceptingProposals bool
+	peers                []*peer
+
+	// proposals is in order of index; the first dispatchedCount are in the machine queue.
+	proposals          []pendingProposal
+	dispatchedCount    int
+	unappliedBytes     int
+	isProposalDeferred bool
+	// wakeAt is the time that the machine asked for, or 0.
+	wakeAt timestamp
+
+	// isProbing means that the next Ready may hold an empty append that looks for a gap.
+	isProbing bool
+	// hasUnsentCommit means that an append carrying only the commit index was skipped.
+	hasUnsentCommit bool
+
+	transferTarget                         ReplicaID
+	transferTimeoutTick, transferRetryTick int64
+	nextCreateTick, heartbeatTick          int64
+	audit                                  audit
+}
+
+// peer is a leader's view of another member.
+type peer struct {
+	id            ReplicaID
+	matchIndex    uint64
+	isReplicating bool
+	// lastAppendIndex is the index before the entries that were sent last.
+	lastAppendIndex uint64
+
+	// reply is the latest, and arrived at replyTick; replyTick starts at the peer's addition.
+	reply     heartbeatReply
+	replyTick int64
+	isAbsent  bool
+	// isCaughtUp has been true since caughtUpTick.
+	isCaughtUp   bool
+	caughtUpTick int64
+
+	// The peer's clock read unconfirmedAt before this node's read unconfirmedSince.
+	// Once a quorum has confirmed the leadership at the latter, it becomes confirmedAt.
+	unconfirmedAt, unconfirmedSince, confirmedAt timestamp
+
+	// uncheckedDigest waits for the leader to apply its index.
+	uncheckedDigest, auditedDigest, majorityDigest indexedDigest
+
+	isReceivingSnapshot bool
+	snapshotRetryTick   int64
+	// pinnedIndex, unless 0, is the first entry that the peer needs after its snapshot.
+	pinnedIndex uint64
+}
+
+func (r *replica) isPeerLive(p *peer) bool {
+	return p.reply.term != 0 && !p.isAbsent && r.worker.tickCount-p.replyTick <= liveTimeoutTicks
+}
+
+// findPeer returns nil unless this replica is the leader and id another member.
+func (r *replica) findPeer(id ReplicaID) *peer {
+	if r.leadership != nil {
+		for _, p := range r.leadership.peers {
+			if p.id == id {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replica) beginLeadership() {
+	r.leadership = &leadership{term: r.term, firstIndex: r.lastEntry.index}
+	r.worker.host.counters.elections.Add(1)
+	r.logger.Debug("became the leader", "term", r.term)
+	r.updatePeers()
+}
+
+func (r *replica) endLeadership() {
+	r.deactivateLeader()
+	r.leadership = nil
+	r.group.caughtUpNodes.Store(nil)
+}
+
+// activateLeaderIfApplied queues SetLeader(true) behind the term's first entry.
+func (r *replica) activateLeaderIfApplied() {
+	l := r.leadership
+	if l == nil || l.isActive || r.machineIndex < l.firstIndex {
+		return
+	}
+	l.isActive = true
+	handle := r.machine
+	r.slot.queue.push(func() {
+		handle.setLeader(!handle.isFailed)
+		r.worker.post(func() {
+			if l.isAcceptingProposals = l.isActive; l.isActive {
+				r.group.Wake()
+				r.sendHeartbeats()
+				r.retryReads()
+			}
+		})
+	})
+}
+
+func (r *replica) deactivateLeader() {
+	l := r.leadership
+	if l == nil || !l.isActive {
+		return
+	}
+	if l.isProposalDeferred {
+		r.group.isWoken.Store(false)
+	}
+	l.isActive, l.isAcceptingProposals, l.isProposalDeferred = false, false, false
+	handle := r.machine
+	r.slot.queue.push(func() { handle.setLeader(false) })
+}
+
+// updatePeers follows a change of configuration, and tells removed replicas about it.
+func (r *replica) updatePeers() {
+	l := r.leadership
+	l.peers = slices.DeleteFunc(l.peers, func(p *peer) bool {
+		if r.configuration.isMember(p.id) {
+			return false
+		}
+		r.send(p.id, &pollReply{configuration: r.configuration})
+		return true
+	})
+	for _, id := range r.configuration.listMembers() {
+		if id != r.id && r.findPeer(id) == nil {
+			l.peers = append(l.peers, &peer{id: id, replyTick: r.worker.tickCount})
+		}
+	}
+	r.publishCaughtUpNodes()
+}
+
+func (r *replica) publishCaughtUpNodes() {
+	nodes := []NodeID{r.id.GetNodeID()}
+	for _, p := range r.leadership.peers {
+		if p.isCaughtUp && r.configuration.isVoter(p.id) {
+			nodes = append(nodes, p.id.GetNodeID())
+		}
+	}
+	slices.Sort(nodes)
+	r.group.caughtUpNodes.Store(&nodes)
+}
+
+// sendAppend sends a MsgApp, unless it only costs CPU.
+func (r *replica) sendAppend(m *pb.Message) {
+	l, p := r.leadership, r.findPeer(ReplicaID(m.GetTo()))
+	switch {
+	case p == nil:
+	case len(m.Entries) == 0:
+		// The message carries only the commit index. On a busy group or node the next
+		// append does so too, and otherwise the next tick.
+		if !l.isProbing && (r.lastEntry.index > r.commitIndex || r.worker.now < r.worker.batchingUntil) {
+			l.hasUnsentCommit = true
+			return
+		}
+	case m.GetIndex() == p.lastAppendIndex && m.GetIndex() != 0:
+		// Raft repeats a probe with every heartbeat, which would flood a slow link.
+		if r.readProgress(); !p.isReplicating {
+			m.Entries = nil
+		}
+	default:
+		p.lastAppendIndex = m.GetIndex()
+	}
+	r.sendRaftMessage(m)
+}
+
+func (r *replica) readProgress() {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p := r.findPeer(ReplicaID(id)); p != nil {
+			p.matchIndex, p.isReplicating = progress.Match, progress.State == tracker.StateReplicate
+		}
+	})
+}
+
+func (r *replica) tickLeader() {
+	l := r.leadership
+	hasUnsentCommit := l.hasUnsentCommit
+	l.hasUnsentCommit = false
+	// The phase comes from the clock, so that all workers' heartbeats share packets.
+	if r.worker.now/timestamp(tickInterval)%heartbeatIntervalTicks != 0 && r.worker.tickCount-l.heartbeatTick < heartbeatIntervalTicks {
+		if hasUnsentCommit {
+			r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+		}
+		return
+	}
+	l.heartbeatTick = r.worker.tickCount
+	r.node.Tick()
+	if r.handleReady(); r.leadership != l {
+		return
+	}
+	r.readProgress()
+	r.updateCaughtUpPeers()
+	r.updateRetention()
+	r.auditDigests()
+	r.sendHeartbeats()
+	r.reconcile()
+}
+
+func (r *replica) updateCaughtUpPeers() {
+	for _, p := range r.leadership.peers {
+		isCaughtUp := r.isPeerLive(p) && p.isReplicating && p.reply.flags&flagCurrent != 0
+		if isCaughtUp != p.isCaughtUp {
+			p.isCaughtUp, p.caughtUpTick = isCaughtUp, r.worker.tickCount
+			r.publishCaughtUpNodes()
+		}
+	}
+}
+
+func (r *replica) sendHeartbeats() {
+	l := r.leadership
+	r.confirmLeadership()
+	for _, p := range l.peers {
+		r.send(p.id, &heartbeat{
+			term: l.term, sentAt: r.worker.now, commitIndex: max(r.commitIndex, l.firstIndex), confirmedAt: p.confirmedAt,
+			matchedIndex: r.matchedIndex, pinnedIndex: r.pinnedIndex, auditIndex: l.audit.own.index, majorityDigest: p.majorityDigest,
+		})
+	}
+}
+
+func (r *replica) handleHeartbeatReply(from ReplicaID, reply *heartbeatReply) {
+	p := r.findPeer(from)
+	if p == nil || reply.term != r.leadership.term || reply.heartbeatSentAt < p.reply.heartbeatSentAt {
+		return
+	}
+	p.reply, p.replyTick = *reply, r.worker.tickCount
+	r.recordDigest(p, reply.digest)
+	r.confirmLeadership()
+	if p.unconfirmedAt == 0 {
+		p.unconfirmedAt, p.unconfirmedSince = reply.sentAt, r.worker.now
+	}
+}
+
+// confirmLeadership finds the latest time at which a quorum still followed this
+// leader. No later term had committed anything by then, so the commit index covers
+// all that was committed. No clocks are compared, and a delayed message only makes
+// the result older.
+func (r *replica) confirmLeadership() {
+	l := r.leadership
+	if r.commitIndex < l.firstIndex {
+		return
+	}
+	times := append(make([]timestamp, 0, 8), r.worker.now)
+	for _, p := range l.peers {
+		if r.configuration.isVoter(p.id) {
+			times = append(times, p.reply.heartbeatSentAt)
+		}
+	}
+	slices.Sort(times)
+	quorumTime := times[len(times)-getQuorumSize(len(times))]
+	for _, p := range l.peers {
+		if p.unconfirmedAt != 0 && p.unconfirmedSince <= quorumTime {
+			p.confirmedAt, p.unconfirmedAt = p.unconfirmedAt, 0
+		}
+	}
+	r.confirmation.offer(timedIndex{r.commitIndex, quorumTime})
+	r.updateConfirmation()
+}

@@ -1,0 +1,270 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// machineQueue runs one group's state machine calls in order, off the worker.
+// Raft bounds the entries in it by maxApplyingBytes.
+type machineQueue struct {
+	scheduler scheduler
+
+	mutex       sync.Mutex
+	tasks       []func()
+	hasLongTask bool
+	isScheduled bool
+}
+
+func (q *machineQueue) push(task func()) { q.pushTask(task, false) }
+
+// pushLong queues a task that may wait for long, so it must not occupy the apply pool.
+func (q *machineQueue) pushLong(task func()) { q.pushTask(task, true) }
+
+func (q *machineQueue) pushTask(task func(), isLong bool) {
+	q.mutex.Lock()
+	q.tasks, q.hasLongTask = append(q.tasks, task), q.hasLongTask || isLong
+	wasScheduled := q.isScheduled
+	q.isScheduled = true
+	q.mutex.Unlock()
+	if !wasScheduled {
+		q.scheduler.runQueue(q)
+	}
+}
+
+func (q *machineQueue) takeTasks() (tasks []func(), isLong bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	tasks, isLong = q.tasks, q.hasLongTask
+	q.tasks, q.hasLongTask = nil, false
+	return tasks, isLong
+}
+
+// runTasks runs the result of takeTasks. Tasks that arrive meanwhile wait behind other groups.
+func (q *machineQueue) runTasks(tasks []func()) {
+	for _, task := range tasks {
+		task()
+	}
+	q.mutex.Lock()
+	hasMore := len(q.tasks) > 0
+	q.isScheduled = hasMore
+	q.mutex.Unlock()
+	if hasMore {
+		q.scheduler.runQueue(q)
+	}
+}
+
+type machineState uint8
+
+const (
+	machineOpening machineState = iota
+	machineOpen
+	// In the remaining states the replica still votes and stores entries, since its
+	// log is intact, but applies nothing.
+	machineRestoring
+	machineDamaged
+)
+
+// machineHandle is one opening of a state machine.
+type machineHandle struct {
+	// StateMachine is set by the queue. The worker uses it only in state machineOpen.
+	StateMachine
+	// These belong to the queue. isFailed is set after Apply has returned an error.
+	isFailed, isLeader bool
+	// closing is done before Close, which then waits on snapshotMutex for WriteSnapshot calls.
+	closing       context.Context
+	beginClosing  context.CancelFunc
+	snapshotMutex sync.RWMutex
+}
+
+func (h *machineHandle) setLeader(isLeader bool) {
+	if h.isLeader != isLeader {
+		h.isLeader = isLeader
+		h.SetLeader(isLeader)
+	}
+}
+
+// applyState is the part of a replica that concerns its state machine.
+type applyState struct {
+	machine      *machineHandle
+	machineState machineState
+	damage       error
+	// snapshotBody is the incoming snapshot in state machineRestoring.
+	snapshotBody io.Closer
+	// machineIndex is the machine's index once its queue has drained.
+	machineIndex uint64
+	// appliedIndex is the index that Raft knows to be applied.
+	appliedIndex uint64
+}
+
+// openMachine calls onFinished after the attempt, unless the host fails.
+func (r *replica) openMachine(onFinished func()) {
+	if r.isClosed {
+		onFinished()
+		return
+	}
+	if r.damage != nil {
+		r.machineState = machineDamaged
+		r.startNodeIfPossible()
+		onFinished()
+		return
+	}
+	host, handle := r.worker.host, &machineHandle{}
+	handle.closing, handle.beginClosing = context.WithCancel(context.Background())
+	r.machine = handle
+	r.slot.queue.push(func() {
+		machine, err := host.config.Machines.Open(r.group)
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			host.fail(fmt.Errorf("group %d: open state machine: %w", r.slot.id, err))
+			return
+		}
+		if err == nil {
+			handle.StateMachine = machine
+		}
+		r.worker.post(func() {
+			if r.machine == handle {
+				r.finishOpening(err)
+			}
+			onFinished()
+		})
+	})
+}
+
+func (r *replica) finishOpening(err error) {
+	r.machineState = machineOpen
+	if err == nil {
+		r.machineIndex = r.machine.GetDurableIndex()
+		if base := r.getBaseIndex(); r.machineIndex < base || r.machineIndex > r.lastEntry.index {
+			err = fmt.Errorf("durable index %d is outside the log [%d, %d]", r.machineIndex, base, r.lastEntry.index)
+		}
+	}
+	if err != nil || r.damage != nil {
+		r.markDamaged(err)
+		return
+	}
+	r.group.appliedIndex.Store(r.machineIndex)
+	r.publishStatus()
+	r.startNodeIfPossible()
+}
+
+func (r *replica) closeMachine() {
+	if r.snapshotBody != nil {
+		_ = r.snapshotBody.Close()
+	}
+	handle := r.machine
+	if handle == nil {
+		return
+	}
+	r.deactivateLeader()
+	r.machine = nil
+	r.group.confirmedAt.Store(0)
+	r.confirmation, r.lag = indexWaiter{}, indexWaiter{}
+	handle.beginClosing()
+	r.slot.queue.pushLong(func() {
+		handle.snapshotMutex.Lock()
+		defer handle.snapshotMutex.Unlock()
+		if handle.StateMachine == nil {
+			return
+		}
+		if err := handle.Close(); err != nil {
+			r.logger.Warn("closing the state machine failed", "error", err)
+		}
+	})
+}
+
+// markDamaged gives up the state machine. Its files stay until a leader has
+// removed the replica, because they may be the last copy.
+func (r *replica) markDamaged(err error) {
+	if r.isClosed {
+		return
+	}
+	if r.damage == nil {
+		r.damage = cmp.Or(err, ErrDamaged)
+		r.worker.host.counters.damaged.Add(1)
+		r.logger.Error("replica is damaged and stops serving", "error", err)
+	}
+	// In the other states, the opening or restore in progress ends up here again.
+	if r.machineState == machineOpen {
+		r.machineState = machineDamaged
+		r.closeMachine()
+	}
+	r.publishStatus()
+	r.failReads(ErrNoLeader)
+	r.startNodeIfPossible()
+}
+
+func (r *replica) hasOpenMachine() bool { return r.machineState == machineOpen && r.machine != nil }
+
+func (r *replica) requestFlush() {
+	if handle := r.machine; r.hasOpenMachine() {
+		r.slot.queue.push(func() {
+			if !handle.isFailed {
+				handle.RequestFlush()
+			}
+		})
+	}
+}
+
+// applyEntries queues the entries of a MsgStorageApply.
+func (r *replica) applyEntries(m *pb.Message) {
+	generation := r.nodeGeneration
+	finish := func() {
+		if generation == r.nodeGeneration {
+			r.finishApply(m)
+		}
+	}
+	if !r.hasOpenMachine() {
+		finish()
+		return
+	}
+	entries := make([]Entry, 0, len(m.Entries))
+	for _, entry := range m.Entries {
+		if entry.GetIndex() <= r.machineIndex {
+			continue
+		}
+		converted := Entry{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		if entry.GetType() == pb.EntryNormal && len(entry.Data) > 0 {
+			converted.Data, converted.Context = entry.Data, r.takeProposalContext(entry)
+		}
+		entries, r.machineIndex = append(entries, converted), entry.GetIndex()
+	}
+	handle := r.machine
+	r.slot.queue.push(func() {
+		if len(entries) > 0 && !handle.isFailed {
+			r.callApply(handle, entries)
+		}
+		r.worker.post(finish)
+	})
+	r.activateLeaderIfApplied()
+	r.releaseReads()
+}
+
+// callApply runs on the machine queue.
+func (r *replica) callApply(handle *machineHandle, entries []Entry) {
+	firstIndex, lastIndex := entries[0].Index, entries[len(entries)-1].Index
+	err := handle.Apply(entries)
+	if err == nil {
+		r.group.appliedIndex.Store(lastIndex)
+		return
+	}
+	handle.isFailed = true
+	err = fmt.Errorf("group %d: apply entries [%d, %d]: %w", r.slot.id, firstIndex, lastIndex, err)
+	if errors.Is(err, ErrDamaged) {
+		r.group.ReportDamage(err)
+	} else {
+		r.worker.host.fail(err)
+	}
+}
+
+func (r *replica) finishApply(m *pb.Message) {
+	r.appliedIndex = m.Entries[len(m.Entries)-1].GetIndex()
+	r.deliverResponses(m.Responses)
+	r.updateConfirmation()
+	r.releaseProposals()
+}

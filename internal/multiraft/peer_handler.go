@@ -1,0 +1,77 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"github.com/fourwinds-freight/rootdiff/internal/transport"
+)
+
+// peerHandler passes what the transport receives to the workers.
+type peerHandler struct{ *Host }
+
+func (h peerHandler) HandleMessages(from NodeID, packets [][]byte) {
+	lastHeard, found := h.lastHeard.Load(from)
+	if !found {
+		lastHeard, _ = h.lastHeard.LoadOrStore(from, new(atomic.Int64))
+	}
+	lastHeard.(*atomic.Int64).Store(int64(h.getTimestamp()))
+
+	for _, packet := range packets {
+		messages, err := decodePacket(packet)
+		if err != nil {
+			h.config.Logger.Error("dropping a malformed packet", "peer", from, "error", err)
+			continue
+		}
+		for _, w := range h.workers {
+			w.postMessages(from, messages)
+		}
+	}
+}
+
+// getLastHeard returns the time of the latest packet from node, or 0.
+func (h *Host) getLastHeard(node NodeID) timestamp {
+	if lastHeard, found := h.lastHeard.Load(node); found {
+		return timestamp(lastHeard.(*atomic.Int64).Load())
+	}
+	return 0
+}
+
+func (h peerHandler) HandleCall(context.Context, NodeID, []byte) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// HandleSnapshot copies through a pipe, so that a replica can abort a transfer
+// without waiting for the network.
+func (h peerHandler) HandleSnapshot(ctx context.Context, _ NodeID, header []byte, body io.Reader) ([]byte, error) {
+	reader, writer := io.Pipe()
+	defer context.AfterFunc(h.stopped, func() { _ = reader.Close() })()
+	result := make(chan error, 1)
+	h.receiveSnapshot(header, reader, func(err error) {
+		result <- err
+		_ = reader.Close()
+	})
+	_, err := io.Copy(writer, body)
+	_ = writer.CloseWithError(err)
+	select {
+	case err := <-result:
+		return nil, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-h.stopped.Done():
+		return nil, ErrClosed
+	}
+}
+
+func (h peerHandler) HandlePeerEvent(node NodeID, event transport.PeerEvent) {
+	if event == transport.PeerReachable {
+		return
+	}
+	for _, w := range h.workers {
+		w.post(func() {
+			w.visitReplicas(func(r *replica) { r.handleUnreachableNode(node, event == transport.PeerGone) })
+		})
+	}
+}

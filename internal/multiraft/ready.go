@@ -1,0 +1,132 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// handleReady carries out everything that Raft has asked for.
+func (r *replica) handleReady() {
+	for r.node != nil && r.node.HasReady() {
+		ready := r.node.Ready()
+		r.updateRaftState(&ready)
+		r.saveReady(&ready)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				r.respondWhenDurable(m.Responses)
+			case pb.MsgStorageApply:
+				r.applyEntries(m)
+			case pb.MsgSnap:
+				r.sendSnapshot(ReplicaID(m.GetTo()), m.GetSnapshot().GetMetadata().GetIndex())
+			case pb.MsgApp:
+				r.sendAppend(m)
+			default:
+				r.sendRaftMessage(m)
+			}
+		}
+		if r.leadership != nil {
+			r.leadership.isProbing = false
+		}
+		r.confirmReads(ready.ReadStates)
+		r.finishRecoveryIfCaughtUp()
+		r.applyCommittedConfigurations()
+	}
+}
+
+func (r *replica) updateRaftState(ready *raft.Ready) {
+	previousTerm, previousLeader := r.term, r.leader
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
+	}
+	if count := len(ready.Entries); count > 0 {
+		r.lastEntry = entryID{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
+	}
+	if ready.SoftState != nil {
+		r.leader = ReplicaID(ready.Lead)
+	}
+	if r.term == previousTerm && r.leader == previousLeader {
+		return
+	}
+	r.endLeadership()
+	if r.leader == r.id {
+		r.beginLeadership()
+	}
+	r.restartElectionTimer(previousTerm, previousLeader)
+	r.publishStatus()
+	r.retryReads()
+}
+
+// saveReady writes entries and votes. A new commit index alone is not worth an
+// fsync, but it goes with all entries: a replica that has a configuration entry
+// must know that the one before it is committed.
+func (r *replica) saveReady(ready *raft.Ready) {
+	if !ready.MustSync {
+		return
+	}
+	r.worker.batch.AppendEntries(r.slot.id, ready.Entries)
+	r.saveHardState()
+	if len(ready.Entries) == 0 {
+		return
+	}
+	isChanged := r.dropPendingConfigurations(func(index uint64) bool { return index >= ready.Entries[0].GetIndex() })
+	for _, entry := range ready.Entries {
+		if entry.GetType() != pb.EntryConfChange || entry.GetIndex() <= r.configuration.entry.index {
+			continue
+		}
+		next, err := parseChangeEntry(entry)
+		if err != nil {
+			panic(logReadFailure{fmt.Errorf("group %d: %w", r.slot.id, err)})
+		}
+		r.pendingConfigurations, isChanged = append(r.pendingConfigurations, next), true
+	}
+	if isChanged {
+		r.saveRecord()
+	}
+}
+
+func (r *replica) dropPendingConfigurations(shouldDrop func(index uint64) bool) (isChanged bool) {
+	count := len(r.pendingConfigurations)
+	r.pendingConfigurations = slices.DeleteFunc(r.pendingConfigurations, func(c *configuration) bool {
+		return shouldDrop(c.entry.index)
+	})
+	return len(r.pendingConfigurations) != count
+}
+
+func (r *replica) applyCommittedConfigurations() {
+	for !r.isClosed && len(r.pendingConfigurations) > 0 && r.pendingConfigurations[0].entry.index <= r.commitIndex {
+		r.adoptConfiguration(r.pendingConfigurations[0])
+	}
+}
+
+// adoptConfiguration switches to a committed configuration, from the log or from
+// a peer, if it is newer. A configuration ahead of the log is safe, because a
+// replica that lacks its entry cannot win an election under it.
+func (r *replica) adoptConfiguration(next *configuration) {
+	previous := r.configuration
+	if r.isClosed || next.entry.index <= previous.entry.index {
+		return
+	}
+	r.configuration = next
+	r.group.configuration.Store(next)
+	r.dropPendingConfigurations(func(index uint64) bool { return index <= next.entry.index })
+	if r.leadership != nil {
+		r.updatePeers()
+	}
+	if !next.isMember(r.id) {
+		r.remove()
+		return
+	}
+	if r.node != nil {
+		for _, change := range previous.listChangesTo(next) {
+			r.node.ApplyConfChange(change)
+		}
+		r.markDirty()
+	}
+	r.saveRecord()
+	r.publishStatus()
+	r.resumeProposals()
+}

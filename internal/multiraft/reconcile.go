@@ -1,0 +1,181 @@
+package multiraft
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	createRetryTicks = ticksPerSecond / 2
+	// transferTimeoutTicks bounds the pause in proposals that a failed transfer causes.
+	transferTimeoutTicks = ticksPerSecond / 2
+	// stableTicks is how long the preferred leader must be caught up before it takes over.
+	stableTicks = 2 * ticksPerSecond
+	// transferRetryTicks separates transfers that are not urgent.
+	transferRetryTicks = 10 * ticksPerSecond
+)
+
+// reconcile takes at most one step from the configuration toward the desired nodes.
+func (r *replica) reconcile() {
+	l, w := r.leadership, r.worker
+	if l.transferTarget != 0 {
+		if w.tickCount >= l.transferTimeoutTick {
+			r.node.TransferLeader(uint64(r.id)) // A transfer to itself aborts the one in progress.
+			l.transferTarget = 0
+			r.resumeProposals()
+		}
+		return
+	}
+	if (!r.hasOpenMachine() || w.isDraining() || w.isDiskStalled()) && r.yieldLeadership() {
+		return
+	}
+	if !r.canChangeConfiguration() {
+		return
+	}
+	desired := r.getDesiredNodes()
+	if r.repairMembers(desired) {
+		return
+	}
+	r.requestReplicas(desired)
+	if !r.removeExtraVoter(desired) {
+		r.transferToPreferred(desired)
+	}
+}
+
+func (r *replica) canChangeConfiguration() bool {
+	l := r.leadership
+	return l != nil && l.isAcceptingProposals && l.transferTarget == 0 &&
+		len(r.pendingConfigurations) == 0 && r.appliedIndex >= r.configuration.entry.index
+}
+
+func (r *replica) proposeChange(kind pb.ConfChangeType, id ReplicaID) {
+	r.logger.Debug("changing the configuration", "change", kind.String(), "subject", uint64(id), "node", id.GetNodeID())
+	if err := r.node.ProposeConfChange(r.configuration.newChange(kind, id, r.getDesiredNodes())); err != nil {
+		r.logger.Warn("Raft dropped a configuration change", "error", err)
+	}
+	r.handleReady()
+}
+
+// repairMembers promotes a learner or removes a useless member, and reports whether it did.
+func (r *replica) repairMembers(desired []NodeID) bool {
+	peers := r.leadership.peers
+	isBuilding := slices.ContainsFunc(peers, func(p *peer) bool { return r.configuration.isLearner(p.id) && r.isPeerLive(p) })
+	voterCount := len(r.configuration.voters)
+	hasSpareVoter := voterCount >= len(desired) || voterCount > getQuorumSize(len(desired))
+	for _, p := range peers {
+		isDesired, isDamaged := slices.Contains(desired, p.id.GetNodeID()), p.reply.flags&flagDamaged != 0
+		var shouldRemove bool
+		if r.configuration.isLearner(p.id) {
+			shouldRemove = p.isAbsent || isDamaged || !isDesired
+			if !shouldRemove && p.isCaughtUp && p.reply.configurationIndex >= r.configuration.entry.index {
+				r.proposeChange(pb.ConfChangeAddNode, p.id)
+				return true
+			}
+		} else {
+			// A damaged voter still stores entries, so it stays until it is next to be rebuilt.
+			shouldRemove = (p.isAbsent || isDamaged && isDesired && hasSpareVoter && !isBuilding) && r.hasQuorumWithout(p)
+		}
+		if shouldRemove {
+			r.proposeChange(pb.ConfChangeRemoveNode, p.id)
+			return true
+		}
+	}
+	return false
+}
+
+// hasQuorumWithout reports whether the group would keep committing without a voter.
+func (r *replica) hasQuorumWithout(removed *peer) bool {
+	liveCount := 1
+	for _, p := range r.leadership.peers {
+		if p != removed && r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.isReplicating &&
+			p.matchIndex >= r.configuration.entry.index {
+			liveCount++
+		}
+	}
+	return liveCount >= getQuorumSize(len(r.configuration.voters)-1)
+}
+
+func (r *replica) requestReplicas(desired []NodeID) {
+	l := r.leadership
+	if r.worker.tickCount < l.nextCreateTick {
+		return
+	}
+	for _, node := range desired {
+		if r.configuration.findReplica(node) == 0 {
+			r.send(ReplicaID(node), &createRequest{r.configuration})
+			l.nextCreateTick = r.worker.tickCount + createRetryTicks
+		}
+	}
+}
+
+func (r *replica) handleCreateReply(from ReplicaID, reply *createReply) {
+	r.handleReady()
+	node := from.GetNodeID()
+	if r.canChangeConfiguration() && reply.configurationIndex == r.configuration.entry.index &&
+		r.configuration.findReplica(node) == 0 && slices.Contains(r.getDesiredNodes(), node) {
+		r.leadership.nextCreateTick = 0
+		r.proposeChange(pb.ConfChangeAddLearnerNode, from)
+	}
+}
+
+// removeExtraVoter removes a voter on an undesired node, and reports whether it
+// acted. A working one stays until every desired node has a caught-up voter. The
+// leader never removes itself: it yields, and its successor removes it.
+func (r *replica) removeExtraVoter(desired []NodeID) bool {
+	if len(r.configuration.voters) <= len(desired) {
+		return false
+	}
+	isComplete := !slices.ContainsFunc(desired, func(node NodeID) bool {
+		id := r.configuration.findReplica(node)
+		return id != r.id && (!r.configuration.isVoter(id) || !r.findPeer(id).isCaughtUp)
+	})
+	for _, p := range r.leadership.peers {
+		isUseless := r.worker.tickCount-p.replyTick > stableTicks || p.reply.flags&flagDamaged != 0
+		if r.configuration.isVoter(p.id) && !slices.Contains(desired, p.id.GetNodeID()) &&
+			(isComplete || isUseless) && r.hasQuorumWithout(p) {
+			r.proposeChange(pb.ConfChangeRemoveNode, p.id)
+			return true
+		}
+	}
+	return isComplete && !slices.Contains(desired, r.id.GetNodeID()) &&
+		r.worker.tickCount >= r.leadership.transferRetryTick && r.yieldLeadership()
+}
+
+func (r *replica) canTakeOver(p *peer) bool {
+	return p != nil && p.isCaughtUp && p.reply.flags&flagAvoidsLeadership == 0 && r.configuration.isVoter(p.id) &&
+		p.reply.configurationIndex >= r.configuration.entry.index
+}
+
+func (r *replica) transferToPreferred(desired []NodeID) {
+	l, tick := r.leadership, r.worker.tickCount
+	p := r.findPeer(r.configuration.findReplica(desired[0]))
+	if r.canTakeOver(p) && tick-p.caughtUpTick >= stableTicks && tick >= l.transferRetryTick && r.pinnedIndex == 0 {
+		r.transferLeadership(p.id)
+	}
+}
+
+// yieldLeadership starts a transfer to the most preferred voter that can take over,
+// and reports whether one is in progress.
+func (r *replica) yieldLeadership() bool {
+	if r.leadership.transferTarget != 0 {
+		return true
+	}
+	for _, id := range r.listVotersByPreference() {
+		if r.canTakeOver(r.findPeer(id)) {
+			r.transferLeadership(id)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *replica) transferLeadership(to ReplicaID) {
+	l, tick := r.leadership, r.worker.tickCount
+	l.transferTarget, l.transferTimeoutTick, l.transferRetryTick = to, tick+transferTimeoutTicks, tick+transferRetryTicks
+	// On a follower Raft would forward the request, and the role may have changed in this round.
+	if r.handleReady(); r.leadership == l {
+		r.node.TransferLeader(uint64(to))
+		r.markDirty()
+	}
+}

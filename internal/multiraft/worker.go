@@ -1,0 +1,295 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
+	"github.com/fourwinds-freight/rootdiff/internal/transport"
+)
+
+// Timeouts are counted in ticks that the worker really ran, so a starved or
+// paused process does not blame its peers for the time that it lost.
+const (
+	tickInterval   = 50 * time.Millisecond
+	ticksPerSecond = int64(time.Second / tickInterval)
+
+	// A disk is slow, and the node no candidate for a leadership transfer, from a
+	// write that takes slowDiskTicks until slowDiskMemoryTicks later.
+	slowDiskTicks       = ticksPerSecond / 2
+	slowDiskMemoryTicks = 5 * ticksPerSecond
+	// stalledDiskTicks is the age of a write at which leaders yield.
+	stalledDiskTicks = 3 * ticksPerSecond / 2
+)
+
+const (
+	// maxInboxMessages bounds an inbox; Raft's flow control bounds the messages' bytes.
+	maxInboxMessages = 1 << 16
+	// maxPacketBytes is the size at which a packet is sent before the round ends.
+	maxPacketBytes = 512 << 10
+)
+
+// event is a message if run is nil.
+type event struct {
+	message message
+	run     func()
+}
+
+// pendingWrite is what one replica does once a log batch is durable.
+type pendingWrite struct {
+	replica *replica
+	// responses are Raft's, and valid only for nodeGeneration.
+	responses      []*pb.Message
+	nodeGeneration uint64
+	callbacks      []func()
+	roundNumber    uint64
+}
+
+// packet collects one round's messages for one peer and class.
+type packet struct {
+	to    NodeID
+	class transport.Class
+	data  []byte
+}
+
+// worker is the event loop of a subset of the groups.
+type worker struct {
+	host        *Host
+	wakeSignal  chan struct{}
+	batchWindow atomic.Int64
+
+	inboxMutex sync.Mutex
+	inbox      []event
+	proposers  []*replica
+
+	// The remaining fields belong to the goroutine in runRound.
+	random       *rand.Rand
+	slots        map[GroupID]*groupSlot
+	desiredNodes map[GroupID][]NodeID
+	// replicas is replaced, not modified, on removal, so it may be ranged over meanwhile.
+	replicas   []*replica
+	isShutDown bool
+
+	now, nextTickAt timestamp
+	tickCount       int64
+	roundNumber     uint64
+	spareInbox      []event
+	dirtyReplicas   []*replica
+	packets         []packet
+
+	batch  raftlog.Batch
+	writes []*pendingWrite
+	// writeStartTicks holds the tick at which each batch in flight was appended.
+	writeStartTicks   []int64
+	slowDiskUntilTick int64
+
+	proposalState
+}
+
+func newWorker(host *Host, random *rand.Rand) *worker {
+	return &worker{
+		host: host, random: random, wakeSignal: make(chan struct{}, 1),
+		slots: map[GroupID]*groupSlot{}, desiredNodes: map[GroupID][]NodeID{},
+	}
+}
+
+// post runs a function on the worker, unless the host has stopped by then.
+func (w *worker) post(run func()) {
+	w.inboxMutex.Lock()
+	w.inbox = append(w.inbox, event{run: run})
+	isFirst := len(w.inbox) == 1
+	w.inboxMutex.Unlock()
+	if isFirst {
+		w.host.scheduler.wakeWorker(w)
+	}
+}
+
+// postMessages queues those of a peer's messages that belong to this worker.
+func (w *worker) postMessages(from NodeID, messages []message) {
+	w.inboxMutex.Lock()
+	wasEmpty := len(w.inbox) == 0
+	for _, m := range messages {
+		isAddressed := m.from.GetNodeID() == from && m.to.GetNodeID() == w.host.config.NodeID
+		if isAddressed && w.host.getWorker(m.group) == w && len(w.inbox) < maxInboxMessages {
+			w.inbox = append(w.inbox, event{message: m})
+		}
+	}
+	needsWake := wasEmpty && len(w.inbox) > 0
+	w.inboxMutex.Unlock()
+	if needsWake {
+		w.host.scheduler.wakeWorker(w)
+	}
+}
+
+// runRound does all work that is due. It returns the time of the next round, or 0
+// if only an event can cause work.
+func (w *worker) runRound() (deadline timestamp) {
+	if w.host.stopped.Err() != nil {
+		w.shutDown()
+		return 0
+	}
+	defer func() {
+		// Raft has no way to return a storage error.
+		if cause := recover(); cause != nil {
+			failure, isLogFailure := cause.(logReadFailure)
+			if !isLogFailure {
+				panic(cause)
+			}
+			w.host.fail(failure.err)
+		}
+	}()
+	w.roundNumber++
+	w.handleInbox()
+	w.handleDirtyReplicas()
+	if w.now >= w.nextTickAt {
+		w.tick()
+		w.handleDirtyReplicas()
+	}
+	w.collectProposals()
+	w.handleDirtyReplicas()
+	w.sendPackets()
+	w.appendBatch()
+
+	if len(w.replicas) == 0 {
+		return 0
+	}
+	return min(w.nextTickAt, w.getProposalDeadline())
+}
+
+func (w *worker) handleInbox() {
+	w.inboxMutex.Lock()
+	events := w.inbox
+	w.inbox = w.spareInbox
+	w.inboxMutex.Unlock()
+	w.now = w.host.getTimestamp()
+	for i := range events {
+		if events[i].run != nil {
+			events[i].run()
+		} else {
+			w.routeMessage(events[i].message)
+		}
+	}
+	clear(events)
+	w.spareInbox = events[:0]
+}
+
+func (w *worker) handleDirtyReplicas() {
+	for i := 0; i < len(w.dirtyReplicas); i++ {
+		r := w.dirtyReplicas[i]
+		r.handleReady()
+		r.isDirty = false
+	}
+	clear(w.dirtyReplicas)
+	w.dirtyReplicas = w.dirtyReplicas[:0]
+}
+
+// getNextMultiple returns the first multiple of interval after t. Timestamps follow
+// the wall clock, so all workers and nodes with synchronised clocks share the grid.
+func getNextMultiple(t timestamp, interval time.Duration) timestamp {
+	return t - t%timestamp(interval) + timestamp(interval)
+}
+
+func (w *worker) tick() {
+	w.nextTickAt = getNextMultiple(w.now, tickInterval)
+	w.tickCount++
+	if w.getOldestWriteTicks() >= slowDiskTicks {
+		w.slowDiskUntilTick = w.tickCount + slowDiskMemoryTicks
+	}
+	w.visitReplicas((*replica).tick)
+	if w.tickCount%truncationIntervalTicks == 0 {
+		w.truncateLogs()
+	}
+}
+
+func (w *worker) visitReplicas(visit func(*replica)) {
+	for _, r := range w.replicas {
+		if !r.isClosed {
+			visit(r)
+		}
+	}
+}
+
+func (w *worker) getOldestWriteTicks() int64 {
+	if len(w.writeStartTicks) == 0 {
+		return 0
+	}
+	return w.tickCount - w.writeStartTicks[0]
+}
+
+func (w *worker) isDiskStalled() bool { return w.getOldestWriteTicks() >= stalledDiskTicks }
+func (w *worker) isDraining() bool    { return int64(w.now) < w.host.drainUntil.Load() }
+func (w *worker) avoidsLeadership() bool {
+	return w.isDraining() || w.tickCount < w.slowDiskUntilTick
+}
+
+// send adds a message to this round's packet for its receiver.
+func (w *worker) send(class transport.Class, m message) {
+	to := m.to.GetNodeID()
+	index := slices.IndexFunc(w.packets, func(p packet) bool { return p.to == to && p.class == class })
+	if index < 0 {
+		// Reslicing keeps the buffer of an earlier round.
+		index = len(w.packets)
+		w.packets = slices.Grow(w.packets, 1)[:index+1]
+		w.packets[index].to, w.packets[index].class = to, class
+	}
+	p := &w.packets[index]
+	if p.data = appendMessage(p.data, m); len(p.data) >= maxPacketBytes {
+		w.sendPacket(p)
+	}
+}
+
+func (w *worker) sendPackets() {
+	for i := range w.packets {
+		w.sendPacket(&w.packets[i])
+	}
+	w.packets = w.packets[:0]
+}
+
+// sendPacket ignores a full queue: every message may be lost, and Raft repairs gaps.
+func (w *worker) sendPacket(p *packet) {
+	if len(p.data) > 0 {
+		w.host.config.Transport.Send(p.to, p.class, p.data)
+	}
+	if p.data = p.data[:0]; cap(p.data) > 2*maxPacketBytes {
+		p.data = nil
+	}
+}
+
+func (w *worker) appendBatch() {
+	if w.batch.IsEmpty() && len(w.writes) == 0 {
+		return
+	}
+	writes := w.writes
+	w.writes = make([]*pendingWrite, 0, len(writes))
+	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
+	w.host.appendToLog(&w.batch, func() {
+		w.post(func() {
+			w.writeStartTicks = w.writeStartTicks[1:]
+			for _, write := range writes {
+				write.replica.finishWrite(write)
+			}
+		})
+	})
+}
+
+// shutDown closes every replica, and reports to the host once the machines are closed.
+func (w *worker) shutDown() {
+	if w.isShutDown {
+		return
+	}
+	w.isShutDown = true
+	closing := newCountdown(w.host.openWorkers.Done)
+	w.visitReplicas(func(r *replica) {
+		r.requestFlush()
+		r.close()
+	})
+	for _, slot := range w.slots {
+		slot.queue.push(closing.add())
+	}
+	closing.finish()
+}
