@@ -1,0 +1,158 @@
+package multiraft
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	scheduleCount = flag.Uint64("simulation.schedules", 200, "number of random fault schedules")
+	firstSeed     = flag.Uint64("simulation.seed", 0, "seed of the first schedule")
+)
+
+// faultSchedule injects random faults within the promised limits: at most one node
+// lacks acknowledged data at a time, and no node reboots while a wiped one is being
+// replaced, since that stalls until an operator confirms the disk.
+type faultSchedule struct {
+	*simulator
+	replicaCount int
+	backups      map[NodeID]simulatedDisk
+	// isRepairing is true from a loss of data until the cluster is healthy again.
+	isRepairing, isRepairingWipe bool
+}
+
+func (f *faultSchedule) drawNodes() (nodes []NodeID) {
+	for _, index := range f.random.Perm(len(f.nodes))[:f.replicaCount] {
+		nodes = append(nodes, f.nodes[index].id)
+	}
+	return nodes
+}
+
+func (f *faultSchedule) restartLater(id NodeID) {
+	f.schedule(f.drawDuration(1500*time.Millisecond), func() { f.start(id) })
+}
+
+func (f *faultSchedule) injectFault() {
+	node, groups := f.nodes[f.random.IntN(len(f.nodes))], f.listGroups()
+	group := groups[f.random.IntN(len(groups))]
+	isHealthy := f.isHealthy() && !slices.ContainsFunc(f.nodes, func(n *simulatedNode) bool { return n.process == nil })
+	if isHealthy {
+		f.isRepairing, f.isRepairingWipe = false, false
+	}
+	switch f.random.IntN(16) {
+	case 0, 1:
+		f.kill(node.id)
+		f.restartLater(node.id)
+	case 2:
+		for _, other := range f.nodes {
+			if !f.isRepairingWipe && (other == node || node.id == 1) {
+				f.cutPower(other.id)
+				f.restartLater(other.id)
+			}
+		}
+	case 3:
+		f.isolate(node.id)
+		f.schedule(f.drawDuration(2*time.Second), f.heal)
+	case 4:
+		for range len(f.nodes) {
+			link := f.drawNodes()
+			f.blockedLinks[[2]NodeID{link[0], link[1]}] = true
+		}
+		f.schedule(f.drawDuration(2*time.Second), f.heal)
+	case 5:
+		node.pausedUntil = max(node.pausedUntil, f.now+f.drawDuration(2*time.Second))
+	case 6:
+		node.diskStalledUntil = f.now + f.drawDuration(2500*time.Millisecond)
+	case 7, 8:
+		f.setDesiredNodes(group, f.drawNodes()...)
+	case 9:
+		f.backups[node.id] = f.copyDisk(node.id)
+	case 10, 11:
+		if !f.isRepairing {
+			f.isRepairing = true
+			f.replaceDisk(node.id, f.backups[node.id])
+			f.restartLater(node.id)
+		}
+	case 12:
+		if isHealthy {
+			f.isRepairing, f.isRepairingWipe = true, true
+			f.wipeDisk(node.id)
+			delete(f.backups, node.id)
+			f.backups[node.id] = f.copyDisk(node.id)
+			f.restartLater(node.id)
+		}
+	case 13:
+		if r := f.findReplica(node.id, group); r != nil && !f.isRepairing {
+			f.isRepairing = true
+			r.group.ReportDamage(errors.New("bad checksum"))
+		}
+	case 14:
+		node.machines.afterRestore = func() {
+			f.schedule(f.drawDuration(2*time.Millisecond), func() {
+				f.kill(node.id)
+				f.restartLater(node.id)
+			})
+		}
+	case 15:
+		f.lossRate, f.maxDelay = f.random.Float64()*0.15, f.drawDuration(30*time.Millisecond)
+	}
+}
+
+// runSchedule checks safety during random faults, then liveness after them.
+func runSchedule(t *testing.T, seed uint64) *simulator {
+	f := &faultSchedule{replicaCount: 3, backups: map[NodeID]simulatedDisk{}}
+	if seed%4 == 3 {
+		f.replicaCount = 5
+	}
+	f.simulator = newSimulator(t, seed, f.replicaCount+int(seed%3))
+	if seed%2 == 0 {
+		f.retentionBytes, f.maxLogBytes = 2<<10, 8<<10
+	}
+	f.bootstrap(map[GroupID][]NodeID{0: f.drawNodes(), 1: f.drawNodes()})
+	for _, node := range f.nodes {
+		f.backups[node.id] = f.copyDisk(node.id)
+	}
+
+	stopLoad := f.startLoad(20 * time.Millisecond)
+	for range 20 {
+		f.runFor(f.drawDuration(800 * time.Millisecond))
+		f.injectFault()
+	}
+	f.lossRate, f.maxDelay = 0, time.Millisecond
+	for _, node := range f.nodes {
+		node.machines.afterRestore = nil
+	}
+	f.runFor(2500 * time.Millisecond)
+	f.waitUntilHealthy()
+	stopLoad()
+	f.verifyConvergence()
+	return f.simulator
+}
+
+// TestSimulation runs one subtest per seed. To repeat one with logs:
+//
+//	go test ./internal/multiraft -run TestSimulation$ -simulation.seed 17 -simulation.schedules 1 -simulation.log
+func TestSimulation(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runSchedule(t, seed)
+		})
+	}
+}
+
+func TestSimulationIsDeterministic(t *testing.T) {
+	for seed := range uint64(4) {
+		first, second := runSchedule(t, seed), runSchedule(t, seed)
+		require.Equal(t, first.histories, second.histories)
+		require.Equal(t, first.sequence, second.sequence)
+		require.Positive(t, first.acknowledgedCount)
+		require.Positive(t, first.readCount)
+	}
+}
