@@ -1,0 +1,93 @@
+# Placement: one metadata group that 1,000 nodes can follow
+
+## Problem
+
+Something has to hold the membership and the shard map, repair lost replicas and balance load, without being on the data
+path and without a cost that grows with the square of the node count. With 1,000 nodes and 512 shards the state encodes to
+80,295 bytes. Sending it to every node at each step of a repair is 80 MB on the network and 1,000 file rewrites per step.
+
+All figures are from one shared 32-core AMD EPYC machine, with empty shards and no clients. Each is from a single run.
+Options without figures were rejected by reasoning and not built.
+
+## Distributing the state
+
+| Option | Cost of one replica move, 1,000 nodes | Verdict |
+|---|---|---|
+| Full state to each node | 80,295 B and a file rewrite per node | Rejected on that size |
+| Every node a Raft learner | Raft heartbeats to 1,000 peers, and an fsync per node and entry | Rejected |
+| Gossip | Needs its own membership and convergence logic, and the leader still needs each node's report | Rejected |
+| A log of deltas on the leader | Small, but needs a bound and a second path for nodes behind it | Rejected |
+| **A version on each record** | **60 B per node; 4 nodes rewrite their file at once** | Chosen |
+
+A delta is the state without the records at or below a version, so a join, a node that was away for a month and a one-step
+update take the same path. It is also the Raft entry: the leader computes each change and the state machine only merges
+records. The planner therefore need not be deterministic across releases. The price is a tombstone for each removed node.
+
+The heartbeat is a unary call that the leader holds for a second or until the state changes. That gives prompt updates
+and notices a killed process at once, with no stream to manage. Joins queue up and share one log entry: 1,000 joins, the
+placement and the bootstrap took 40 versions in all.
+
+## What a shard weighs
+
+The obvious weight is proportional to the write rate. In a simulation of 24 nodes and 512 shards, each shard's rate was
+redrawn between 120 and 1,080 writes/s in each of 100 rounds, so the right number of moves is zero:
+
+| Rate counted | Margin | Replica moves | Leader changes |
+|---|---|---|---|
+| All of it | none | 1,775 | 1,035 |
+| All of it | 5% | 392 | 523 |
+| Above 3 times the mean | none | 0 | 0 |
+| **Above 3 times the mean** | **5%** | **0** | **0** |
+
+The threshold does the work; a margin alone is not enough. The margin stays for shards near the threshold, which this
+simulation does not cover. Its cost shows in a growth from 3 to 6 nodes: 747 moves end at 263 and 249 replicas per node,
+against 768 moves and 256 each without it.
+
+Rates are computed on every replica rather than on the metadata leader. A new leader would otherwise start from zero,
+see no hot shard, and undo its predecessor's moves.
+
+A planning round for 1,000 nodes and 512 shards takes 1.3 ms (`BenchmarkIdleRound`), so the planner keeps no state between rounds.
+
+## Founding a cluster
+
+Bootstrapping three or five voters at once needs an agreement protocol before there is a Raft group. Instead the node that
+receives `cluster init` founds a group of one, and the controller grows it by the ordinary replica move. `cluster init`
+returns only after that, because a caller may kill a node straight away. The founder bootstraps only while its saved state
+is still version 1, and the initial shard replicas are tied to a disk ID and erased from the state once created. A wiped or restored
+disk thus has nothing to bootstrap.
+
+Founding needs an answer from every `--join` node, not from a majority: a wiped node whose peers are down cannot tell a
+new cluster from an old one.
+
+## Measured on real processes
+
+| Run | Result |
+|---|---|
+| 3 nodes, 512 shards: `cluster init` | 1.0 s |
+| Growth from 3 to 6 nodes | About 36 s for 747 moves |
+| Removal of one of those 6 | 17.5 s for 249 moves |
+| 1,000 nodes in 10 zones (`GOMAXPROCS=2`), first process to ready | 22.4 s, of which 9.7 s to start the processes |
+| The same, idle memory | Median 31 MB; metadata leader 307 MB, with about 40 MB of live heap, 18 MB of it gRPC buffers |
+| The same, idle CPU | Metadata leader 0.24 cores; 16.9 cores in all |
+| The same, `status`; `token create` until every node has it | 0.24 s; 0.23 s |
+| The same, one zone killed, with the metadata leader in it; 5 s grace | 153 replicas restored 13 s after the kill |
+
+The idle total looked like the heartbeat's fault. A run of 100 nodes showed that it is not: a node without replicas used 0.13% of a
+core in all, one with a single follower replica 1.4%, and one with a single leader 2.2%. The cost comes with hosting a Raft group.
+
+## Failures
+
+- **A dead node blocked a drain for ever.** The number of metadata voters followed the number of active nodes, dead ones
+  included. With four live nodes and a dead one, the group stayed at five, and a draining voter had no replacement.
+  `TestNodeWithOutdatedVotersFindsLeader` found it. Dead nodes now shrink the group to three, but never to one.
+- **A request just after the metadata leader died failed instead of waiting for the election**, since a refused connection could not be told from one that
+  broke after the request was sent. Found by reading the code. A node now forwards only on an established connection and otherwise waits.
+- **The race detector crashed** (SIGSEGV in its stack depot) in tests that use `testing/synctest`. Go 1.26 runs all timers of a bubble with one race
+  context; with one thread the crash has not recurred. The race build of the tests sets `GOMAXPROCS` to 1.
+
+## Known limits
+
+- A shard leader that is cut off from the metadata group reconciles toward its old copy of the map, and can undo a move until it is back in contact. It adds before it
+  removes, so this costs copying but no data.
+- Balance ignores shard sizes and differences between machines.
+- The limit on moves counts moves, not bytes.
