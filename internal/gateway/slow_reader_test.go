@@ -1,0 +1,76 @@
+package gateway_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/gateway"
+)
+
+// blockedStream is a Watch stream whose flow-control window is exhausted.
+type blockedStream struct {
+	grpc.ServerStreamingServer[rootdiffv1.WatchResponse]
+	ctx context.Context
+}
+
+func (s blockedStream) Context() context.Context { return s.ctx }
+
+func (s blockedStream) SendMsg(any) error {
+	<-s.ctx.Done()
+	return s.ctx.Err()
+}
+
+type storeRegistrar struct{ rootdiffv1.StoreServer }
+
+func (r *storeRegistrar) RegisterService(_ *grpc.ServiceDesc, service any) {
+	r.StoreServer = service.(rootdiffv1.StoreServer)
+}
+
+// pipeListener accepts one connection, which has no buffer.
+type pipeListener struct{ connection net.Conn }
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	connection := l.connection
+	if l.connection = nil; connection == nil {
+		return nil, net.ErrClosed
+	}
+	return connection, nil
+}
+func (*pipeListener) Close() error   { return nil }
+func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func testNeverReadingWatcherIsDisconnected(t *testing.T, f *fixture) {
+	g, ctx := gateway.New(gateway.Config{Client: f.client}), auth.WithPrincipal(f.ctx, auth.Unrestricted)
+	serverEnd, clientEnd := net.Pipe()
+	defer clientEnd.Close()
+	closed := make(chan struct{})
+	server := http.Server{
+		Handler: g.Handler(), BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				close(closed)
+			}
+		},
+	}
+	require.ErrorIs(t, server.Serve(&pipeListener{serverEnd}), net.ErrClosed)
+	_, err := io.WriteString(clientEnd, "GET /v1/watch HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+
+	var store storeRegistrar
+	g.Register(&store)
+	requireCode(t, apierror.SlowSubscriber, store.Watch(&rootdiffv1.WatchRequest{}, blockedStream{ctx: ctx}))
+	select {
+	case <-closed:
+	case <-ctx.Done():
+		t.Fatal("the HTTP connection is still open")
+	}
+}
