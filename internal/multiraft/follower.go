@@ -74,7 +74,7 @@ func (r *replica) tickFollower() {
 		// Promotion requires a durable configuration that has the replica, so this one is no voter.
 		r.remove()
 		return
-	case r.proof == proofPolling:
+	case r.proof != proofComplete:
 		r.tickRecovery()
 	case r.silentTicks%orphanPollTicks == 0:
 		r.pollPeers(0)

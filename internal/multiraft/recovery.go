@@ -18,7 +18,8 @@ import (
 //  4. canVoteFor and campaign hold it back until its log is as good as theirs.
 
 const (
-	pollRetryTicks = 4
+	pollRetryTicks  = 4
+	repeatPollTicks = 3 * ticksPerSecond
 	// soleVoterDelayTicks gives a leader time to contact a replica whose old
 	// configuration names no other voter.
 	soleVoterDelayTicks = ticksPerSecond
@@ -62,6 +63,10 @@ func (r *replica) handleLostEntries(acknowledgedIndex uint64) {
 
 func (r *replica) startPolling() {
 	r.proof = proofPolling
+	r.resetAnswers()
+}
+
+func (r *replica) resetAnswers() {
 	r.recovery = &recovery{nonce: r.worker.random.Uint64() | 1, startTick: r.worker.tickCount, answers: map[ReplicaID]*pollReply{}}
 }
 
@@ -104,7 +109,16 @@ func (r *replica) pollPeers(nonce uint64) {
 
 // tickRecovery is step 2. It keeps asking those that have answered, because they
 // may go on to remove a replica that never will.
+//
+// A replica that finds no leader in step 4 asks again, while it goes on voting: the
+// required entry may have been an uncommitted one whose only holder has lost it.
 func (r *replica) tickRecovery() {
+	if r.recovery == nil {
+		if r.silentTicks == 0 || r.silentTicks%repeatPollTicks != 0 {
+			return
+		}
+		r.resetAnswers()
+	}
 	if (r.worker.tickCount-r.recovery.startTick)%pollRetryTicks == 1 {
 		r.pollPeers(r.recovery.nonce)
 		r.finishPollingIfAnswered()
@@ -164,11 +178,14 @@ func (r *replica) finishPolling() {
 			r.requiredEntry = getLaterEntryID(r.requiredEntry, answer.lastEntry)
 		}
 	}
-	r.term, r.vote = max(r.term, r.recovery.highestTerm)+1, uint64(r.id)
+	if r.proof == proofPolling {
+		r.term, r.vote = max(r.term, r.recovery.highestTerm)+1, uint64(r.id)
+		r.saveHardState()
+	}
 	r.proof, r.recovery = proofCatchingUp, nil
-	r.saveHardState()
 	r.saveRecord()
 	r.publishStatus()
+	r.finishRecoveryIfCaughtUp()
 }
 
 // canVoteFor is step 4.
@@ -183,7 +200,7 @@ func (r *replica) finishRecoveryIfCaughtUp() {
 }
 
 func (r *replica) finishRecovery() {
-	r.proof, r.requiredEntry = proofComplete, entryID{}
+	r.proof, r.requiredEntry, r.recovery = proofComplete, entryID{}, nil
 	r.saveRecord()
 	r.publishStatus()
 }

@@ -17,14 +17,34 @@ var (
 )
 
 // faultSchedule injects random faults within the promised limits: at most one node
-// lacks acknowledged data at a time, and no node reboots while a wiped one is being
+// lacks acknowledged data at a time, and no node reboots while a lost replica is being
 // replaced, since that stalls until an operator confirms the disk.
 type faultSchedule struct {
 	*simulator
 	replicaCount int
-	backups      map[NodeID]simulatedDisk
+	backups      map[NodeID]backup
 	// isRepairing is true from a loss of data until the cluster is healthy again.
 	isRepairing, isRepairingWipe bool
+}
+
+type backup struct {
+	disk     simulatedDisk
+	replicas []ReplicaID
+}
+
+// listServingReplicas returns a node's replica of each group, or 0.
+func (f *faultSchedule) listServingReplicas(node NodeID) (ids []ReplicaID) {
+	for _, group := range f.listGroups() {
+		ids = append(ids, 0)
+		if r := f.findReplica(node, group); r != nil && r.isServing {
+			ids[len(ids)-1] = r.id
+		}
+	}
+	return ids
+}
+
+func (f *faultSchedule) takeBackup(node NodeID) {
+	f.backups[node] = backup{f.copyDisk(node), f.listServingReplicas(node)}
 }
 
 func (f *faultSchedule) drawNodes() (nodes []NodeID) {
@@ -72,19 +92,20 @@ func (f *faultSchedule) injectFault() {
 	case 7, 8:
 		f.setDesiredNodes(group, f.drawNodes()...)
 	case 9:
-		f.backups[node.id] = f.copyDisk(node.id)
+		f.takeBackup(node.id)
 	case 10, 11:
-		if !f.isRepairing {
-			f.isRepairing = true
-			f.replaceDisk(node.id, f.backups[node.id])
+		// A disk from before a replica's creation loses that replica, as a wipe does.
+		replicas := f.listServingReplicas(node.id)
+		losesReplica := slices.Contains(replicas, 0) || !slices.Equal(replicas, f.backups[node.id].replicas)
+		if isHealthy || !f.isRepairing && !losesReplica {
+			f.isRepairing, f.isRepairingWipe = true, losesReplica
+			f.replaceDisk(node.id, f.backups[node.id].disk)
 			f.restartLater(node.id)
 		}
 	case 12:
 		if isHealthy {
 			f.isRepairing, f.isRepairingWipe = true, true
 			f.wipeDisk(node.id)
-			delete(f.backups, node.id)
-			f.backups[node.id] = f.copyDisk(node.id)
 			f.restartLater(node.id)
 		}
 	case 13:
@@ -106,7 +127,7 @@ func (f *faultSchedule) injectFault() {
 
 // runSchedule checks safety during random faults, then liveness after them.
 func runSchedule(t *testing.T, seed uint64) *simulator {
-	f := &faultSchedule{replicaCount: 3, backups: map[NodeID]simulatedDisk{}}
+	f := &faultSchedule{replicaCount: 3, backups: map[NodeID]backup{}}
 	if seed%4 == 3 {
 		f.replicaCount = 5
 	}
@@ -116,12 +137,12 @@ func runSchedule(t *testing.T, seed uint64) *simulator {
 	}
 	f.bootstrap(map[GroupID][]NodeID{0: f.drawNodes(), 1: f.drawNodes()})
 	for _, node := range f.nodes {
-		f.backups[node.id] = f.copyDisk(node.id)
+		f.takeBackup(node.id)
 	}
 
 	stopLoad := f.startLoad(20 * time.Millisecond)
 	for range 20 {
-		f.runFor(f.drawDuration(800 * time.Millisecond))
+		f.runFor(f.drawDuration(time.Second))
 		f.injectFault()
 	}
 	f.lossRate, f.maxDelay = 0, time.Millisecond
