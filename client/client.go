@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,7 +80,7 @@ func New(config Config) (*Client, error) {
 		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
 	}
 	if config.Token != "" {
-		options = append(options, grpc.WithPerRPCCredentials(bearerToken{"authorization": "Bearer " + config.Token}))
+		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))
 	}
 	c.pool = rpc.NewPool(append(options, config.DialOptions...)...)
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
@@ -132,17 +131,13 @@ func (c *Client) withTimeout(ctx context.Context) (context.Context, context.Canc
 
 // validateAddress refuses a malformed address, and one to which the token would travel in plaintext.
 func (c *Client) validateAddress(address string) error {
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
+	if _, _, err := net.SplitHostPort(address); err != nil {
 		return apierror.New(apierror.InvalidArgument, "endpoint %q: expected host:port", address)
 	}
-	if c.config.Token == "" || c.config.TLS != nil || host == "localhost" {
+	if c.config.Token == "" {
 		return nil
 	}
-	if ip, err := netip.ParseAddr(host); err != nil || !ip.IsLoopback() {
-		return apierror.New(apierror.InvalidArgument, "address %s is not a loopback address: a token requires TLS", address)
-	}
-	return nil
+	return rpc.ValidateTokenAddress(address, c.config.TLS != nil)
 }
 
 func (c *Client) getConnection(address string) (*grpc.ClientConn, error) {
@@ -159,13 +154,3 @@ func (c *Client) resetSilentConnection(address string, connection *grpc.ClientCo
 		c.pool.Reset(address, connection)
 	}
 }
-
-// bearerToken is the request metadata that carries Config.Token.
-type bearerToken map[string]string
-
-func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return t, nil
-}
-
-// RequireTransportSecurity is false because validateAddress decides per address.
-func (bearerToken) RequireTransportSecurity() bool { return false }

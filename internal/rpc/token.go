@@ -1,0 +1,31 @@
+package rpc
+
+import (
+	"context"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+)
+
+type tokenCredentials map[string]string
+
+// NewTokenCredentials sends token as a bearer token with every call. It also works in plaintext, so
+// the caller must check each address with ValidateTokenAddress.
+func NewTokenCredentials(token string) credentials.PerRPCCredentials {
+	return tokenCredentials{"authorization": "Bearer " + token}
+}
+
+func (t tokenCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return t, nil
+}
+
+func (tokenCredentials) RequireTransportSecurity() bool { return false }
+
+// ValidateTokenAddress refuses an address to which a token would travel over a network in plaintext.
+func ValidateTokenAddress(address string, hasTLS bool) error {
+	if !hasTLS && !IsLoopback(address) {
+		return apierror.New(apierror.InvalidArgument, "address %s is not a loopback address: a token requires TLS", address)
+	}
+	return nil
+}
