@@ -181,10 +181,8 @@ func (state *groupState) getLastIndex() uint64 {
 
 // applyRecord applies a change whose data is at dataPosition. It fills in the
 // term of a new truncation record, which recovery needs if the entry is missing.
-// The caller holds Log.mutex.
+// Once the log is open, the caller holds Log.mutex and Group.mutex.
 func (group *Group) applyRecord(change *record, dataPosition int64) error {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
 	existed := group.exists
 	group.exists = true
 	switch change.kind {

@@ -127,10 +127,30 @@ func (log *Log) Append(batch *Batch, done func(error)) {
 	}
 }
 
+// appendLocked shows a group's readers each run of its records as one change. A
+// rewrite relies on that, since its first entry discards all the others.
 func (log *Log) appendLocked(batch *Batch) {
+	for records := batch.records; len(records) > 0; {
+		first, count := &records[0], 1
+		if first.kind == kindNodeMetadata {
+			log.appendRunLocked(records[:count])
+		} else {
+			for count < len(records) && records[count].group == first.group {
+				count++
+			}
+			group := log.getGroupLocked(first.group)
+			group.mutex.Lock()
+			log.appendRunLocked(records[:count])
+			group.mutex.Unlock()
+		}
+		records = records[count:]
+	}
+}
+
+func (log *Log) appendRunLocked(records []record) {
 	pending := &log.pending
-	for i := 0; i < len(batch.records) && log.failure == nil; i++ {
-		change := &batch.records[i]
+	for i := 0; i < len(records) && log.failure == nil; i++ {
+		change := &records[i]
 		var err error
 		if change.kind == kindEntry {
 			log.appendRecordLocked(change)

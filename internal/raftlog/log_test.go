@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -221,4 +222,29 @@ func TestRewriteKeepsConcurrentChanges(t *testing.T) {
 			require.Equal(t, modelEntry{2, name}, entries[index-1])
 		})
 	}
+}
+
+func TestReadersNeverSeeHalfOfARewrite(t *testing.T) {
+	const entryCount = 100
+	log := openLog(t, newTestConfig(vfs.NewMem(), nil))
+	writeEntries(t, log, 1, entryCount)
+	group := log.GetGroup(1)
+	entries, err := group.Entries(1, entryCount+1, 1<<30)
+	require.NoError(t, err)
+
+	var isFinished atomic.Bool
+	go func() {
+		defer isFinished.Store(true)
+		for range 50 {
+			var batch Batch
+			batch.AppendEntries(1, entries)
+			log.Append(&batch, nil)
+		}
+	}()
+	lowestLastIndex := uint64(entryCount)
+	for !isFinished.Load() {
+		lastIndex, _ := group.LastIndex()
+		lowestLastIndex = min(lowestLastIndex, lastIndex)
+	}
+	require.EqualValues(t, entryCount, lowestLastIndex)
 }
