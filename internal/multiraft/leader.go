@@ -43,6 +43,7 @@ type leadership struct {
 	transferTarget                         ReplicaID
 	transferTimeoutTick, transferRetryTick int64
 	nextCreateTick, heartbeatTick          int64
+	createCursor                           int
 	audit                                  audit
 }
 

@@ -37,7 +37,7 @@ func (r *replica) reconcile() {
 	if r.repairMembers(desired) {
 		return
 	}
-	r.requestReplicas(desired)
+	r.requestReplica(desired)
 	if !r.removeExtraVoter(desired) {
 		r.transferToPreferred(desired)
 	}
@@ -96,13 +96,13 @@ func (r *replica) hasQuorumWithout(removed *peer) bool {
 	return liveCount >= getQuorumSize(len(r.configuration.voters)-1)
 }
 
-func (r *replica) requestReplicas(desired []NodeID) {
+// requestReplica asks one node at a time, because adding one fresh replica
+// invalidates the others. It rotates, so that a node that is down blocks no other.
+func (r *replica) requestReplica(desired []NodeID) {
 	l := r.leadership
-	if r.worker.tickCount < l.nextCreateTick {
-		return
-	}
-	for _, node := range desired {
-		if r.configuration.findReplica(node) == 0 {
+	for i := 0; i < len(desired) && r.worker.tickCount >= l.nextCreateTick; i++ {
+		l.createCursor++
+		if node := desired[l.createCursor%len(desired)]; r.configuration.findReplica(node) == 0 {
 			r.send(ReplicaID(node), &createRequest{r.configuration})
 			l.nextCreateTick = r.worker.tickCount + createRetryTicks
 		}
