@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,6 +129,30 @@ func (r *run) forEachWriter(action func(*writer) error) error {
 func (r *run) writeRecords(ctx context.Context) error {
 	r.setStage("writing %d records", r.options.RecordCount)
 	return r.forEachWriter(func(w *writer) error { return w.sendBulk(ctx, w.generator.ListRecords()) })
+}
+
+// importRecords writes the initial records in key order, which is several times faster for a shard
+// whose tree does not fit in memory.
+func (r *run) importRecords(ctx context.Context) error {
+	r.setStage("importing %d records", r.options.RecordCount)
+	type keyedRecord struct {
+		key    []byte
+		record dataset.Operation
+	}
+	return r.forEachWriter(func(w *writer) error {
+		var records []keyedRecord
+		for record := range w.generator.ListRecords() {
+			records = append(records, keyedRecord{r.data.AppendKey(make([]byte, 0, 32), record.Number), record})
+		}
+		slices.SortFunc(records, func(a, b keyedRecord) int { return bytes.Compare(a.key, b.key) })
+		return w.sendBulk(ctx, func(yield func(dataset.Operation) bool) {
+			for _, next := range records {
+				if !yield(next.record) {
+					return
+				}
+			}
+		})
+	})
 }
 
 // writeBacklog sends count of the workload's writes without a schedule.

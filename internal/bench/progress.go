@@ -54,12 +54,14 @@ func (r *run) newProgressReporter(ctx context.Context) func() {
 		if err := r.store.Err(); err != nil {
 			r.abort(err)
 		}
+		r.recorder.collect()
 		usage, generatorTime := r.readUsage(ctx), readProcessCPUTime()
-		count, seconds := r.recorder.acknowledgedCount.Load(), time.Since(lastTime).Seconds()
+		now, count := time.Now(), r.recorder.acknowledgedCount.Load()
+		seconds := now.Sub(lastTime).Seconds()
 		printProgress(&r.options, "%4.0fs %-26s %8.0f writes/s  cores %4.1f + load %4.1f  RSS %4d MiB%s",
 			time.Since(r.recorder.origin).Seconds(), *r.stage.Load(), float64(count-lastCount)/seconds,
 			max(usage.CPUTime-lastServerTime, 0).Seconds()/seconds, (generatorTime-lastGeneratorTime).Seconds()/seconds,
 			usage.MaxRSSBytes>>20, r.recorder.describeCurrentPhase())
-		lastTime, lastCount, lastServerTime, lastGeneratorTime = time.Now(), count, usage.CPUTime, generatorTime
+		lastTime, lastCount, lastServerTime, lastGeneratorTime = now, count, usage.CPUTime, generatorTime
 	}
 }

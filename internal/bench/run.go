@@ -86,7 +86,8 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 
 	var monitors sync.WaitGroup
 	monitors.Go(func() { repeatUntilDone(ctx, collectInterval, r.recorder.collect) })
-	monitors.Go(func() { repeatUntilDone(ctx, time.Second, r.newProgressReporter(ctx)) })
+	reportProgress := r.newProgressReporter(ctx)
+	monitors.Go(func() { repeatUntilDone(ctx, time.Second, reportProgress) })
 	runErr := definition.execute(r, ctx)
 	runErr = cmp.Or(store.Err(), context.Cause(ctx), runErr)
 	abort(nil)

@@ -46,10 +46,10 @@ var offlineHourWorkload = workload{
 	},
 }
 
-// prepareOfflineConsumers writes the records and returns count offline consumers of every key whose
+// prepareOfflineConsumers imports the records and returns count offline consumers of every key whose
 // copies are current. One reads a snapshot, and the others start from a clone of its state.
 func (r *run) prepareOfflineConsumers(ctx context.Context, count int) ([]*consumer, error) {
-	if err := r.writeRecords(ctx); err != nil {
+	if err := r.importRecords(ctx); err != nil {
 		return nil, err
 	}
 	for range count {

@@ -1,0 +1,456 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	testTimeout     = 20 * time.Second
+	fakeNodeCount   = 3
+	fakePageChanges = 3
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// writeFault decides what a node does with a write. apply executes it. A nil result is never answered.
+type writeFault func(node *fakeNode, request *rootdiffv1.ShardWrite, apply func() *rootdiffv1.ShardWriteResult) *rootdiffv1.ShardWriteResult
+
+// fakeCluster serves the routed protocol from one in-memory state on several nodes. Its mutex guards
+// everything, and is held while a fault runs.
+type fakeCluster struct {
+	mutex    sync.Mutex
+	id       ClusterID
+	nodes    []*fakeNode
+	shards   []*fakeShard
+	leaderID uint32
+	token    string
+
+	writeFault writeFault
+	pageFault  func(*fakeNode, *rootdiffv1.PageRead) *Error
+	// appliedValues lists the values of all executed puts, in order.
+	appliedValues []string
+	messageCount  int
+	reports       []*rootdiffv1.ConsumerReport
+}
+
+type fakeValue struct {
+	value string
+	depth uint8
+}
+
+type fakeVersion struct {
+	root     wire.Root
+	depth    uint8
+	contents map[string]fakeValue
+}
+
+type fakeShard struct {
+	versions []fakeVersion
+	// The versions before firstRetained have expired.
+	firstRetained int
+	sessions      map[string][]*rootdiffv1.ShardWriteResult
+	// A new session needs a known_index of at least expiredIndex.
+	expiredIndex uint64
+}
+
+func (s *fakeShard) getCurrent() fakeVersion { return s.versions[len(s.versions)-1] }
+
+type fakeNode struct {
+	rootdiffv1.UnimplementedReplicaServer
+	cluster *fakeCluster
+	id      uint32
+	address string
+	server  *grpc.Server
+	// A silent node reads and sends nothing. A stale one sends no doorbells and reports every shard.
+	isSilent, isStale bool
+	watchCount        int
+}
+
+func startFakeCluster(t testing.TB, shardCount int) *fakeCluster {
+	f := &fakeCluster{leaderID: 1, shards: make([]*fakeShard, shardCount)}
+	f.resetState()
+	for id := uint32(1); id <= fakeNodeCount; id++ {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		node := &fakeNode{cluster: f, id: id, address: listener.Addr().String(), server: grpc.NewServer(rpc.NewServerOptions()...)}
+		rootdiffv1.RegisterReplicaServer(node.server, node)
+		f.nodes = append(f.nodes, node)
+		go func() { _ = node.server.Serve(listener) }()
+		t.Cleanup(node.server.Stop)
+	}
+	return f
+}
+
+// resetState makes f an empty cluster with a new ID.
+func (f *fakeCluster) resetState() {
+	f.id[0]++
+	for index := range f.shards {
+		f.shards[index] = &fakeShard{sessions: map[string][]*rootdiffv1.ShardWriteResult{},
+			versions: []fakeVersion{{root: wire.Root{Hash: tree.EmptyRoot()}, contents: map[string]fakeValue{}}}}
+	}
+}
+
+func (f *fakeCluster) runLocked(action func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	action()
+}
+
+func (f *fakeCluster) setWriteFault(fault writeFault) { f.runLocked(func() { f.writeFault = fault }) }
+
+func (f *fakeCluster) getAppliedValues() (values []string) {
+	f.runLocked(func() { values = slices.Clone(f.appliedValues) })
+	return values
+}
+
+func (f *fakeCluster) getContents() map[string]string {
+	contents := map[string]string{}
+	f.runLocked(func() {
+		for _, shard := range f.shards {
+			for key, value := range shard.getCurrent().contents {
+				contents[key] = value.value
+			}
+		}
+	})
+	return contents
+}
+
+func (f *fakeCluster) expireHistory() {
+	f.runLocked(func() {
+		for _, shard := range f.shards {
+			shard.firstRetained = len(shard.versions) - 1
+		}
+	})
+}
+
+func (f *fakeCluster) newClient(t testing.TB, config Config) *Client {
+	for _, node := range f.nodes {
+		config.Endpoints = append(config.Endpoints, node.address)
+	}
+	config.Timeout = cmp.Or(config.Timeout, testTimeout)
+	client, err := New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	return client
+}
+
+// admit waits while n is silent, and then checks the token and the cluster ID.
+func (n *fakeNode) admit(ctx context.Context, isStream bool) error {
+	f := n.cluster
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for n.isSilent && ctx.Err() == nil {
+		f.mutex.Unlock()
+		sleep(ctx, 5*time.Millisecond)
+		f.mutex.Lock()
+	}
+	if f.token != "" && !slices.Contains(metadata.ValueFromIncomingContext(ctx, "authorization"), "Bearer "+f.token) {
+		return apierror.New(apierror.Unauthenticated, "token is unknown")
+	}
+	if isStream && !slices.Contains(metadata.ValueFromIncomingContext(ctx, wire.ClusterIDHeader), f.id.String()) {
+		return apierror.New(apierror.Resnapshot, "stream is for another cluster")
+	}
+	return ctx.Err()
+}
+
+func (n *fakeNode) GetTopology(ctx context.Context, request *rootdiffv1.GetTopologyRequest) (*rootdiffv1.Topology, error) {
+	if err := n.admit(ctx, false); err != nil {
+		return nil, err
+	}
+	f := n.cluster
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	topology := &rootdiffv1.Topology{ClusterId: bytes.Clone(f.id[:]), Version: 1, ShardCount: uint32(len(f.shards)), RelayNodeIds: []uint32{1}}
+	if request.KnownVersion != topology.Version {
+		for _, node := range f.nodes {
+			topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: node.id, GrpcAddress: node.address})
+		}
+		topology.Shards = slices.Repeat([]*rootdiffv1.ShardPlacement{{NodeIds: []uint32{1, 2, 3}}}, len(f.shards))
+	}
+	return topology, nil
+}
+
+func (n *fakeNode) ReportConsumer(_ context.Context, report *rootdiffv1.ConsumerReport) (*rootdiffv1.ReportConsumerResponse, error) {
+	n.cluster.runLocked(func() { n.cluster.reports = append(n.cluster.reports, report) })
+	return &rootdiffv1.ReportConsumerResponse{}, nil
+}
+
+func (n *fakeNode) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Requests, rootdiffv1.Responses]) error {
+	ctx := stream.Context()
+	messages := make(chan *rootdiffv1.Requests)
+	go func() {
+		for requests, err := stream.Recv(); err == nil; requests, err = stream.Recv() {
+			select {
+			case messages <- requests:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for {
+		requests := new(rootdiffv1.Requests)
+		select {
+		case requests = <-messages:
+		case <-time.After(50 * time.Millisecond):
+		}
+		if err := n.admit(ctx, true); err != nil {
+			return err
+		}
+		if err := stream.Send(n.answerRequests(requests)); err != nil {
+			return err
+		}
+	}
+}
+
+func newRefusal(code Code) *rootdiffv1.ShardWriteResult {
+	return &rootdiffv1.ShardWriteResult{Error: &rootdiffv1.Error{Code: string(code), Message: "injected"}}
+}
+
+func (n *fakeNode) answerRequests(requests *rootdiffv1.Requests) *rootdiffv1.Responses {
+	f := n.cluster
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(requests.Writes) > 0 {
+		f.messageCount++
+	}
+	responses := new(rootdiffv1.Responses)
+	for _, request := range requests.Writes {
+		var result *rootdiffv1.ShardWriteResult
+		switch apply := func() *rootdiffv1.ShardWriteResult { return f.applyWrite(request) }; {
+		case n.id != f.leaderID:
+			result = newRefusal(apierror.NotLeader)
+			result.Error.Leader = f.leaderID
+		case f.writeFault != nil:
+			result = f.writeFault(n, request, apply)
+		default:
+			result = apply()
+		}
+		if result != nil {
+			responses.Writes = append(responses.Writes, &rootdiffv1.ShardWriteResult{Id: request.Id, Error: result.Error,
+				Epoch: result.Epoch, Generation: result.Generation, Outcomes: result.Outcomes})
+		}
+	}
+	for _, request := range requests.Reads {
+		value, found := f.shards[keyspace.LocateKey(request.Key, uint32(len(f.shards)))].getCurrent().contents[string(request.Key)]
+		hash := tree.HashValue([]byte(value.value))
+		responses.Reads = append(responses.Reads, &rootdiffv1.KeyReadResult{Id: request.Id, Found: found, Value: []byte(value.value), ValueHash: hash[:],
+			Root: wire.Root{Hash: hash}.ToProto()})
+	}
+	for _, request := range requests.Roots {
+		responses.Roots = append(responses.Roots, &rootdiffv1.RootReadResult{Id: request.Id, Root: f.shards[request.Shard].getCurrent().root.ToProto(), Leader: f.leaderID})
+	}
+	for _, request := range requests.Pages {
+		page, err := f.shards[request.Shard].readPage(request)
+		if f.pageFault != nil {
+			err = cmp.Or(f.pageFault(n, request), err)
+		}
+		if err != nil {
+			page = &rootdiffv1.PageReadResult{Id: request.Id, Error: apierror.ToProto(err)}
+		}
+		responses.Pages = append(responses.Pages, page)
+	}
+	return responses
+}
+
+func (f *fakeCluster) applyWrite(request *rootdiffv1.ShardWrite) *rootdiffv1.ShardWriteResult {
+	shard := f.shards[request.Shard]
+	results, isOpen := shard.sessions[string(request.Session)]
+	switch {
+	case !isOpen && request.KnownIndex < shard.expiredIndex:
+		refusal := newRefusal(apierror.SessionExpired)
+		refusal.Error.KnownIndex = shard.expiredIndex
+		return refusal
+	case request.Sequence <= request.AcknowledgedSequence || request.Sequence-request.AcknowledgedSequence > wire.MaxUnacknowledgedWrites:
+		panic(fmt.Sprintf("sequence %d with acknowledged_sequence %d", request.Sequence, request.AcknowledgedSequence))
+	case request.Sequence <= uint64(len(results)):
+		return results[request.Sequence-1]
+	case request.Sequence != uint64(len(results))+1:
+		return newRefusal(apierror.SequenceGap)
+	}
+	next := shard.getCurrent()
+	next.contents, next.depth = maps.Clone(next.contents), wire.MaxDepth
+	result := new(rootdiffv1.ShardWriteResult)
+	var reader wire.TransactionReader
+	for reader.Reset(request.Transactions); reader.Next(); {
+		result.Outcomes = append(result.Outcomes, f.applyTransaction(next.contents, &reader))
+		next.depth = min(next.depth, reader.Depth)
+	}
+	if request.IdempotencyKey != "" && len(result.Outcomes) != 1 {
+		panic(fmt.Sprintf("%d transactions with an idempotency key", len(result.Outcomes)))
+	}
+	if slices.Contains(result.Outcomes, wire.OutcomeChanged) {
+		next.root = wire.Root{Position: Position{Epoch: 1, Generation: next.root.Generation + 1}, Hash: tree.HashValue(fmt.Append(nil, next.contents))}
+		shard.versions = append(shard.versions, next)
+	}
+	result.Epoch, result.Generation = next.root.Epoch, next.root.Generation
+	shard.sessions[string(request.Session)] = append(results, result)
+	return result
+}
+
+func (f *fakeCluster) applyTransaction(contents map[string]fakeValue, reader *wire.TransactionReader) wire.Outcome {
+	for _, operation := range reader.Operations {
+		value, found := contents[string(operation.Key)]
+		if operation.Condition == ConditionAbsent && found || operation.Condition > ConditionAbsent && !found ||
+			operation.Condition == ConditionValueHash && operation.ValueHash != tree.HashValue([]byte(value.value)) {
+			return wire.OutcomeConditionFailed
+		}
+	}
+	outcome := wire.OutcomeUnchanged
+	for _, operation := range reader.Operations {
+		key := string(operation.Key)
+		old, found := contents[key]
+		if operation.Kind == OperationPut {
+			if f.appliedValues = append(f.appliedValues, string(operation.Value)); !found || old.value != string(operation.Value) {
+				contents[key], outcome = fakeValue{string(operation.Value), reader.Depth}, wire.OutcomeChanged
+			}
+		} else if operation.Kind == OperationDelete && found {
+			delete(contents, key)
+			outcome = wire.OutcomeChanged
+		}
+	}
+	return outcome
+}
+
+func (s *fakeShard) findVersion(root *rootdiffv1.Root, isBare bool) (fakeVersion, *Error) {
+	for _, version := range slices.Backward(s.versions[s.firstRetained:]) {
+		if bytes.Equal(version.root.Hash[:], root.Hash) && (isBare || version.root.Generation == root.Generation) {
+			return version, nil
+		}
+	}
+	return fakeVersion{}, apierror.New(apierror.Resnapshot, "root is not retained")
+}
+
+func (s *fakeShard) readPage(request *rootdiffv1.PageRead) (page *rootdiffv1.PageReadResult, err *Error) {
+	from, to := s.versions[0], s.getCurrent()
+	if request.From != nil {
+		from, err = s.findVersion(request.From, request.FromIsBare)
+	}
+	if request.To != nil && err == nil {
+		to, err = s.findVersion(request.To, request.ToIsBare)
+	}
+	if err != nil {
+		return nil, err
+	}
+	page = &rootdiffv1.PageReadResult{Id: request.Id, From: from.root.ToProto(), To: to.root.ToProto()}
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(from.contents)), maps.Keys(to.contents))
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		before, hasBefore := from.contents[key]
+		after, hasAfter := to.contents[key]
+		if key <= string(request.AfterKey) || !keyspace.MatchesKey(request.Prefixes, []byte(key)) || hasBefore == hasAfter && before.value == after.value {
+			continue
+		}
+		if page.ChangeCount == fakePageChanges {
+			return page, nil
+		}
+		change := Change{Kind: ChangeUpdate, Key: []byte(key), Value: []byte(after.value), Depth: after.depth}
+		if !hasBefore {
+			change.Kind = ChangeAdd
+		} else if !hasAfter {
+			change.Kind = ChangeDelete
+		}
+		page.Changes, page.ChangeCount, page.LastKey = wire.AppendChange(page.Changes, change), page.ChangeCount+1, change.Key
+	}
+	page.Done, page.LastKey = true, nil
+	return page, nil
+}
+
+// WatchFrames repeats every root in every frame, which also tests that the client drops duplicates.
+func (n *fakeNode) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream grpc.ServerStreamingServer[rootdiffv1.Frame]) error {
+	f := n.cluster
+	f.runLocked(func() { n.watchCount++ })
+	defer f.runLocked(func() { n.watchCount-- })
+	for {
+		if err := n.admit(stream.Context(), true); err != nil {
+			return err
+		}
+		frame := new(rootdiffv1.Frame)
+		f.runLocked(func() {
+			for index, shard := range f.shards {
+				switch current := shard.getCurrent(); {
+				case len(request.Shards) > 0 && !slices.Contains(request.Shards, uint32(index)):
+				case n.isStale:
+					frame.StaleShards = append(frame.StaleShards, uint32(index))
+				default:
+					frame.Doorbells = wire.AppendDoorbell(frame.Doorbells, &wire.Doorbell{Shard: uint32(index), Depth: current.depth, Root: current.root})
+				}
+			}
+		})
+		if err := stream.Send(frame); err != nil {
+			return err
+		}
+		sleep(stream.Context(), 5*time.Millisecond)
+	}
+}
+
+func waitUntil(t testing.TB, subject string, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, testTimeout, 2*time.Millisecond, subject)
+}
+
+func receive[T any](t testing.TB, values <-chan T) T {
+	t.Helper()
+	select {
+	case value := <-values:
+		return value
+	case <-time.After(testTimeout):
+		require.FailNow(t, "no value was received before the timeout")
+		panic("unreachable")
+	}
+}
+
+func putValue(t testing.TB, client *Client, key, value string) WriteResult {
+	t.Helper()
+	result, err := client.Put(t.Context(), []byte(key), []byte(value))
+	require.NoError(t, err)
+	return result
+}
+
+func deleteKey(t testing.TB, client *Client, key string) {
+	t.Helper()
+	_, err := client.Delete(t.Context(), []byte(key))
+	require.NoError(t, err)
+}
+
+// putKeys writes value under prefix00, prefix01 and so on.
+func putKeys(t testing.TB, client *Client, prefix string, keyCount int, value string) {
+	t.Helper()
+	for index := range keyCount {
+		require.NoError(t, client.PutAsync(t.Context(), fmt.Appendf(nil, "%s%02d", prefix, index), []byte(value), nil))
+	}
+	require.NoError(t, client.Flush(t.Context()))
+}
+
+// runInBackground runs action until it returns or stop is called, at the latest when the test ends.
+func runInBackground(t testing.TB, action func(context.Context) error) (result <-chan error, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	errs := make(chan error, 1)
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() { errs <- action(ctx) })
+	stop = func() {
+		cancel()
+		goroutine.Wait()
+	}
+	t.Cleanup(stop)
+	return errs, stop
+}
