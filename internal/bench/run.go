@@ -75,7 +75,10 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 		return nil, newOptionError("%s stops and starts nodes, so it cannot run against an existing cluster", definition.name)
 	}
 	r := &run{options: options, store: store, info: store.GetInfo(), population: newPopulation(options.ConsumerCount)}
-	r.measurement.Details = map[string]float64{"ready_seconds": time.Since(start).Seconds()}
+	r.measurement.Details = map[string]float64{}
+	if store.GetCluster() != nil {
+		r.recordSeconds("ready_seconds", start)
+	}
 	ctx, abort := context.WithCancelCause(parent)
 	defer abort(nil)
 	r.abort = abort

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,7 @@ type Cluster struct {
 
 	config          Config
 	markerDirectory string
+	abortStart      context.CancelFunc
 	stopMonitor     context.CancelFunc
 	monitor         sync.WaitGroup
 
@@ -74,9 +76,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := config.prepareDirectory(); err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: config, stopMonitor: func() {}}
+	ctx, abortStart := context.WithCancel(ctx)
+	defer abortStart()
+	c := &Cluster{config: config, abortStart: abortStart, stopMonitor: func() {}}
 	if err := c.start(ctx); err != nil {
-		return nil, errors.Join(err, c.Stop())
+		return nil, errors.Join(cmp.Or(c.findCrashedNode(), err), c.Stop())
 	}
 	return c, nil
 }
@@ -215,6 +219,7 @@ func (c *Cluster) recordExit(index int, cause error) {
 	node.exitError = err
 	c.exitErrors = append(c.exitErrors, err)
 	c.mutex.Unlock()
+	c.abortStart()
 	if c.config.OnExit != nil {
 		c.config.OnExit(index, cause)
 	}

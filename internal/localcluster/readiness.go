@@ -101,7 +101,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 		arguments = append(arguments, "--retention", c.config.Retention.String())
 	}
 	if output, err := exec.CommandContext(ctx, c.config.Binary, arguments...).CombinedOutput(); err != nil {
-		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err(), c.findCrashedNode())
+		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err())
 	}
 	c.layout.Initialized = true
 	return c.saveLayout()
