@@ -6,7 +6,7 @@ Something has to hold the membership and the shard map, repair lost replicas and
 path and without a cost that grows with the square of the node count. With 1,000 nodes and 512 shards the state encodes to
 80,295 bytes. Sending it to every node at each step of a repair is 80 MB on the network and 1,000 file rewrites per step.
 
-All figures are from one shared 32-core AMD EPYC machine, with empty shards and no clients. Each is from a single run.
+All figures are from one shared 32-core AMD EPYC machine, with empty shards and no clients unless stated. Each is from a single run.
 Options without figures were rejected by reasoning and not built.
 
 ## Distributing the state
@@ -71,6 +71,7 @@ new cluster from an old one.
 | The same, idle CPU | Metadata leader 0.24 cores; 16.9 cores in all |
 | The same, `status`; `token create` until every node has it | 0.24 s; 0.23 s |
 | The same, one zone killed, with the metadata leader in it; 5 s grace | 153 replicas restored 13 s after the kill |
+| 64 shards under `bench peak --scale 0.02` (6,000 writes/s): growth from 3 to 6 nodes, then removal of the metadata leader | No violation and no failed write; write p99 5.6 ms, maximum 141 ms. The bench reported failure for 21 consumer disconnects; the removed node was a relay, and its process exits |
 
 The idle total looked like the heartbeat's fault. A run of 100 nodes showed that it is not: a node without replicas used 0.13% of a
 core in all, one with a single follower replica 1.4%, and one with a single leader 2.2%. The cost comes with hosting a Raft group.

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
 	"google.golang.org/protobuf/proto"
@@ -35,8 +34,8 @@ func (g *globalFlags) dialAdmin() (rootdiffv1.AdminClient, func(), error) {
 	}
 	var state resolver.State
 	for _, endpoint := range config.Endpoints {
-		if config.Token != "" && config.TLS == nil && !rpc.IsLoopback(endpoint) {
-			return nil, nil, newUsageError("a token is not sent to %s without TLS; pass --cacert", endpoint)
+		if err := rpc.ValidateTokenAddress(endpoint, config.TLS != nil); err != nil && config.Token != "" {
+			return nil, nil, err
 		}
 		state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint, ServerName: endpoint})
 	}
@@ -47,10 +46,7 @@ func (g *globalFlags) dialAdmin() (rootdiffv1.AdminClient, func(), error) {
 		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
 	}
 	if config.Token != "" {
-		options = append(options, grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, response any,
-			connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-			return invoke(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+config.Token), method, request, response, connection, options...)
-		}))
+		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))
 	}
 	connection, err := grpc.NewClient("endpoints:///", options...)
 	if err != nil {
