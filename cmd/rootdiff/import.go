@@ -1,0 +1,178 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/internal/recordfile"
+	"github.com/fourwinds-freight/rootdiff/internal/transfer"
+)
+
+func init() { addCommand(newImportCommand) }
+
+// choiceFlag is a flag with a fixed set of values.
+type choiceFlag[Value ~string] struct {
+	value   *Value
+	choices []string
+}
+
+func (f choiceFlag[Value]) String() string { return string(*f.value) }
+func (f choiceFlag[Value]) Type() string   { return "string" }
+
+func (f choiceFlag[Value]) Set(text string) error {
+	if !slices.Contains(f.choices, text) {
+		return fmt.Errorf("expected one of %q", f.choices)
+	}
+	*f.value = Value(text)
+	return nil
+}
+
+func addChoiceFlag[Value ~string](command *cobra.Command, value *Value, name, usage string, choices ...string) {
+	command.Flags().Var(choiceFlag[Value]{value, choices}, name, usage)
+	_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp))
+}
+
+func addInputFlags(command *cobra.Command, options *recordfile.Options) {
+	options.Spaces = recordfile.SpacesAuto
+	addChoiceFlag(command, &options.Format, "format", "jsonl or csv (default: by the first character)", "jsonl", "csv")
+	addChoiceFlag(command, &options.Spaces, "spaces", "spaces around an unquoted CSV field: keep, trim, or auto (trim if the header has them, else refuse)", "auto", "keep", "trim")
+}
+
+// openInput opens path, or standard input for "-".
+func openInput(path string) (*os.File, error) {
+	if path == "-" {
+		if isTerminal(os.Stdin) {
+			return nil, newUsageError("expected a FILE argument, or a pipe on standard input")
+		}
+		return os.Stdin, nil
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil, newUsageError("%s is a directory, expected a file", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, newUsageError("%v", err)
+	}
+	return file, nil
+}
+
+type importFlags struct {
+	transfer.ImportOptions
+	resume, isDryRun bool
+}
+
+func newImportCommand(global *globalFlags) *cobra.Command {
+	var options importFlags
+	command := &cobra.Command{
+		Use: "import [FILE]", Short: "Write the records of a JSON Lines or CSV file",
+		Long: "Write the records of a JSON Lines or CSV file, or of standard input. Later lines win.\n\n" +
+			"JSON Lines has one {\"key\", \"value\"} object per line; CSV has a header with the columns key and value.\n" +
+			"Binary data goes in key_base64 and value_base64. A file is checked completely before the first write;\n" +
+			"a pipe is imported up to its first bad line.",
+		Example: "  rootdiff import parcels.csv\n  rootdiff import parcels.jsonl --resume --rate 50000\n  zcat parcels.jsonl.gz | rootdiff import --if-absent",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
+			startedAt := time.Now()
+			result, err := runImport(ctx, command, append(arguments, "-")[0], options)
+			switch {
+			case err != nil:
+			case command.isJSON():
+				err = writeJSON(command.stdout, result)
+			case options.isDryRun:
+				fmt.Fprintf(command.stdout, "%d records are valid; nothing was written\n", result.RecordCount)
+			case options.IfAbsent:
+				fmt.Fprintf(command.stdout, "imported %d records and skipped %d existing keys in %s\n", result.RecordCount-result.SkippedCount, result.SkippedCount, formatElapsed(startedAt))
+			default:
+				fmt.Fprintf(command.stdout, "imported %d records in %s\n", result.RecordCount, formatElapsed(startedAt))
+			}
+			return err
+		}),
+	}
+	addInputFlags(command, &options.Options)
+	flags := command.Flags()
+	flags.BoolVar(&options.IfAbsent, "if-absent", false, "leave existing keys alone")
+	flags.UintVar(&options.RecordsPerSecond, "rate", 0, "maximum records per second; 0 means no limit")
+	flags.Int64Var(&options.StartLine, "start-line", 1, "skip the records before this line")
+	flags.BoolVar(&options.resume, "resume", false, "record the progress in FILE.resume, and continue from it if it exists")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "only check the input; needs no cluster")
+	return command
+}
+
+func formatElapsed(startedAt time.Time) string {
+	return formatMilliseconds(time.Since(startedAt).Milliseconds())
+}
+
+func runImport(ctx context.Context, command *dataCommand, path string, options importFlags) (result transfer.ImportResult, err error) {
+	file, err := openInput(path)
+	if err != nil {
+		return result, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return result, err
+	}
+	isSeekable := info.Mode().IsRegular()
+	if options.resume && (path == "-" || !isSeekable) {
+		return result, newUsageError("--resume needs a regular FILE; for a pipe, use --start-line")
+	}
+	if !options.isDryRun {
+		if _, err := command.client.GetShardCount(ctx); err != nil {
+			return result, err
+		}
+	}
+	progress := newProgressBar(command.ErrOrStderr())
+	defer progress.clear()
+	var lastLine int64
+	if isSeekable || options.isDryRun {
+		start, _ := file.Seek(0, io.SeekCurrent) // Standard input may be a file that is partly read.
+		err := recordfile.Read(ctx, file, options.Options, func(entries []recordfile.Entry) error {
+			if result.RecordCount += int64(len(entries)); len(entries) > 0 {
+				lastLine = entries[len(entries)-1].Line
+			}
+			offset, _ := file.Seek(0, io.SeekCurrent)
+			progress.addRecords("checking", int64(len(entries)), computeFraction(offset, info.Size()))
+			return nil
+		})
+		if err != nil {
+			return result, fmt.Errorf("%w; nothing was written", err)
+		} else if options.isDryRun {
+			return transfer.ImportResult{RecordCount: result.RecordCount, NextLine: 1}, nil
+		}
+		if _, err := file.Seek(start, io.SeekStart); err != nil {
+			return result, err
+		}
+	}
+	var reportedCount int64
+	options.OnProgress = func(result transfer.ImportResult) error {
+		progress.addRecords("importing", result.RecordCount-reportedCount, computeFraction(result.NextLine-1, lastLine))
+		reportedCount = result.RecordCount
+		return nil
+	}
+	if options.resume {
+		result, err = transfer.ResumeImport(ctx, command.client, file, path, options.ImportOptions)
+	} else {
+		result, err = transfer.Import(ctx, command.client, file, options.ImportOptions)
+	}
+	switch {
+	case err == nil || result.NextLine == 0:
+		return result, err
+	case options.resume:
+		return result, fmt.Errorf("%w; the lines before %d are imported, run the command again to continue", err, result.NextLine)
+	}
+	return result, fmt.Errorf("%w; %d records are imported, continue with --start-line %d", err, result.RecordCount, result.NextLine)
+}
+
+// computeFraction returns -1 if total is unknown.
+func computeFraction(count, total int64) float64 {
+	if total <= 0 {
+		return -1
+	}
+	return float64(count) / float64(total)
+}

@@ -1,0 +1,230 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/copycheck"
+	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/recordfile"
+	"github.com/fourwinds-freight/rootdiff/internal/transfer"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+func init() { addCommand(newVerifyCommand) }
+
+type verifyFlags struct {
+	recordfile.Options
+	root, rootsPath string
+	shardTexts      []string
+	shardCount      uint32
+	isProof         bool
+}
+
+// expectedRoots holds trusted roots. A --root without --shard is shard 0 of 1, which covers every key.
+type expectedRoots struct {
+	shardCount uint32
+	shards     []uint32
+	roots      map[uint32]tree.Hash
+}
+
+func newVerifyCommand(global *globalFlags) *cobra.Command {
+	var options verifyFlags
+	command := &cobra.Command{
+		Use: "verify [FILE...]", Short: "Check a copy or a saved proof against roots",
+		Long: "Check a copy against --root, --roots, or else the cluster's current roots. It exits with 1 on a mismatch.\n\n" +
+			"A copy is an export in any order, or the JSON output of diff or follow, without a prefix filter. Several\n" +
+			"files apply in order. With --root and no --shard, all records are taken as one shard, and no cluster is needed.\n" +
+			"With --proof, FILE is the output of \"get --proof\". Roots that FILE itself names are never trusted.",
+		Example: "  rootdiff verify all.jsonl\n  rootdiff verify all.jsonl --roots roots.json\n" +
+			"  rootdiff verify snapshot.jsonl changes.jsonl --root \"$ROOT\"\n  rootdiff verify --proof proof.json --root \"$ROOT\"",
+		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, paths []string) error {
+			if len(paths) == 0 {
+				paths = []string{"-"}
+			}
+			if options.isProof && len(paths) > 1 {
+				return newUsageError("--proof takes one FILE, actual %d", len(paths))
+			}
+			expected, err := loadExpectedRoots(ctx, command, &options)
+			if err != nil {
+				return err
+			} else if options.isProof {
+				return verifyProof(command, paths[0], expected)
+			}
+			return verifyCopy(ctx, command, paths, &options, expected)
+		}),
+	}
+	addInputFlags(command, &options.Options)
+	flags := command.Flags()
+	flags.StringVar(&options.root, "root", "", "the expected root of one shard, or a cursor that names it")
+	flags.StringVar(&options.rootsPath, "roots", "", "file with the expected roots: export's JSON summary, a backup's manifest, or the response of /v1/shards")
+	flags.StringSliceVar(&options.shardTexts, "shard", nil, "check only the records of these shards")
+	flags.Uint32Var(&options.shardCount, "shard-count", 0, "the cluster's shard count, for --root with --shard (default: ask the cluster)")
+	flags.BoolVar(&options.isProof, "proof", false, `FILE is the output of "get --proof"`)
+	return command
+}
+
+func parseRoot(text string) (tree.Hash, error) {
+	if root, err := tree.ParseHash(text); err == nil {
+		return root, nil
+	}
+	info, err := client.ParseCursor(client.Cursor(text))
+	if err != nil {
+		return tree.Hash{}, newUsageError("--root is %.70q, expected 64 hexadecimal digits or an intact cursor", text)
+	} else if len(info.LastKey) > 0 || len(info.Prefixes) > 0 {
+		return tree.Hash{}, newUsageError("--root is a cursor of an unfinished or filtered diff; a root covers a whole shard")
+	}
+	return info.Root, nil
+}
+
+func loadExpectedRoots(ctx context.Context, command *dataCommand, options *verifyFlags) (expected expectedRoots, err error) {
+	expected.roots = map[uint32]tree.Hash{}
+	if expected.shards, err = parseShards(options.shardTexts...); err != nil {
+		return expected, err
+	}
+	expected.shards = slices.Compact(slices.Sorted(slices.Values(expected.shards)))
+	// An empty --root, as from an unset shell variable, must not select the cluster's roots.
+	switch hasRoot := command.Flags().Changed("root"); {
+	case hasRoot && (options.rootsPath != "" || len(expected.shards) > 1):
+		return expected, newUsageError("--root names one shard's root; it excludes --roots and more than one --shard")
+	case hasRoot:
+		if expected.shardCount = options.shardCount; len(expected.shards) == 0 {
+			expected.shardCount, expected.shards = 1, []uint32{0}
+		}
+		if expected.roots[expected.shards[0]], err = parseRoot(options.root); err == nil && expected.shardCount == 0 {
+			expected.shardCount, err = command.client.GetShardCount(ctx)
+		}
+	case command.Flags().Changed("roots"):
+		err = expected.readFile(options.rootsPath)
+	default:
+		err = expected.readCluster(ctx, command.client)
+	}
+	if err != nil {
+		return expected, err
+	}
+	if len(expected.shards) == 0 {
+		for shard := range expected.shardCount {
+			expected.shards = append(expected.shards, shard)
+		}
+	}
+	return expected, wire.ValidateShard(slices.Max(expected.shards), expected.shardCount)
+}
+
+func (e *expectedRoots) readCluster(ctx context.Context, store *client.Client) (err error) {
+	if e.shardCount, err = store.GetShardCount(ctx); err != nil {
+		return err
+	}
+	roots, err := store.ListShards(ctx, e.shards...)
+	for _, root := range roots {
+		e.roots[root.Shard] = root.Root
+	}
+	return err
+}
+
+func (e *expectedRoots) readFile(path string) error {
+	file, err := openInput(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var decoded struct{ Shards []transfer.ExportedShard }
+	if err := json.NewDecoder(recordfile.DecodeText(file)).Decode(&decoded); err != nil {
+		return newUsageError("--roots: %s: %v", path, err)
+	}
+	for index, shard := range decoded.Shards {
+		if int(shard.Shard) != index {
+			return newUsageError("--roots: %s: entry %d is shard %d, expected every shard in order", path, index, shard.Shard)
+		}
+		e.roots[shard.Shard] = shard.Root
+	}
+	if e.shardCount = uint32(len(decoded.Shards)); e.shardCount == 0 {
+		return newUsageError(`--roots: %s has no list "shards"`, path)
+	}
+	return nil
+}
+
+type rootMismatch struct {
+	// Shard is nil if the whole copy was checked against one root.
+	Shard    *uint32   `json:"shard,omitempty"`
+	Expected tree.Hash `json:"expected_root"`
+	Actual   tree.Hash `json:"actual_root"`
+}
+
+func verifyCopy(ctx context.Context, command *dataCommand, paths []string, options *verifyFlags, expected expectedRoots) error {
+	copied := copycheck.New(expected.shardCount, expected.shards)
+	for _, path := range paths {
+		file, err := openInput(path)
+		if err != nil {
+			return err
+		}
+		err = copied.Load(ctx, file, options.Options)
+		if _ = file.Close(); err != nil {
+			return fmt.Errorf("%s: %w", file.Name(), err)
+		}
+	}
+	states, err := copied.ComputeStates(expected.shards)
+	if err != nil {
+		return err
+	}
+	isWholeCopy := options.root != "" && len(options.shardTexts) == 0
+	recordCount, mismatches := 0, []rootMismatch{}
+	for index, shard := range expected.shards {
+		if recordCount += states[index].RecordCount; states[index].Root == expected.roots[shard] {
+			continue
+		}
+		mismatch, label := rootMismatch{&shard, expected.roots[shard], states[index].Root}, fmt.Sprintf("shard %d: ", shard)
+		if isWholeCopy {
+			mismatch.Shard, label = nil, ""
+		}
+		if mismatches = append(mismatches, mismatch); !command.isJSON() {
+			fmt.Fprintf(command.stdout, "%sexpected root %s, actual %s from %d records\n", label, mismatch.Expected, mismatch.Actual, states[index].RecordCount)
+		}
+	}
+	if command.isJSON() {
+		err = writeJSON(command.stdout, map[string]any{"verified": len(mismatches) == 0, "record_count": recordCount, "shard_count": len(states), "mismatches": mismatches})
+	} else if len(mismatches) == 0 {
+		fmt.Fprintf(command.stdout, "verified: %d records match the roots of %d shards\n", recordCount, len(states))
+	}
+	switch {
+	case len(mismatches) == 0:
+		return err
+	case isWholeCopy:
+		return errors.New("the copy does not match the root; if it holds several shards, select one with --shard")
+	}
+	return fmt.Errorf("the copy does not match the roots of %d of %d shards", len(mismatches), len(states))
+}
+
+func verifyProof(command *dataCommand, path string, expected expectedRoots) error {
+	file, err := openInput(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	saved, err := copycheck.ReadProof(file)
+	if err != nil {
+		return err
+	}
+	// Any key is absent from the other shards, so only the root of its own shard proves absence.
+	shard := keyspace.LocateKey(saved.Key, expected.shardCount)
+	if slices.Contains(expected.shards, shard) {
+		err = saved.Check(expected.roots[shard])
+	} else {
+		err = fmt.Errorf("%w: key %q is in shard %d, expected one of %v", tree.ErrInvalidProof, saved.Key, shard, expected.shards)
+	}
+	switch {
+	case command.isJSON():
+		return errors.Join(err, writeJSON(command.stdout, map[string]any{"verified": err == nil, "found": err == nil && saved.Found, "root": saved.Root}))
+	case err == nil && saved.Found:
+		fmt.Fprintf(command.stdout, "verified: key %q has the saved value under root %s\n", saved.Key, saved.Root)
+	case err == nil:
+		fmt.Fprintf(command.stdout, "verified: key %q is absent under root %s\n", saved.Key, saved.Root)
+	}
+	return err
+}
