@@ -71,24 +71,6 @@ func callAdmin[Request, Response any](ctx context.Context, global *globalFlags,
 	return response, nil
 }
 
-// newCommandGroup returns a command that only holds subcommands.
-func newCommandGroup(name, short string, subcommands ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{Use: name, Short: short, Args: requireArguments(cobra.NoArgs),
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
-	command.AddCommand(subcommands...)
-	return command
-}
-
-// requireArguments makes a wrong number of arguments a usage error.
-func requireArguments(check cobra.PositionalArgs) cobra.PositionalArgs {
-	return func(command *cobra.Command, arguments []string) error {
-		if err := check(command, arguments); err != nil {
-			return newUsageError("%v; usage: %s", err, command.UseLine())
-		}
-		return nil
-	}
-}
-
 func addForceFlag(command *cobra.Command) {
 	command.Flags().Bool("force", false, "do not ask for confirmation")
 }

@@ -32,7 +32,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 			"On an existing cluster a run adds keys of its own, changes no others, and does not delete them.\n\n" +
 			"Workloads:\n" + bench.DescribeWorkloads(),
 		Example:   "  rootdiff bench peak --scale 0.05\n  rootdiff bench peak --find-capacity -o json\n  rootdiff bench catch-up --incompressible",
-		Args:      requireArguments(cobra.ExactArgs(1)),
+		Args:      cobra.ExactArgs(1),
 		ValidArgs: bench.ListWorkloads(),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.Workload, config.Local.MaxRSSBytes = arguments[0], int64(maxNodeMemory)
@@ -78,7 +78,7 @@ func newBenchMergeCommand(global *globalFlags) *cobra.Command {
 		Use:     "merge FILE...",
 		Short:   "Combine the JSON results of a run's workers",
 		Example: "  rootdiff bench merge worker0.json worker1.json",
-		Args:    requireArguments(cobra.MinimumNArgs(1)),
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			results := make([]*bench.Result, len(paths))
 			for index, path := range paths {

@@ -18,7 +18,7 @@ import (
 func init() { addCommand(newClusterCommand) }
 
 func newClusterCommand(global *globalFlags) *cobra.Command {
-	return newCommandGroup("cluster", "Create a cluster and change its settings", newClusterInitCommand(global), newClusterSetCommand(global))
+	return addSubcommands(&cobra.Command{Use: "cluster", Short: "Create a cluster and change its settings"}, newClusterInitCommand(global), newClusterSetCommand(global))
 }
 
 // readMilliseconds returns a duration flag, or 0 if it is unset and has no default.
@@ -54,7 +54,7 @@ func newClusterInitCommand(global *globalFlags) *cobra.Command {
 			"initialization continues and the command is safe to repeat. On a cluster that is already\n" +
 			"initialized it changes nothing and exits with code 4.",
 		Example: "  rootdiff cluster init --endpoints 10.0.0.1:7400 --nodes 6\n  rootdiff cluster init --replicas 1 --shards 8",
-		Args:    requireArguments(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if config.RetentionMs, config.RepairGraceMs, err = readSettingFlags(command); err != nil {
 				return err
@@ -113,7 +113,7 @@ func newClusterSetCommand(global *globalFlags) *cobra.Command {
 		Use:     "set",
 		Short:   "Change settings of a running cluster",
 		Example: "  rootdiff cluster set --retention 48h\n  rootdiff cluster set --repair-grace 15m",
-		Args:    requireArguments(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			request := &rootdiffv1.SetConfigRequest{}
 			if request.RetentionMs, request.RepairGraceMs, err = readSettingFlags(command); err != nil {

@@ -12,13 +12,13 @@ import (
 func init() { addCommand(newConsumerCommand) }
 
 func newConsumerCommand(global *globalFlags) *cobra.Command {
-	return newCommandGroup("consumer", "Inspect named consumers", &cobra.Command{
+	return addSubcommands(&cobra.Command{Use: "consumer", Short: "Inspect named consumers"}, &cobra.Command{
 		Use:   "list",
 		Short: "Show each named consumer's lag and the time until its oldest cursor expires",
 		Long: "Show each named consumer's lag and the time until its oldest cursor expires.\n\n" +
 			"The lag of an offline consumer keeps growing, as if its shards had changed right after it left.",
 		Example: "  rootdiff consumer list\n  rootdiff consumer list -o json | jq '.consumers[] | select(.expires_in_ms < 3600000)'",
-		Args:    requireArguments(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ListConsumers, &rootdiffv1.ListConsumersRequest{})
 			if err != nil {

@@ -16,7 +16,7 @@ import (
 func init() { addCommand(newNodeCommand) }
 
 func newNodeCommand(global *globalFlags) *cobra.Command {
-	return newCommandGroup("node", "List, drain and remove nodes", newNodeListCommand(global), newNodeDrainCommand(global),
+	return addSubcommands(&cobra.Command{Use: "node", Short: "List, drain and remove nodes"}, newNodeListCommand(global), newNodeDrainCommand(global),
 		newNodeRemoveCommand(global), newNodeSafeToStopCommand(global), newNodeConfirmDiskCommand(global))
 }
 
@@ -56,7 +56,7 @@ func newNodeListCommand(global *globalFlags) *cobra.Command {
 		Use:     "list",
 		Short:   "List the nodes",
 		Example: "  rootdiff node list\n  rootdiff node list -o json | jq '.nodes[] | select(.is_live | not)'",
-		Args:    requireArguments(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ListNodes, &rootdiffv1.ListNodesRequest{})
 			if err != nil {
@@ -81,7 +81,7 @@ func newNodeDrainCommand(global *globalFlags) *cobra.Command {
 		Use:     "drain ID",
 		Short:   "Move every replica off a node, which stays a member",
 		Example: "  rootdiff node drain 4 --wait 1h\n  rootdiff node drain 4 --cancel",
-		Args:    requireArguments(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if request.NodeId, err = parseNodeID(arguments[0]); err != nil {
 				return err
@@ -123,7 +123,7 @@ func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
 		Long: "Drain a node, live or dead, and then remove it for good.\n\n" +
 			"Once its replicas are elsewhere, the node's process exits and its data directory is refused.",
 		Example: "  rootdiff node remove 4 --wait 1h --force",
-		Args:    requireArguments(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := parseNodeID(arguments[0])
 			if err != nil {
@@ -163,7 +163,7 @@ func newNodeSafeToStopCommand(global *globalFlags) *cobra.Command {
 		Use:     "safe-to-stop ID...",
 		Short:   "Check that every shard keeps a quorum without these nodes; exit with code 4 if not",
 		Example: "  rootdiff node safe-to-stop 2 --wait 5m && systemctl restart rootdiff\n  rootdiff node safe-to-stop 1 4 7",
-		Args:    requireArguments(cobra.MinimumNArgs(1)),
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := &rootdiffv1.SafeToStopRequest{}
 			for _, argument := range arguments {
@@ -208,7 +208,7 @@ func newNodeConfirmDiskCommand(global *globalFlags) *cobra.Command {
 			"dead, the shards that they share stall, and this command releases them. It needs no metadata\n" +
 			"leader. Never use it on a disk that was restored from a copy or a snapshot.",
 		Example: "  rootdiff node confirm-disk 2",
-		Args:    requireArguments(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := parseNodeID(arguments[0])
 			if err != nil {

@@ -65,6 +65,12 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
+// addSubcommands returns group. classifyArgumentErrors makes it print its help.
+func addSubcommands(group *cobra.Command, subcommands ...*cobra.Command) *cobra.Command {
+	group.AddCommand(subcommands...)
+	return group
+}
+
 // classifyArgumentErrors makes an unknown command or a wrong number of arguments a usage error.
 func classifyArgumentErrors(command *cobra.Command) {
 	if !command.Runnable() {

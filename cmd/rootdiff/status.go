@@ -27,7 +27,7 @@ func newStatusCommand(global *globalFlags) *cobra.Command {
 		Long: "Show the health of nodes and shards, and why a shard is stalled.\n\n" +
 			"Without a metadata leader, the node at --endpoints asks the other nodes directly.",
 		Example: "  rootdiff status\n  rootdiff status --all-shards -o json\n  rootdiff status --check >/dev/null && echo healthy",
-		Args:    requireArguments(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			status, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Status, request)
 			if err != nil {

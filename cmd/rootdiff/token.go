@@ -14,7 +14,7 @@ import (
 func init() { addCommand(newTokenCommand) }
 
 func newTokenCommand(global *globalFlags) *cobra.Command {
-	return newCommandGroup("token", "Create, list and revoke access tokens",
+	return addSubcommands(&cobra.Command{Use: "token", Short: "Create, list and revoke access tokens"},
 		newTokenCreateCommand(global), newTokenListCommand(global), newTokenRevokeCommand(global))
 }
 
@@ -26,7 +26,7 @@ func newTokenCreateCommand(global *globalFlags) *cobra.Command {
 		Short: "Create a token and print its secret, which cannot be shown again",
 		Example: "  rootdiff token create billing --rights read --prefix parcel/ > billing.token\n" +
 			"  rootdiff token create scanners --rights read,write --prefix parcel/ --prefix container/",
-		Args: requireArguments(cobra.ExactArgs(1)),
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Name = arguments[0]
 			for _, prefix := range prefixes {
@@ -49,7 +49,7 @@ func newTokenListCommand(global *globalFlags) *cobra.Command {
 		Use:     "list",
 		Short:   "List the tokens",
 		Example: "  rootdiff token list",
-		Args:    requireArguments(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ListTokens, &rootdiffv1.ListTokensRequest{})
 			if err != nil {
@@ -75,7 +75,7 @@ func newTokenRevokeCommand(global *globalFlags) *cobra.Command {
 		Use:     "revoke NAME",
 		Short:   "Revoke a token",
 		Example: "  rootdiff token revoke billing --force",
-		Args:    requireArguments(cobra.ExactArgs(1)),
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			name := arguments[0]
 			if err := confirmAction(command, "Every client that uses token %q will lose access.", name); err != nil {
