@@ -199,9 +199,6 @@ func (w *shardWriter) handleResult(result *rootdiffv1.ShardWriteResult) {
 
 func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteResult) {
 	batch := w.queue[index]
-	for _, earlier := range w.queue[:index] {
-		earlier.mayApply = true
-	}
 	w.queue = slices.Delete(w.queue, index, index+1)
 	w.inFlightCount--
 	w.knownIndex, w.leaderID = max(w.knownIndex, response.Generation), w.nodeID

@@ -405,3 +405,35 @@ func TestConcurrentWritersAndNestedWrite(t *testing.T) {
 	assert.Len(t, fake.getContents(), 16*50+1)
 	assert.True(t, slices.Contains(fake.getAppliedValues(), "nested"))
 }
+
+// A refused batch leaves a gap, so the attempt behind it can never apply and is safe to send again.
+func TestUncertainWriteBehindRefusalMovesToNewSession(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{})
+	putValue(t, client, "key", "a")
+	var applyLate func() *writeAnswer
+	fake.mutex.Lock()
+	fake.writeFault = func(_ *fakeNode, request *shardWrite, apply func() *writeAnswer) *writeAnswer {
+		if request.IdempotencyKey == "denied" {
+			return newRefusal(apierror.PermissionDenied)
+		} else if applyLate == nil {
+			applyLate = apply
+			return newUncertainRefusal()
+		}
+		return apply()
+	}
+	assert.NoError(t, client.PutAsync(t.Context(), testKey, nil, func(_ WriteResult, err error) { assert.ErrorIs(t, err, ErrPermissionDenied) }, WithIdempotencyKey("denied")))
+	assert.NoError(t, client.PutAsync(t.Context(), testKey, []byte("b"), nil))
+	writer := client.cluster.Load().getWriter(0, false)
+	assert.Eventually(t, func() bool {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
+		return writer.inFlightCount == 2
+	}, testTimeout, time.Millisecond)
+	fake.mutex.Unlock()
+	require.NoError(t, client.Flush(t.Context()))
+	putValue(t, client, "key", "c")
+	fake.runLocked(func() { applyLate() })
+	assert.Equal(t, []string{"a", "b", "c"}, fake.getAppliedValues())
+}
