@@ -1,0 +1,131 @@
+package check
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+const (
+	// stopDuration is enough for the threads of a process to stop after SIGSTOP.
+	stopDuration     = 50 * time.Millisecond
+	damagedFileCount = 4
+)
+
+// drawDiskVictim returns the node whose data may be destroyed.
+func (f *injection) drawDiskVictim() int {
+	if f.damagedNode < 0 {
+		return f.drawNodes(1)[0]
+	}
+	f.addDetail("node%d", f.damagedNode+1)
+	return f.damagedNode
+}
+
+// copyDisk takes a point-in-time copy of a node's data, and lets the node move on from it.
+func (f *injection) copyDisk(index int) error {
+	directory := f.Nodes()[index].DataDirectory
+	err := f.Pause(index)
+	sleep(f.ctx, stopDuration)
+	err = errors.Join(err, os.CopyFS(directory+".old", os.DirFS(directory)), f.Resume(index))
+	f.sleepBetween(time.Second, 2*time.Second)
+	return err
+}
+
+// restoreDisk replaces the data of a stopped node with the copy. Half of the time it also reboots.
+func (f *injection) restoreDisk(index int) error {
+	node := f.Nodes()[index]
+	err := errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(node.DataDirectory+".old", node.DataDirectory))
+	if f.random.IntN(2) == 0 {
+		f.addDetail("no marker")
+		err = errors.Join(err, os.RemoveAll(node.MarkerDirectory))
+	}
+	return err
+}
+
+func (f *injection) restoreOldDisk() error {
+	index := f.drawDiskVictim()
+	if err := f.copyDisk(index); err != nil {
+		return err
+	}
+	f.Kill(index)
+	err := errors.Join(f.restoreDisk(index), f.startNodes(index))
+	f.holdFault()
+	return err
+}
+
+// electFromOldDisk commits writes on a bare majority of one shard's replicas. It then leaves only the
+// replicas that missed them running, together with one of the majority on an older disk.
+func (f *injection) electFromOldDisk() error {
+	victim := f.drawDiskVictim()
+	var peers []int
+	for _, shard := range f.random.Perm(len(f.status.Shards)) {
+		if ids := f.status.Shards[shard].NodeIds; peers == nil && slices.Contains(ids, f.getNodeID(victim)) {
+			for _, id := range ids {
+				if index := f.findIndex(f.status, id); index != victim {
+					peers = append(peers, index)
+					f.addDetail("peer node%d", index+1)
+				}
+			}
+		}
+	}
+	lagging, current := peers[:len(peers)/2], peers[len(peers)/2:]
+	for _, index := range lagging {
+		f.Kill(index)
+	}
+	if err := f.copyDisk(victim); err != nil {
+		return err
+	}
+	for _, index := range slices.Concat(current, []int{victim}) {
+		f.Kill(index)
+	}
+	err := errors.Join(f.restoreDisk(victim), f.startNodes(victim), f.startNodes(lagging...))
+	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
+	f.holdFault()
+	return errors.Join(err, f.startNodes(current...))
+}
+
+func (f *injection) eraseDisk() error {
+	index := f.drawDiskVictim()
+	f.Kill(index)
+	f.damagedNode = -1
+	err := errors.Join(os.RemoveAll(f.Nodes()[index].DataDirectory), f.startNodes(index))
+	f.holdFault()
+	return err
+}
+
+// damageFiles flips one bit in each of a few files of a stopped node, and starts it.
+func (f *injection) damageFiles(subdirectory string) error {
+	index := f.drawDiskVictim()
+	f.Kill(index)
+	f.damagedNode = index
+	var paths []string
+	directory := filepath.Join(f.Nodes()[index].DataDirectory, subdirectory)
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && filepath.Ext(path) != ".free" && entry.Name() != "LOCK" {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	for _, pathIndex := range f.random.Perm(len(paths))[:min(len(paths), 1+f.random.IntN(damagedFileCount))] {
+		err = errors.Join(err, f.flipBit(paths[pathIndex]))
+	}
+	err = errors.Join(err, f.startNodes(index))
+	f.holdFault()
+	return err
+}
+
+func (f *injection) flipBit(path string) error {
+	data, err := os.ReadFile(path)
+	usedBytes := len(bytes.TrimRight(data, "\x00"))
+	if err != nil || usedBytes == 0 {
+		return err
+	}
+	offset := f.random.IntN(usedBytes)
+	data[offset] ^= 1 << f.random.IntN(8)
+	f.addDetail("%s/%s at %d of %d", filepath.Base(filepath.Dir(path)), filepath.Base(path), offset, usedBytes)
+	return os.WriteFile(path, data, 0o600)
+}

@@ -1,0 +1,270 @@
+package check
+
+import (
+	"cmp"
+	"compress/gzip"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+)
+
+const historyVersion = 1
+
+// Hash is a root or a value hash. The zero value stands for an absent value.
+type Hash [32]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:6]) }
+
+// MarshalText returns 64 hexadecimal digits.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != 2*len(h) {
+		return fmt.Errorf("hash %q: expected %d digits", text, 2*len(h))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+// Position orders the states of a shard.
+type Position struct{ Epoch, Generation uint64 }
+
+func (p Position) String() string { return fmt.Sprintf("(%d, %d)", p.Epoch, p.Generation) }
+
+func (p Position) compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Generation, other.Generation))
+}
+
+// Root is a state of a shard, as the cluster named it.
+type Root struct {
+	Position Position
+	Hash     Hash
+}
+
+func (r Root) String() string { return fmt.Sprintf("%s at %s", r.Hash, r.Position) }
+
+// Operation is one step of a write.
+type Operation struct {
+	Key string
+	// Value is stored unless IsCheck is set. The zero value deletes.
+	Value   Hash `json:",omitzero"`
+	IsCheck bool `json:",omitzero"`
+	// IfPresent and IfValue are conditions. IfValue pointing at the zero value means "absent".
+	IfPresent bool  `json:",omitzero"`
+	IfValue   *Hash `json:",omitzero"`
+}
+
+func (o *Operation) isSatisfiedBy(value Hash) bool {
+	return (!o.IfPresent || value != Hash{}) && (o.IfValue == nil || *o.IfValue == value)
+}
+
+// Outcome is what the client learned about a write.
+type Outcome string
+
+// The outcomes. A write that was refused failed with a definite error other than a condition.
+const (
+	OutcomeChanged         Outcome = "changed"
+	OutcomeUnchanged       Outcome = "unchanged"
+	OutcomeConditionFailed Outcome = "condition_failed"
+	OutcomeRefused         Outcome = "refused"
+	OutcomeUnknown         Outcome = "unknown"
+)
+
+// Write is an atomic write. Its operations have distinct keys. All times in a History are monotonic
+// durations since the start of the run.
+type Write struct {
+	// ID ascends in issue order.
+	ID    int
+	Shard uint32
+	// IsPipelined marks the writes of the shard's single asynchronous writer. No other write has its keys.
+	IsPipelined bool `json:",omitzero"`
+	Operations  []Operation
+	// Receipt is a key that only this write creates. If the write was not acknowledged, nothing deletes it.
+	Receipt      string `json:",omitzero"`
+	Call, Return time.Duration
+	// ReceiptReadAt is when a read first returned the receipt, if one did.
+	ReceiptReadAt time.Duration `json:",omitzero"`
+	Outcome       Outcome
+	Position      Position `json:",omitzero"`
+	Error         string   `json:",omitzero"`
+}
+
+func (w *Write) isAcknowledged() bool {
+	return w.Outcome == OutcomeChanged || w.Outcome == OutcomeUnchanged
+}
+
+func (w *Write) String() string {
+	return fmt.Sprintf("write %d (shard %d, %s to %s, %s, position %s)", w.ID, w.Shard, w.Call, w.Return, w.Outcome, w.Position)
+}
+
+// Read is a successful Get.
+type Read struct {
+	Shard        uint32
+	Key          string
+	Value        Hash
+	Call, Return time.Duration
+}
+
+// RootRead is a root that must cover every write acknowledged before Call.
+type RootRead struct {
+	Shard        uint32
+	Root         Root
+	Call, Return time.Duration
+}
+
+// Doorbell is a notification that a watcher received.
+type Doorbell struct {
+	Watcher   int
+	Shard     uint32
+	PriorRoot Hash
+	Root      Root
+	At        time.Duration
+}
+
+// Change is a line of a diff. Kind is "add", "update" or "delete". Values that were not requested,
+// and arrived empty, are zero.
+type Change struct {
+	Kind            string
+	Key             string
+	Value, OldValue Hash `json:",omitzero"`
+}
+
+// Filter holds the options that shape a diff.
+type Filter struct {
+	Prefixes            []string `json:",omitzero"`
+	KeysOnly, OldValues bool     `json:",omitzero"`
+}
+
+// Diff is one diff, over all the calls that resumed it.
+type Diff struct {
+	Shard  uint32
+	Filter Filter
+	// From is nil in a snapshot.
+	From *Root
+	// IsFromInvalid marks a From that the shard never had.
+	IsFromInvalid bool `json:",omitzero"`
+	// To is the requested target, or nil for the current root.
+	To *Root
+	// Targets lists the distinct targets that the pages named.
+	Targets           []Root
+	Changes           []Change
+	ResumeCount       int
+	IsDone, IsRefused bool
+	Error             string `json:",omitzero"`
+	Call, Return      time.Duration
+}
+
+// Batch is a batch that a follower stored, atomically with its cursor.
+type Batch struct {
+	Shard                              uint32
+	PreviousCursor, Cursor             string
+	SnapshotBegin, SnapshotEnd, IsDone bool `json:",omitzero"`
+	Target                             Root
+	Changes                            []Change
+	// IsAfterCrash marks the shard's first batch since the follower crashed.
+	IsAfterCrash bool `json:",omitzero"`
+	At           time.Duration
+}
+
+// Follower is the life of one consumer's storage, from empty, across crashes.
+type Follower struct {
+	Filter  Filter
+	Batches []Batch
+	// IsFinal marks a follower that ran until the end.
+	IsFinal bool
+	// Errors holds the errors that ended Follow, other than the crashes.
+	Errors []string
+}
+
+// Snapshot is the contents of a shard; on a shared cluster, only the keys of the run.
+type Snapshot struct {
+	Root     Root
+	Contents map[string]Hash
+}
+
+// Fault is a fault that was injected from Start until End. The cluster was healthy again at RecoveredAt.
+type Fault struct {
+	Kind, Detail            string
+	Start, End, RecoveredAt time.Duration
+}
+
+// Pause is an interval in which no write was issued. It had no fault from HealedAt to End.
+type Pause struct {
+	Cause         string
+	HealedAt, End time.Duration
+}
+
+// Stall is an interval without faults in which subscribers did not read.
+type Stall struct {
+	Start, End  time.Duration
+	Subscribers []StalledSubscriber
+}
+
+// StalledSubscriber is what a subscriber found when it read its stream again.
+type StalledSubscriber struct {
+	Endpoint string
+	// Error ended the stream. It is empty if the stream was still open.
+	Error string
+}
+
+// History is the record of one run.
+type History struct {
+	Version int
+	Seed    uint64
+	// ShardCount is the number of shards under test, which are those from 0.
+	ShardCount, WatcherCount int
+	Retention, Duration      time.Duration
+	// IsShared means that other clients wrote to the shards, so their full contents are not known.
+	IsShared bool
+	// IsExternal means that the run did not control the cluster.
+	IsExternal bool
+
+	// Initial and Final are indexed by shard. Final is empty if the run was aborted.
+	Initial, Final []Snapshot
+	Writes         []*Write
+	Reads          []Read
+	RootReads      []RootRead
+	Doorbells      []Doorbell
+	Diffs          []*Diff
+	Followers      []*Follower
+	Faults         []Fault
+	Pauses         []Pause
+	Stall          Stall
+	// Failures lists node crashes, recoveries that timed out, and errors that ended a client.
+	Failures []string
+}
+
+// Save writes the history as gzip-compressed JSON.
+func (h *History) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // It fails only for an invalid level.
+	return errors.Join(json.NewEncoder(compressor).Encode(h), compressor.Close(), file.Close())
+}
+
+// LoadHistory reads a file that Save wrote.
+func LoadHistory(path string) (*History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	history := &History{}
+	decompressor, err := gzip.NewReader(file)
+	if err == nil {
+		err = json.NewDecoder(decompressor).Decode(history)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if history.Version != historyVersion {
+		return nil, fmt.Errorf("%s: expected history version %d, actual %d", path, historyVersion, history.Version)
+	}
+	return history, nil
+}

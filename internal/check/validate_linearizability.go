@@ -1,0 +1,139 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const linearizabilityTimeout = time.Minute
+
+// evaluateWrite returns the outcome of write on contents, which it does not modify.
+func evaluateWrite(contents map[string]Hash, write *Write) Outcome {
+	outcome := OutcomeUnchanged
+	for _, operation := range write.Operations {
+		if !operation.isSatisfiedBy(contents[operation.Key]) {
+			return OutcomeConditionFailed
+		}
+		if !operation.IsCheck && contents[operation.Key] != operation.Value {
+			outcome = OutcomeChanged
+		}
+	}
+	return outcome
+}
+
+func applyWrite(contents map[string]Hash, write *Write) {
+	for _, operation := range write.Operations {
+		switch {
+		case operation.IsCheck:
+		case operation.Value == Hash{}:
+			delete(contents, operation.Key)
+		default:
+			contents[operation.Key] = operation.Value
+		}
+	}
+}
+
+// registerModel is a map from keys to values. Inputs are Read and *Write; a write's output is its Outcome.
+var registerModel = porcupine.Model{
+	Init:  func() any { return map[string]Hash{} },
+	Equal: func(a, b any) bool { return maps.Equal(a.(map[string]Hash), b.(map[string]Hash)) },
+	Step: func(state, input, output any) (bool, any) {
+		contents := state.(map[string]Hash)
+		if read, isRead := input.(Read); isRead {
+			return contents[read.Key] == read.Value, contents
+		}
+		write := input.(*Write)
+		outcome := evaluateWrite(contents, write)
+		if output != outcome && output != OutcomeUnknown {
+			return false, contents
+		}
+		if outcome == OutcomeChanged {
+			contents = maps.Clone(contents)
+			applyWrite(contents, write)
+		}
+		return true, contents
+	},
+}
+
+// listRegisterOperations returns the shard's reads and contended writes. Refused writes are left out,
+// so any effect of one is a violation. A receipt resolves an unknown outcome.
+func (s *shardModel) listRegisterOperations() (operations []porcupine.Operation, readCount int) {
+	for _, read := range s.history.Reads {
+		if read.Shard == s.shard {
+			operations = append(operations, porcupine.Operation{Input: read, Call: int64(read.Call), Return: int64(read.Return)})
+		}
+	}
+	readCount = len(operations)
+	for _, write := range s.writes {
+		if write.IsPipelined || write.Outcome == OutcomeRefused || write.Outcome == OutcomeUnknown && !s.mayHaveApplied(write) {
+			continue
+		}
+		operation := porcupine.Operation{Input: write, Output: write.Outcome, Call: int64(write.Call), Return: int64(write.Return)}
+		if write.Outcome == OutcomeUnknown {
+			operation.Return = cmp.Or(int64(write.ReceiptReadAt), math.MaxInt64)
+			if s.hasReceipt(write) {
+				operation.Output = OutcomeChanged
+			}
+		}
+		operations = append(operations, operation)
+	}
+	return operations, readCount
+}
+
+// describeIllegalHistory names the first operation to return that the longest linearization lacks.
+func describeIllegalHistory(operations []porcupine.Operation) string {
+	_, info := porcupine.CheckOperationsVerbose(registerModel, operations, linearizabilityTimeout)
+	var longest []int
+	for _, linearization := range info.PartialLinearizations()[0] {
+		if len(linearization) > len(longest) {
+			longest = linearization
+		}
+	}
+	isLinearized := make([]bool, len(operations))
+	for _, index := range longest {
+		isLinearized[index] = true
+	}
+	first := porcupine.Operation{Return: math.MaxInt64}
+	for index, operation := range operations {
+		if !isLinearized[index] && operation.Return <= first.Return {
+			first = operation
+		}
+	}
+	return fmt.Sprintf("%+v", first.Input)
+}
+
+func validateLinearizability(m *model, verdict *Verdict) {
+	var workers sync.WaitGroup
+	violations := make([]string, len(m.shards))
+	totalReadCount := 0
+	for shard, s := range m.shards {
+		operations, readCount := s.listRegisterOperations()
+		verdict.CheckedCount += len(operations)
+		totalReadCount += readCount
+		workers.Go(func() {
+			switch porcupine.CheckOperationsTimeout(registerModel, operations, linearizabilityTimeout) {
+			case porcupine.Illegal:
+				violations[shard] = "no linearization includes " + describeIllegalHistory(operations)
+			case porcupine.Unknown:
+				violations[shard] = fmt.Sprintf("no linearization was found in %s", linearizabilityTimeout)
+			}
+		})
+	}
+	workers.Wait()
+	for shard, violation := range violations {
+		if violation != "" {
+			verdict.addViolation("shard %d: %s", shard, violation)
+		}
+	}
+	writeCount := verdict.CheckedCount - totalReadCount
+	verdict.Summary = fmt.Sprintf("%d reads and %d writes of contended keys", totalReadCount, writeCount)
+	if totalReadCount == 0 || writeCount == 0 {
+		verdict.Status = StatusUnchecked
+	}
+}
