@@ -16,9 +16,9 @@ const (
 	checkCost   = 5 * time.Microsecond
 	// dispatchBurst is the pacing credit that an idle relay accumulates.
 	dispatchBurst = 20 * time.Millisecond
-	// cohortSize is the number of subscribers that are woken together. Cohorts spread a tick's sends
-	// over the tick, and each gets the roots that are current at its turn.
-	cohortSize = 64
+	// cohortSize bounds how many subscribers are woken together. Each cohort gets the roots that are
+	// current at its turn in the tick. Cohorts of 64 cost more CPU and did not lower write latency.
+	cohortSize = 1024
 	// heartbeatInterval is the longest gap between two frames of a subscriber.
 	heartbeatInterval = 240 * time.Millisecond
 	// pollInterval is the tick of a relay on which no root advances.

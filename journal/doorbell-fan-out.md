@@ -1,0 +1,70 @@
+# Doorbell fan-out
+
+## Problem
+
+A hot shard commits 40,000 times a second and has 3,000 subscribers: 120 million messages a second if each commit is
+sent. `experiments/fanout` measured what one message costs, with 3,000 connections at 10 Hz (one run each, 4 cores):
+
+| Transport | Frame | Server µs per frame | Server cores | Client cores |
+|---|--:|--:|--:|--:|
+| TCP | 100 B | 23 | 0.7 | 0.7 |
+| TCP | 21 KB | 22 | 0.7 | 0.7 |
+| gRPC stream | 100 B | 31 | 0.9 | 1.0 |
+| gRPC stream | 21 KB (512 roots) | 43 | 1.3 | 1.5 |
+| gRPC stream | 38 KB (with prior roots) | 51 | 1.5 | 1.7 |
+| gRPC unary call | 600 B | 56 | 1.6 | 2.3 |
+
+The cost is per message, not per root. So a subscriber gets one frame per tick for all its shards, and the tick follows a
+budget of messages. Plain TCP would save 0.6 cores on the server but needs its own TLS and authentication. Prior roots
+stay off the wire: the client knows them, and they would make each subscriber's frame different.
+
+## Options measured
+
+`BenchmarkFanOut` runs one relay and 3,000 loopback gRPC connections in one process (8 threads of a shared 32-core EPYC
+VM), with 512 shards that each publish every 25 ms. Three alternating runs of 4 s. Cores include both ends. Wake delay is how
+late the publishing goroutine's timer fires. The variants differ in `cohortSize`, or build every subscriber its own frame.
+
+| Variant | Cores | Encodings/s | Publish to receipt, p99.9 ms | Wake delay, p99 ms |
+|---|---|--:|---|---|
+| A frame per subscriber, cohorts of 64 | 5.26, 5.34, 5.47 | 27,000 | 169, 168, 180 | 7.0, 7.6, 6.6 |
+| Shared frames, cohorts of 64 spread over the tick | 2.44, 2.29, 2.27 | 470 | 173, 148, 125 | 1.2, 1.1, 1.2 |
+| Shared frames, all subscribers at once | 1.85, 1.95, 1.85 | 10 | 147, 185, 133 | 1.3, 1.2, 1.3 |
+
+Sharing frames by itself saves 3 cores.
+
+**Wrong guess: spreading the sends would lower write latency.** It did not, and it cost 0.4 cores. The whole system agreed
+(`rootdiff bench hot-shard --duration 5s`, 5 nodes, 600 subscribers per relay, one run each):
+
+| Variant | Write p99 ms, without and with subscribers | Doorbell p99.9 ms | Server and load cores |
+|---|---|--:|---|
+| Cohorts of 64 | 21.0, 24.3 | 130 | about 7.9 and 5.1 |
+| All at once | 20.5, 14.3 | 133 | 6.9 and 3.7 |
+
+Cohorts now have 1,024 subscribers, which only bounds the burst of a very large relay. Both tests had idle cores. Spreading
+may still help on a saturated or 2-core node; that is not measured.
+
+## Decisions made by reasoning
+
+- **A version number per subscriber, not a dirty set.** A dirty set costs a bit write per subscriber for each root. A
+  table version costs nothing per root, and equal versions identify the subscribers that can share a frame.
+- **Minimum depth without state per reader.** Each shard keeps the suffix minima of its updates' depths, at most one mark
+  per depth and usually one in all. Any reader finds the minimum since its own version.
+- **An age alone is not enough for confirmations.** A frame that waits 10 s in a paused relay's socket would still say
+  "confirmed 50 ms ago". The source therefore also echoes the relay's monotonic clock, advanced by its own elapsed time,
+  and the relay adds the difference to the age. That needs one request per 30 s instead of one per frame.
+- **Ask the leader, and the followers only on suspicion.** Asking all replicas triples the feed messages. Heartbeats
+  slow from 100 ms to 300 ms as feeds multiply, so a relay with 512 feeds receives about 1,700 a second.
+- **A relay never forgets a root, only its confirmation.** If it dropped the roots of unsubscribed shards, a confirmation
+  still in flight could later vouch for a lagging follower's older root.
+
+## Limits
+
+- A send blocks only once the client's flow-control window (4 MiB) is full, so a subscriber of a quiet shard that never
+  reads stays connected for a long time. It costs the relay nothing more than one that reads.
+- After a disconnect, gRPC keeps up to 64 KiB plus one frame until the client reads or closes. Those frames are shared.
+- The retention margin is checked when a frame is passed to gRPC. Time in socket buffers after that is not covered.
+
+## Test failures
+
+`TestDepthIsMinimumOverSkippedRoots` first expected depth 3 and got 1. The test was wrong: its stall had begun on a
+heartbeat, so the subscriber had also skipped the root of depth 1. It now starts the stall before it publishes.
