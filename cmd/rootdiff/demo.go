@@ -14,9 +14,10 @@ func init() { addCommand(newDemoCommand) }
 func newDemoCommand(global *globalFlags) *cobra.Command {
 	var keepRunning bool
 	command := &cobra.Command{
-		Use:   "demo",
-		Short: "Run parcel traffic, consumers and faults on a temporary cluster, and verify every copy",
-		Args:  cobra.NoArgs,
+		Use:     "demo",
+		Short:   "Run parcel traffic, consumers and faults on a temporary cluster, and verify every copy",
+		Example: "  rootdiff demo\n  rootdiff demo --keep-running",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			ctx, output := command.Context(), command.OutOrStdout()
 			running, err := demo.Start(ctx, command.ErrOrStderr())

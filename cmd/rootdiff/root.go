@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		Short: "A sharded, replicated key-value store whose consumers catch up by diffing roots",
 		Long: "A sharded, replicated key-value store whose consumers catch up by diffing roots.\n\n" +
 			"Every flag can also be set in the environment: --data-dir as ROOTDIFF_DATA_DIR.",
+		Example:       "  rootdiff demo\n  rootdiff dev --data-dir ./data\n  rootdiff put parcels/FW1 received",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
@@ -58,6 +59,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&global.tlsFiles.Certificate, "cert", "", "certificate file of this node or administrator")
 	flags.StringVar(&global.tlsFiles.Key, "key", "", "private key file for --cert")
 	flags.StringVar(&global.tokenPath, "token-file", "", "file that holds a token (or set ROOTDIFF_TOKEN)")
+	_ = root.RegisterFlagCompletionFunc("output", cobra.FixedCompletions([]string{"text", "json"}, cobra.ShellCompDirectiveNoFileComp))
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor(global))
 	}

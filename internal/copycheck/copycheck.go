@@ -69,7 +69,7 @@ func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Opt
 			}
 			shard := keyspace.LocateKey(entry.Key, c.shardCount)
 			if edits, isSelected := c.edits[shard]; isSelected {
-				c.edits[shard] = append(edits, edit{entry.Key, tree.HashValue(entry.Value), entry.Kind == recordfile.Delete, c.batch, entry.Shard})
+				c.edits[shard] = append(edits, edit{bytes.Clone(entry.Key), tree.HashValue(entry.Value), entry.Kind == recordfile.Delete, c.batch, entry.Shard})
 			}
 		}
 		return nil

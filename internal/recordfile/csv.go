@@ -69,7 +69,7 @@ func parseHeader(text []byte, spaces Spaces) (*csvLayout, error) {
 	for index, field := range strings.Split(string(text), string(layout.delimiter)) {
 		name := normalizeName(strings.Trim(field, padding+`"`))
 		if name != "" && !slices.Contains(columnNames, name) {
-			return nil, fmt.Errorf("column %d of the CSV header is %.40q, expected one of %s; the first row must name the columns",
+			return nil, fmt.Errorf("column %d of the CSV header is %.40q, expected one of %s; a file starts with such a header or with a JSON object, and has no title or comment",
 				index+1, field, strings.Join(columnNames, ", "))
 		}
 		if name != "" && slices.Contains(layout.header, name) {

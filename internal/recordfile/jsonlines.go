@@ -20,35 +20,55 @@ type changeLine struct {
 	SnapshotBegin bool    `json:"snapshot_begin"`
 }
 
+// lineDecoder decodes any line. One json.Decoder serves them all, so it is unusable after an error.
+type lineDecoder struct {
+	source  bytes.Reader
+	decoder *json.Decoder
+	decoded changeLine
+	// target points to decoded, or to the part of it that is allowed.
+	target any
+}
+
+func newLineDecoder(allowChanges bool) *lineDecoder {
+	d := &lineDecoder{}
+	d.decoder, d.target = json.NewDecoder(&d.source), &d.decoded
+	if !allowChanges {
+		d.target = &d.decoded.Record
+		d.decoder.DisallowUnknownFields()
+	}
+	return d
+}
+
+func (d *lineDecoder) decodeLine(text []byte, entry *Entry) error {
+	d.source.Reset(text)
+	d.decoded = changeLine{}
+	end := d.decoder.InputOffset() + int64(len(text))
+	if err := d.decoder.Decode(d.target); err != nil {
+		return explainJSONError(text, err)
+	}
+	if d.decoder.InputOffset() != end {
+		return explainJSONError(text, errors.New("text follows the object; expected one object per line"))
+	}
+	entry.Shard = d.decoded.Shard
+	return d.decoded.fillEntry(entry)
+}
+
 func parseJSONLines(chunk []byte, firstLine int64, allowChanges bool) ([]Entry, error) {
 	entries := make([]Entry, 0, countLines(chunk)+1)
-	// One decoder serves every line. It has consumed all earlier ones, since an error ends the chunk.
-	var source bytes.Reader
-	var decoded changeLine
-	var target any = &decoded
-	decoder := json.NewDecoder(&source)
-	if !allowChanges {
-		target = &decoded.Record
-		decoder.DisallowUnknownFields()
-	}
+	plain, decoder := plainParser{decoded: make([]byte, 0, len(chunk))}, newLineDecoder(allowChanges)
 	line := firstLine - 1
 	for text := range bytes.Lines(chunk) {
 		line++
 		if text = bytes.TrimSpace(text); len(text) == 0 {
 			continue
 		}
-		source.Reset(text)
-		decoded = changeLine{}
-		end := decoder.InputOffset() + int64(len(text))
-		err := decoder.Decode(target)
-		if err == nil && decoder.InputOffset() != end {
-			err = errors.New("text follows the object; expected one object per line")
-		}
-		entry := Entry{Line: line, Shard: decoded.Shard}
-		if err != nil {
-			err = explainJSONError(text, err)
+		entry := Entry{Line: line}
+		var err error
+		if key, value, isPlain := plain.parseLine(text); isPlain {
+			entry.Key, entry.Value = key, value
+			err = validateEntry(&entry)
 		} else {
-			err = decoded.fillEntry(&entry)
+			err = decoder.decodeLine(text, &entry)
 		}
 		if err != nil {
 			return entries, newLineError(line, err)

@@ -1,0 +1,92 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVerifyExport(t *testing.T) {
+	s := newShell(t)
+	s.putRecords("verify/", 500)
+	s.writeFile("roots.json", s.runCommand("export", "all.jsonl", "-o", "json"))
+	lines := slices.Collect(strings.Lines(s.readFile("all.jsonl")))
+	slices.Reverse(lines)
+	reversed := strings.Join(lines, "")
+	shard := s.listShards()[s.locateKey("Zoë")]
+	require.Equal(t, true, s.withStdin(reversed).runJSON("verify")["verified"])
+	s.withStdin(s.runCommand("export", "--format", "csv")).runCommand("verify", "--roots", "roots.json")
+	s.runCommand("verify", "all.jsonl", "--shard", fmt.Sprint(shard.Shard), "--root", string(shard.Cursor))
+
+	const line = `{"key":"Zoë","value":"Zoë"}` + "\n"
+	for _, replacement := range []string{"", `{"key":"Zoë","value":"Zoe"}` + "\n", line + `{"key":"{Zoë}extra","value":""}` + "\n"} {
+		stdout, _ := s.withStdin(strings.Replace(reversed, line, replacement, 1)).expectExitCode(exitFailure, "verify", "--roots", "roots.json", "-o", "json")
+		mismatches := s.parseObject(stdout)["mismatches"].([]any)
+		require.Len(t, mismatches, 1)
+		require.EqualValues(t, shard.Shard, mismatches[0].(map[string]any)["shard"])
+	}
+	s.runCommand("put", "verify/newer", "")
+	s.expectError(exitFailure, "1 of 4 shards", "verify", "all.jsonl")
+}
+
+func TestVerifyDiffAndFollow(t *testing.T) {
+	s := newShell(t)
+	shard := fmt.Sprint(s.locateKey("{copy}"))
+	s.runCommand("put", "{copy}/deleted", "1")
+	before := s.listShards()[s.locateKey("{copy}")]
+	s.writeFile("snapshot.jsonl", s.runCommand("diff", shard, "-o", "json"))
+	s.runCommand("del", "{copy}/deleted")
+	s.runCommand("put", "{copy}/added", "1")
+	root := s.listRoots()[before.Shard].String()
+	changes := s.runCommand("diff", "--from", string(before.Cursor), "-o", "json", "--old-values")
+	s.runCommand("verify", "snapshot.jsonl", "--root", before.Root.String())
+	s.withStdin(changes).runCommand("verify", "snapshot.jsonl", "-", "--root", root)
+	s.expectError(exitFailure, "does not match", "verify", "snapshot.jsonl", "--root", root)
+	s.withStdin(strings.Replace(changes, `"value":"1"`, `"value":"2"`, 1)).expectError(exitFailure, "does not match", "verify", "snapshot.jsonl", "-", "--root", root)
+
+	follow := s.startStream("follow")
+	pending := map[any]bool{}
+	for _, root := range s.listRoots() {
+		pending[root.String()] = true
+	}
+	follow.readUntil(func(line map[string]any) bool { delete(pending, line["root"]); return len(pending) == 0 })
+	follow.stopProcess(os.Kill)
+	// The new snapshot drops the deleted key of the old one.
+	s.runCommand("verify", "snapshot.jsonl", s.writeFile("follow.jsonl", follow.text.String()))
+}
+
+func TestVerifyProof(t *testing.T) {
+	s := newShell(t)
+	s.runCommand("put", "{proof}/present", "delivered")
+	shard := s.locateKey("{proof}")
+	roots := s.listRoots()
+	root := roots[shard].String()
+	present, absent := s.runCommand("get", "{proof}/present", "--proof"), s.runCommand("get", "{proof}/absent", "--proof")
+	require.Equal(t, true, s.withStdin(present).runJSON("verify", "--proof", "--root", root)["found"])
+	require.Contains(t, s.withStdin(absent).runCommand("verify", "--proof"), "is absent")
+
+	proof := s.parseObject(present)["proof_base64"].(string)
+	for _, tampered := range []string{
+		strings.Replace(present, "delivered", "lost", 1),
+		strings.Replace(present, "/present", "/presence", 1),
+		strings.Replace(present, `"found":true`, `"found":false`, 1),
+		strings.Replace(present, proof, proof[:8]+proof[12:], 1),
+		strings.Replace(absent, "/absent", "/present", 1),
+		strings.Replace(absent, `"found":false`, `"found":true,"value":""`, 1),
+	} {
+		s.withStdin(tampered).expectError(exitFailure, "invalid proof", "verify", "--proof", "--root", root)
+	}
+	s.withStdin(present).expectError(exitFailure, "invalid proof", "verify", "--proof", "--root", strings.Repeat("ab", 32))
+
+	// A valid absence proof from another shard's tree says nothing about the key.
+	otherKey := "other"
+	for s.locateKey(otherKey) == shard {
+		otherKey += "-"
+	}
+	foreign := strings.Replace(s.runCommand("get", otherKey, "--proof"), otherKey, "{proof}/present", 1)
+	s.withStdin(foreign).expectError(exitFailure, "invalid proof", "verify", "--proof")
+}
