@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -116,7 +117,7 @@ func (r *run) runFollower(ctx context.Context, index int) {
 		for ctx.Err() == nil && (index == 0 || r.getTime() < endTime || r.isEnding.Load()) {
 			if err := r.followUntilCrash(ctx, random, follower, cursors); ctx.Err() == nil && !errors.Is(err, errInjected) {
 				r.record(func(*History) {
-					follower.Errors = append(follower.Errors, errors.Join(errors.New("Follow ended"), err).Error())
+					follower.Errors = append(follower.Errors, fmt.Sprint(err))
 				})
 				sleep(ctx, time.Second)
 			}

@@ -1,0 +1,280 @@
+package check
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+)
+
+const millisecond = time.Millisecond
+
+func hashText(text string) Hash { return hashValue([]byte(text)) }
+
+// sample is a valid history of one shard that gives every validator something to check.
+type sample struct {
+	*History
+	// roots and contents are indexed by generation.
+	roots    []Root
+	contents []map[string]Hash
+}
+
+func newSample() *sample {
+	s := &sample{History: &History{Version: historyVersion, ShardCount: 1, WatcherCount: 1, Retention: 8 * time.Second, Duration: time.Minute}}
+	a1, a2, b1, x1, x2, x3, receipt := hashText("a1"), hashText("a2"), hashText("b1"), hashText("x1"), hashText("x2"), hashText("x3"), hashText("applied")
+	s.contents = []map[string]Hash{
+		{},
+		{"p/a": a1, "p/b": b1},
+		{"p/a": a2, "p/b": b1},
+		{"p/a": a2, "x": x1, "y": x1},
+		{"p/a": a2, "x": x3, "y": x1, "receipt/1": receipt},
+	}
+	for generation, contents := range s.contents {
+		s.roots = append(s.roots, Root{Position{uint64(min(generation, 1)), uint64(generation)}, computeContentsRoot(contents)})
+	}
+	addWrite := func(isPipelined bool, callMs int, outcome Outcome, generation int, operations ...Operation) *Write {
+		s.Writes = append(s.Writes, &Write{
+			ID: len(s.Writes), IsPipelined: isPipelined, Operations: operations, Outcome: outcome,
+			Call: time.Duration(callMs) * millisecond, Return: time.Duration(callMs+5) * millisecond, Position: s.roots[generation].Position,
+		})
+		return s.Writes[len(s.Writes)-1]
+	}
+	addWrite(true, 10, OutcomeChanged, 1, Operation{Key: "p/a", Value: a1}, Operation{Key: "p/b", Value: b1})
+	addWrite(true, 12, OutcomeChanged, 2, Operation{Key: "p/a", Value: a2, IfValue: &a1})
+	addWrite(true, 30, OutcomeRefused, 0, Operation{Key: "p/a", Value: hashText("refused")})
+	addWrite(true, 100, OutcomeChanged, 3, Operation{Key: "p/b"})
+	// Writes 4 and 5 share a position and apply against their issue order.
+	addWrite(false, 100, OutcomeChanged, 3, Operation{Key: "x", Value: x1}, Operation{Key: "y", Value: x1})
+	addWrite(false, 101, OutcomeChanged, 3, Operation{Key: "x", Value: x2})
+	addWrite(false, 200, OutcomeConditionFailed, 0, Operation{Key: "x", IfValue: &x2})
+	// Write 7 never applies, and write 8 applies after its timeout.
+	addWrite(false, 300, OutcomeUnknown, 0, Operation{Key: "y"}, Operation{Key: "receipt/0", Value: receipt}).Receipt = "receipt/0"
+	addWrite(false, 310, OutcomeUnknown, 0, Operation{Key: "x", Value: x3}, Operation{Key: "receipt/1", Value: receipt}).Receipt = "receipt/1"
+	s.Reads = []Read{{0, "x", x1, 150 * millisecond, 151 * millisecond}, {0, "y", x1, 152 * millisecond, 153 * millisecond},
+		{0, "x", x1, 350 * millisecond, 351 * millisecond}, {0, "x", x3, 500 * millisecond, 501 * millisecond}}
+	s.Initial, s.Final = []Snapshot{{s.roots[0], s.contents[0]}}, []Snapshot{{s.roots[4], maps.Clone(s.contents[4])}}
+	s.RootReads = []RootRead{{0, s.roots[3], 120 * millisecond, 121 * millisecond}}
+	var prior Hash
+	for generation, atMs := range []time.Duration{1, 16, 20, 110, 450} {
+		s.Doorbells = append(s.Doorbells, Doorbell{0, 0, prior, s.roots[generation], atMs * millisecond})
+		prior = s.roots[generation].Hash
+	}
+	s.Diffs = []*Diff{
+		{From: &s.roots[1], Targets: s.roots[3:4], Filter: Filter{Prefixes: []string{"p/"}, OldValues: true}, IsDone: true, ResumeCount: 1,
+			Changes: []Change{{"update", "p/a", a2, a1}, {"delete", "p/b", Hash{}, b1}}, Call: time.Second, Return: time.Second},
+		{From: &s.roots[1], IsRefused: true, Call: 30 * time.Second, Return: 30 * time.Second},
+		{From: &Root{Hash: hashText("invented")}, IsFromInvalid: true, IsRefused: true},
+	}
+	s.Followers = []*Follower{{IsFinal: true, Filter: Filter{Prefixes: []string{"p/"}}, Batches: []Batch{
+		{Cursor: "1", SnapshotBegin: true, Target: s.roots[1], Changes: []Change{{Kind: "add", Key: "p/a", Value: a1}}, At: time.Second},
+		{PreviousCursor: "1", Cursor: "2", SnapshotEnd: true, IsDone: true, IsAfterCrash: true, Target: s.roots[1], Changes: []Change{{Kind: "add", Key: "p/b", Value: b1}}, At: time.Second},
+		{PreviousCursor: "2", Cursor: "3", IsDone: true, Target: s.roots[4], Changes: []Change{{Kind: "update", Key: "p/a", Value: a2}, {Kind: "delete", Key: "p/b"}}, At: 2 * time.Second},
+	}}}
+	s.Faults = []Fault{{Kind: "kill", Start: 250 * millisecond, End: 400 * millisecond, RecoveredAt: time.Second}}
+	s.Pauses = []Pause{{"kill", 400 * millisecond, 10 * time.Second}}
+	s.Stall = Stall{50 * millisecond, 200 * millisecond, []StalledSubscriber{{"node1", "slow_subscriber"}}}
+	return s
+}
+
+func getStatus(report *Report, promise string) Status {
+	return report.Verdicts[slices.IndexFunc(report.Verdicts, func(verdict Verdict) bool { return verdict.Promise == promise })].Status
+}
+
+func TestValidHistoryPasses(t *testing.T) {
+	report := Validate(newSample().History)
+	for _, verdict := range report.Verdicts {
+		assert.Equal(t, StatusHolds, verdict.Status, "%+v", verdict)
+	}
+	require.True(t, report.Passed)
+}
+
+func TestEmptyHistoryChecksNothing(t *testing.T) {
+	report := Validate(&History{ShardCount: 1, WatcherCount: 1, Initial: newSample().Initial})
+	for _, verdict := range report.Verdicts {
+		assert.Equal(t, StatusUnchecked, verdict.Status, verdict.Promise)
+	}
+	require.False(t, report.Passed)
+}
+
+// replaceRoot makes the cluster announce other contents at a generation, consistently.
+func (s *sample) replaceRoot(generation int, key string, value Hash) {
+	s.contents[generation][key] = value
+	maps.DeleteFunc(s.contents[generation], func(_ string, value Hash) bool { return value == Hash{} })
+	s.Doorbells[generation].Root.Hash = computeContentsRoot(s.contents[generation])
+	s.RootReads, s.Diffs, s.Followers = nil, nil, nil
+}
+
+var invalidHistories = map[string]map[string]func(*sample){
+	"linearizable": {
+		"stale read":             func(s *sample) { s.Reads[0].Value = Hash{} },
+		"half of a batch":        func(s *sample) { s.Reads[1].Value = Hash{} },
+		"reads disagree":         func(s *sample) { s.Reads[0].Value = hashText("x2") },
+		"false condition passed": func(s *sample) { s.Writes[6].Outcome = OutcomeChanged },
+		"true condition failed":  func(s *sample) { s.Writes[6].Operations[0].IfValue = &s.Reads[0].Value },
+		"refused write is read":  func(s *sample) { s.Writes[8].Outcome = OutcomeRefused },
+		"unknown write applied twice": func(s *sample) {
+			s.Writes = append(s.Writes, &Write{ID: 9, Operations: []Operation{{Key: "x"}}, Outcome: OutcomeChanged, Call: time.Second, Return: time.Second})
+			s.Reads = append(s.Reads, Read{0, "x", hashText("x3"), 2 * time.Second, 2 * time.Second})
+		},
+	},
+	"writes_durable": {
+		"lost put":             func(s *sample) { s.Final[0].Contents["p/a"] = hashText("a1") },
+		"lost delete":          func(s *sample) { s.Final[0].Contents["p/b"] = hashText("b1") },
+		"lost after a read":    func(s *sample) { s.Writes[7].ReceiptReadAt = time.Second },
+		"old current root":     func(s *sample) { s.RootReads[0].Root = s.roots[2] },
+		"position used again":  func(s *sample) { s.Writes[4].Position = s.roots[2].Position },
+		"refused write stored": func(s *sample) { s.Final[0].Contents["p/a"] = hashText("refused") },
+	},
+	"writes_apply_once": {
+		"retry failed its own condition": func(s *sample) { s.Writes[1].Outcome = OutcomeConditionFailed },
+		"retry changed nothing":          func(s *sample) { s.Writes[3].Outcome = OutcomeUnchanged },
+		"refused write applied":          func(s *sample) { s.Writes[8].Outcome = OutcomeRefused },
+	},
+	"issue_order": {
+		"reordered": func(s *sample) {
+			s.Writes[0].Position, s.Writes[1].Position = s.Writes[1].Position, s.Writes[0].Position
+		},
+	},
+	"doorbell_order": {
+		"duplicate": func(s *sample) {
+			s.Doorbells = append(s.Doorbells, Doorbell{0, 0, s.roots[4].Hash, s.roots[4], time.Second})
+		},
+		"generation reset": func(s *sample) { s.Doorbells[3].Root.Position.Generation = 0 },
+		"wrong prior root": func(s *sample) { s.Doorbells[3].PriorRoot = s.roots[1].Hash },
+	},
+	"roots_committed": {
+		"invented root":             func(s *sample) { s.Doorbells[2].Root.Hash = hashText("invented") },
+		"two roots at one position": func(s *sample) { s.RootReads[0].Root.Hash = s.roots[2].Hash },
+		"dropped delete":            func(s *sample) { s.replaceRoot(3, "p/b", hashText("b1")) },
+		"refused write":             func(s *sample) { s.replaceRoot(2, "p/a", hashText("refused")) },
+		"half of a batch":           func(s *sample) { s.replaceRoot(3, "y", Hash{}) },
+		"write from the future":     func(s *sample) { s.Writes[8].Call = 2 * time.Second },
+	},
+	"convergence": {
+		"late":  func(s *sample) { s.Doorbells[3].At, s.Doorbells[4].At = 2401*millisecond, 2401*millisecond },
+		"never": func(s *sample) { s.Doorbells = s.Doorbells[:3] },
+		"silent writer": func(s *sample) {
+			s.Doorbells, s.RootReads[0] = s.Doorbells[:4], RootRead{0, s.roots[4], time.Second, time.Second}
+		},
+		"write in flight": func(s *sample) {
+			s.Writes[8].Outcome, s.Writes[8].Position, s.Writes[8].Return = OutcomeChanged, s.roots[4].Position, time.Second
+			s.Doorbells[4].At = 3001 * millisecond
+		},
+	},
+	"diffs_exact": {
+		"missing key":  func(s *sample) { s.Diffs[0].Changes = s.Diffs[0].Changes[:1] },
+		"repeated key": func(s *sample) { s.Diffs[0].Changes = append(s.Diffs[0].Changes, s.Diffs[0].Changes[1]) },
+		"outside the prefix": func(s *sample) {
+			s.Diffs[0].Changes = append(s.Diffs[0].Changes, Change{Kind: "add", Key: "x", Value: hashText("x1")})
+		},
+		"unchanged key":      func(s *sample) { s.Diffs[0].From = &s.roots[2] },
+		"wrong old value":    func(s *sample) { s.Diffs[0].Changes[0].OldValue = hashText("b1") },
+		"wrong kind":         func(s *sample) { s.Diffs[0].Changes[0].Kind = "add" },
+		"out of order":       func(s *sample) { slices.Reverse(s.Diffs[0].Changes) },
+		"target changed":     func(s *sample) { s.Diffs[0].Targets = s.roots[3:5] },
+		"other target":       func(s *sample) { s.Diffs[0].To = &s.roots[4] },
+		"backwards":          func(s *sample) { s.Diffs[0].From = &s.roots[4] },
+		"wrong partial diff": func(s *sample) { s.Diffs[0].IsDone, s.Diffs[0].Changes = false, s.Diffs[0].Changes[1:] },
+	},
+	"roots_retained": {
+		"early refusal":    func(s *sample) { s.Diffs[1].Call, s.Diffs[1].Return = 8*time.Second, 8*time.Second },
+		"early resnapshot": func(s *sample) { s.Followers[0].Batches[2].SnapshotBegin = true },
+	},
+	"roots_expire":      {"served": func(s *sample) { s.Diffs[1].IsRefused, s.Diffs[1].Targets = false, s.roots[4:] }},
+	"bad_roots_refused": {"served": func(s *sample) { s.Diffs[2].IsRefused, s.Diffs[2].Targets = false, s.roots[4:] }},
+	"follow_exactly_once": {
+		"repeated after a crash": func(s *sample) {
+			batches := s.Followers[0].Batches
+			batches[1].Changes = slices.Concat(batches[0].Changes, batches[1].Changes)
+		},
+		"lost after a crash":    func(s *sample) { s.Followers[0].Batches[1].Changes = nil },
+		"wrong previous cursor": func(s *sample) { s.Followers[0].Batches[2].PreviousCursor = "1" },
+		"no snapshot end":       func(s *sample) { s.Followers[0].Batches[1].SnapshotEnd = false },
+		"target changed":        func(s *sample) { s.Followers[0].Batches[1].Target = s.roots[2] },
+		"never caught up":       func(s *sample) { s.Followers[0].Batches = s.Followers[0].Batches[:2] },
+		"failed":                func(s *sample) { s.Followers[0].Errors = []string{"internal"} },
+	},
+	"commits_unaffected": {
+		"slow":   func(s *sample) { s.Writes[3].Return += 100 * millisecond },
+		"failed": func(s *sample) { s.Writes[3].Outcome = OutcomeRefused },
+		"one blocked write": func(s *sample) {
+			s.Writes[3].Return += 5 * time.Second
+			s.Writes[4].IsPipelined, s.Writes[5].IsPipelined = true, true
+		},
+	},
+	"stalled_disconnected": {"still connected": func(s *sample) { s.Stall.Subscribers[0].Error = "" }},
+	"cluster_recovers":     {"crash": func(s *sample) { s.Failures = []string{"node1 exited"} }},
+}
+
+func TestInvalidHistoriesAreRejected(t *testing.T) {
+	for _, validator := range validators {
+		require.NotEmpty(t, invalidHistories[validator.promise], validator.promise)
+		for name, corrupt := range invalidHistories[validator.promise] {
+			t.Run(validator.promise+"/"+name, func(t *testing.T) {
+				s := newSample()
+				corrupt(s)
+				report := Validate(s.History)
+				require.Equal(t, StatusViolated, getStatus(report, validator.promise))
+				require.False(t, report.Passed)
+			})
+		}
+	}
+}
+
+func TestFaultsDoNotCountTowardExpiry(t *testing.T) {
+	s := newSample()
+	s.Diffs[1].IsRefused, s.Diffs[1].Targets = false, s.roots[4:]
+	s.Faults[0].RecoveredAt = 25 * time.Second
+	require.Equal(t, StatusUnchecked, getStatus(Validate(s.History), "roots_expire"))
+}
+
+func TestSharedClusterSkipsOnlyRoots(t *testing.T) {
+	s := newSample()
+	s.IsShared, s.IsExternal = true, true
+	s.Doorbells[2].Root.Hash = hashText("a root that covers other clients' keys")
+	s.Doorbells[3].PriorRoot = s.Doorbells[2].Root.Hash
+	report := Validate(s.History)
+	require.True(t, report.Passed)
+	require.Equal(t, StatusSkipped, getStatus(report, "roots_committed"))
+	s.Diffs[0].Changes = nil
+	require.Equal(t, StatusViolated, getStatus(Validate(s.History), "diffs_exact"))
+}
+
+func TestSavedHistoryKeepsItsVerdicts(t *testing.T) {
+	s, path := newSample(), filepath.Join(t.TempDir(), "history.json.gz")
+	s.Writes[0].Operations[0].IfValue = &Hash{}
+	require.NoError(t, s.Save(path))
+	loaded, err := LoadHistory(path)
+	require.NoError(t, err)
+	require.Equal(t, s.History, loaded)
+
+	s.Version++
+	require.NoError(t, s.Save(path))
+	_, err = LoadHistory(path)
+	require.ErrorContains(t, err, "expected history version 1, actual 2")
+}
+
+func TestInvalidOptionsAreRefused(t *testing.T) {
+	for expected, change := range map[string]func(*Options){
+		"duration is 1s":           func(o *Options) { o.Duration = time.Second },
+		"more nodes than replicas": func(o *Options) { o.NodeCount = 3 },
+		"needs endpoints":          func(o *Options) { o.IsShared = true },
+		`unknown fault "flood"`:    func(o *Options) { o.Faults = []string{"flood"} },
+		"with fault hooks":         func(o *Options) { o.Faults = []string{"power_loss"} },
+	} {
+		options := Options{Duration: time.Minute, Directory: t.TempDir(), ShardCount: 8, WriteRate: 2000, NodeCount: 4, ReplicaCount: 3}
+		change(&options)
+		_, err := Run(t.Context(), options)
+		assert.ErrorIs(t, err, client.ErrInvalidArgument)
+		assert.ErrorContains(t, err, expected)
+		entries, _ := os.ReadDir(options.Directory)
+		assert.Empty(t, entries)
+	}
+}

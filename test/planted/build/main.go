@@ -1,0 +1,31 @@
+// Command build writes a rootdiff binary with fault hooks, for "rootdiff check --binary".
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/test/planted"
+)
+
+func main() {
+	names := slices.Sorted(maps.Keys(planted.Bugs))
+	output := flag.String("o", "rootdiff-faults", "path of the binary")
+	name := flag.String("bug", "", fmt.Sprintf("also plant one of %v", names))
+	flag.Parse()
+	bug, found := planted.Bugs[*name]
+	if !found && *name != "" {
+		log.Fatalf("unknown bug %q, expected one of %v", *name, names)
+	}
+	path, err := filepath.Abs(*output)
+	if err == nil {
+		err = planted.Build(path, bug.Patches...)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}

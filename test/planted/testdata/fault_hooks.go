@@ -1,0 +1,207 @@
+package main
+
+// This file is added to cmd/rootdiff by an overlay. It is never part of a release.
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// diskHangDuration is how long writes still succeed, and syncs no longer, before the power is gone.
+const diskHangDuration = 100 * time.Millisecond
+
+// init wraps the filesystem of a node. SIGUSR1 then discards its unsynced writes and creates
+// DATA_DIR.power-lost. SIGUSR2 offsets its wall clock by the seconds in DATA_DIR.clock-offset.
+func init() {
+	if slices.Equal(os.Args[1:], []string{"has-fault-hooks"}) {
+		os.Exit(0)
+	}
+	index := slices.Index(os.Args, "--data-dir")
+	if index < 0 || os.Args[1] != "serve" {
+		return
+	}
+	disk := &volatileDisk{FS: vfs.Default, directory: os.Args[index+1], files: map[uint64]*dirtyFile{}}
+	vfs.Default = disk
+	loadClockOffset := func() {
+		text, _ := os.ReadFile(disk.directory + ".clock-offset")
+		seconds, _ := strconv.ParseInt(string(text), 10, 64)
+		time.WallOffsetSeconds.Store(seconds)
+	}
+	loadClockOffset()
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	go func() {
+		for received := range signals {
+			if received == syscall.SIGUSR1 {
+				disk.cutPower()
+			}
+			loadClockOffset()
+		}
+	}()
+}
+
+// undoRecord restores a file to what it was before one write.
+type undoRecord struct {
+	sequence     uint64
+	offset, size int64
+	data         []byte
+}
+
+// dirtyFile is a file with unsynced writes. It has its own descriptor, since the node may close its one.
+type dirtyFile struct {
+	descriptor int
+	records    []undoRecord
+}
+
+// volatileDisk remembers how to undo each unsynced write under directory. Directory operations are
+// not undone.
+type volatileDisk struct {
+	vfs.FS
+	directory string
+	isHanging atomic.Bool
+
+	mutex    sync.Mutex // Guards the fields below. It is never released after the power loss.
+	files    map[uint64]*dirtyFile
+	sequence uint64
+}
+
+func mustSucceed(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("fault hooks: %v", err))
+	}
+}
+
+// cutPower undoes all unsynced writes of most files, and a random suffix of them in the others.
+func (d *volatileDisk) cutPower() {
+	d.isHanging.Store(true)
+	time.Sleep(diskHangDuration)
+	d.mutex.Lock()
+	lostCount := 0
+	for _, file := range d.files {
+		records := file.records
+		if rand.IntN(3) == 0 {
+			records = records[rand.IntN(len(records)):]
+		}
+		for index, record := range slices.Backward(records) {
+			keptBytes := 0
+			if index == 0 && rand.IntN(3) == 0 { // A torn write.
+				keptBytes = rand.IntN(len(record.data) + 1)
+			}
+			_, err := syscall.Pwrite(file.descriptor, record.data[keptBytes:], record.offset+int64(keptBytes))
+			mustSucceed(err)
+			mustSucceed(syscall.Ftruncate(file.descriptor, record.size))
+			lostCount++
+		}
+	}
+	mustSucceed(os.WriteFile(d.directory+".tmp", fmt.Appendf(nil, "%d writes", lostCount), 0o600))
+	mustSucceed(os.Rename(d.directory+".tmp", d.directory+".power-lost"))
+}
+
+// awaitPower blocks for ever once the disk hangs.
+func (d *volatileDisk) awaitPower() {
+	if d.isHanging.Load() {
+		select {}
+	}
+}
+
+func (d *volatileDisk) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
+	if err != nil || !strings.HasPrefix(name, d.directory+"/") {
+		return file, err
+	}
+	var info syscall.Stat_t
+	mustSucceed(syscall.Fstat(int(file.Fd()), &info))
+	return &volatileFile{file, d, info.Ino}, nil
+}
+
+func (d *volatileDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	return d.wrapFile(name, file, err)
+}
+
+func (d *volatileDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	return d.wrapFile(name, file, err)
+}
+
+func (d *volatileDisk) OpenDir(name string) (vfs.File, error) {
+	file, err := d.FS.OpenDir(name)
+	return d.wrapFile(name, file, err)
+}
+
+type volatileFile struct {
+	vfs.File
+	disk  *volatileDisk
+	inode uint64
+}
+
+// saveUndoRecord needs the disk's mutex.
+func (f *volatileFile) saveUndoRecord(offset int64, length int) {
+	d := f.disk
+	file := d.files[f.inode]
+	if file == nil {
+		descriptor, err := syscall.Dup(int(f.Fd()))
+		mustSucceed(err)
+		file = &dirtyFile{descriptor: descriptor}
+		d.files[f.inode] = file
+	}
+	var info syscall.Stat_t
+	mustSucceed(syscall.Fstat(file.descriptor, &info))
+	data := make([]byte, max(0, min(int64(length), info.Size-offset)))
+	_, err := syscall.Pread(file.descriptor, data, offset)
+	mustSucceed(err)
+	d.sequence++
+	file.records = append(file.records, undoRecord{d.sequence, offset, info.Size, data})
+}
+
+func (f *volatileFile) Write(data []byte) (int, error) {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	offset, err := syscall.Seek(int(f.Fd()), 0, io.SeekCurrent)
+	mustSucceed(err)
+	f.saveUndoRecord(offset, len(data))
+	return f.File.Write(data)
+}
+
+func (f *volatileFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	f.saveUndoRecord(offset, len(data))
+	return f.File.WriteAt(data, offset)
+}
+
+// runSync makes the writes that precede it durable.
+func (f *volatileFile) runSync(sync func() error) error {
+	d := f.disk
+	d.mutex.Lock()
+	sequence := d.sequence
+	d.mutex.Unlock()
+	if err := sync(); err != nil {
+		return err
+	}
+	d.awaitPower()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if file := d.files[f.inode]; file != nil {
+		file.records = slices.DeleteFunc(file.records, func(record undoRecord) bool { return record.sequence <= sequence })
+		if len(file.records) == 0 {
+			delete(d.files, f.inode)
+			return syscall.Close(file.descriptor)
+		}
+	}
+	return nil
+}
+
+func (f *volatileFile) Sync() error     { return f.runSync(f.File.Sync) }
+func (f *volatileFile) SyncData() error { return f.runSync(f.File.SyncData) }
