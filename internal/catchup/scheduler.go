@@ -19,7 +19,7 @@ const (
 	initialTaskCost = time.Millisecond
 	// sendCostPerByte estimates the CPU time that gRPC and the kernel spend on a result. It counts
 	// toward fairness and the throttle, since a cached page costs little else.
-	sendCostPerByte = time.Nanosecond
+	sendCostPerByte = 2 * time.Nanosecond
 )
 
 // queue holds one consumer's tasks of one class.
@@ -58,7 +58,6 @@ type pool struct {
 
 // runOrEnqueue reads a live page on the caller's goroutine if the budgets allow it.
 func (s *Service) runOrEnqueue(t *task) {
-	t.classify()
 	s.mutex.Lock()
 	isInline := t.class == live && s.inlineCount < s.pools[live].workerLimit && t.consumer.hasWindow()
 	if isInline {
@@ -77,7 +76,6 @@ func (s *Service) runOrEnqueue(t *task) {
 }
 
 func (s *Service) enqueue(t *task) {
-	t.classify()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if c := t.consumer; !c.isClosed {

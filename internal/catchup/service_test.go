@@ -165,6 +165,18 @@ func TestLivePageIsAnsweredInsideSubmit(t *testing.T) {
 	})
 }
 
+func TestOldRootIsBulkEvenIfFewEntriesFollowIt(t *testing.T) {
+	runShard(t, Config{}, func(t *testing.T, s *testShard) {
+		request := &rootdiffv1.PageRead{From: s.publishKeys(5, 1), To: s.publishKeys(5, 100)}
+		consumer := s.openConsumer()
+		consumer.readPage(request)
+		s.clockMs += maxLiveAgeMs + 1
+		consumer.readPage(request)
+		stats := s.service.Stats()
+		require.Equal(t, []uint64{1, 1}, []uint64{stats.LivePages, stats.BulkPages})
+	})
+}
+
 func TestUnsetAndBareRootsAreResolved(t *testing.T) {
 	runShard(t, Config{}, func(t *testing.T, s *testShard) {
 		first, second, third := s.publishKeys(5, 1), s.publishKeys(3, 1), s.publishKeys(4, 1)

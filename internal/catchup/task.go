@@ -11,9 +11,14 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
-// maxLiveDistance is how many log entries the from root of a live request may be behind. A shard under
-// peak load commits 100 to 1,000 entries per second.
-const maxLiveDistance = 512
+const (
+	// maxLiveAgeMs is how long ago the from root of a live request may have been superseded.
+	maxLiveAgeMs = 2000
+	// The age is looked up only for a from root that is between these numbers of log entries behind. The
+	// distance alone does not tell, because an entry holds anything from one write to thousands.
+	nearDistance = 8
+	farDistance  = 8192
+)
 
 // task is one request. One goroutine owns it at a time.
 type task struct {
@@ -62,6 +67,9 @@ func (t *task) parseRequest() (err error) {
 	}
 	t.query.shard, t.query.store = request.Shard, t.shard.GetStore()
 	t.current = t.query.store.GetCurrentRoot()
+	if !t.isLive() {
+		t.class = bulk
+	}
 	return nil
 }
 
@@ -73,11 +81,28 @@ func (t *task) hasTarget() bool {
 	return t.hasExactTo() && t.query.diff.To.Compare(t.current.Position) <= 0
 }
 
-func (t *task) classify() {
-	t.class = bulk
-	if t.hasExactFrom() && t.query.diff.From.Generation+maxLiveDistance >= t.current.Generation {
-		t.class = live
+func (t *task) isLive() bool {
+	if !t.hasExactFrom() {
+		return false
 	}
+	from := t.query.diff.From
+	distance := t.current.Generation - min(from.Generation, t.current.Generation)
+	if distance > farDistance {
+		return false
+	}
+	if distance == 0 || distance <= nearDistance && len(t.request.AfterKey) == 0 {
+		return true
+	}
+	// An empty diff reports the root's age. A failure recurs, and is handled, when the page is read.
+	page, err := t.query.store.ReadDiffPage(history.DiffRequest{From: from, To: *from})
+	return err == nil && t.getFromAgeMs(&page) <= maxLiveAgeMs
+}
+
+func (t *task) getFromAgeMs(page *history.DiffPage) uint64 {
+	if supersededMs := page.FromSupersededClockMs; supersededMs != 0 {
+		return max(t.shard.GetClockMs(), supersededMs) - supersededMs
+	}
+	return 0
 }
 
 // awaitTarget enqueues t once the replica has its target.
@@ -166,9 +191,7 @@ func (t *task) complete(page *history.DiffPage, err error) {
 	if !t.hasExactTo() {
 		result.To = t.query.diff.To.ToProto()
 	}
-	if supersededMs := page.FromSupersededClockMs; supersededMs != 0 {
-		result.FromAgeMs = max(t.shard.GetClockMs(), supersededMs) - supersededMs
-	}
+	result.FromAgeMs = t.getFromAgeMs(page)
 	t.finish(result)
 }
 
