@@ -1,0 +1,27 @@
+// Package batchhash computes the SHA-256 digests of many short messages. With AVX-512 it hashes 16
+// messages at once, one per vector lane; elsewhere it calls crypto/sha256 for each.
+// journal/write-path.md has the measurements.
+package batchhash
+
+import "crypto/sha256"
+
+// Message is the input Domain followed by Data.
+type Message struct {
+	Domain byte
+	Data   []byte
+	// Sum receives the digest. It must not overlap the Data of any message in the batch.
+	Sum *[sha256.Size]byte
+}
+
+func (m *Message) computeSum() {
+	digest := sha256.New()
+	digest.Write([]byte{m.Domain})
+	digest.Write(m.Data)
+	digest.Sum(m.Sum[:0])
+}
+
+func computeSumsSerially(messages []Message) {
+	for index := range messages {
+		messages[index].computeSum()
+	}
+}

@@ -1,0 +1,106 @@
+//go:build !purego
+
+package batchhash
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sync"
+
+	"golang.org/x/sys/cpu"
+)
+
+const (
+	laneCount  = 16
+	blockBytes = 64
+	// laneBytes holds the largest tree node. An odd block count spreads the lanes over the cache sets.
+	laneBytes = 35 * blockBytes
+	// overheadBytes counts the domain, the padding marker and the length.
+	overheadBytes = 1 + 1 + 8
+	// minBatchMessages is the least number of messages for which the lanes beat crypto/sha256.
+	minBatchMessages = 7
+)
+
+var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+
+var initialState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
+
+// compressLanes advances each lane of state by blockCount blocks, which start at base + offsets[lane].
+//
+//go:noescape
+func compressLanes(state *[8][laneCount]uint32, base *byte, offsets *[laneCount]uint32, blockCount int)
+
+// lanes holds one padded message per active lane. An inactive lane hashes the start of buffers.
+type lanes struct {
+	state      [8][laneCount]uint32
+	buffers    [laneCount][laneBytes]byte
+	offsets    [laneCount]uint32 // of each lane's next block in buffers
+	ends       [laneCount]uint32
+	sums       [laneCount]*[32]byte
+	activeMask uint16
+}
+
+var lanesPool = sync.Pool{New: func() any { return new(lanes) }}
+
+// ComputeSums sets the Sum of every message.
+func ComputeSums(messages []Message) {
+	if !hasAVX512 || len(messages) < minBatchMessages {
+		computeSumsSerially(messages)
+		return
+	}
+	l := lanesPool.Get().(*lanes)
+	for index := range messages {
+		message := &messages[index]
+		if len(message.Data) > laneBytes-overheadBytes {
+			message.computeSum()
+			continue
+		}
+		if l.startMessage(bits.TrailingZeros16(^l.activeMask), message); l.activeMask == 1<<laneCount-1 {
+			l.finishShortestMessages()
+		}
+	}
+	for l.activeMask != 0 {
+		l.finishShortestMessages()
+	}
+	lanesPool.Put(l)
+}
+
+func (l *lanes) startMessage(lane int, message *Message) {
+	length := 1 + len(message.Data)
+	padded := l.buffers[lane][:(len(message.Data)+overheadBytes+blockBytes-1)&^(blockBytes-1)]
+	clear(padded[length:])
+	padded[0], padded[length] = message.Domain, 0x80
+	copy(padded[1:], message.Data)
+	binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(length))
+	for word := range l.state {
+		l.state[word][lane] = initialState[word]
+	}
+	l.offsets[lane], l.ends[lane] = uint32(lane*laneBytes), uint32(lane*laneBytes+len(padded))
+	l.sums[lane] = message.Sum
+	l.activeMask |= 1 << lane
+}
+
+// finishShortestMessages hashes until at least one lane becomes inactive.
+func (l *lanes) finishShortestMessages() {
+	stepBytes := uint32(laneBytes)
+	for mask := l.activeMask; mask != 0; mask &= mask - 1 {
+		lane := bits.TrailingZeros16(mask)
+		stepBytes = min(stepBytes, l.ends[lane]-l.offsets[lane])
+	}
+	compressLanes(&l.state, &l.buffers[0][0], &l.offsets, int(stepBytes/blockBytes))
+	var finishedMask uint16
+	for mask := l.activeMask; mask != 0; mask &= mask - 1 {
+		lane := bits.TrailingZeros16(mask)
+		l.offsets[lane] += stepBytes
+		finishedMask |= uint16((l.ends[lane]-l.offsets[lane]-1)>>31) << lane
+	}
+	l.activeMask &^= finishedMask
+	for ; finishedMask != 0; finishedMask &= finishedMask - 1 {
+		lane := bits.TrailingZeros16(finishedMask)
+		sum := l.sums[lane]
+		for word := range l.state {
+			binary.BigEndian.PutUint32(sum[4*word:], l.state[word][lane])
+		}
+		l.offsets[lane], l.sums[lane] = 0, nil
+	}
+}
