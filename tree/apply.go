@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// maxBatchEdits is the number of edits that descend together. Their nodes fit in the CPU cache.
+// maxBatchEdits is the number of edits that share one pass over the levels.
 const maxBatchEdits = 128
 
 // levelEdit is an edit of one level, viewed as a sorted map. Above the leaves it sets a child.
@@ -15,6 +15,7 @@ type levelEdit struct {
 	key    []byte
 	value  *Value // nil for a delete and above the leaves
 	child  *Node
+	path   Path
 	delete bool
 }
 
@@ -24,19 +25,23 @@ type step struct {
 	index int
 }
 
+func (s step) getChild() *Node { return s.node.children[s.index] }
+
 // editor holds the temporary state of one Apply. Editors are pooled, so all trees share a few
 // buffers that stay in the CPU cache.
 type editor struct {
-	tree  *Tree
-	edits []levelEdit
-	paths []step // one row of len(edits) steps per level, from the root down
+	tree    *Tree
+	edits   []levelEdit
+	paths   []step // for each edit that descends, the steps from the root down
+	oldData []byte // a copy of the leaf that is being spliced
 	rechunker
 }
 
 var editorPool = sync.Pool{New: func() any { return new(editor) }}
 
 // Apply applies edits, whose keys must be strictly ascending. It does not retain them. Deleting an
-// absent key does nothing. An update of an existing key in a loaded node does not allocate.
+// absent key does nothing. In loaded nodes, an update does not allocate, and neither do most
+// inserts and deletes.
 //
 // Invalid edits leave the tree unchanged. A read error makes the tree unusable; see Tree.
 func (t *Tree) Apply(edits []Edit) error {
@@ -51,9 +56,18 @@ func (t *Tree) Apply(edits []Edit) error {
 	e := editorPool.Get().(*editor)
 	e.tree = t
 	defer e.releaseToPool()
-	for batch := range slices.Chunk(edits, maxBatchEdits) {
-		if err := e.applyBatch(batch); err != nil {
-			return t.discardContents(err)
+	// Updates with a Path go first, while no insert or delete has invalidated it.
+	keysVersion := t.keysVersion
+	for _, hasPath := range [...]bool{true, false} {
+		for unread := edits; len(unread) > 0; {
+			for e.edits = e.edits[:0]; len(unread) > 0 && len(e.edits) < maxBatchEdits; unread = unread[1:] {
+				if edit := &unread[0]; hasPath == (edit.Path.keysVersion == keysVersion && !edit.Delete) {
+					e.edits = append(e.edits, levelEdit{key: edit.Key, value: &edit.Value, path: edit.Path, delete: edit.Delete})
+				}
+			}
+			if err := e.applyBatch(hasPath); err != nil {
+				return t.discardContents(err)
+			}
 		}
 	}
 	return nil
@@ -86,22 +100,28 @@ func (e *editor) releaseToPool() {
 	editorPool.Put(e)
 }
 
-// applyBatch edits the leaves, and then each higher level for as long as nodes were replaced.
-func (e *editor) applyBatch(batch []Edit) error {
-	e.edits = e.edits[:0]
-	for index := range batch {
-		e.edits = append(e.edits, levelEdit{key: batch[index].Key, value: &batch[index].Value, delete: batch[index].Delete})
-	}
+// applyBatch applies e.edits to the leaves, and then edits each higher level for as long as nodes
+// were replaced. hasPath states that all edits are updates with a valid Path.
+func (e *editor) applyBatch(hasPath bool) error {
 	t := e.tree
 	for level := uint8(0); len(e.edits) > 0; level++ {
 		root, err := t.loadRoot()
 		if err != nil {
 			return err
 		}
-		if err := e.locateEdits(root, level); err != nil {
-			return err
+		remaining := e.edits[:0]
+		for edits := range slices.Chunk(e.edits, maxPrefetchedNodes) {
+			if err := e.locateEdits(edits, root, level, hasPath); err != nil {
+				return err
+			}
+			pathLength := len(e.paths) / len(edits)
+			for index := range edits {
+				if !e.editInPlace(e.paths[index*pathLength:][:pathLength], &edits[index], hasPath) {
+					remaining = append(remaining, edits[index])
+				}
+			}
 		}
-		if e.updateInPlace(int(root.level - level)); len(e.edits) == 0 {
+		if e.edits = remaining; len(e.edits) == 0 {
 			break
 		}
 		if err := e.rechunkLevel(root, level); err != nil {
@@ -124,75 +144,63 @@ func (e *editor) applyBatch(batch []Edit) error {
 	return nil
 }
 
-// locateEdits fills e.paths down to level. All edits descend one level at a time, so that their
-// cache misses overlap. A key greater than all others belongs to the last node.
-func (e *editor) locateEdits(root *Node, level uint8) error {
-	editCount, rowCount := len(e.edits), int(root.level-level)+1
-	e.paths = slices.Grow(e.paths[:0], rowCount*editCount)[:rowCount*editCount]
-	for index := range editCount {
-		e.paths[index].node = root
+// locateEdits fills e.paths down to level, except for the last index of each path. All edits descend
+// one level at a time, so that their cache misses overlap. A key greater than all others belongs to
+// the last node.
+func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath bool) (err error) {
+	pathLength, purpose := int(root.level-level)+1, prefetchForSearch
+	if hasPath {
+		purpose = prefetchForUpdate
 	}
-	for rows := e.paths; len(rows) > 0; rows = rows[editCount:] {
-		row := rows[:editCount]
-		var previous *Node
-		var sum byte
-		for _, current := range row {
-			sum += current.node.count
-		}
-		for _, current := range row {
-			if current.node != previous && level == 0 {
-				sum += current.node.prefetchData()
-			}
-			previous = current.node
-		}
-		e.tree.prefetchSum += sum
-		for index := range row {
-			current := &row[index]
-			current.index = current.node.searchKey(e.edits[index].key)
-			if len(rows) == editCount {
+	e.paths = slices.Grow(e.paths[:0], pathLength*len(edits))[:pathLength*len(edits)]
+	var nodes [maxPrefetchedNodes]*Node
+	for index := range edits {
+		nodes[index] = root
+	}
+	for depth := range pathLength {
+		e.tree.prefetchNodes(nodes[:len(edits)], purpose)
+		for index, node := range nodes[:len(edits)] {
+			current := &e.paths[index*pathLength+depth]
+			if current.node = node; depth == pathLength-1 {
 				continue
 			}
-			current.index = min(current.index, current.node.getLength()-1)
-			child, err := e.tree.loadChild(current.node, current.index)
-			if err != nil {
+			if hasPath {
+				current.index = edits[index].path.getIndex(node.level)
+			} else {
+				current.index = min(node.searchKey(edits[index].key), node.getLength()-1)
+			}
+			if nodes[index], err = e.tree.loadChild(node, current.index); err != nil {
 				return err
 			}
-			rows[editCount+index].node = child
 		}
 	}
 	return nil
 }
 
-// updateInPlace applies the edits that keep the set of keys, and leaves only inserts and deletes of
-// existing keys in e.edits. depth is the last row of e.paths.
-func (e *editor) updateInPlace(depth int) {
-	editCount, remaining := len(e.edits), e.edits[:0]
-	for editIndex, edit := range e.edits {
-		target := e.paths[depth*editCount+editIndex]
-		found := target.node.hasKeyAt(target.index, edit.key)
-		switch {
-		case found == edit.delete:
-			remaining = append(remaining, edit)
-			continue
-		case edit.delete:
-			continue
-		case edit.child != nil:
-			target.node.children[target.index] = edit.child
-			target.node.staleMask |= 1 << target.index
-		case target.node.getValue(target.index) == *edit.value:
-			continue
-		default:
-			target.node.setValue(target.index, edit.value)
-		}
-		e.tree.markDirty(target.node)
-		for row := depth - 1; row >= 0; row-- {
-			ancestor := e.paths[row*editCount+editIndex]
-			ancestor.node.staleMask |= 1 << ancestor.index
-			e.tree.markDirty(ancestor.node)
-		}
-		e.tree.anchor.staleMask = 1
+// editInPlace applies edit to the last node of path, or returns false if it is an insert or delete
+// that may move a boundary.
+func (e *editor) editInPlace(path []step, edit *levelEdit, hasPath bool) bool {
+	node, index, found := path[len(path)-1].node, edit.path.getIndex(0), true
+	if !hasPath {
+		index = node.searchKey(edit.key)
+		found = node.hasKeyAt(index, edit.key)
 	}
-	e.edits = remaining
+	switch {
+	case found == edit.delete:
+		e.tree.keysVersion++
+		return node.level == 0 && e.spliceLeaf(path, index, edit)
+	case edit.delete:
+		return true
+	case edit.child != nil:
+		node.children[index] = edit.child
+		node.staleMask |= 1 << index
+	case node.getValue(index) == *edit.value:
+		return true
+	default:
+		node.setValue(index, edit.value)
+	}
+	e.tree.markModified(path)
+	return true
 }
 
 // collectParentEdits merges e.removed and e.created, both ascending, into edits of the next level.

@@ -19,7 +19,7 @@ const (
 	typicalEntryBytes = HashSize + 8
 )
 
-// estimateEncodedSize depends on the keys only, so it is constant during the life of a node.
+// estimateEncodedSize depends on the keys only, so an update does not change it.
 func (n *Node) estimateEncodedSize() int {
 	keyBytes := len(n.data) - n.getKeysOffset() - 1
 	return keyBytes + int(n.prefixLength) + n.getLength()*(typicalEntryBytes-keyLengthBytes-int(n.prefixLength))

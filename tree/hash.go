@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+
+	"github.com/fourwinds-freight/rootdiff/internal/batchhash"
 )
 
 // HashSize is the length of a Hash in bytes.
@@ -32,6 +34,22 @@ func HashValue(value []byte) (hash Hash) {
 	digest.Write(value)
 	digest.Sum(hash[:0])
 	return hash
+}
+
+// ValueHasher computes HashValue for a batch of values, on some processors three times as fast. The
+// zero value is ready for use, and reuses its memory.
+type ValueHasher struct{ messages []batchhash.Message }
+
+// Add schedules the hash of value. The next Finish reads value and sets hash.
+func (h *ValueHasher) Add(value []byte, hash *Hash) {
+	h.messages = append(h.messages, batchhash.Message{Domain: valueDomain, Data: value, Sum: (*[HashSize]byte)(hash)})
+}
+
+// Finish computes the scheduled hashes.
+func (h *ValueHasher) Finish() {
+	batchhash.ComputeSums(h.messages)
+	clear(h.messages)
+	h.messages = h.messages[:0]
 }
 
 // ParseHash parses 64 hexadecimal digits.

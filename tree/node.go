@@ -5,15 +5,15 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 const (
-	nodeStructBytes  = 64 // size of Node on a 64-bit platform
-	pointerBytes     = 8
-	cacheLineBytes   = 64
-	maxPrefetchBytes = 2048
+	nodeStructBytes = 64 // size of Node on a 64-bit platform
+	pointerBytes    = 8
 
 	metadataBytes    = 13           // locator, size and depth of one entry
+	keysHashOffset   = 3            // within the image
 	imageHeaderBytes = 3 + HashSize // domain, level, entry count and keys hash
 	keyLengthBytes   = 2
 )
@@ -32,13 +32,14 @@ type Node struct {
 	//	image       35 + 32n  the SHA-256 input of the node hash
 	//	keys        the rest  the SHA-256 input of the keys hash
 	//
-	// The keys of a node never change. An insert or delete replaces the node.
+	// The last key of a node never changes, and neither does any key of an internal node.
 	data         []byte
 	prefixLength uint16 // length of the prefix that all keys share
 	level        uint8
 	count        uint8
 
 	// The remaining fields are used only in the private copies that a Tree owns.
+	hasKeysHash   bool // the image contains the keys hash
 	hasPriorities bool
 	dirty         bool    // differs from storage; implies that the parent is dirty
 	staleMask     uint64  // bit i: the hash of child i is outdated; implies the same bit for this node in its parent
@@ -53,14 +54,43 @@ type entry struct {
 	stale bool // value.Hash is not the hash of child
 }
 
-func (n *Node) getLength() int      { return int(n.count) }
-func (n *Node) getImageOffset() int { return (12+metadataBytes)*n.getLength() + 4 }
+func (n *Node) getLength() int           { return int(n.count) }
+func (n *Node) getPrioritiesOffset() int { return 8*n.getLength() + 4 }
+func (n *Node) getMetadataOffset() int   { return 12*n.getLength() + 4 }
+func (n *Node) getImageOffset() int      { return (12+metadataBytes)*n.getLength() + 4 }
 func (n *Node) getKeysOffset() int {
 	return n.getImageOffset() + imageHeaderBytes + HashSize*n.getLength()
 }
-func (n *Node) getImage() []byte      { return n.data[n.getImageOffset():n.getKeysOffset()] }
-func (n *Node) getLastKey() []byte    { return n.getKey(n.getLength() - 1) }
-func (n *Node) getPriorities() []byte { return n.data[8*n.getLength()+4:][:4*n.getLength()] }
+func (n *Node) getImage() []byte   { return n.data[n.getImageOffset():n.getKeysOffset()] }
+func (n *Node) getLastKey() []byte { return n.getKey(n.getLength() - 1) }
+
+// getKeyOffset returns the offset in data of the length of key index, which may be the entry count.
+func (n *Node) getKeyOffset(index int) int {
+	return int(binary.LittleEndian.Uint32(n.data[4*(n.getLength()+index):]))
+}
+
+// appendPriorities appends the priorities of the entries in [start, end), computing them on first use.
+func (n *Node) appendPriorities(priorities []uint32, start, end int) []uint32 {
+	stored := n.data[n.getPrioritiesOffset():]
+	if !n.hasPriorities {
+		for index := range n.getLength() {
+			binary.LittleEndian.PutUint32(stored[4*index:], computePriority(n.level, n.getKey(index)))
+		}
+		n.hasPriorities = true
+	}
+	for index := start; index < end; index++ {
+		priorities = append(priorities, binary.LittleEndian.Uint32(stored[4*index:]))
+	}
+	return priorities
+}
+
+func (n *Node) setPriorities(priorities []uint32) {
+	stored := n.data[n.getPrioritiesOffset():]
+	for index, priority := range priorities {
+		binary.LittleEndian.PutUint32(stored[4*index:], priority)
+	}
+	n.hasPriorities = true
+}
 
 func (n *Node) getKey(index int) []byte {
 	offsets := binary.LittleEndian.Uint64(n.data[4*(n.getLength()+index):])
@@ -72,7 +102,7 @@ func (n *Node) getEntryHash(index int) *Hash {
 }
 
 func (n *Node) getMetadata(index int) *[metadataBytes]byte {
-	return (*[metadataBytes]byte)(n.data[12*n.getLength()+4+metadataBytes*index:])
+	return (*[metadataBytes]byte)(n.data[n.getMetadataOffset()+metadataBytes*index:])
 }
 
 func (n *Node) getLocator(index int) Locator {
@@ -118,7 +148,12 @@ func (n *Node) getLoadedChild(index int) *Node {
 
 // Hash computes the hash of the node. It covers the level, the keys and the entry hashes, and not
 // the locators, sizes or depths, which need a checksum in storage.
-func (n *Node) Hash() Hash { return sha256.Sum256(n.getImage()) }
+func (n *Node) Hash() Hash {
+	// The node may be shared, so the keys hash goes into a copy of the image.
+	image := append(make([]byte, 0, imageHeaderBytes+maxFanout*HashSize), n.getImage()...)
+	*(*Hash)(image[keysHashOffset:]) = sha256.Sum256(n.data[n.getKeysOffset():])
+	return sha256.Sum256(image)
+}
 
 // MemorySize returns the approximate heap size of the node in bytes.
 func (n *Node) MemorySize() int { return nodeStructBytes + cap(n.data) + pointerBytes*len(n.children) }
@@ -128,12 +163,15 @@ func (n *Node) MemorySize() int { return nodeStructBytes + cap(n.data) + pointer
 func allocateNode(level uint8, count, keyBytes int) *Node {
 	node := &Node{level: level, count: uint8(count)}
 	keysOffset := node.getKeysOffset()
-	// append, unlike make, reports the allocator's size class as the capacity, which MemorySize uses.
-	node.data = append([]byte(nil), make([]byte, keysOffset+1+keyLengthBytes*count+keyBytes)...)
+	node.data = allocateBytes(keysOffset + 1 + keyLengthBytes*count + keyBytes)
 	node.data[keysOffset] = keysDomain
 	binary.LittleEndian.PutUint32(node.data[4*count:], uint32(keysOffset+1))
 	return node
 }
+
+// allocateBytes, unlike make, reports the allocator's size class as the capacity. MemorySize counts
+// it, and inserts use it.
+func allocateBytes(size int) []byte { return append([]byte(nil), make([]byte, size)...) }
 
 // allocateKey returns the buffer for key index.
 func (n *Node) allocateKey(index, length int) []byte {
@@ -144,11 +182,11 @@ func (n *Node) allocateKey(index, length int) []byte {
 	return n.data[start : start+length]
 }
 
-// finishKeys computes everything that is derived from the keys, except the priorities.
+// finishKeys computes everything that is derived from the keys, except the priorities and the keys hash.
 func (n *Node) finishKeys() {
 	image := n.getImage()
 	image[0], image[1], image[2] = nodeDomain, n.level, n.count
-	*(*Hash)(image[3:]) = sha256.Sum256(n.data[n.getKeysOffset():])
+	n.hasKeysHash = false
 	if n.count == 0 {
 		return
 	}
@@ -185,6 +223,11 @@ func buildNode(level uint8, entries []entry) *Node {
 
 func countCommonPrefix(first, second []byte) int {
 	length, limit := 0, min(len(first), len(second))
+	for ; length+8 <= limit; length += 8 {
+		if difference := binary.LittleEndian.Uint64(first[length:]) ^ binary.LittleEndian.Uint64(second[length:]); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
 	for length < limit && first[length] == second[length] {
 		length++
 	}
@@ -236,16 +279,6 @@ func (n *Node) searchKey(key []byte) int {
 
 func (n *Node) hasKeyAt(index int, key []byte) bool {
 	return index < n.getLength() && bytes.Equal(n.getKey(index), key)
-}
-
-// prefetchData reads one byte per cache line, so that the cache misses overlap. The caller must
-// store the result, or the compiler removes the reads.
-func (n *Node) prefetchData() (sum byte) {
-	data := n.data[:min(len(n.data), maxPrefetchBytes)]
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		sum += data[offset]
-	}
-	return sum
 }
 
 // readNode reads the stored node ref.

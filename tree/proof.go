@@ -16,7 +16,7 @@ type Proof []byte
 
 // Prove returns the inclusion or absence proof for key at the current root.
 func (t *Tree) Prove(key []byte) (Proof, error) {
-	rehashChildren(t.anchor)
+	t.rehashNodes()
 	proof := Proof{proofVersion}
 	node, err := t.loadRoot()
 	for err == nil {

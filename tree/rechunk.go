@@ -2,7 +2,6 @@ package tree
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 )
 
@@ -51,7 +50,7 @@ func (e *editor) rechunkRun(root *Node, level uint8, nextEdit int) (int, error) 
 	}
 	e.pending, e.priorities = e.pending[:0], e.priorities[:0]
 	for firstEdit := nextEdit; ; {
-		atEnd := e.findBranchDepth(+1) < 0
+		atEnd := findBranchDepth(e.path, +1) < 0
 		previousEdit := nextEdit
 		nextEdit = e.appendCurrentNode(nextEdit, atEnd)
 		canResynchronize := nextEdit == previousEdit && nextEdit > firstEdit
@@ -84,12 +83,6 @@ func (e *editor) rechunkRun(root *Node, level uint8, nextEdit int) (int, error) 
 func (e *editor) appendCurrentNode(nextEdit int, atEnd bool) int {
 	node := e.current
 	e.removed = append(e.removed, node)
-	if !node.hasPriorities {
-		for index := range node.getLength() {
-			binary.LittleEndian.PutUint32(node.getPriorities()[4*index:], computePriority(node.level, node.getKey(index)))
-		}
-		node.hasPriorities = true
-	}
 	start := 0
 	for ; nextEdit < len(e.edits); nextEdit++ {
 		edit := &e.edits[nextEdit]
@@ -116,11 +109,10 @@ func (e *editor) getSeparator() []byte {
 }
 
 func (e *editor) appendEntries(start, end int) {
-	priorities := e.current.getPriorities()
 	for index := start; index < end; index++ {
 		e.pending = append(e.pending, step{e.current, index})
-		e.priorities = append(e.priorities, binary.LittleEndian.Uint32(priorities[4*index:]))
 	}
+	e.priorities = e.current.appendPriorities(e.priorities, start, end)
 }
 
 // emitNode creates the node for sources, or keeps the old node if it has exactly those entries.
@@ -145,10 +137,7 @@ func (e *editor) emitNode(level uint8, sources []step, priorities []uint32) {
 		}
 	}
 	node := e.tree.createNode(level, e.entries[:len(sources)])
-	for index, priority := range priorities {
-		binary.LittleEndian.PutUint32(node.getPriorities()[4*index:], priority)
-	}
-	node.hasPriorities = true
+	node.setPriorities(priorities)
 	e.created = append(e.created, node)
 }
 
@@ -158,9 +147,9 @@ func (e *editor) descendToChild(index int) (err error) {
 	return err
 }
 
-// findBranchDepth returns the deepest index of e.path that can move by direction (-1 or +1), or -1.
-func (e *editor) findBranchDepth(direction int) int {
-	for depth, ancestor := range slices.Backward(e.path) {
+// findBranchDepth returns the deepest index of path that can move by direction (-1 or +1), or -1.
+func findBranchDepth(path []step, direction int) int {
+	for depth, ancestor := range slices.Backward(path) {
 		if index := ancestor.index + direction; index >= 0 && index < ancestor.node.getLength() {
 			return depth
 		}
@@ -170,7 +159,7 @@ func (e *editor) findBranchDepth(direction int) int {
 
 // moveToNeighbor moves e.current by direction (-1 or +1) within its level, if that node exists.
 func (e *editor) moveToNeighbor(direction int) error {
-	depth := e.findBranchDepth(direction)
+	depth := findBranchDepth(e.path, direction)
 	if depth < 0 {
 		return nil
 	}

@@ -202,6 +202,7 @@ type fixture struct {
 	tree     *Tree
 	store    *memoryStore
 	expected model
+	paths    map[string]Path // from lookups in tree
 }
 
 func newFixture(t testing.TB, keys [][]byte) *fixture {
@@ -211,7 +212,22 @@ func newFixture(t testing.TB, keys [][]byte) *fixture {
 	return f
 }
 
+// With f.paths, applyEdits gives a Path to a third of the edits, and another third the Path of an earlier lookup.
 func (f *fixture) applyEdits(edits []Edit) {
+	edits, lookups := slices.Clone(edits), make([]Lookup, len(edits))
+	for index := range edits {
+		lookups[index].Key = edits[index].Key
+	}
+	if f.paths != nil {
+		require.NoError(f, f.tree.GetBatch(lookups))
+		for index, lookup := range lookups {
+			if expected, found := f.expected[string(lookup.Key)]; expected != lookup.Value || found != lookup.Found {
+				f.Fatalf("key %q: expected %v, actual %v", lookup.Key, expected, lookup.Value)
+			}
+			edits[index].Path = []Path{{}, lookup.Path, f.paths[string(lookup.Key)]}[index%3]
+			f.paths[string(lookup.Key)] = lookup.Path
+		}
+	}
 	require.NoError(f, f.tree.Apply(edits))
 	f.expected.applyEdits(edits)
 }

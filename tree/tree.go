@@ -3,7 +3,6 @@ package tree
 import (
 	"bytes"
 	"fmt"
-	"math/bits"
 )
 
 // Tree is a sorted map from keys to Values that is modified in place. No method is safe for
@@ -18,7 +17,9 @@ type Tree struct {
 	memoryBytes int
 	dirtyBytes  int
 	failure     error
-	prefetchSum byte // keeps the result of Node.prefetchData live
+	// keysVersion changes whenever the set of keys may have changed. It is never 0.
+	keysVersion uint64
+	prefetchSum byte // keeps the reads of prefetchNodes from being optimized away
 }
 
 // New returns an empty tree that stays in memory: Unload does nothing. For an empty tree with
@@ -31,26 +32,14 @@ func Open(root Ref, reader NodeReader) *Tree {
 		root = Ref{Hash: emptyRoot}
 	}
 	anchor := buildNode(maxLevel+1, []entry{{value: Value{Hash: root.Hash, Locator: root.Locator}}})
-	return &Tree{anchor: anchor, reader: reader}
+	return &Tree{anchor: anchor, reader: reader, keysVersion: 1}
 }
 
 // Get returns the value of key, and whether key exists.
 func (t *Tree) Get(key []byte) (Value, bool, error) {
-	node, err := t.loadRoot()
-	for err == nil {
-		if node.level == 0 {
-			t.prefetchSum += node.prefetchData()
-		}
-		index := node.searchKey(key)
-		if node.level == 0 && node.hasKeyAt(index, key) {
-			return node.getValue(index), true, nil
-		}
-		if node.level == 0 || index == node.getLength() {
-			break
-		}
-		node, err = t.loadChild(node, index)
-	}
-	return Value{}, false, err
+	lookups := [1]Lookup{{Key: key}}
+	err := t.GetBatch(lookups[:])
+	return lookups[0].Value, lookups[0].Found, err
 }
 
 // Root returns the root hash. Apply defers all hashing to the next Root, Prove or Flush, so a node
@@ -59,17 +48,8 @@ func (t *Tree) Root() Hash {
 	if t.failure != nil {
 		return Hash{}
 	}
-	rehashChildren(t.anchor)
+	t.rehashNodes()
 	return *t.anchor.getEntryHash(0)
-}
-
-func rehashChildren(node *Node) {
-	for ; node.staleMask != 0; node.staleMask &= node.staleMask - 1 {
-		index := bits.TrailingZeros64(node.staleMask)
-		child := node.children[index]
-		rehashChildren(child)
-		*node.getEntryHash(index) = child.Hash()
-	}
 }
 
 // Flush writes the dirty nodes, children before parents, and returns the root. The nodes must be
@@ -78,7 +58,7 @@ func (t *Tree) Flush(writer NodeWriter) (Ref, error) {
 	if t.failure != nil {
 		return Ref{}, t.failure
 	}
-	rehashChildren(t.anchor)
+	t.rehashNodes()
 	var buffer []byte
 	if err := t.flushChildren(t.anchor, writer, &buffer); err != nil {
 		return Ref{}, t.discardContents(err)
@@ -194,6 +174,16 @@ func (t *Tree) markDirty(node *Node) {
 		node.dirty = true
 		t.dirtyBytes += node.estimateEncodedSize()
 	}
+}
+
+// markModified records a change of the last node of path, which starts at the root.
+func (t *Tree) markModified(path []step) {
+	t.anchor.staleMask = 1
+	for _, ancestor := range path[:len(path)-1] {
+		ancestor.node.staleMask |= 1 << ancestor.index
+		t.markDirty(ancestor.node)
+	}
+	t.markDirty(path[len(path)-1].node)
 }
 
 // discardContents makes the tree unusable, so that a partial modification is never observed.

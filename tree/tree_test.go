@@ -25,13 +25,14 @@ func TestScenarioOrderDependentRoot(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			random, f := newRandom(7), newFixture(t, nil)
+			f.paths = map[string]Path{}
 			runRounds := func(deleteProbability float64) {
 				for range testCase.rounds {
 					edits := generateEdits(random, testCase.keys, testCase.maxEdits, deleteProbability)
 					f.applyEdits(edits)
 					switch random.IntN(12) {
 					case 0:
-						f.tree = Open(f.flushTree(), f.store)
+						f.tree, f.paths = Open(f.flushTree(), f.store), map[string]Path{}
 					case 1, 2:
 						f.flushTree()
 					case 3:
@@ -62,7 +63,7 @@ func TestScenarioOrderDependentRoot(t *testing.T) {
 				for _, key := range keys[random.IntN(2)*len(keys)/2:][:(len(keys)+1)/2] {
 					edits = append(edits, Edit{Key: []byte(key), Delete: true})
 				}
-				f.tree = Open(f.flushTree(), f.store)
+				f.tree, f.paths = Open(f.flushTree(), f.store), nil
 				f.applyEdits(edits)
 				f.checkContents()
 			}

@@ -53,6 +53,8 @@ type Edit struct {
 	Key    []byte
 	Value  Value
 	Delete bool
+	// Path is optional. If set, it must come from a lookup of Key in the same Tree.
+	Path Path
 }
 
 // Range is the half-open key interval [Start, End). An empty End means no upper bound.

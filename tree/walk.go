@@ -40,7 +40,7 @@ func walkSubtree(reader NodeReader, ref Ref, parent step, visitor Visitor) (err 
 }
 
 // Scan calls visit for each key of keyRange in ascending order, until visit returns false. visit must
-// not modify key or the tree. Scan does not keep the nodes that it reads, except the root.
+// not modify or retain key, nor modify the tree. Scan does not keep the nodes that it reads, except the root.
 func (t *Tree) Scan(keyRange Range, visit func(key []byte, value Value) bool) error {
 	root, err := t.loadRoot()
 	if err == nil {

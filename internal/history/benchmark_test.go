@@ -53,21 +53,26 @@ func appendParcelKey(buffer []byte, index int) []byte {
 const jsonTemplate = `{"id":"FW############","status":"in_transit","depot":"DEP-####","weight_g":#####,"origin":"NL-####","destination":"DE-#####",` +
 	`"updated_at":"2027-01-07T##:##:##.###Z","carrier":"fourwinds","route":["HUB-###","HUB-###"],"customs":{"cleared":false,"code":"######"}}`
 
-// put writes a new value of about 250 bytes.
-func (w *workload) put(keyIndex int) {
-	w.key, w.value = appendParcelKey(w.key[:0], keyIndex), append(w.value[:0], jsonTemplate[:250]...)
+// appendValue appends a new value of 250 bytes.
+func (w *workload) appendValue(buffer []byte) []byte {
+	buffer = append(buffer, jsonTemplate[:250]...)
 	var bits uint64
-	for index, character := range w.value {
+	for index, value := 0, buffer[len(buffer)-250:]; index < len(value); index++ {
 		if index%8 == 0 {
 			bits = w.random.Uint64()
 		}
 		if w.incompressible {
-			w.value[index] = byte(bits)
-		} else if character == '#' {
-			w.value[index] = '0' + byte(bits)%10
+			value[index] = byte(bits)
+		} else if value[index] == '#' {
+			value[index] = '0' + byte(bits)%10
 		}
 		bits >>= 8
 	}
+	return buffer
+}
+
+func (w *workload) put(keyIndex int) {
+	w.key, w.value = appendParcelKey(w.key[:0], keyIndex), w.appendValue(w.value[:0])
 	if _, err := w.store.Put(w.key, w.value, 0); err != nil {
 		w.t.Fatal(err)
 	}
@@ -141,32 +146,6 @@ func (w *workload) sumPages(request DiffRequest) (total DiffPage) {
 		total.Done, request.AfterKey = page.Done, page.LastKey
 	}
 	return total
-}
-
-// BenchmarkWriteAndPublish measures one write on a node whose stores take turns, flushes included.
-func BenchmarkWriteAndPublish(b *testing.B) {
-	for _, storeCount := range []int{1, 300} {
-		b.Run(fmt.Sprint("stores=", storeCount), func(b *testing.B) {
-			environment, directory := newTestEnvironment(b, Config{}, defaultPolicy), b.TempDir()
-			workloads := make([]*workload, storeCount)
-			for index := range workloads {
-				workloads[index] = newWorkload(b, environment, fmt.Sprint(directory, "/", index), 10_000)
-				workloads[index].loadKeys()
-				workloads[index].flush()
-			}
-			before, writeCount := environment.Stats(), 0
-			for b.Loop() {
-				if writeCount++; writeCount%writesPerRoot == 0 {
-					workloads[writeCount/writesPerRoot%storeCount].write(writesPerRoot)
-				}
-			}
-			b.ReportMetric(float64(environment.Stats().FlushCount-before.FlushCount), "flushes")
-			for _, w := range workloads {
-				w.flush()
-			}
-			b.ReportMetric(float64(environment.Stats().BytesWritten-before.BytesWritten)/float64(writeCount), "disk-B/op")
-		})
-	}
 }
 
 func BenchmarkLiveDiff(b *testing.B) {

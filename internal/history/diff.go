@@ -233,27 +233,20 @@ func (b *pageBuilder) encodeChanges() ([]byte, error) {
 	if len(b.changes) == 0 {
 		return nil, nil
 	}
-	b.values.reserve(b.pageBytes)
+	// The values are read straight into the page.
+	values, scratch := &b.values, b.values.data
+	defer func() { values.data = scratch }()
+	values.data = make([]byte, 0, b.pageBytes)
 	for index := range b.changes {
-		b.values.add(b.reader, b.changes[index].after)
-		b.values.add(b.reader, b.changes[index].before)
-	}
-	data, err := b.values.read(b.reader)
-	if err != nil {
-		return nil, err
-	}
-	encoded := make([]byte, 0, b.pageBytes)
-	for index := range b.changes {
-		selected := &b.changes[index]
-		packed := wire.Change{Kind: wire.ChangeUpdate, Depth: selected.depth, Key: selected.key}
+		selected, kind := &b.changes[index], wire.ChangeUpdate
 		if !selected.before.isPresent() {
-			packed.Kind = wire.ChangeAdd
+			kind = wire.ChangeAdd
 		} else if !selected.after.isPresent() {
-			packed.Kind = wire.ChangeDelete
+			kind = wire.ChangeDelete
 		}
-		packed.Value, data = data[:selected.after.size], data[selected.after.size:]
-		packed.OldValue, data = data[:selected.before.size], data[selected.before.size:]
-		encoded = wire.AppendChange(encoded, packed)
+		values.data = wire.AppendChangeHeader(values.data, kind, selected.depth, selected.key)
+		values.addWithLength(b.reader, selected.after)
+		values.addWithLength(b.reader, selected.before)
 	}
-	return encoded, nil
+	return values.read(b.reader)
 }

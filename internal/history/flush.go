@@ -72,7 +72,7 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 	if s.err != nil {
 		return 0, s.err
 	}
-	if count := len(s.pending.writes); count > 0 {
+	if count := s.getStagedCount(); count > 0 {
 		return 0, fmt.Errorf("flush: expected no unpublished writes, actual %d", count)
 	}
 	sealed := s.active
@@ -144,6 +144,7 @@ func (m *memtable) writeSegment(writer *segment.Writer, description *metadata) e
 	description.State = writeSection(m.state)
 
 	groups, changesOffset := groupByKey(m.sets), offset
+	defer groups.release()
 	fences := encodeChangeIndex(groups, m.Number, func(group []byte) { writeSection(group) })
 	description.Changes = extent{uint32(changesOffset), uint32(offset - changesOffset)}
 	description.Fences = writeSection(fences)

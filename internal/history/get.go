@@ -71,7 +71,7 @@ func (s *Store) Get(key []byte) (value []byte, valueHash tree.Hash, found bool, 
 		var latest tree.Value
 		err := s.inspectTree(r, func() (err error) {
 			if write, latest, found, err = s.findLatest(key); found && write != nil {
-				value = append([]byte{}, s.pending.getValue(write)...)
+				value = append([]byte{}, s.staging.getValue(write)...)
 			}
 			return err
 		})

@@ -2,8 +2,16 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 	"slices"
+)
+
+const (
+	minKeySlots = 256
+	// maxInsertionSortKeys is the longest run that is sorted by comparing whole keys.
+	maxInsertionSortKeys = 4
 )
 
 var keySeed = maphash.MakeSeed()
@@ -11,10 +19,16 @@ var keySeed = maphash.MakeSeed()
 // keyTable assigns consecutive indexes to distinct keys. It copies the keys, holds no pointer per
 // key and reuses its memory after reset. The zero value is ready for use.
 type keyTable struct {
-	slots []int32 // open addressing; a key's index + 1, or 0 if free
-	ends  []int
-	keys  []byte
-	order []int32
+	slots  []keySlot // open addressing
+	ends   []int
+	keys   []byte
+	order  []int32
+	sorter []uint64 // for each key, some of its bytes above its index
+}
+
+type keySlot struct {
+	hash   uint32
+	number int32 // the key's index + 1, or 0 if the slot is free
 }
 
 func (t *keyTable) getCount() int { return len(t.ends) }
@@ -27,11 +41,11 @@ func (t *keyTable) getKey(index int32) []byte {
 }
 
 // findSlot returns the slot that holds key, or the free slot in which it belongs.
-func (t *keyTable) findSlot(key []byte) *int32 {
-	mask := uint64(len(t.slots) - 1)
-	for position := maphash.Bytes(keySeed, key); ; position++ {
-		if slot := &t.slots[position&mask]; *slot == 0 || bytes.Equal(t.getKey(*slot-1), key) {
-			return slot
+func (t *keyTable) findSlot(key []byte) (slot *keySlot, hash uint32) {
+	mask, hash := uint32(len(t.slots)-1), uint32(maphash.Bytes(keySeed, key))
+	for position := hash; ; position++ {
+		if slot = &t.slots[position&mask]; slot.number == 0 || slot.hash == hash && bytes.Equal(t.getKey(slot.number-1), key) {
+			return slot, hash
 		}
 	}
 }
@@ -40,37 +54,79 @@ func (t *keyTable) findIndex(key []byte) (index int32, found bool) {
 	if len(t.ends) == 0 {
 		return 0, false
 	}
-	index = *t.findSlot(key) - 1
-	return index, index >= 0
+	slot, _ := t.findSlot(key)
+	return slot.number - 1, slot.number > 0
+}
+
+// reserve makes the table large enough for keyCount keys.
+func (t *keyTable) reserve(keyCount int) {
+	if 2*keyCount <= len(t.slots) {
+		return
+	}
+	slotCount := max(2<<bits.Len(uint(keyCount)), minKeySlots)
+	t.slots = slices.Grow(t.slots[:0], slotCount)[:slotCount]
+	clear(t.slots)
+	for index := range int32(len(t.ends)) {
+		slot, hash := t.findSlot(t.getKey(index))
+		*slot = keySlot{hash, index + 1}
+	}
 }
 
 func (t *keyTable) insert(key []byte) (index int32, isNew bool) {
-	if 2*len(t.ends) >= len(t.slots) {
-		t.slots = make([]int32, max(4*len(t.slots), 16))
-		for index := range int32(len(t.ends)) {
-			*t.findSlot(t.getKey(index)) = index + 1
-		}
-	}
-	slot := t.findSlot(key)
-	if isNew = *slot == 0; isNew {
+	t.reserve(len(t.ends) + 1)
+	slot, hash := t.findSlot(key)
+	if isNew = slot.number == 0; isNew {
 		t.keys = append(t.keys, key...)
 		t.ends = append(t.ends, len(t.keys))
-		*slot = int32(len(t.ends))
+		*slot = keySlot{hash, int32(len(t.ends))}
 	}
-	return *slot - 1, isNew
+	return slot.number - 1, isNew
 }
 
 // sortIndexes returns the indexes in key order. The result is valid until the next call.
 func (t *keyTable) sortIndexes() []int32 {
-	t.order = t.order[:0]
+	t.order, t.sorter = t.order[:0], slices.Grow(t.sorter[:0], len(t.ends))[:len(t.ends)]
 	for index := range int32(len(t.ends)) {
 		t.order = append(t.order, index)
 	}
-	slices.SortFunc(t.order, func(a, b int32) int { return bytes.Compare(t.getKey(a), t.getKey(b)) })
+	t.sortRun(t.order, t.sorter, 0)
 	return t.order
 }
 
-func (t *keyTable) reset() {
-	clear(t.slots)
-	t.ends, t.keys = t.ends[:0], t.keys[:0]
+// sortRun sorts keys that are equal up to offset, when padded with zeros. It sorts their next bytes as
+// integers, which is faster than comparing keys, and then each run in which those are equal.
+func (t *keyTable) sortRun(order []int32, sorter []uint64, offset int) {
+	indexBytes, maxLength := (bits.Len(uint(len(t.ends)))+7)/8, 0
+	indexMask := uint64(1)<<(8*indexBytes) - 1
+	if len(order) > maxInsertionSortKeys {
+		for position, index := range order {
+			key := t.getKey(index)
+			sorter[position], maxLength = readPaddedWord(key, offset)&^indexMask|uint64(index), max(maxLength, len(key))
+		}
+	}
+	if maxLength <= offset {
+		slices.SortFunc(order, func(a, b int32) int { return bytes.Compare(t.getKey(a), t.getKey(b)) })
+		return
+	}
+	slices.Sort(sorter)
+	for start, end := 0, 0; start < len(order); start = end {
+		for ; end < len(order) && sorter[end]^sorter[start] <= indexMask; end++ {
+			order[end] = int32(sorter[end] & indexMask)
+		}
+		if end-start > 1 {
+			t.sortRun(order[start:end], sorter[start:end], offset+8-indexBytes)
+		}
+	}
 }
+
+// readPaddedWord returns the 8 bytes of key at offset, padded with zeros, as an integer with the same order.
+func readPaddedWord(key []byte, offset int) uint64 {
+	if offset+8 <= len(key) {
+		return binary.BigEndian.Uint64(key[offset:])
+	}
+	var padded [8]byte
+	copy(padded[:], key[min(offset, len(key)):])
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+func (t *keyTable) reset() { t.slots, t.ends, t.keys = t.slots[:0], t.ends[:0], t.keys[:0] }

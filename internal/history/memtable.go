@@ -2,7 +2,9 @@ package history
 
 import (
 	"bytes"
+	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -118,6 +120,7 @@ func getMergedBlock(sets []*changeSet, level int) *changeList {
 		return list
 	}
 	groups := groupByKey(sets)
+	defer groups.release()
 	list := &changeList{entries: make([]changeEntry, 0, groups.keys.getCount()), keys: make([]byte, 0, len(groups.keys.keys))}
 	for _, index := range groups.keys.sortIndexes() {
 		group := &groups.groups[index]
@@ -149,12 +152,27 @@ type version struct {
 	depth   uint8
 }
 
+// maxPooledVersions bounds the keyGroups that are reused.
+const maxPooledVersions = 32 << 10
+
+var keyGroupsPool = sync.Pool{New: func() any { return new(keyGroups) }}
+
+func (g *keyGroups) release() {
+	if len(g.versions) <= maxPooledVersions {
+		g.keys.reset()
+		keyGroupsPool.Put(g)
+	}
+}
+
+// groupByKey returns a result that the caller should release.
 func groupByKey(sets []*changeSet) *keyGroups {
 	entryCount := 0
 	for _, set := range sets {
 		entryCount += len(set.entries)
 	}
-	result := &keyGroups{versions: make([]version, 0, entryCount), groups: make([]keyGroup, 0, entryCount)}
+	result := keyGroupsPool.Get().(*keyGroups)
+	result.versions, result.groups = slices.Grow(result.versions[:0], entryCount), slices.Grow(result.groups[:0], entryCount)
+	result.keys.reserve(entryCount)
 	for ordinal, set := range sets {
 		for entryIndex := range set.entries {
 			entry, versionIndex := &set.entries[entryIndex], int32(len(result.versions))

@@ -26,11 +26,10 @@ type Store struct {
 	interval    interval
 	flushJitter float64 // in [0.5, 1); spreads the flushes of a node's stores in time
 	lastFlush   *flush
-	edits       []tree.Edit
 
 	// mutex guards what Get shares with the writer.
 	mutex             sync.Mutex
-	pending           pendingWrites
+	staging           *stagingArea // nil if no key is prepared
 	tree              *tree.Tree
 	loader            nodeLoader
 	treeBytes         int64 // as last reported to the environment
@@ -106,7 +105,7 @@ func (s *Store) Close() error {
 	s.background.Wait()
 
 	s.mutex.Lock()
-	s.err, s.tree, s.pending = ErrClosed, tree.New(), pendingWrites{}
+	s.err, s.tree, s.staging = ErrClosed, tree.New(), nil
 	s.reportTreeBytes()
 	s.mutex.Unlock()
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -37,7 +38,11 @@ func (b *valueBatch) reset() {
 	b.bytesRead = 0
 }
 
-func (b *valueBatch) reserve(size int) { b.data = slices.Grow(b.data, size) }
+// addWithLength adds value as wire.AppendBytes would.
+func (b *valueBatch) addWithLength(r *reader, value valueRef) {
+	b.data = binary.AppendUvarint(b.data, uint64(value.size))
+	b.add(r, value)
+}
 
 func (b *valueBatch) add(r *reader, value valueRef) {
 	offset, size := len(b.data), int(value.size)

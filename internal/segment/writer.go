@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,13 +20,22 @@ type Writer struct {
 	blockNumber    uint64 // of block
 	previousNumber uint64 // of the last table entry
 	nextAddress    uint64
+	buffer         *outputBuffer // backs output
 	output, table  []byte
 	fileBytes      int64
 	err            error
 }
 
+// outputBuffer holds a batch and the block that completes it.
+type outputBuffer [writeBatchBytes + 2*maxStoredBlockBytes]byte
+
+var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
+
 // NewWriter takes ownership of an empty file, which Finish closes.
-func NewWriter(file vfs.File) *Writer { return &Writer{file: file} }
+func NewWriter(file vfs.File) *Writer {
+	buffer := outputPool.Get().(*outputBuffer)
+	return &Writer{file: file, buffer: buffer, output: buffer[:0]}
+}
 
 // WriteAt stores data at address, which must not precede the end of the previous write.
 func (w *Writer) WriteAt(address uint64, data []byte) {
@@ -36,6 +46,11 @@ func (w *Writer) WriteAt(address uint64, data []byte) {
 		if number := address / BlockBytes; number != w.blockNumber {
 			w.finishBlock()
 			w.blockNumber = number
+		}
+		if address%BlockBytes == 0 && len(data) >= BlockBytes {
+			w.storeBlock(data[:BlockBytes])
+			address, data = address+BlockBytes, data[BlockBytes:]
+			continue
 		}
 		count := copy(w.block[address%BlockBytes:], data)
 		w.hasBlock, address, data = true, address+uint64(count), data[count:]
@@ -52,15 +67,19 @@ func (w *Writer) WriteBuffer(address uint64, buffer *Buffer) {
 }
 
 func (w *Writer) finishBlock() {
-	if !w.hasBlock {
-		return
+	if w.hasBlock {
+		w.storeBlock(w.block[:])
+		w.hasBlock = false
+		clear(w.block[:])
 	}
+}
+
+func (w *Writer) storeBlock(block []byte) {
 	start := len(w.output)
-	w.output = appendBlock(w.output, w.blockNumber, w.block[:])
+	w.output = appendBlock(w.output, w.blockNumber, block)
 	w.table = binary.AppendUvarint(w.table, w.blockNumber-w.previousNumber)
 	w.table = binary.AppendUvarint(w.table, uint64(len(w.output)-start))
-	w.previousNumber, w.hasBlock = w.blockNumber, false
-	clear(w.block[:])
+	w.previousNumber = w.blockNumber
 	if len(w.output) >= writeBatchBytes {
 		w.writeOutput()
 	}
@@ -90,5 +109,7 @@ func (w *Writer) Finish(metadata []byte) (fileBytes int64, err error) {
 	if w.writeOutput(); w.err == nil {
 		w.err = w.file.Sync()
 	}
+	outputPool.Put(w.buffer)
+	w.buffer, w.output = nil, nil
 	return w.fileBytes, errors.Join(w.err, w.file.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/history"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
@@ -66,17 +67,11 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 	if own != nil && !r.proposer.claimProposal(own) {
 		own = nil
 	}
-	for index := range commands {
-		result, refusal, err := r.executeOnce(&commands[index], r.executeTransactions)
-		if err != nil {
-			if own != nil {
-				failWrites(own.writes[index:], r.proposer.newNotLeaderError(true))
-			}
-			return err
-		}
+	if doneCount, err := r.executeCommands(commands, own); err != nil {
 		if own != nil {
-			own.writes[index].Done(result, refusal)
+			failWrites(own.writes[doneCount:], r.proposer.newNotLeaderError(true))
 		}
+		return err
 	}
 	r.view.setApplied(r.position, r.clockMs)
 
@@ -89,10 +84,56 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 	return nil
 }
 
-func (r *Replica) executeTransactions(transactions []byte) (Result, error) {
-	outcomes := make([]wire.Outcome, 0, 16)
-	for r.transactions.Reset(transactions); r.transactions.Next(); {
-		outcome, err := r.executeTransaction(r.transactions.Depth, r.transactions.Operations)
+// preparedEntry holds one history.Write for each operation of a log entry, in order.
+type preparedEntry struct {
+	writes []history.Write
+	// starts has the index of each command's first write, and counts its number of transactions.
+	starts, counts []int
+}
+
+var preparedEntryPool = sync.Pool{New: func() any { return new(preparedEntry) }}
+
+// executeCommands prepares the operations of all commands in one batch, and then executes them in
+// order. own may be nil.
+func (r *Replica) executeCommands(commands []Command, own *proposal) (doneCount int, err error) {
+	prepared := preparedEntryPool.Get().(*preparedEntry)
+	defer func() {
+		clear(prepared.writes) // They would retain the entry.
+		prepared.writes, prepared.starts, prepared.counts = prepared.writes[:0], prepared.starts[:0], prepared.counts[:0]
+		preparedEntryPool.Put(prepared)
+	}()
+	for index := range commands {
+		start, transactionCount := len(prepared.writes), 0
+		for r.transactions.Reset(commands[index].Transactions); r.transactions.Next(); transactionCount++ {
+			for operationIndex := range r.transactions.Operations {
+				operation := &r.transactions.Operations[operationIndex]
+				prepared.writes = append(prepared.writes, history.Write{Key: operation.Key, Value: operation.Value, IsDelete: operation.Kind != wire.OperationPut})
+			}
+		}
+		prepared.starts, prepared.counts = append(prepared.starts, start), append(prepared.counts, transactionCount)
+	}
+	if err := r.store.Prepare(prepared.writes); err != nil {
+		return 0, err
+	}
+	for index := range commands {
+		result, refusal, err := r.executeOnce(&commands[index], func(transactions []byte) (Result, error) {
+			return r.executeTransactions(transactions, prepared.counts[index], prepared.writes[prepared.starts[index]:])
+		})
+		if err != nil {
+			return index, err
+		}
+		if own != nil {
+			own.writes[index].Done(result, refusal)
+		}
+	}
+	return len(commands), nil
+}
+
+// executeTransactions takes the prepared writes from the first operation of transactions on.
+func (r *Replica) executeTransactions(transactions []byte, transactionCount int, writes []history.Write) (Result, error) {
+	outcomes := make([]wire.Outcome, 0, transactionCount)
+	for r.transactions.Reset(transactions); r.transactions.Next(); writes = writes[len(r.transactions.Operations):] {
+		outcome, err := r.executeTransaction(r.transactions.Depth, r.transactions.Operations, writes)
 		if err != nil {
 			return Result{}, err
 		}
@@ -107,7 +148,7 @@ func (r *Replica) executeTransactions(transactions []byte) (Result, error) {
 
 // executeTransaction evaluates every condition against the state before the transaction. It stores
 // only the last write to each key, so a concurrent read cannot see an intermediate value.
-func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation) (wire.Outcome, error) {
+func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation, writes []history.Write) (wire.Outcome, error) {
 	for index := range operations {
 		if holds, err := r.evaluateCondition(&operations[index]); !holds {
 			return wire.OutcomeConditionFailed, err
@@ -126,17 +167,7 @@ func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation) (
 		if writtenKeys != nil {
 			writtenKeys[string(operation.Key)] = true
 		}
-		var changed bool
-		var err error
-		if operation.Kind == wire.OperationPut {
-			changed, err = r.store.Put(operation.Key, operation.Value, depth)
-		} else {
-			changed, err = r.store.Delete(operation.Key, depth)
-		}
-		if err != nil {
-			return outcome, err
-		}
-		if changed {
+		if r.store.Stage(&writes[index], depth) {
 			outcome = wire.OutcomeChanged
 		}
 	}

@@ -36,8 +36,13 @@ type Change struct {
 
 // AppendChange appends one packed change: kind | depth << 2, key, value and old value.
 func AppendChange(buffer []byte, change Change) []byte {
-	buffer = AppendBytes(append(buffer, byte(change.Kind)|change.Depth<<2), change.Key)
+	buffer = AppendChangeHeader(buffer, change.Kind, change.Depth, change.Key)
 	return AppendBytes(AppendBytes(buffer, change.Value), change.OldValue)
+}
+
+// AppendChangeHeader appends the part of a packed change that precedes its values.
+func AppendChangeHeader(buffer []byte, kind ChangeKind, depth uint8, key []byte) []byte {
+	return AppendBytes(append(buffer, byte(kind)|depth<<2), key)
 }
 
 // ChangeReader iterates over packed changes.

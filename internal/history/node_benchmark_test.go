@@ -1,0 +1,78 @@
+package history
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// BenchmarkBusyNode measures one write on a node whose 300 stores of 10,000 keys take turns: Zipf
+// updates with 8% inserts and 4% deletes, in log entries of 20 writes, with a publish after every
+// fifth. Run it with -cpu 1 to include the flushes. The "diffs" variant adds a third of the reads
+// that four indexers, and one consumer of old values, would cause.
+func BenchmarkBusyNode(b *testing.B) {
+	const storeCount, keyCount, writesPerEntry, entriesPerRoot, sampleCount = 300, 10_000, 20, 5, 1 << 12
+	for _, variant := range []string{"writes", "diffs"} {
+		b.Run(variant, func(b *testing.B) {
+			environment, directory := newTestEnvironment(b, Config{}, defaultPolicy), b.TempDir()
+			workloads, insertCounts := make([]*workload, storeCount), make([]int, storeCount)
+			for index := range workloads {
+				workloads[index] = newWorkload(b, environment, fmt.Sprint(directory, "/", index), keyCount)
+				workloads[index].loadKeys()
+				workloads[index].flush()
+			}
+			var values [sampleCount][]byte
+			var keyIndexes [sampleCount * 64]uint16
+			for index := range keyIndexes {
+				keyIndexes[index] = uint16(workloads[0].drawKeyIndex())
+			}
+			for index := range values {
+				values[index] = workloads[0].appendValue(nil)
+			}
+			random, writes := rand.New(rand.NewPCG(3, 4)), make([]Write, writesPerEntry)
+			before, writeCount := environment.Stats(), 0
+			b.ReportAllocs()
+			for ; b.Loop(); writeCount++ {
+				entryCount, write := writeCount/writesPerEntry, &writes[writeCount%writesPerEntry]
+				storeIndex, keyIndex, percent := entryCount%storeCount, int(keyIndexes[writeCount%len(keyIndexes)]), random.IntN(100)
+				if write.IsDelete = percent < 4; write.IsDelete {
+					keyIndex = random.IntN(keyCount + insertCounts[storeIndex])
+				} else if percent < 12 {
+					keyIndex = keyCount + insertCounts[storeIndex]
+					insertCounts[storeIndex]++
+				}
+				write.Key, write.Value = appendParcelKey(write.Key[:0], keyIndex), append(write.Value[:0], values[writeCount%sampleCount]...)
+				if binary.LittleEndian.PutUint32(write.Value[9:], uint32(writeCount)); writeCount%writesPerEntry < writesPerEntry-1 {
+					continue
+				}
+				w := workloads[storeIndex]
+				w.stageWrites(writes)
+				if (entryCount/storeCount+storeIndex)%entriesPerRoot != 0 {
+					continue
+				}
+				if w.publish(); variant == "diffs" && storeIndex%3 == 0 {
+					from := w.getRoot(1)
+					w.sumPages(DiffRequest{From: &from, To: w.getRoot(0)})
+					w.sumPages(DiffRequest{From: &from, To: w.getRoot(0), OldValues: true})
+				}
+			}
+			for _, w := range workloads {
+				w.publish()
+				w.flush()
+			}
+			b.ReportMetric(float64(environment.Stats().BytesWritten-before.BytesWritten)/float64(writeCount), "disk-B/op")
+		})
+	}
+}
+
+func (w *workload) stageWrites(writes []Write) {
+	if err := w.store.Prepare(writes); err != nil {
+		require.NoError(w.t, err)
+	}
+	for index := range writes {
+		w.store.Stage(&writes[index], 0)
+	}
+}
