@@ -1,0 +1,65 @@
+# Catch-up admission
+
+## Problem
+
+Two kinds of page request share a node. Live consumers ask for about 60,000 small pages a second across the cluster, and
+each must cost microseconds. After an outage, hundreds of consumers ask for tens of megabytes each while writes continue.
+Some of them never read the answer.
+
+## Live pages
+
+A live page whose roots the replica has is read on the stream's own goroutine, with no ReadIndex. Identical requests
+share one read and one packed encoding. `BenchmarkLivePage` times `Submit` to `Release` for adjacent roots that differ in 60 values of
+1,000 bytes (in memory, three runs, a shared 32-core EPYC VM, before the age lookup described below, which these requests skip):
+
+| Request | µs per page |
+|---|---|
+| Prefix that matches nothing | 1.9, 2.0, 1.9 |
+| Prefix that matches one change | 3.0, 3.0, 2.9 |
+| All 60 changes, read | 29, 28, 23 |
+| All 60 changes, shared | 1.1, 0.7, 1.1 |
+
+The cache keeps a page for one second. That bounds how long a page outlives its root without any link to expiry, and
+makes one FIFO enough for both expiry and eviction. Consumers share a page only if they have the same two roots.
+
+## Telling live from bulk
+
+**Wrong guess: a root at most 512 log entries behind is live.** In `rootdiff bench catch-up`, 2 million writes took too few
+entries per shard. A profile of one node during the 300-consumer phase showed 3.0 s of 7.7 s of page reads running inline,
+outside the bulk pool and its throttle. A request is now live if its root was superseded at most 2 s ago. The lookup
+is skipped for a first page within 8 entries, the usual live case.
+
+| `bench catch-up`, one run each | One consumer | 300 consumers | Write p99 meanwhile |
+|---|--:|--:|--:|
+| By distance; an unrelated replication fault stopped a node later in the run | 0.15 s | 18.4 s | 7.2 s |
+| By distance, second run | | about 11 s | 2.7 s |
+| By age | | not finished | 3.0 s |
+
+**These miss the targets of 9 s and 50 ms, and they do not show whether the change helped.** Other jobs oversubscribed the
+machine (load average 59 after the second run, 119 after the third, in which the benchmark got under 10 cores). The writers also share a
+process with the 300 consumers, which used 10 cores, so their latency includes that process's run queue. Repeat this on an
+idle machine. The same profile put the server's cost of sending at about 2 ns per byte, which is now `sendCostPerByte`.
+
+## Bulk work
+
+These were chosen by reasoning; no alternative was built.
+
+- Live and bulk have separate worker pools. With strict priority in one pool, an overloaded node would never finish a
+  catch-up.
+- Each pool serves the consumer that has used the least time. Round robin would give a consumer of full pages hundreds of
+  times the share of one with small pages.
+- The bulk pool halves when commit latency is 15 ms above its lowest value since bulk work began, down to one worker. A fixed
+  threshold would keep a node with slow disks at one worker.
+- A cached page costs little to read but as much to send, so bulk cache hits also pass through the pool, and a throttled
+  worker sleeps for the estimated send time.
+- The next page is read ahead only when no request is waiting.
+
+## Undelivered bytes
+
+A first-come budget would let 400 consumers that never read take all 384 MiB and block everyone else. Instead the budget
+only shrinks each consumer's window: 8 MiB normally, one page once half is used, and one page of 32 KiB beyond it. No
+consumer waits for another. The price is a soft bound: beyond the budget, each consumer can add two small pages, and a page holds
+at least one change of up to 2 MiB.
+
+`TestScenarioDiffSlotHog` failed at first, with 339 MB undelivered against a budget of 16 MiB. Hundreds of requests had
+joined one read in progress while the budget still looked unused. Running requests now reserve their page size.
