@@ -68,3 +68,6 @@ may still help on a saturated or 2-core node; that is not measured.
 
 `TestDepthIsMinimumOverSkippedRoots` first expected depth 3 and got 1. The test was wrong: its stall had begun on a
 heartbeat, so the subscriber had also skipped the root of depth 1. It now starts the stall before it publishes.
+
+With the larger cohorts, `TestScenarioHotFanOut` intermittently saw 253 ms between two frames, against a limit of 250 ms. The
+dispatcher had predicted a cohort's next visit from its previous one, which fails when the tick grows. It now allows for a full tick.

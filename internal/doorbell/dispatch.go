@@ -113,7 +113,8 @@ func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Durat
 		}
 		return false
 	}
-	isHeartbeatDue := now.Sub(s.sentAt) >= heartbeatInterval-max(elapsed, pollInterval)
+	// The next visit can be a full tick away, however short the last tick was.
+	isHeartbeatDue := now.Sub(s.sentAt) >= heartbeatInterval-max(elapsed, pollInterval, r.getTickInterval())
 	if !isHeartbeatDue && s.version == r.table.version && len(s.withheldVersions) == 0 {
 		return false
 	}
