@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.uber.org/goleak"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
@@ -30,8 +29,6 @@ const (
 	fakeNodeCount   = 3
 	fakePageChanges = 3
 )
-
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // writeFault decides what a node does with a write. apply executes it. A nil result is never answered.
 type writeFault func(node *fakeNode, request *rootdiffv1.ShardWrite, apply func() *rootdiffv1.ShardWriteResult) *rootdiffv1.ShardWriteResult

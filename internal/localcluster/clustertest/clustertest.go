@@ -6,6 +6,7 @@ package clustertest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,7 +37,26 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	return path, nil
 })
 
-// Main runs the tests and then deletes the binary.
+// sharedCluster is the result of StartShared, if it was called.
+var sharedCluster *localcluster.Cluster
+
+// StartShared returns a cluster with 8 shards for Example functions, which have no testing.TB. The
+// first call starts it and panics on failure, and Main stops it.
+var StartShared = sync.OnceValue(func() *localcluster.Cluster {
+	binary, err := buildBinary()
+	if err != nil {
+		panic(err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
+	defer cancel()
+	config := localcluster.Config{Binary: binary, Temporary: true, ShardCount: defaultShardCount, MaxRSSBytes: defaultRSSBytes}
+	if sharedCluster, err = localcluster.Start(ctx, config); err != nil {
+		panic(err)
+	}
+	return sharedCluster
+})
+
+// Main runs the tests, and then stops the shared cluster and deletes the binary.
 func Main(m *testing.M) {
 	var err error
 	if binaryDirectory, err = os.MkdirTemp("", "rootdiff-test-"); err != nil {
@@ -44,6 +64,11 @@ func Main(m *testing.M) {
 	}
 	defer os.RemoveAll(binaryDirectory)
 	m.Run()
+	if sharedCluster != nil {
+		if err := errors.Join(sharedCluster.Err(), sharedCluster.Stop()); err != nil {
+			panic(err)
+		}
+	}
 }
 
 // GetBinary returns the path of the rootdiff executable, which is built once per test process.
