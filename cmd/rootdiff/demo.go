@@ -41,6 +41,6 @@ func newDemoCommand(global *globalFlags) *cobra.Command {
 			return running.RunTraffic(ctx)
 		},
 	}
-	command.Flags().BoolVar(&keepRunning, "keep-running", false, "keep the cluster and its traffic running until interrupted")
+	command.Flags().BoolVar(&keepRunning, "keep-running", false, "keep the cluster and its traffic running, and serve a live dock display, until interrupted")
 	return command
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -39,25 +40,33 @@ type Summary struct {
 type Demo struct {
 	Cluster  *localcluster.Cluster
 	traffic  traffic
+	display  *display
 	progress io.Writer
 }
 
-// Start starts the cluster, whose nodes get serveArguments. The caller must call Close.
-func Start(ctx context.Context, progress io.Writer, serveArguments ...string) (*Demo, error) {
-	cluster, err := localcluster.Start(ctx, localcluster.Config{Temporary: true, NodeCount: nodeCount, ShardCount: shardCount, ExtraArguments: serveArguments})
+// Start starts the cluster and the dock display's web server. The caller must call Close.
+func Start(ctx context.Context, progress io.Writer) (*Demo, error) {
+	page, err := startDisplay()
 	if err != nil {
 		return nil, err
 	}
+	serveArguments := []string{"--allow-origin", page.origin}
+	cluster, err := localcluster.Start(ctx, localcluster.Config{Temporary: true, NodeCount: nodeCount, ShardCount: shardCount, ExtraArguments: serveArguments})
+	if err != nil {
+		return nil, errors.Join(err, page.server.Close())
+	}
 	writer, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
 	if err != nil {
-		return nil, errors.Join(err, cluster.Stop())
+		return nil, errors.Join(err, page.server.Close(), cluster.Stop())
 	}
 	fmt.Fprintf(progress, "Started %d nodes with %d shards on %v. Their data is temporary.\n", nodeCount, shardCount, cluster.Endpoints())
-	return &Demo{Cluster: cluster, progress: progress, traffic: traffic{client: writer, random: rand.New(rand.NewPCG(1, 2)), expected: map[string][]byte{}}}, nil
+	return &Demo{Cluster: cluster, display: page, progress: progress, traffic: traffic{client: writer, random: rand.New(rand.NewPCG(1, 2)), expected: map[string][]byte{}}}, nil
 }
 
 // Close stops the cluster and deletes its data.
-func (d *Demo) Close() error { return errors.Join(d.traffic.client.Close(), d.Cluster.Stop()) }
+func (d *Demo) Close() error {
+	return errors.Join(d.display.server.Close(), d.traffic.client.Close(), d.Cluster.Stop())
+}
 
 func (d *Demo) runPhase(ctx context.Context, format string, arguments ...any) error {
 	fmt.Fprintf(d.progress, format+"\n", arguments...)
@@ -118,10 +127,32 @@ func (d *Demo) RunScenario(ctx context.Context) (summary Summary, err error) {
 	return summary, nil
 }
 
-// RunTraffic restarts the dead node and writes at a gentle rate until ctx ends. Failed writes are
-// reported and do not stop it, so that a user can kill nodes.
-func (d *Demo) RunTraffic(ctx context.Context) error {
+// restartAndPrintEndpoints restarts the dead node and prints how to reach the nodes and the dock display.
+func (d *Demo) restartAndPrintEndpoints(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, scenarioTimeout)
+	defer cancel()
 	if err := d.Cluster.Restart(0); err != nil {
+		return err
+	}
+	if err := d.Cluster.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	pageURL, err := d.createDisplayURL(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(d.progress, "\nAll nodes are running again. Kill one to see the dock display move to another.")
+	for _, node := range d.Cluster.Nodes() {
+		fmt.Fprintf(d.progress, "  node %d: process %d, http://%s\n", node.ID, node.PID, node.HTTPAddress)
+	}
+	fmt.Fprintf(d.progress, "Connect with: export ROOTDIFF_ENDPOINTS=%s\nDock display: %s\nPress Ctrl-C to stop.\n", strings.Join(d.Cluster.Endpoints(), ","), pageURL)
+	return nil
+}
+
+// RunTraffic restarts the dead node, prints the dock display's URL, and writes at a low rate until ctx
+// ends. Failed writes are reported and do not stop it, so that a user can kill nodes.
+func (d *Demo) RunTraffic(ctx context.Context) error {
+	if err := d.restartAndPrintEndpoints(ctx); err != nil && ctx.Err() == nil {
 		return err
 	}
 	for {

@@ -39,6 +39,8 @@ type traffic struct {
 	firstFailure      atomic.Pointer[error]
 }
 
+func formatParcelPrefix(depot string) string { return "{" + depot + "}/parcels/" }
+
 func (t *traffic) recordResult(_ client.WriteResult, err error) {
 	if err != nil {
 		t.firstFailure.CompareAndSwap(nil, &err)
@@ -49,7 +51,7 @@ func (t *traffic) recordResult(_ client.WriteResult, err error) {
 
 func (t *traffic) writeParcel(ctx context.Context) error {
 	index := t.random.IntN(parcelCount)
-	key := fmt.Sprintf("{%s}/parcels/FW%06d", Depots[index%len(Depots)], index)
+	key := fmt.Sprintf("%sFW%06d", formatParcelPrefix(Depots[index%len(Depots)]), index)
 	if t.random.IntN(10) == 0 {
 		delete(t.expected, key)
 		return t.client.DeleteAsync(ctx, []byte(key), t.recordResult)

@@ -1,0 +1,35 @@
+//go:build postgres
+
+package main
+
+import (
+	"crypto/rand"
+	"database/sql"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func init() { databaseFactories["postgres"] = createPostgresDatabase }
+
+// createPostgresDatabase creates a temporary database on the server at BILLING_TEST_POSTGRES_URL.
+func createPostgresDatabase(t *testing.T) string {
+	serverURL, err := url.Parse(os.Getenv("BILLING_TEST_POSTGRES_URL"))
+	require.NoError(t, err)
+	require.NotEmpty(t, serverURL.Scheme, "BILLING_TEST_POSTGRES_URL must be a postgres:// URL")
+	server, err := sql.Open("pgx", serverURL.String())
+	require.NoError(t, err)
+	name := "billing_" + strings.ToLower(rand.Text())
+	_, err = server.Exec("CREATE DATABASE " + name)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		defer server.Close()
+		_, err := server.Exec("DROP DATABASE " + name + " WITH (FORCE)")
+		require.NoError(t, err)
+	})
+	serverURL.Path = "/" + name
+	return serverURL.String()
+}

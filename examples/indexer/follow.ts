@@ -1,0 +1,78 @@
+// Calls rootdiff.v1.Store/Follow, and resumes on the next node after a failure.
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import * as grpc from "@grpc/grpc-js";
+import { loadSync, type ServiceDefinition } from "@grpc/proto-loader";
+
+// The fields of store.proto that this program uses.
+export type Change = { kind: "KIND_ADD" | "KIND_UPDATE" | "KIND_DELETE"; key: Buffer; value: Buffer };
+export type ChangeBatch = { shard: number; changes: Change[]; previousCursor: string; cursor: string; snapshotBegin: boolean; root: Buffer };
+type FollowResponse = { batches: ChangeBatch[]; heartbeat: { staleShards: number[] } | null };
+
+export type FollowOptions = {
+  endpoints: string[];
+  /** Enables TLS. */
+  caCertificate?: Buffer;
+  token?: string;
+  partitionIndex: number;
+  partitionCount: number;
+  /** Returns the cursor of the last applied batch of each shard. */
+  getCursors: () => string[];
+  onRetry: (endpoint: string, error: Error) => void;
+};
+
+// Heartbeats come about twice a second.
+const SILENCE_TIMEOUT_MS = 3000;
+const MAX_STALE_HEARTBEAT_COUNT = 6;
+const MIN_BACKOFF_MS = 100;
+const MAX_BACKOFF_MS = 3000;
+const PERMANENT_CODES = [grpc.status.INVALID_ARGUMENT, grpc.status.UNAUTHENTICATED, grpc.status.PERMISSION_DENIED, grpc.status.UNIMPLEMENTED];
+
+const protoPath = fileURLToPath(new URL("../../api/rootdiff/v1/store.proto", import.meta.url));
+const { Follow } = loadSync(protoPath, { enums: String, defaults: true })["rootdiff.v1.Store"] as ServiceDefinition;
+
+async function* readStream(endpoint: string, options: FollowOptions): AsyncGenerator<ChangeBatch> {
+  const { caCertificate, token, partitionIndex, partitionCount } = options;
+  const client = new grpc.Client(endpoint, caCertificate ? grpc.credentials.createSsl(caCertificate) : grpc.credentials.createInsecure());
+  const metadata = new grpc.Metadata();
+  if (token) metadata.set("authorization", `Bearer ${token}`);
+  const consumerName = `indexer-${partitionIndex}-of-${partitionCount}`;
+  const request = { partitionIndex, partitionCount, consumerName, cursors: options.getCursors(), allowResnapshot: true };
+  const stream = client.makeServerStreamRequest(Follow.path, Follow.requestSerialize, Follow.responseDeserialize, request, metadata);
+  // A node that is paused or cut off does not close the connection.
+  const timer = setTimeout(() => stream.destroy(new Error(`no message for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
+  try {
+    let staleHeartbeatCount = 0;
+    for await (const { batches, heartbeat } of stream as AsyncIterable<FollowResponse>) {
+      yield* batches;
+      timer.refresh();
+      if (!heartbeat) continue;
+      staleHeartbeatCount = heartbeat.staleShards.length > 0 ? staleHeartbeatCount + 1 : 0;
+      if (staleHeartbeatCount > MAX_STALE_HEARTBEAT_COUNT) throw new Error(`shards ${heartbeat.staleShards} are stale`);
+    }
+    throw new Error("the stream ended");
+  } finally {
+    clearTimeout(timer);
+    stream.on("error", () => {}).cancel(); // Cancellation emits an error.
+    client.close();
+  }
+}
+
+/** Yields batches indefinitely. It throws only errors that a retry cannot fix. */
+export async function* followPartition(options: FollowOptions): AsyncGenerator<ChangeBatch> {
+  let backoffMs = MIN_BACKOFF_MS;
+  for (let attempt = options.partitionIndex; ; attempt++) {
+    const endpoint = options.endpoints[attempt % options.endpoints.length];
+    try {
+      for await (const batch of readStream(endpoint, options)) {
+        yield batch;
+        backoffMs = MIN_BACKOFF_MS;
+      }
+    } catch (error) {
+      if (PERMANENT_CODES.includes((error as grpc.ServiceError).code)) throw error;
+      options.onRetry(endpoint, error as Error);
+    }
+    await sleep(backoffMs * (0.5 + Math.random() / 2));
+    backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+  }
+}

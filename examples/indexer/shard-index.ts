@@ -1,0 +1,63 @@
+import type { ChangeBatch } from "./follow.js";
+import { computeRoot, hashValue, type Entry } from "./tree.js";
+
+type Document = Entry & { words: Set<string> };
+
+const splitWords = (text: string) => new Set(text.toLowerCase().match(/[\p{L}\p{N}]+/gu));
+
+/** An in-memory inverted index of one shard's values, and the cursor that it corresponds to. */
+export class ShardIndex {
+  cursor = "";
+  // Keys are arbitrary bytes. Latin-1, unlike UTF-8, decodes distinct keys to distinct strings.
+  private documentsByKey = new Map<string, Document>();
+  private documentsByWord = new Map<string, Set<Document>>();
+
+  get recordCount(): number {
+    return this.documentsByKey.size;
+  }
+
+  applyBatch(batch: ChangeBatch): void {
+    if (batch.previousCursor !== this.cursor) {
+      throw new Error(`shard ${batch.shard}: expected previous cursor "${this.cursor}", actual "${batch.previousCursor}"`);
+    }
+    if (batch.snapshotBegin) {
+      this.documentsByKey.clear();
+      this.documentsByWord.clear();
+    }
+    for (const { kind, key, value } of batch.changes) {
+      this.removeDocument(key);
+      // Buffer.from copies the key, which would otherwise keep the whole message in memory.
+      if (kind !== "KIND_DELETE") this.addDocument({ key: Buffer.from(key), hash: hashValue(value), words: splitWords(value.toString()) });
+    }
+    this.cursor = batch.cursor;
+  }
+
+  /** Throws unless the indexed records have the root of batch. The cost is that of hashing every key. */
+  verifyRoot({ shard, root }: ChangeBatch): void {
+    const actual = computeRoot(this.documentsByKey.values());
+    if (!actual.equals(root)) throw new Error(`shard ${shard}: expected root ${root.toString("hex")}, actual ${actual.toString("hex")}`);
+  }
+
+  /** Returns the keys whose values contain every word of query. */
+  findKeys(query: string): string[] {
+    const words = [...splitWords(query)];
+    const candidates = [...(this.documentsByWord.get(words[0]) ?? [])];
+    return candidates.filter((document) => words.every((word) => document.words.has(word))).map(({ key }) => key.toString());
+  }
+
+  private addDocument(document: Document): void {
+    this.documentsByKey.set(document.key.toString("latin1"), document);
+    for (const word of document.words) this.documentsByWord.set(word, (this.documentsByWord.get(word) ?? new Set()).add(document));
+  }
+
+  private removeDocument(key: Buffer): void {
+    const document = this.documentsByKey.get(key.toString("latin1"));
+    if (!document) return;
+    this.documentsByKey.delete(key.toString("latin1"));
+    for (const word of document.words) {
+      const documents = this.documentsByWord.get(word)!;
+      documents.delete(document);
+      if (documents.size === 0) this.documentsByWord.delete(word);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+// Runs the rootdiff executable for tests.
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+export type ClusterNode = { id: number; pid: number; grpc_address: string; http_address: string };
+export type ShardRoot = { shard: number; root: string; cursor: string; leader: number };
+export type Operation = { kind: "put" | "delete"; key?: string; key_base64?: string; value?: string; value_base64?: string };
+
+const WAIT_TIMEOUT_MS = 60_000;
+
+export const repositoryDirectory = fileURLToPath(new URL("../..", import.meta.url));
+const binaryDirectory = mkdtempSync(join(tmpdir(), "rootdiff-examples-"));
+process.on("exit", () => rmSync(binaryDirectory, { recursive: true }));
+export const binaryPath = join(binaryDirectory, "rootdiff");
+execFileSync("go", ["build", "-o", binaryPath, "./cmd/rootdiff"], { cwd: repositoryDirectory });
+
+/** Repeats check until it does not throw, and returns its result. */
+export async function waitUntil<Result>(check: () => Result | Promise<Result>): Promise<Result> {
+  for (const deadline = Date.now() + WAIT_TIMEOUT_MS; ; await sleep(50)) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+  }
+}
+
+/** Starts a process that ends with the test, and collects its output. */
+export function startProcess(context: TestContext, command: string, commandArguments: string[]) {
+  const child = spawn(command, commandArguments);
+  const [outputLines, errorLines] = [child.stdout, child.stderr].map((input) => {
+    const lines: string[] = [];
+    createInterface({ input }).on("line", (line) => lines.push(line));
+    return lines;
+  });
+  const closed = once(child, "close");
+  context.after(async () => {
+    child.kill();
+    await closed;
+  });
+  return { child, outputLines, errorLines, closed };
+}
+
+export class Cluster {
+  private constructor(readonly liveNodes: ClusterNode[]) {}
+
+  /** Runs "rootdiff dev" with 3 nodes and 8 shards until the test ends. */
+  static async start(context: TestContext, ...devArguments: string[]): Promise<Cluster> {
+    for (let attempt = 1; ; attempt++) {
+      const basePort = String(8100 + 6 * Math.floor(Math.random() * 300));
+      const dev = startProcess(context, binaryPath, ["dev", "--output", "json", "--shards", "8", "--base-port", basePort, ...devArguments]);
+      const nodes = await waitUntil(() => (dev.child.exitCode === null ? JSON.parse(dev.outputLines.join("\n")).nodes : undefined));
+      if (nodes) return new Cluster(nodes);
+      // The ports may be in use.
+      if (attempt === 5) throw new Error(`rootdiff dev failed: ${dev.errorLines.join("\n")}`);
+    }
+  }
+
+  get endpoints(): string {
+    return this.liveNodes.map((node) => node.grpc_address).join(",");
+  }
+
+  runCommand(...commandArguments: string[]): string {
+    return execFileSync(binaryPath, [...commandArguments, "--endpoints", this.endpoints, "--timeout", "60s"], { encoding: "utf8" }).trim();
+  }
+
+  killNode(node: ClusterNode): void {
+    process.kill(node.pid, "SIGKILL");
+    this.liveNodes.splice(this.liveNodes.indexOf(node), 1);
+  }
+
+  sendRequest(path: string, options?: RequestInit): Promise<Response> {
+    return fetch(`http://${this.liveNodes[0].http_address}${path}`, options);
+  }
+
+  /** Retries until the request succeeds. */
+  fetchJSON<Body>(path: string, options?: RequestInit): Promise<Body> {
+    return waitUntil(async () => {
+      const response = await this.sendRequest(path, options);
+      if (!response.ok) throw new Error(`${path}: ${await response.text()}`);
+      return response.json();
+    });
+  }
+
+  writeBatch(operations: Operation[]): Promise<{ shard: number }> {
+    return this.fetchJSON("/v1/batch", { method: "POST", body: JSON.stringify({ operations }), headers: { "Idempotency-Key": crypto.randomUUID() } });
+  }
+
+  async listShards(): Promise<ShardRoot[]> {
+    return (await this.fetchJSON<{ shards: ShardRoot[] }>("/v1/shards")).shards;
+  }
+}

@@ -1,0 +1,113 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import type { ChangeBatch } from "../indexer/follow.js";
+import { ShardIndex } from "../indexer/shard-index.js";
+import { computePriority, computeRoot, hashValue } from "../indexer/tree.js";
+import { Cluster, repositoryDirectory, startProcess, waitUntil, type Operation } from "./cluster.js";
+
+const createEntry = (key: string, value: string) => ({ key: Buffer.from(key), hash: hashValue(Buffer.from(value)) });
+
+const startIndexer = (context: TestContext, ...flags: string[]) =>
+  startProcess(context, process.execPath, ["--import", "tsx", join(repositoryDirectory, "examples/indexer/main.ts"), ...flags]);
+
+test("roots match the vectors in docs/tree-format.md", () => {
+  const vectors = [...readFileSync(join(repositoryDirectory, "docs/tree-format.md"), "utf8").matchAll(/Root of `(?:sample\((\d+)\)|ascending)` \| `(\w+)`/g)];
+  assert.equal(vectors.length, 5);
+  const createAscendingEntry = (_: unknown, index: number) => {
+    for (let suffix = 0; ; suffix++) {
+      const entry = createEntry(`${String(index).padStart(3, "0")}/${suffix}`, "");
+      if (computePriority(0, entry.key) >>> 24 === index) return entry;
+    }
+  };
+  for (const [row, recordCount, expected] of vectors) {
+    const entries = recordCount
+      ? Array.from({ length: Number(recordCount) }, (_, index) => createEntry(`key/${index}`, `value/${index}`))
+      : Array.from({ length: 200 }, createAscendingEntry);
+    assert.equal(computeRoot(entries).toString("hex"), expected, row);
+  }
+});
+
+test("a wrong value or a skipped batch is rejected, and a snapshot replaces the index", () => {
+  const createBatch = (previousCursor: string, cursor: string, key: string, value: string): ChangeBatch => ({
+    shard: 0, previousCursor, cursor, snapshotBegin: true, root: computeRoot([createEntry(key, "loaded")]),
+    changes: [{ kind: "KIND_ADD", key: Buffer.from(key), value: Buffer.from(value) }],
+  });
+  const index = new ShardIndex();
+  const [corrupted, valid] = [createBatch("", "a", "first", "lost"), createBatch("a", "b", "second", "loaded")];
+  assert.throws(() => index.applyBatch(valid), /expected previous cursor/);
+  index.applyBatch(corrupted);
+  assert.throws(() => index.verifyRoot(corrupted), /expected root/);
+  index.applyBatch(valid);
+  index.verifyRoot(valid);
+  assert.deepEqual([index.findKeys("lost"), index.findKeys("Loaded")], [[], ["second"]]);
+});
+
+test("an invalid partition is refused", async (context) => {
+  const indexer = startIndexer(context, "--partition", "2/2");
+  assert.deepEqual(await indexer.closed, [1, null]);
+  assert.match(indexer.errorLines.join(), /expected INDEX\/COUNT/);
+});
+
+test("two partitions reach every root through a node pause and a node kill", async (context) => {
+  const cluster = await Cluster.start(context);
+  const expectedValues = new Map<string, string>();
+  async function writeRound(round: number) {
+    for (let depot = 0; depot < 24; depot++) {
+      const operations = Array.from({ length: 200 }, (_, index): Operation => {
+        const key = `{depot-${depot}}/parcels/${index + 50 * round}`;
+        if ((index + round) % 5 === 0) {
+          expectedValues.delete(key);
+          return { kind: "delete", key };
+        }
+        expectedValues.set(key, `round${round} dock${index % 12}`);
+        return { kind: "put", key, value: expectedValues.get(key) };
+      });
+      // Keys that are not UTF-8, with an empty and a binary value.
+      for (const [byte, value_base64] of [[0xfe, ""], [0xff, "/wA="]] as const) {
+        operations.push({ kind: "put", key_base64: Buffer.of(...Buffer.from(`{depot-${depot}}`), byte, round).toString("base64"), value_base64 });
+      }
+      await cluster.writeBatch(operations);
+    }
+  }
+  await writeRound(0);
+  const indexers = ["0/2", "1/2"].map((partition) => startIndexer(context, "--verify", "--endpoints", cluster.endpoints, "--partition", partition));
+  async function waitForRoots() {
+    const shards = await cluster.listShards();
+    for (const [partitionIndex, { outputLines, errorLines }] of indexers.entries()) {
+      const expected = new Map(shards.filter(({ shard }) => shard % 2 === partitionIndex).map(({ shard, root }) => [shard, root]));
+      await waitUntil(() => {
+        const actual = new Map(outputLines.map((line) => JSON.parse(line)).map((line) => [line.shard, line.verified_root]));
+        assert.deepEqual(actual, expected, `indexer ${partitionIndex} has not reached the roots: ${errorLines.join("\n")}`);
+      });
+    }
+  }
+  await waitForRoots();
+
+  // Partition 1 starts on the second node, and moves to the third.
+  const [, pausedNode, killedNode] = cluster.liveNodes;
+  process.kill(pausedNode.pid, "SIGSTOP");
+  await writeRound(1);
+  await waitForRoots();
+  process.kill(pausedNode.pid, "SIGCONT");
+  assert.match(indexers[1].errorLines.join(), new RegExp(`${pausedNode.grpc_address}: no message`));
+
+  const writes = writeRound(2).then(() => writeRound(3));
+  const lineCount = indexers[1].outputLines.length;
+  await waitUntil(() => assert.ok(indexers[1].outputLines.length > lineCount));
+  cluster.killNode(killedNode);
+  await writes;
+  await waitForRoots();
+  assert.match(indexers[1].errorLines.join(), new RegExp(killedNode.grpc_address));
+
+  const query = "round2 dock7";
+  const actualKeys: string[] = [];
+  for (const { child, outputLines } of indexers) {
+    child.stdin.write(`${query}\n`);
+    actualKeys.push(...(await waitUntil(() => JSON.parse(outputLines.find((line) => line.includes(query))!).keys)));
+  }
+  const expectedKeys = [...expectedValues].filter(([, value]) => value === query).map(([key]) => key);
+  assert.ok(expectedKeys.length > 0);
+  assert.deepEqual(actualKeys.sort(), expectedKeys.sort());
+});
