@@ -22,6 +22,8 @@ type phaseSpec struct {
 	Name string `json:"name"`
 	// IsSteady is true if no fault or catch-up is under way, so that the sync-capacity bounds apply.
 	IsSteady bool `json:"is_steady"`
+	// HasFault is true if nodes are down, so that a full client buffer may hold up the generator.
+	HasFault bool `json:"has_fault"`
 	// IsMain marks the phase that gives the result's top-level figures.
 	IsMain bool `json:"is_main"`
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// syncBoundMs bounds apply p99 and doorbell p99.9 in a run that passes.
 	syncBoundMs = 1000
-	// maxGeneratorLagMs bounds the p99 of the generator's lag behind its schedule in a steady phase.
+	// maxGeneratorLagMs bounds the p99 of the generator's lag behind its schedule outside faults.
 	maxGeneratorLagMs = 250
 )
 
@@ -212,7 +212,7 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 		if phase.IsMain {
 			r.setMainFigures(&phase)
 		}
-		r.addFailureIf(phase.UnsentCount > 0 || phase.IsSteady && phase.GeneratorLag.P99Ms > maxGeneratorLagMs,
+		r.addFailureIf(phase.UnsentCount > 0 || !phase.HasFault && phase.GeneratorLag.P99Ms > maxGeneratorLagMs,
 			"%s: the load generator was saturated, or blocked by a full client buffer: lag p99 %.0f ms, limit %d ms, about %d writes unsent",
 			phase.Name, phase.GeneratorLag.P99Ms, maxGeneratorLagMs, phase.UnsentCount)
 		r.addFailureIf(phase.IsSteady && phase.ApplyP99Ms >= syncBoundMs, "%s: apply p99 is %.0f ms, expected under %d", phase.Name, phase.ApplyP99Ms, syncBoundMs)

@@ -156,7 +156,7 @@ func (r *run) runStormPhases(ctx context.Context) error {
 // replicas were current again.
 func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error) error {
 	return r.ignoreDisconnects(func() error {
-		return r.runPhase(ctx, phaseSpec{Name: name}, func() error {
+		return r.runPhase(ctx, phaseSpec{Name: name, HasFault: true}, func() error {
 			if err := fault(); err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ const (
 	maxChunkBytes   = 128 << 10
 	minChunkBytes   = 2 << 10
 	maxQueuedChunks = 128
+	reopenInterval  = 5 * time.Millisecond
 )
 
 // chunk is the result of one read.
@@ -20,27 +21,51 @@ type chunk struct {
 	dueTime time.Time
 }
 
-// addProxy forwards connections from address to the node at index, which listens on target.
+// addProxy forwards connections from address to the node at index, which listens on target. Once the
+// node has refused a connection, so does the proxy until the node listens again, because peers take
+// a refusal as the sign that a process is gone.
 func (n *Network) addProxy(index int, address, target string) error {
 	listener, err := net.Listen("tcp4", address)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
 	n.workers.Go(func() {
-		for n.ctx.Err() == nil {
-			caller, err := listener.Accept()
-			if err != nil {
-				time.Sleep(pollInterval) // The listener is closed, or file descriptors ran out.
-				continue
-			}
-			n.workers.Go(func() { n.serveConnection(caller.(*net.TCPConn), index, target) })
+		for listener != nil {
+			n.acceptConnections(listener, index, target)
+			listener = n.reopenListener(address, target)
 		}
 	})
 	return nil
 }
 
-func (n *Network) serveConnection(caller *net.TCPConn, index int, target string) {
+// acceptConnections returns with listener closed.
+func (n *Network) acceptConnections(listener net.Listener, index int, target string) {
+	closeListener := func() { _ = listener.Close() }
+	defer context.AfterFunc(n.ctx, closeListener)()
+	defer closeListener()
+	for {
+		caller, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		n.workers.Go(func() { n.serveConnection(caller.(*net.TCPConn), index, target, closeListener) })
+	}
+}
+
+// reopenListener listens on address once target accepts connections. It returns nil after close.
+func (n *Network) reopenListener(address, target string) net.Listener {
+	for ; n.ctx.Err() == nil; time.Sleep(reopenInterval) {
+		if probe, err := net.Dial("tcp4", target); err == nil {
+			_ = probe.Close()
+			if listener, err := net.Listen("tcp4", address); err == nil {
+				return listener
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Network) serveConnection(caller *net.TCPConn, index int, target string, onRefusal func()) {
 	defer caller.Close()
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
@@ -52,6 +77,7 @@ func (n *Network) serveConnection(caller *net.TCPConn, index int, target string)
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp4", target)
 	if err != nil {
+		onRefusal()
 		_ = caller.SetLinger(0) // A reset is the nearest equivalent of a refused connection.
 		return
 	}

@@ -1,9 +1,11 @@
 package localcluster
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -91,4 +93,20 @@ func TestSourceAddressIdentifiesCaller(t *testing.T) {
 	for index := range 2000 {
 		require.Equal(t, index, identifyCaller(getSourceAddress(index)))
 	}
+}
+
+func TestProxyRefusesConnectionsWhileItsNodeIsDown(t *testing.T) {
+	_, caller, callee := connectThroughProxy(t)
+	dialProxy := func() error {
+		connection, err := net.Dial("tcp4", caller.RemoteAddr().String())
+		if err == nil {
+			_ = connection.Close()
+		}
+		return err
+	}
+	require.Eventually(t, func() bool { return errors.Is(dialProxy(), syscall.ECONNREFUSED) }, 10*time.Second, time.Millisecond)
+	listener, err := net.Listen("tcp4", callee.LocalAddr().String())
+	require.NoError(t, err)
+	defer listener.Close()
+	require.Eventually(t, func() bool { return dialProxy() == nil }, 10*time.Second, time.Millisecond)
 }
