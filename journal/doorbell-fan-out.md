@@ -71,3 +71,6 @@ heartbeat, so the subscriber had also skipped the root of depth 1. It now starts
 
 With the larger cohorts, `TestScenarioHotFanOut` intermittently saw 253 ms between two frames, against a limit of 250 ms. The
 dispatcher had predicted a cohort's next visit from its previous one, which fails when the tick grows. It now allows for a full tick.
+
+`TestQuietRelayAddsNoDelay` failed once in 60 runs. A root that arrived while a heartbeat was being sent waited for the next
+40 ms poll. A sender that was skipped now wakes the dispatcher.

@@ -105,7 +105,7 @@ func (r *Relay) runStep(cohortIndex int) (cost time.Duration, hasCohort bool) {
 
 // visitSubscriber reports whether it passed a frame to s. elapsed is the time since the previous visit.
 func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Duration) bool {
-	if s.isSending.Load() {
+	if count := s.unservedVisits.Load(); count > 0 && s.unservedVisits.CompareAndSwap(count, count+1) {
 		wasInTime := s.blockedDuration < SlowSubscriberTimeout
 		if s.blockedDuration += elapsed; wasInTime && s.blockedDuration >= SlowSubscriberTimeout {
 			r.stats.SlowSubscriberDisconnects++
@@ -123,7 +123,7 @@ func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Durat
 		return false
 	}
 	s.sentAt, s.blockedDuration = now, 0
-	s.isSending.Store(true)
+	s.unservedVisits.Store(1)
 	s.frames <- frame
 	r.stats.FramesSent++
 	r.stats.BytesSent += uint64(len(frame.encoded))

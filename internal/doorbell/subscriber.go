@@ -22,9 +22,11 @@ var ErrSlowSubscriber = apierror.New(apierror.SlowSubscriber, "the watch stream 
 
 // subscriber is one watch stream. It has at most one frame in flight.
 type subscriber struct {
-	frames     chan *frame
-	isSending  atomic.Bool // Set by the dispatcher, cleared by the sender.
-	disconnect context.CancelCauseFunc
+	frames chan *frame
+	// unservedVisits counts the dispatcher's visits from the one that passed a frame until that frame is
+	// sent. It is 0 while no frame is in flight.
+	unservedVisits atomic.Int64
+	disconnect     context.CancelCauseFunc
 
 	// The remaining fields are guarded by Relay.mutex.
 	selection *selection
@@ -73,7 +75,7 @@ func (r *Relay) ServeWatch(request *rootdiffv1.WatchFramesRequest, stream grpc.S
 	s := &subscriber{frames: make(chan *frame, 1), disconnect: disconnect, knownPositions: knownPositions}
 	r.addSubscriber(s, shards, topology)
 	defer r.removeSubscriber(s)
-	go func() { disconnect(s.sendFrames(stream)) }()
+	go func() { disconnect(s.sendFrames(stream, r.wake)) }()
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -103,7 +105,7 @@ func parseWatchRequest(request *rootdiffv1.WatchFramesRequest, shardCount uint32
 	return shards, knownPositions, err
 }
 
-func (s *subscriber) sendFrames(stream grpc.ServerStream) error {
+func (s *subscriber) sendFrames(stream grpc.ServerStream, wakeDispatcher signal) error {
 	for frame := range s.frames {
 		// The process may have been paused since the frame was built.
 		if frame.hasDoorbells && time.Until(frame.expiresAt) < 0 {
@@ -112,7 +114,9 @@ func (s *subscriber) sendFrames(stream grpc.ServerStream) error {
 		if err := stream.SendMsg(frame.encoded); err != nil {
 			return err
 		}
-		s.isSending.Store(false)
+		if s.unservedVisits.Swap(0) > 1 {
+			wakeDispatcher.notify()
+		}
 	}
 	return nil
 }
