@@ -38,6 +38,11 @@ type electionState struct {
 	lastLeader      ReplicaID
 	leaderlessTerms int
 	isBootstrapping bool
+	// goneLeader's process has ended. Its last messages may arrive until goneUntilTick.
+	goneLeader    ReplicaID
+	goneUntilTick int64
+	// hasConceded means that the current pre-vote is left to another candidate.
+	hasConceded bool
 }
 
 func (r *replica) getDesiredNodes() []NodeID {
@@ -104,6 +109,10 @@ func (r *replica) tickElection() {
 	if r.node == nil || r.leader == 0 && r.lastWrite != nil {
 		return
 	}
+	if r.isLeaderGone() {
+		r.forgetLeader(0)
+		return
+	}
 	r.electionTicks++
 	timeout := r.campaignTicks
 	if r.electionTicks >= timeout && (!r.hasOpenMachine() || w.avoidsLeadership()) {
@@ -112,6 +121,10 @@ func (r *replica) tickElection() {
 	if r.electionTicks >= timeout && !r.isLeaderAlive() && !w.isDiskStalled() {
 		r.campaign()
 	}
+}
+
+func (r *replica) isLeaderGone() bool {
+	return r.leader == r.goneLeader && r.worker.tickCount < r.goneUntilTick
 }
 
 // isLeaderAlive reports whether the leader deserves more time: it was heard within
@@ -132,6 +145,7 @@ func (r *replica) campaign() {
 	if r.proof != proofComplete || !r.configuration.isVoter(r.id) {
 		return
 	}
+	r.hasConceded = false
 	_ = r.node.Campaign()
 	r.markDirty()
 }
@@ -153,11 +167,16 @@ func (r *replica) prepareVote(from ReplicaID, m *pb.Message) bool {
 	if r.leadership == nil && r.leader != 0 && m.GetTerm() > r.term {
 		if from == r.leader {
 			r.forgetLeader(voteTimeoutTicks)
-		} else if r.silentTicks >= leaseTicks {
+		} else if r.silentTicks >= leaseTicks || r.isLeaderGone() {
 			r.forgetLeader(rankDelayTicks)
 		}
 	}
-	return r.node != nil && r.canVoteFor(entryID{m.GetLogTerm(), m.GetIndex()})
+	// Two candidates with equal logs would grant each other's pre-vote and split the vote.
+	lastEntry := entryID{m.GetLogTerm(), m.GetIndex()}
+	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.term && lastEntry == r.lastEntry && from < r.id {
+		r.hasConceded = true
+	}
+	return r.node != nil && r.canVoteFor(lastEntry)
 }
 
 func (r *replica) handleUnreachableNode(node NodeID, isGone bool) {
@@ -166,6 +185,7 @@ func (r *replica) handleUnreachableNode(node NodeID, isGone bool) {
 			r.node.ReportUnreachable(uint64(id))
 		}
 	} else if isGone && r.node != nil && r.leader.GetNodeID() == node {
+		r.goneLeader, r.goneUntilTick = r.leader, r.worker.tickCount+leaseTicks
 		r.forgetLeader(0)
 	}
 }

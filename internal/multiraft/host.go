@@ -20,7 +20,7 @@ import (
 
 const (
 	defaultMaxLogBytes = 4 << 30
-	maxWorkerCount     = 4
+	maxWorkerCount     = 2
 	coresPerWorker     = 8
 	// drainDuration is how long a node avoids leadership after TransferLeaderships.
 	drainDuration     = 30 * time.Second

@@ -24,6 +24,7 @@ const (
 	kindPollReply
 	kindCreate
 	kindCreateReply
+	kindLogReset
 )
 
 // message is one peer message about one group.
@@ -112,6 +113,11 @@ type createRequest struct{ configuration *configuration }
 // createReply comes from the fresh replica, once that is durable.
 type createReply struct{ configurationIndex uint64 }
 
+// logReset is a snapshot without state, for a damaged replica that is behind the
+// leader's log. It lets that replica store entries again, which a quorum may need.
+type logReset struct{ snapshotTrailer }
+
+func (*logReset) getKind() messageKind       { return kindLogReset }
 func (raftMessage) getKind() messageKind     { return kindRaft }
 func (*heartbeat) getKind() messageKind      { return kindHeartbeat }
 func (*heartbeatReply) getKind() messageKind { return kindHeartbeatReply }
@@ -276,6 +282,8 @@ func readMessage(d *wire.Decoder) message {
 		m.body = &createRequest{readConfiguration(d)}
 	case kindCreateReply:
 		m.body = &createReply{d.ReadUvarint()}
+	case kindLogReset:
+		m.body = &logReset{readSnapshotTrailer(d)}
 	default:
 		d.Fail()
 	}

@@ -9,11 +9,14 @@ import (
 )
 
 // The batch window follows from a node-wide budget of proposals per second: a round
-// that takes k proposals delays the next by k shares of the budget. Below the
-// budget the rounds shrink to one proposal without delay. Above it they grow until
-// each busy group proposes once per window. See journal/replication.md.
+// that takes k proposals delays the worker's next by k shares of the budget plus
+// proposalRoundCost. Below the budget a proposal is not delayed. Above it the rounds
+// grow until each busy group proposes once per window. See journal/replication.md.
 const (
-	proposalsPerSecond = 10_000
+	proposalsPerSecond = 4_000
+	// proposalRoundCost stands for a round's packets, fsyncs and thread wake-ups,
+	// which cost much more than a further proposal in the same round.
+	proposalRoundCost = time.Millisecond
 	// proposalBurst is the debt that causes no delay. Go timers are not finer.
 	proposalBurst = time.Millisecond
 	// Longer delays end on a grid of one of these intervals, so that workers and
@@ -118,7 +121,7 @@ func (w *worker) collectProposals() {
 }
 
 func (w *worker) delayNextProposals(proposalCount int) {
-	cost := time.Duration(proposalCount*len(w.host.workers)) * time.Second / proposalsPerSecond
+	cost := proposalRoundCost + time.Duration(proposalCount*len(w.host.workers))*time.Second/proposalsPerSecond
 	window := longBatchWindow
 	switch {
 	case cost < shortBatchWindow*7/10:

@@ -287,6 +287,8 @@ func (r *replica) handleMessage(m message) {
 		r.handlePollReply(m.from, body)
 	case *createReply:
 		r.handleCreateReply(m.from, body)
+	case *logReset:
+		r.handleLogReset(body)
 	}
 }
 
@@ -303,6 +305,10 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 		r.silentTicks, r.electionTicks = 0, 0
 	case pb.MsgPreVote, pb.MsgVote:
 		if !r.prepareVote(from, m) {
+			return
+		}
+	case pb.MsgPreVoteResp:
+		if r.hasConceded && !m.GetReject() {
 			return
 		}
 	case pb.MsgVoteResp:

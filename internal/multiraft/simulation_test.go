@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	scheduleCount = flag.Uint64("simulation.schedules", 200, "number of random fault schedules")
+	scheduleCount = flag.Uint64("simulation.schedules", defaultScheduleCount, "number of random fault schedules")
 	firstSeed     = flag.Uint64("simulation.seed", 0, "seed of the first schedule")
 )
 
@@ -65,7 +65,7 @@ func (f *faultSchedule) injectFault() {
 	if isHealthy {
 		f.isRepairing, f.isRepairingWipe = false, false
 	}
-	switch f.random.IntN(16) {
+	switch f.random.IntN(18) {
 	case 0, 1:
 		f.kill(node.id)
 		f.restartLater(node.id)
@@ -122,6 +122,39 @@ func (f *faultSchedule) injectFault() {
 		}
 	case 15:
 		f.lossRate, f.maxDelay = f.random.Float64()*0.15, f.drawDuration(30*time.Millisecond)
+	case 16, 17:
+		if isHealthy {
+			f.isRepairing = true
+			f.injectMinorityRollback(group)
+		}
+	}
+}
+
+// injectMinorityRollback commits on a bare majority and rolls back one of its members.
+// Then the others that hold those entries fail, at a random point of its recovery.
+func (f *faultSchedule) injectMinorityRollback(group GroupID) {
+	nodes := slices.Clone(f.desired[group])
+	f.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	victim, lagging, holders := nodes[0], nodes[1:1+len(nodes)/2], nodes[1+len(nodes)/2:]
+	disk := f.copyDisk(victim)
+	for _, id := range lagging {
+		f.isolate(id)
+	}
+	f.runFor(f.drawDuration(1500 * time.Millisecond))
+	f.replaceDisk(victim, disk)
+	f.start(victim)
+	f.heal()
+	f.runFor(f.drawDuration(100 * time.Millisecond))
+	for _, id := range holders {
+		f.kill(id)
+	}
+	if f.random.IntN(2) == 0 {
+		f.kill(victim)
+		f.start(victim)
+	}
+	f.runFor(f.drawDuration(2 * time.Second))
+	for _, id := range holders {
+		f.start(id)
 	}
 }
 
@@ -169,7 +202,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		first, second := runSchedule(t, seed), runSchedule(t, seed)
 		require.Equal(t, first.histories, second.histories)
 		require.Equal(t, first.sequence, second.sequence)

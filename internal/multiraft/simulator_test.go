@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -361,7 +362,7 @@ func (p *simulatedProcess) sendSnapshot(ctx context.Context, to NodeID, header [
 			}
 			reader := io.Reader(&body)
 			if s.random.Float64() < 2*s.lossRate {
-				reader = io.MultiReader(io.LimitReader(&body, s.random.Int64N(int64(body.Len()))), failingReader{errBroken})
+				reader = io.MultiReader(io.LimitReader(&body, s.random.Int64N(int64(body.Len()))), iotest.ErrReader(errBroken))
 			}
 			isDone := false
 			finish := func(err error) {
@@ -375,7 +376,3 @@ func (p *simulatedProcess) sendSnapshot(ctx context.Context, to NodeID, header [
 		})
 	})
 }
-
-type failingReader struct{ err error }
-
-func (r failingReader) Read([]byte) (int, error) { return 0, r.err }

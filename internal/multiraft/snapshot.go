@@ -38,6 +38,14 @@ type snapshotTrailer struct {
 	configuration *configuration
 }
 
+func (t snapshotTrailer) appendTo(buffer []byte) []byte {
+	return appendConfiguration(appendUvarints(buffer, t.entry.term, t.entry.index), t.configuration)
+}
+
+func readSnapshotTrailer(decoder *wire.Decoder) snapshotTrailer {
+	return snapshotTrailer{readEntryID(decoder), readConfiguration(decoder)}
+}
+
 func (h snapshotHeader) encode() []byte {
 	return appendUvarints(nil, packetVersion, uint64(h.group), uint64(h.from), uint64(h.to), h.term, h.minimumIndex)
 }
@@ -66,7 +74,12 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 	if p == nil || p.isReceivingSnapshot {
 		return
 	}
-	if !r.hasOpenMachine() || !r.isPeerLive(p) || p.reply.flags&(flagDamaged|flagRestoring) != 0 ||
+	if term, err := r.log.Term(minimumIndex); err == nil && p.reply.flags&flagDamaged != 0 {
+		r.send(to, &logReset{snapshotTrailer{entryID{term, minimumIndex}, r.configuration}})
+		r.node.ReportSnapshot(uint64(to), raft.SnapshotFinish)
+		return
+	}
+	if !r.hasOpenMachine() || !r.isPeerLive(p) || p.reply.flags&flagRestoring != 0 ||
 		w.tickCount < p.snapshotRetryTick || !acquireSlot(&host.sendingSnapshots, maxSendingSnapshots) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
@@ -116,7 +129,7 @@ func (r *replica) writeSnapshot(handle *machineHandle, body io.Writer) error {
 	if handle.closing.Err() != nil {
 		return ErrClosed
 	}
-	trailer := appendConfiguration(appendUvarints(nil, term, index), r.group.configuration.Load())
+	trailer := snapshotTrailer{entryID{term, index}, r.group.configuration.Load()}.appendTo(nil)
 	if len(trailer) > snapshotTrailerBytes {
 		return fmt.Errorf("snapshot trailer has %d bytes; the limit is %d", len(trailer), snapshotTrailerBytes)
 	}
@@ -139,11 +152,11 @@ func (s *snapshotReader) Read(buffer []byte) (int, error) {
 		switch {
 		case errors.Is(err, io.EOF) && len(data) >= snapshotTrailerBytes:
 			decoder := wire.NewDecoder(data[len(data)-snapshotTrailerBytes:])
-			trailer := &snapshotTrailer{readEntryID(&decoder), readConfiguration(&decoder)}
+			trailer := readSnapshotTrailer(&decoder)
 			if err := decoder.Err(); err != nil {
 				return 0, fmt.Errorf("snapshot trailer: %w", err)
 			}
-			s.trailer, withheld = trailer, snapshotTrailerBytes
+			s.trailer, withheld = &trailer, snapshotTrailerBytes
 		case errors.Is(err, io.EOF):
 			return 0, io.ErrUnexpectedEOF
 		case err != nil:
@@ -226,14 +239,29 @@ func (r *replica) finishRestore(trailer *snapshotTrailer, err error, done func(e
 		if err != nil {
 			r.logger.Warn("restoring a snapshot failed", "error", err)
 		} else if !r.isClosed {
+			r.worker.host.counters.snapshotsReceived.Add(1)
 			r.installSnapshot(trailer)
 		}
 		r.runWhenDurable(func() { r.openMachine(func() { done(err) }) })
 	})
 }
 
+// handleLogReset needs no check of the sender's term, because the entry is committed.
+func (r *replica) handleLogReset(m *logReset) {
+	if r.handleReady(); r.node == nil || r.machineState != machineDamaged || m.entry.index <= r.commitIndex {
+		return
+	}
+	r.stopNode()
+	r.runWhenDurable(func() {
+		if !r.isClosed {
+			r.installSnapshot(&m.snapshotTrailer)
+		}
+	})
+}
+
+// installSnapshot moves the log to a committed entry. Raft is stopped, and the log
+// shows all of the replica's entries.
 func (r *replica) installSnapshot(trailer *snapshotTrailer) {
-	r.worker.host.counters.snapshotsReceived.Add(1)
 	entry := trailer.entry
 	if term, err := r.log.Term(entry.index); entry.index > r.commitIndex && (err != nil || term != entry.term) {
 		r.worker.batch.Reset(r.slot.id, entry.index, entry.term)

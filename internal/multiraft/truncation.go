@@ -6,6 +6,8 @@ const (
 	truncationIntervalTicks = ticksPerSecond / 2
 	// pinTimeoutTicks is the silence after which a snapshot's receiver loses its pin.
 	pinTimeoutTicks = 30 * ticksPerSecond
+	// maxPinnedLogFactor times Config.MaxLogBytes bounds the log even during a rebuild.
+	maxPinnedLogFactor = 16
 )
 
 // getTruncatableIndex returns the highest index that neither Raft nor a restart needs.
@@ -48,7 +50,7 @@ func (w *worker) truncateLogs() {
 	for _, pinning := range config.Log.ListPinningGroups() {
 		oldIndexes[pinning.Group] = pinning.Index
 	}
-	isOverLimit := len(oldIndexes) > 0 && config.Log.Stats().RetainedBytes > config.MaxLogBytes
+	retainedBytes := config.Log.Stats().RetainedBytes
 	w.visitReplicas(func(r *replica) {
 		if r.node == nil {
 			return
@@ -58,8 +60,11 @@ func (w *worker) truncateLogs() {
 			r.requestFlush()
 		}
 		index := r.matchedIndex
-		if isOverLimit {
-			index = max(index, min(oldIndex, r.getPinLimit()))
+		if retainedBytes > config.MaxLogBytes {
+			index = max(index, min(oldIndex, r.getPinLimit(retainedBytes)))
+			if r.machineState == machineDamaged {
+				durableIndex = r.appliedIndex // No flush will ever release its entries.
+			}
 		}
 		if index = min(index, durableIndex); index > r.getBaseIndex() {
 			r.beginWrite()
@@ -70,8 +75,9 @@ func (w *worker) truncateLogs() {
 
 // getPinLimit returns the highest index that no rebuild needs. A receiver that falls
 // a whole log behind is slower than the writes, and would pin entries without end.
-func (r *replica) getPinLimit() uint64 {
-	if r.pinnedIndex == 0 || r.log.GetSizeBytes() > r.worker.host.config.MaxLogBytes {
+func (r *replica) getPinLimit(retainedBytes int64) uint64 {
+	maxLogBytes := r.worker.host.config.MaxLogBytes
+	if r.pinnedIndex == 0 || r.log.GetSizeBytes() > maxLogBytes || retainedBytes/maxPinnedLogFactor > maxLogBytes {
 		return math.MaxUint64
 	}
 	return r.pinnedIndex - 1

@@ -1,0 +1,119 @@
+package multiraft
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+func encodePacket(messages []message) (packet []byte) {
+	for _, m := range messages {
+		packet = appendMessage(packet, m)
+	}
+	return packet
+}
+
+func newSampleConfiguration() *configuration {
+	return &configuration{entryID{3, 9}, []ReplicaID{1, 5<<nodeIDBits | 2}, []ReplicaID{3}, []NodeID{1, 2, 3}}
+}
+
+func newSampleMessages() (messages []message) {
+	sample, digest := newSampleConfiguration(), indexedDigest{7, [32]byte{1, 2}}
+	appendRequest := &pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(3)), LogTerm: new(uint64(2)),
+		Index: new(uint64(8)), Commit: new(uint64(7)), Reject: new(true), RejectHint: new(uint64(5)), Context: []byte("context"),
+		Entries: []*pb.Entry{newEntry(3, 9, pb.EntryNormal, []byte("data")), newEntry(3, 10, pb.EntryConfChange, nil)},
+	}
+	for _, body := range []messageBody{
+		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest},
+		absent{}, &poll{9}, &pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}},
+		&createRequest{sample}, &createReply{9}, &logReset{snapshotTrailer{entryID{1, 2}, sample}},
+	} {
+		messages = append(messages, message{MetadataGroup, 1, 2, body})
+	}
+	return messages
+}
+
+func TestPacketRoundTrip(t *testing.T) {
+	expected := newSampleMessages()
+	packet := encodePacket(expected)
+	actual, err := decodePacket(packet)
+	require.NoError(t, err)
+	require.Equal(t, expected[1:], actual[1:])
+	decoded := actual[0].body.(raftMessage).Message
+	require.True(t, proto.Equal(expected[0].body.(raftMessage).Message, decoded))
+	require.Same(t, &packet[bytes.Index(packet, []byte("data"))], &decoded.Entries[0].Data[0])
+}
+
+func TestMalformedPacketsAreRefused(t *testing.T) {
+	for _, m := range newSampleMessages() {
+		packet := appendMessage(nil, m)
+		for length := 2; length < len(packet); length++ {
+			_, err := decodePacket(packet[:length])
+			require.Error(t, err, "kind %d, length %d", m.body.getKind(), length)
+		}
+	}
+	_, err := decodePacket([]byte{packetVersion + 1})
+	require.EqualError(t, err, "expected packet version 1, actual 2")
+	for _, kind := range []pb.MessageType{pb.MsgHup, pb.MsgProp, pb.MsgSnap, pb.MsgStorageApplyResp, pb.MsgReadIndex} {
+		_, err := decodePacket(appendMessage(nil, message{0, 1, 2, raftMessage{&pb.Message{Type: &kind, Term: new(uint64(1))}}}))
+		require.Error(t, err, kind)
+	}
+}
+
+func FuzzDecodePacket(f *testing.F) {
+	for _, m := range newSampleMessages() {
+		f.Add(appendMessage(nil, m))
+	}
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		_, _ = decodeSnapshotHeader(packet)
+		_, _ = decodeReplicaRecord(packet)
+		messages, err := decodePacket(packet)
+		if err != nil || len(messages) == 0 {
+			return
+		}
+		canonical := encodePacket(messages)
+		messages, err = decodePacket(canonical)
+		require.NoError(t, err)
+		require.Equal(t, canonical, encodePacket(messages))
+	})
+}
+
+func TestReplicaRecordRoundTrip(t *testing.T) {
+	sample := newSampleConfiguration()
+	expected := replicaRecord{5, true, true, proofCatchingUp, entryID{1, 2}, sample, []*configuration{sample}}
+	encoded := expected.encode()
+	actual, err := decodeReplicaRecord(encoded)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	encoded[0]++
+	_, err = decodeReplicaRecord(encoded)
+	require.EqualError(t, err, "expected record version 1, actual 2")
+}
+
+func TestSnapshotReaderWithholdsLastByteUntilTrailer(t *testing.T) {
+	expected := &snapshotTrailer{entryID{2, 7}, newSampleConfiguration()}
+	trailer := make([]byte, snapshotTrailerBytes)
+	copy(trailer, expected.appendTo(nil))
+	newReader := func(source io.Reader) *snapshotReader {
+		return &snapshotReader{source: bufio.NewReaderSize(iotest.HalfReader(source), 2*snapshotTrailerBytes)}
+	}
+	for _, size := range []int{0, 1, 2, snapshotTrailerBytes, 10_000} {
+		state := bytes.Repeat([]byte{7}, size)
+		reader := newReader(bytes.NewReader(slices.Concat(state, trailer)))
+		require.NoError(t, iotest.TestReader(reader, state))
+		require.Equal(t, expected, reader.trailer)
+
+		broken := io.MultiReader(bytes.NewReader(slices.Concat(state, trailer)), iotest.ErrReader(io.ErrClosedPipe))
+		received, err := io.ReadAll(newReader(broken))
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+		require.Less(t, len(received), max(size, 1))
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !race
+
+package multiraft
+
+const defaultScheduleCount = 200
