@@ -53,7 +53,7 @@ func newDevCommand(global *globalFlags) *cobra.Command {
 
 func runDev(command *cobra.Command, global *globalFlags, config localcluster.Config) error {
 	config.OnExit = func(index int, err error) {
-		command.PrintErrf("node%d exited and is not restarted: %v\n", index+1, err)
+		command.PrintErrf("A node exited and is not restarted; see node%d.log: %v\n", index+1, err)
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), devStartTimeout)
 	defer cancel()

@@ -42,7 +42,7 @@ type Totals struct {
 	FailedWriteCount uint64   `json:"failed_write_count"`
 	// DisconnectCount counts streams of healthy consumers that a node ended, outside faults.
 	DisconnectCount uint64 `json:"consumer_disconnect_count"`
-	// ResubscribeCount counts streams that a healthy consumer's client left for another relay.
+	// ResubscribeCount counts streams that a healthy consumer's client replaced, to change relay or add shards.
 	ResubscribeCount uint64 `json:"consumer_resubscribe_count"`
 	// PeakRSSBytes is the largest resident memory of any node, sampled every second.
 	PeakRSSBytes int64 `json:"max_node_rss_bytes"`

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fourwinds-freight/rootdiff/internal/atomicfile"
 )
 
 const (
@@ -228,13 +230,13 @@ func (c *Cluster) recordExit(index int, cause error) {
 func (c *Cluster) saveLayout() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return writeJSONFile(filepath.Join(c.config.Directory, layoutFileName), c.layout)
+	return atomicfile.WriteJSON(filepath.Join(c.config.Directory, layoutFileName), c.layout)
 }
 
 func (c *Cluster) saveClusterFile() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return writeJSONFile(filepath.Join(c.config.Directory, clusterFileName), map[string]any{"nodes": c.copyNodes()})
+	return atomicfile.WriteJSON(filepath.Join(c.config.Directory, clusterFileName), map[string]any{"nodes": c.copyNodes()})
 }
 
 // copyNodes needs c.mutex.

@@ -108,7 +108,7 @@ func TestNodeOverItsMemoryLimitIsKilled(t *testing.T) {
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: clustertest.GetBinary(t), Temporary: true, MaxRSSBytes: 1 << 20})
 	if err == nil {
-		defer cluster.Stop()
+		defer func() { require.NoError(t, cluster.Stop()) }()
 		require.Eventually(t, func() bool { return cluster.Err() != nil }, waitTimeout, 10*time.Millisecond)
 		err = cluster.Err()
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/atomicfile"
 )
 
 func TestStartReportsPortConflict(t *testing.T) {
@@ -36,7 +38,7 @@ func TestStartReportsCrashAndDeletesTemporaryFiles(t *testing.T) {
 func TestStoredLayoutRefusesOtherSettings(t *testing.T) {
 	directory := t.TempDir()
 	stored := layout{Version: layoutVersion, ShardCount: 8, ReplicaCount: 1, Nodes: []nodePorts{{GRPC: 7400}, {GRPC: 7402}}}
-	require.NoError(t, writeJSONFile(filepath.Join(directory, layoutFileName), stored))
+	require.NoError(t, atomicfile.WriteJSON(filepath.Join(directory, layoutFileName), stored))
 	actual, nodeCount, err := loadLayout(Config{Directory: directory})
 	require.NoError(t, err)
 	require.Equal(t, stored, actual)

@@ -81,20 +81,3 @@ func newLayout(config Config) (layout, int, error) {
 	}
 	return layout{Version: layoutVersion, ShardCount: cmp.Or(config.ShardCount, defaultShardCount), ReplicaCount: replicaCount, Proxies: config.Proxies}, nodeCount, nil
 }
-
-// writeJSONFile replaces the file at path atomically.
-func writeJSONFile(path string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	file, err := os.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(data, '\n'))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
-}
