@@ -50,6 +50,9 @@ func newBackupCommand(global *globalFlags) *cobra.Command {
 			"captured at different instants. History, tokens and settings are not included.",
 		Example: "  rootdiff backup create \"backups/$(date +%F)\"",
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
+			if err := command.useBulkTimeout(ctx); err != nil {
+				return err
+			}
 			progress := newProgressBar(command.ErrOrStderr())
 			defer progress.clear()
 			manifest, err := backup.Create(ctx, command.client, arguments[0], progress.addRecords)
@@ -85,6 +88,9 @@ func newBackupCommand(global *globalFlags) *cobra.Command {
 }
 
 func runRestore(ctx context.Context, command *dataCommand, arguments []string) error {
+	if err := command.useBulkTimeout(ctx); err != nil {
+		return err
+	}
 	progress := newProgressBar(command.ErrOrStderr())
 	defer progress.clear()
 	result, err := backup.Restore(ctx, command.client, arguments[0], progress.addRecords)

@@ -38,6 +38,9 @@ func newExportCommand(global *globalFlags) *cobra.Command {
 			if options.Prefixes, err = command.parseArguments(options.prefixes...); err != nil {
 				return err
 			}
+			if err := command.useBulkTimeout(ctx); err != nil {
+				return err
+			}
 			return runExport(ctx, command, append(arguments, "-")[0], options)
 		}),
 	}

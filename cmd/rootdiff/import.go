@@ -123,7 +123,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options i
 		return result, newUsageError("--resume needs a regular FILE; for a pipe, use --start-line")
 	}
 	if !options.isDryRun {
-		if _, err := command.client.GetShardCount(ctx); err != nil {
+		if err := command.useBulkTimeout(ctx); err != nil {
 			return result, err
 		}
 	}

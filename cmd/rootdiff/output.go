@@ -7,12 +7,15 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 )
+
+const bulkTimeout = time.Minute
 
 // dataCommand is the state of a command that uses the client.
 type dataCommand struct {
@@ -30,8 +33,8 @@ func newDataRunner(global *globalFlags, run func(ctx context.Context, command *d
 		if err != nil {
 			return err
 		}
-		defer store.Close()
 		data := &dataCommand{Command: command, globalFlags: global, client: store, stdout: bufio.NewWriterSize(command.OutOrStdout(), 256<<10)}
+		defer func() { _ = data.client.Close() }()
 		data.isHex, _ = command.Flags().GetBool("hex")
 		err = run(command.Context(), data, arguments)
 		if flushErr := data.stdout.Flush(); err == nil {
@@ -39,6 +42,21 @@ func newDataRunner(global *globalFlags, run func(ctx context.Context, command *d
 		}
 		return err
 	}
+}
+
+// useBulkTimeout checks within --timeout that the cluster answers. Unless that flag is set, it then
+// raises it to bulkTimeout, since a request of a bulk transfer waits behind many others.
+func (c *dataCommand) useBulkTimeout(ctx context.Context) error {
+	if _, err := c.client.GetShardCount(ctx); err != nil || c.Flags().Changed("timeout") {
+		return err
+	}
+	c.timeout = bulkTimeout
+	store, err := c.newClient()
+	if err == nil {
+		_ = c.client.Close()
+		c.client = store
+	}
+	return err
 }
 
 func addHexFlag(command *cobra.Command) {

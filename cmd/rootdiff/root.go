@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor(global))
 	}
+	root.InitDefaultCompletionCmd()
 	classifyArgumentErrors(root)
 	return root
 }

@@ -15,6 +15,9 @@ func TestEveryCommandHasExamplesAndReference(t *testing.T) {
 	require.NoError(t, err)
 	var checkCommand func(*cobra.Command)
 	checkCommand = func(command *cobra.Command) {
+		if command.Name() == "completion" {
+			return // Cobra writes its help.
+		}
 		for _, subcommand := range command.Commands() {
 			checkCommand(subcommand)
 		}

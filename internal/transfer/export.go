@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,7 +108,7 @@ func continueExport(ctx context.Context, store *client.Client, output io.Writer,
 		}
 		for remaining := page.recordCount; remaining > 0; remaining -= limiter.Burst() {
 			if err := limiter.WaitN(ctx, min(remaining, limiter.Burst())); err != nil {
-				return err
+				return cmp.Or(context.Cause(ctx), err)
 			}
 		}
 		if _, err := output.Write(page.data); err != nil {

@@ -1,22 +1,33 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/recordfile"
 )
 
-// maxPendingGroups bounds the unacknowledged groups, each of which is at most one chunk of input.
-const maxPendingGroups = 128
+// Records are written in groups, shard by shard, because a large batch per shard costs the cluster far
+// less than records in file order (journal/import.md). A group ends at the first of these limits.
+const (
+	maxGroupBytes   = 16 << 20
+	maxGroupRecords = 1 << 16
+	maxGroupAge     = 250 * time.Millisecond
+)
+
+// maxQueuedGroups bounds the issued groups behind the oldest unacknowledged one.
+const maxQueuedGroups = 2
 
 // ImportOptions configures Import.
 type ImportOptions struct {
@@ -39,25 +50,44 @@ type ImportResult struct {
 	NextLine int64 `json:"next_line"`
 }
 
-// writeGroup tracks consecutive records, so that the writes share one callback.
+// writeGroup tracks consecutive records, whose writes share one callback.
 type writeGroup struct {
-	pending               sync.WaitGroup
-	skippedCount          atomic.Int64
-	isIncomplete          atomic.Bool
 	recordCount, lastLine int64
+	byteCount             int
+	startedAt             time.Time
+
+	pending      sync.WaitGroup
+	skippedCount atomic.Int64
+	isIncomplete atomic.Bool
 }
 
-// Import writes the records of input. It issues them from one goroutine, so those with the same key
-// apply in file order. After an error, records from NextLine on may or may not have been written.
+// importer collects records into groups and issues them. One goroutine uses it.
+type importer struct {
+	store     *client.Client
+	condition client.WriteOption
+	limiter   *rate.Limiter
+	fail      func(error)
+	issued    chan<- *writeGroup
+	// group is not issued yet. entriesByShard holds its records, in file order.
+	group          *writeGroup
+	entriesByShard [][]*recordfile.Entry
+}
+
+// Import writes the records of input. Those with the same key apply in file order. After an error,
+// records from NextLine on may or may not have been written.
 func Import(ctx context.Context, store *client.Client, input io.Reader, options ImportOptions) (ImportResult, error) {
+	result := ImportResult{NextLine: max(options.StartLine, 1)}
+	shardCount, err := store.GetShardCount(ctx)
+	if err != nil {
+		return result, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	result := ImportResult{NextLine: max(options.StartLine, 1)}
-	groups := make(chan *writeGroup, maxPendingGroups)
+	issued := make(chan *writeGroup, maxQueuedGroups)
 	var collector sync.WaitGroup
 	collector.Go(func() {
 		isComplete := true
-		for group := range groups {
+		for group := range issued {
 			group.pending.Wait()
 			if isComplete = isComplete && !group.isIncomplete.Load(); !isComplete {
 				continue
@@ -71,49 +101,71 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 		}
 	})
 
-	var condition client.WriteOption
+	writer := importer{store: store, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
+		entriesByShard: make([][]*recordfile.Entry, shardCount)}
 	if options.IfAbsent {
-		condition = client.IfAbsent()
+		writer.condition = client.IfAbsent()
 	}
-	limiter := newLimiter(options.RecordsPerSecond)
-	err := recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
-		entries = slices.DeleteFunc(entries, func(entry recordfile.Entry) bool { return entry.Line < options.StartLine })
-		for part := range slices.Chunk(entries, limiter.Burst()) {
-			if err := limiter.WaitN(ctx, len(part)); err != nil {
-				return err
+	err = recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
+		for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
+			if entries[index].Line >= options.StartLine {
+				writer.addEntry(ctx, &entries[index])
 			}
-			groups <- issueWrites(ctx, cancel, store, part, condition)
+		}
+		if writer.group != nil && time.Since(writer.group.startedAt) >= maxGroupAge {
+			writer.issueGroup(ctx)
 		}
 		return nil
 	})
-	close(groups)
-	collector.Wait()
-	if cause := context.Cause(ctx); cause != nil {
-		err = cause
+	if writer.group != nil {
+		writer.issueGroup(ctx)
 	}
-	return result, err
+	close(issued)
+	collector.Wait()
+	return result, cmp.Or(context.Cause(ctx), err)
 }
 
-// issueWrites starts a write per entry. A write that fails calls fail.
-func issueWrites(ctx context.Context, fail func(error), store *client.Client, entries []recordfile.Entry, condition client.WriteOption) *writeGroup {
-	group := &writeGroup{recordCount: int64(len(entries)), lastLine: entries[len(entries)-1].Line}
+func (i *importer) addEntry(ctx context.Context, entry *recordfile.Entry) {
+	if i.group == nil {
+		i.group = &writeGroup{startedAt: time.Now()}
+	}
+	group, shard := i.group, keyspace.LocateKey(entry.Key, uint32(len(i.entriesByShard)))
+	i.entriesByShard[shard] = append(i.entriesByShard[shard], entry)
+	group.recordCount, group.lastLine, group.byteCount = group.recordCount+1, entry.Line, group.byteCount+len(entry.Key)+len(entry.Value)
+	if group.byteCount >= maxGroupBytes || group.recordCount >= int64(min(maxGroupRecords, i.limiter.Burst())) {
+		i.issueGroup(ctx)
+	}
+}
+
+// issueGroup starts the writes of the current group. Any failure goes to i.fail, which cancels ctx.
+func (i *importer) issueGroup(ctx context.Context) {
+	group := i.group
 	done := func(_ client.WriteResult, err error) {
 		if errors.Is(err, client.ErrConditionFailed) {
 			group.skippedCount.Add(1)
 		} else if err != nil {
 			group.isIncomplete.Store(true)
-			fail(err)
+			i.fail(err)
 		}
 		group.pending.Done()
 	}
-	for index := range entries {
-		group.pending.Add(1)
-		if err := store.PutAsync(ctx, entries[index].Key, entries[index].Value, done, condition); err != nil {
-			done(client.WriteResult{}, err)
-			break
+	err := i.limiter.WaitN(ctx, int(group.recordCount))
+	for shard, entries := range i.entriesByShard {
+		for index := 0; index < len(entries) && err == nil; index++ {
+			group.pending.Add(1)
+			if err = i.store.PutAsync(ctx, entries[index].Key, entries[index].Value, done, i.condition); err != nil {
+				group.pending.Done()
+			}
 		}
+		clear(entries)
+		i.entriesByShard[shard] = entries[:0]
 	}
-	return group
+	if err != nil {
+		group.isIncomplete.Store(true)
+		i.fail(err)
+	}
+	i.group = nil
+	i.issued <- group
 }
 
 type importJob struct {

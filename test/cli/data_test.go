@@ -73,6 +73,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 	}{
 		{"unknown command", []string{"puts"}},
 		{"unknown command", []string{"backup", "make"}},
+		{"unknown command", []string{"completion", "tcsh"}},
 		{"unknown flag", []string{"get", "a", "--rwa"}},
 		{"expected text or json", []string{"get", "a", "-o", "yaml"}},
 		{"arg(s)", []string{"put"}},
