@@ -3,6 +3,7 @@ package check
 import (
 	"iter"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -11,8 +12,11 @@ import (
 	"time"
 )
 
-// maxCandidateCount bounds the contents that are tried for one root.
-const maxCandidateCount = 20000
+const (
+	// maxCandidateCount bounds the contents that are tried for one root.
+	maxCandidateCount  = 20000
+	unresolvedDuration = 10 * time.Second
+)
 
 // observedRoot is a position of a shard that some client saw.
 type observedRoot struct {
@@ -40,6 +44,9 @@ type shardModel struct {
 	shard   uint32
 	// writes is in issue order.
 	writes []*Write
+	// receipts has the receipt of every applied write that was called before resolvedUntil and not acknowledged.
+	receipts      map[string]Hash
+	resolvedUntil time.Duration
 	// roots is in position order, and starts with the initial root.
 	roots    []*observedRoot
 	versions map[string][]keyVersion
@@ -104,6 +111,7 @@ func buildModel(history *History) *model {
 		s.roots = slices.SortedFunc(maps.Values(observed[shard]), func(a, b *observedRoot) int { return a.Position.compare(b.Position) })
 		initialIndex, _ := s.findRoot(history.Initial[shard].Root.Position)
 		s.roots = s.roots[initialIndex:]
+		s.loadReceipts()
 		workers.Go(s.explainRoots)
 	}
 	workers.Wait()
@@ -114,14 +122,35 @@ func (s *shardModel) findRoot(position Position) (index int, found bool) {
 	return slices.BinarySearchFunc(s.roots, position, func(root *observedRoot, position Position) int { return root.Position.compare(position) })
 }
 
-// hasReceipt reports whether the final contents prove that write was applied.
-func (s *shardModel) hasReceipt(write *Write) bool {
-	return write.Receipt != "" && len(s.history.Final) > 0 && s.history.Final[s.shard].Contents[write.Receipt] != Hash{}
+// loadReceipts takes the receipts from the final contents. An aborted run has none, and takes them from
+// its followers, which leaves the writes of the last unresolvedDuration open.
+func (s *shardModel) loadReceipts() {
+	if len(s.history.Final) > 0 {
+		s.receipts, s.resolvedUntil = s.history.Final[s.shard].Contents, math.MaxInt64
+		return
+	}
+	s.receipts = map[string]Hash{}
+	for _, follower := range s.history.Followers {
+		for _, batch := range follower.Batches {
+			if batch.Shard != s.shard || len(follower.Filter.Prefixes) > 0 || follower.Filter.KeysOnly {
+				continue
+			}
+			for _, change := range batch.Changes {
+				s.receipts[change.Key] = change.Value
+			}
+			if batch.IsDone {
+				s.resolvedUntil = max(s.resolvedUntil, batch.At-unresolvedDuration)
+			}
+		}
+	}
 }
 
-// mayHaveApplied reports whether write has an unknown outcome that the final contents do not rule out.
+// hasReceipt reports whether a receipt proves that write, which was not acknowledged, was applied.
+func (s *shardModel) hasReceipt(write *Write) bool { return s.receipts[write.Receipt] != Hash{} }
+
+// mayHaveApplied reports whether write has an unknown outcome that no missing receipt rules out.
 func (s *shardModel) mayHaveApplied(write *Write) bool {
-	return write.Outcome == OutcomeUnknown && (write.Receipt == "" || len(s.history.Final) == 0 || s.hasReceipt(write))
+	return write.Outcome == OutcomeUnknown && (write.Receipt == "" || write.Call >= s.resolvedUntil || s.hasReceipt(write))
 }
 
 // isOrderedBefore reports whether a must precede b, given that both were applied and share a key.

@@ -11,7 +11,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-const linearizabilityTimeout = time.Minute
+const linearizabilityTimeout = 20 * time.Second
 
 // evaluateWrite returns the outcome of write on contents, which it does not modify.
 func evaluateWrite(contents map[string]Hash, write *Write) Outcome {

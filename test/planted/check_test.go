@@ -34,7 +34,7 @@ func runCheck(t *testing.T, directory string, duration time.Duration, faults []s
 // TestPromisesHold keeps the history and the logs of a failed run.
 func TestPromisesHold(t *testing.T) {
 	faults := []string{"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump"}
-	require.True(t, runCheck(t, os.TempDir(), 50*time.Second, faults).Passed)
+	require.True(t, runCheck(t, os.TempDir(), 50*time.Second, faults, SmallLimits...).Passed)
 }
 
 func TestCheckFindsPlantedBugs(t *testing.T) {

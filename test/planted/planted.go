@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -22,6 +23,23 @@ var hookPatches = []Patch{
 		"func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n\tsec += WallOffsetSeconds.Load()\n"},
 	{"$GOROOT/src/time/time.go", "import (\n", "import (\n\t\"sync/atomic\"\n"},
 	{"$GOROOT/src/time/time.go", "\nfunc unixTime(", "\nvar WallOffsetSeconds atomic.Int64\n\nfunc unixTime("},
+}
+
+// SmallLimits lowers thresholds that affect only cost. A short run then passes through many flushes,
+// checkpoints, tree diffs, compactions, log truncations and snapshot transfers, which otherwise need
+// gigabytes of writes.
+var SmallLimits = []Patch{
+	{"internal/history/policy.go", "// budget is a node-wide", `func init() {
+	p := &defaultPolicy
+	p.maxMemtableRoots, p.maxIntervalSegments, p.checkpointRatio, p.maxMergedIndexes = 24, 4, 1000, 2
+	p.durableMemtableLifetime, p.compactedFileBytes, p.compactionWindowBytes = 100*time.Millisecond, 1<<20, 8<<20
+}
+
+// budget is a node-wide`},
+	{"internal/raftlog/config.go", "(config.CacheBytes, 32<<20)", "(config.CacheBytes, 256<<10)"},
+	{"internal/raftlog/config.go", "(config.MaxFileBytes, 64<<20)", "(config.MaxFileBytes, 512<<10)"},
+	{"internal/raftlog/config.go", "(config.RetentionBytes, 512<<20)", "(config.RetentionBytes, 2<<20)"},
+	{"internal/multiraft/host.go", "(config.MaxLogBytes, defaultMaxLogBytes)", "(config.MaxLogBytes, 3<<20)"},
 }
 
 // applyPatches returns the root of the module, and the contents of the changed files by absolute path.
@@ -54,7 +72,7 @@ func applyPatches(patches []Patch) (moduleRoot string, files map[string]string, 
 
 // Build writes a rootdiff binary with the fault hooks and patches to outputPath, which is absolute.
 func Build(outputPath string, patches ...Patch) error {
-	moduleRoot, files, err := applyPatches(append(patches, hookPatches...))
+	moduleRoot, files, err := applyPatches(slices.Concat(patches, hookPatches))
 	if err != nil {
 		return err
 	}

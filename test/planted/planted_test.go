@@ -1,6 +1,7 @@
 package planted
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,7 +9,7 @@ import (
 
 func TestPatchesApply(t *testing.T) {
 	for name, bug := range Bugs {
-		_, _, err := applyPatches(append(bug.Patches, hookPatches...))
+		_, _, err := applyPatches(slices.Concat(bug.Patches, hookPatches, SmallLimits))
 		assert.NoError(t, err, name)
 	}
 }

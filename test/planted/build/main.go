@@ -16,10 +16,14 @@ func main() {
 	names := slices.Sorted(maps.Keys(planted.Bugs))
 	output := flag.String("o", "rootdiff-faults", "path of the binary")
 	name := flag.String("bug", "", fmt.Sprintf("also plant one of %v", names))
+	hasSmallLimits := flag.Bool("small-limits", false, "flush, compact and truncate many times a second")
 	flag.Parse()
 	bug, found := planted.Bugs[*name]
 	if !found && *name != "" {
 		log.Fatalf("unknown bug %q, expected one of %v", *name, names)
+	}
+	if *hasSmallLimits {
+		bug.Patches = append(bug.Patches, planted.SmallLimits...)
 	}
 	path, err := filepath.Abs(*output)
 	if err == nil {
