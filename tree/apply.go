@@ -198,6 +198,7 @@ func (e *editor) editInPlace(path []step, edit *levelEdit, hasPath bool) bool {
 		return true
 	default:
 		node.setValue(index, edit.value)
+		node.markChanged(index)
 	}
 	e.tree.markModified(path)
 	return true

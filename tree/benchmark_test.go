@@ -106,8 +106,9 @@ func BenchmarkStored(b *testing.B) {
 	f.applyEdits(puts)
 	from, encodedNodes := f.flushTree(), f.store.encoded
 	b.Run("decode", func(b *testing.B) {
+		var records RecordReader = recordList(encodedNodes)
 		for index := 0; b.Loop(); index++ {
-			if _, err := DecodeNode(encodedNodes[index%len(encodedNodes)]); err != nil {
+			if _, err := DecodeNode(records, Locator(1+index%len(encodedNodes))); err != nil {
 				b.Fatal(err)
 			}
 		}

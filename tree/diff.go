@@ -1,19 +1,24 @@
 package tree
 
-import "bytes"
+import (
+	"bytes"
+	"fmt"
+)
 
 // Diff iterates in key order over the keys whose value hashes differ between two stored trees. It
 // skips subtrees with equal hashes, so it reads O(height) nodes per change at most, and O(height)
 // nodes to reach the start of a range. A Diff has one user at a time.
 type Diff struct {
-	reader        NodeReader
+	reader        DiffReader
 	from, to      Ref
 	keyRange      Range
 	before, after diffCursor
-	change        Change
-	started       bool
-	nodesRead     int
-	err           error
+	// The memory of each cursor's current leaf, and of the last full record.
+	beforeLeaf, afterLeaf, baseLeaf Node
+	change                          Change
+	started                         bool
+	nodesRead                       int
+	err                             error
 }
 
 // diffCursor is a path whose last step is the first unconsumed entry, at any level. It is empty at
@@ -22,18 +27,18 @@ type diffCursor []step
 
 // NewDiff returns the changes from one tree to another within keyRange. It retains keyRange, and
 // reads nothing before Next.
-func NewDiff(reader NodeReader, from, to Ref, keyRange Range) *Diff {
+func NewDiff(reader DiffReader, from, to Ref, keyRange Range) *Diff {
 	return &Diff{reader: reader, from: from, to: to, keyRange: keyRange}
 }
 
-// Change returns the current change, which Next overwrites. Its Key points into an immutable node:
-// it stays valid and must not be modified.
+// Change returns the current change, which Next overwrites. Its Key too is valid only until
+// then, and must not be modified.
 func (d *Diff) Change() *Change { return &d.change }
 
 // Err returns the error that ended the iteration. The changes are complete only if it is nil.
 func (d *Diff) Err() error { return d.err }
 
-// NodesRead returns the number of calls to NodeReader.ReadNode so far.
+// NodesRead returns the number of nodes read so far.
 func (d *Diff) NodesRead() int { return d.nodesRead }
 
 // SetRange continues the iteration in another range, and reuses the nodes already read. The range
@@ -54,6 +59,7 @@ func (d *Diff) Next() bool {
 		}
 	}
 	for d.err == nil && len(d.before)+len(d.after) > 0 {
+		d.skipEqualLeafEntries()
 		before, beforeLevel := d.before.getTop()
 		after, afterLevel := d.after.getTop()
 		order := afterLevel - beforeLevel
@@ -63,10 +69,10 @@ func (d *Diff) Next() bool {
 		equalEntries := order == 0 && *before.node.getEntryHash(before.index) == *after.node.getEntryHash(after.index)
 		if !equalEntries && max(beforeLevel, afterLevel) > 0 {
 			if beforeLevel >= afterLevel {
-				d.descendCursor(&d.before)
+				d.descendCursor(&d.before, &d.beforeLeaf)
 			}
 			if afterLevel >= beforeLevel {
-				d.descendCursor(&d.after)
+				d.descendCursor(&d.after, &d.afterLeaf)
 			}
 			continue
 		}
@@ -105,12 +111,40 @@ func (d *Diff) openRoot(cursor *diffCursor, root Ref) {
 	}
 }
 
-func (d *Diff) descendCursor(cursor *diffCursor) {
-	if d.err == nil {
-		parent, _ := cursor.getTop()
+// skipEqualLeafEntries is a fast path, which stops at the last entry of either leaf.
+func (d *Diff) skipEqualLeafEntries() {
+	before, beforeLevel := d.before.getTop()
+	after, afterLevel := d.after.getTop()
+	if beforeLevel != 0 || afterLevel != 0 {
+		return
+	}
+	for before.index+1 < before.node.getLength() && after.index+1 < after.node.getLength() &&
+		*before.node.getEntryHash(before.index) == *after.node.getEntryHash(after.index) &&
+		bytes.Equal(before.node.getKey(before.index), after.node.getKey(after.index)) {
+		before.index++
+		after.index++
+	}
+	d.before[len(d.before)-1].index, d.after[len(d.after)-1].index = before.index, after.index
+}
+
+func (d *Diff) descendCursor(cursor *diffCursor, leaf *Node) {
+	parent, level := cursor.getTop()
+	switch {
+	case d.err != nil:
+	case level > 1:
 		node, err := readChild(d.reader, parent.node, parent.index)
 		d.pushNode(cursor, node, err)
+	default:
+		d.pushNode(cursor, leaf, d.decodeLeaf(leaf, parent))
 	}
+}
+
+func (d *Diff) decodeLeaf(leaf *Node, parent step) error {
+	locator := parent.node.getLocator(parent.index)
+	if err := decodeNode(leaf, &d.baseLeaf, d.reader, locator); err != nil {
+		return fmt.Errorf("read tree leaf at locator %d: %w", locator, err)
+	}
+	return checkChild(parent.node, parent.index, leaf)
 }
 
 func (d *Diff) pushNode(cursor *diffCursor, node *Node, err error) {

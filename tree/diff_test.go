@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"sync"
@@ -26,7 +27,9 @@ func computeExpectedChanges(from, to model, keyRange Range) (changes []Change) {
 
 func collectChanges(diff *Diff) (changes []Change) {
 	for diff.Next() {
-		changes = append(changes, *diff.Change())
+		change := *diff.Change()
+		change.Key = bytes.Clone(change.Key)
+		changes = append(changes, change)
 	}
 	return changes
 }
@@ -106,9 +109,9 @@ func TestScenarioUnreadableNode(t *testing.T) {
 		f.applyEdits([]Edit{{Key: keys[index], Delete: true}})
 	}
 	to := f.flushTree()
-	complete := NewDiff(f.store, from, to, Range{})
-	expected := collectChanges(complete)
-	for readIndex := range complete.NodesRead() {
+	previousReadCount := f.store.readCount
+	expected := collectChanges(NewDiff(f.store, from, to, Range{}))
+	for readIndex := range f.store.readCount - previousReadCount {
 		f.store.failingRead = f.store.readCount + readIndex + 1
 		diff := NewDiff(f.store, from, to, Range{})
 		actual := collectChanges(diff)
@@ -120,16 +123,19 @@ func TestScenarioUnreadableNode(t *testing.T) {
 }
 
 // cachedReader returns shared nodes without verifying them.
-type cachedReader map[Locator]*Node
+type cachedReader struct {
+	nodes map[Locator]*Node
+	recordList
+}
 
-func (r cachedReader) ReadNode(ref Ref) (*Node, error) { return r[ref.Locator], nil }
+func (r cachedReader) ReadNode(ref Ref) (*Node, error) { return r.nodes[ref.Locator], nil }
 
 func TestNodeAtWrongLocatorIsDetected(t *testing.T) {
 	f := newFixture(t, generateSequentialKeys(100))
 	root := f.flushTree()
 	require.NoError(t, Walk(f.store, root, Visitor{}))
-	reader := cachedReader(f.store.decoded)
-	reader[1] = reader[2]
+	reader := cachedReader{f.store.decoded, f.store.encoded}
+	reader.nodes[1], reader.recordList[0] = reader.nodes[2], reader.recordList[1]
 	diff := NewDiff(reader, Ref{}, root, Range{})
 	require.Empty(t, collectChanges(diff))
 	require.ErrorIs(t, diff.Err(), ErrCorruptNode)
@@ -142,7 +148,7 @@ func TestDiffSharesNodesWithLiveTree(t *testing.T) {
 	f := newFixture(t, keys)
 	root := f.flushTree()
 	require.NoError(t, Walk(f.store, root, Visitor{}))
-	reader, expected := cachedReader(f.store.decoded), computeExpectedChanges(model{}, f.expected, Range{})
+	reader, expected := cachedReader{f.store.decoded, f.store.encoded}, computeExpectedChanges(model{}, f.expected, Range{})
 
 	var concurrent []Change
 	var group sync.WaitGroup

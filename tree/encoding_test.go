@@ -8,15 +8,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func generateEncodedNodes(t testing.TB) [][]byte {
-	f := newFixture(t, generateBinaryKeys(50))
+// generateRecords returns full records and deltas, of leaves and internal nodes.
+func generateRecords(t testing.TB) recordList {
+	keys := generateBinaryKeys(80)
+	f := newFixture(t, keys)
 	f.flushTree()
+	f.applyEdits(generatePuts(newRandom(1), keys[20:22]))
+	f.flushTree()
+	require.Equal(t, []byte{encodingVersion, 1, 0}, f.store.encoded[len(f.store.encoded)-1][:encodingHeaderBytes])
 	return f.store.encoded
 }
 
+func decodeAfter(records recordList, data []byte) (*Node, error) {
+	return DecodeNode(append(slices.Clip(records), data), Locator(len(records)+1))
+}
+
 // checkDecodedNode requires that data is rejected, or is a sorted node that survives a round trip.
-func checkDecodedNode(t *testing.T, data []byte) {
-	node, err := DecodeNode(data)
+func checkDecodedNode(t *testing.T, records recordList, data []byte) {
+	node, err := decodeAfter(records, data)
 	if err != nil {
 		require.ErrorIs(t, err, ErrCorruptNode)
 		return
@@ -25,32 +34,49 @@ func checkDecodedNode(t *testing.T, data []byte) {
 		require.True(t, index == 0 || bytes.Compare(node.getKey(index-1), node.getKey(index)) < 0)
 		require.Equal(t, index, node.searchKey(node.getKey(index)))
 	}
-	decoded, err := DecodeNode(node.appendEncoded(nil))
+	decoded, err := decodeAfter(nil, node.appendFullRecord(nil))
 	require.NoError(t, err)
+	decoded.setBase(node.getBase())
 	require.Equal(t, node.data, decoded.data)
 }
 
 func TestDecodeNodeWithDamagedInput(t *testing.T) {
-	for _, encoded := range generateEncodedNodes(t) {
+	records := generateRecords(t)
+	for _, encoded := range records {
 		for index := range encoded {
-			_, err := DecodeNode(encoded[:index])
+			_, err := decodeAfter(records, encoded[:index])
 			require.ErrorIs(t, err, ErrCorruptNode)
 			for _, mask := range []byte{0x01, 0x80} {
 				damaged := slices.Clone(encoded)
 				damaged[index] ^= mask
-				checkDecodedNode(t, damaged)
+				checkDecodedNode(t, records, damaged)
 			}
 		}
-		_, err := DecodeNode(append(slices.Clone(encoded), 0))
+		_, err := decodeAfter(records, append(slices.Clone(encoded), 0))
 		require.ErrorContains(t, err, "1 trailing bytes")
-		_, err = DecodeNode(append([]byte{2}, encoded[1:]...))
+		_, err = decodeAfter(records, append([]byte{2}, encoded[1:]...))
 		require.ErrorContains(t, err, "expected encoding version 1, actual 2")
 	}
 }
 
 func FuzzDecodeNode(fuzzer *testing.F) {
-	for _, encoded := range generateEncodedNodes(fuzzer) {
+	records := generateRecords(fuzzer)
+	for _, encoded := range records {
 		fuzzer.Add(encoded)
 	}
-	fuzzer.Fuzz(checkDecodedNode)
+	fuzzer.Fuzz(func(t *testing.T, data []byte) { checkDecodedNode(t, records, data) })
+}
+
+func TestDeltasAccumulateUntilTheNextFullRecord(t *testing.T) {
+	random, keys := newRandom(3), generateSequentialKeys(14)
+	f := newFixture(t, keys)
+	f.flushTree()
+	var isDelta []bool
+	for index := range 8 {
+		f.applyEdits(generatePuts(random, keys[index:index+1]))
+		f.tree = Open(f.flushTree(), f.store)
+		f.checkContents()
+		isDelta = append(isDelta, f.store.encoded[index+1][2] == 0)
+	}
+	require.Equal(t, []bool{true, true, true, true, true, false, true, true}, isDelta)
 }

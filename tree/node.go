@@ -12,7 +12,8 @@ const (
 	nodeStructBytes = 64 // size of Node on a 64-bit platform
 	pointerBytes    = 8
 
-	metadataBytes    = 13           // locator, size and depth of one entry
+	metadataBytes    = 13 // locator, size and depth of one entry
+	baseBytes        = 16
 	keysHashOffset   = 3            // within the image
 	imageHeaderBytes = 3 + HashSize // domain, level, entry count and keys hash
 	keyLengthBytes   = 2
@@ -28,6 +29,7 @@ type Node struct {
 	//	heads       4n        the 4 key bytes after the common prefix, for search
 	//	offsets     4n + 4    the offset of each length-prefixed key in data, then len(data)
 	//	priorities  4n        valid if hasPriorities
+	//	base        16        the locator of the last full record, or 0, and the mask of the entries changed since
 	//	metadata    13n
 	//	image       35 + 32n  the SHA-256 input of the node hash
 	//	keys        the rest  the SHA-256 input of the keys hash
@@ -56,8 +58,9 @@ type entry struct {
 
 func (n *Node) getLength() int           { return int(n.count) }
 func (n *Node) getPrioritiesOffset() int { return 8*n.getLength() + 4 }
-func (n *Node) getMetadataOffset() int   { return 12*n.getLength() + 4 }
-func (n *Node) getImageOffset() int      { return (12+metadataBytes)*n.getLength() + 4 }
+func (n *Node) getBaseOffset() int       { return 12*n.getLength() + 4 }
+func (n *Node) getMetadataOffset() int   { return 12*n.getLength() + 4 + baseBytes }
+func (n *Node) getImageOffset() int      { return (12+metadataBytes)*n.getLength() + 4 + baseBytes }
 func (n *Node) getKeysOffset() int {
 	return n.getImageOffset() + imageHeaderBytes + HashSize*n.getLength()
 }
@@ -91,6 +94,20 @@ func (n *Node) setPriorities(priorities []uint32) {
 	}
 	n.hasPriorities = true
 }
+
+func (n *Node) getBase() (locator Locator, changedMask uint64) {
+	base := n.data[n.getBaseOffset():][:baseBytes]
+	return Locator(binary.LittleEndian.Uint64(base)), binary.LittleEndian.Uint64(base[8:])
+}
+
+func (n *Node) setBase(locator Locator, changedMask uint64) {
+	base := n.data[n.getBaseOffset():][:baseBytes]
+	binary.LittleEndian.PutUint64(base, uint64(locator))
+	binary.LittleEndian.PutUint64(base[8:], changedMask)
+}
+
+// markChanged records that entry index differs from the base.
+func (n *Node) markChanged(index int) { n.data[n.getBaseOffset()+8+index/8] |= 1 << (index % 8) }
 
 func (n *Node) getKey(index int) []byte {
 	offsets := binary.LittleEndian.Uint64(n.data[4*(n.getLength()+index):])
@@ -129,10 +146,14 @@ func (n *Node) getValue(index int) Value {
 
 func (n *Node) setValue(index int, value *Value) {
 	*n.getEntryHash(index) = value.Hash
+	n.setMetadata(index, value.Locator, value.Size, value.Depth)
+}
+
+func (n *Node) setMetadata(index int, locator Locator, size uint32, depth uint8) {
 	metadata := n.getMetadata(index)
-	binary.LittleEndian.PutUint64(metadata[:], uint64(value.Locator))
-	binary.LittleEndian.PutUint32(metadata[8:], value.Size)
-	metadata[12] = value.Depth
+	binary.LittleEndian.PutUint64(metadata[:], uint64(locator))
+	binary.LittleEndian.PutUint32(metadata[8:], size)
+	metadata[12] = depth
 }
 
 func (n *Node) getEntry(index int) entry {
@@ -158,15 +179,19 @@ func (n *Node) Hash() Hash {
 // MemorySize returns the approximate heap size of the node in bytes.
 func (n *Node) MemorySize() int { return nodeStructBytes + cap(n.data) + pointerBytes*len(n.children) }
 
-// allocateNode returns a node with space for count keys of keyBytes in total. The caller must call
-// allocateKey for each index in order, and then finishKeys.
-func allocateNode(level uint8, count, keyBytes int) *Node {
-	node := &Node{level: level, count: uint8(count)}
-	keysOffset := node.getKeysOffset()
-	node.data = allocateBytes(keysOffset + 1 + keyLengthBytes*count + keyBytes)
-	node.data[keysOffset] = keysDomain
-	binary.LittleEndian.PutUint32(node.data[4*count:], uint32(keysOffset+1))
-	return node
+// resetEntries makes space for count keys of keyBytes in total, in the existing buffer if they fit.
+// The caller must call allocateKey for each index in order, and then finishKeys.
+func (n *Node) resetEntries(level uint8, count, keyBytes int) {
+	*n = Node{data: n.data, level: level, count: uint8(count)}
+	keysOffset := n.getKeysOffset()
+	if size := keysOffset + 1 + keyLengthBytes*count + keyBytes; size <= cap(n.data) {
+		n.data = n.data[:size]
+	} else {
+		n.data = allocateBytes(size)
+	}
+	n.data[keysOffset] = keysDomain
+	binary.LittleEndian.PutUint32(n.data[4*count:], uint32(keysOffset+1))
+	n.setBase(0, 0)
 }
 
 // allocateBytes, unlike make, reports the allocator's size class as the capacity. MemorySize counts
@@ -202,7 +227,8 @@ func buildNode(level uint8, entries []entry) *Node {
 	for index := range entries {
 		keyBytes += len(entries[index].key)
 	}
-	node := allocateNode(level, len(entries), keyBytes)
+	node := new(Node)
+	node.resetEntries(level, len(entries), keyBytes)
 	if level > 0 {
 		node.children = make([]*Node, len(entries))
 	}
@@ -292,14 +318,17 @@ func readNode(reader NodeReader, ref Ref) (*Node, error) {
 
 // readChild reads child index of parent from storage and checks that it fits the parent's entry.
 func readChild(reader NodeReader, parent *Node, index int) (*Node, error) {
-	ref := parent.getRef(index)
-	child, err := readNode(reader, ref)
+	child, err := readNode(reader, parent.getRef(index))
 	if err != nil {
 		return nil, err
 	}
+	return child, checkChild(parent, index, child)
+}
+
+func checkChild(parent *Node, index int, child *Node) error {
 	if child.level != parent.level-1 || !bytes.Equal(child.getLastKey(), parent.getKey(index)) {
-		return nil, fmt.Errorf("%w at locator %d: expected level %d and last key %.64q, actual %d and %.64q",
-			ErrCorruptNode, ref.Locator, parent.level-1, parent.getKey(index), child.level, child.getLastKey())
+		return fmt.Errorf("%w at locator %d: expected level %d and last key %.64q, actual %d and %.64q",
+			ErrCorruptNode, parent.getLocator(index), parent.level-1, parent.getKey(index), child.level, child.getLastKey())
 	}
-	return child, nil
+	return nil
 }

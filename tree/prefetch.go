@@ -26,7 +26,7 @@ func (t *Tree) prefetchNodes(nodes []*Node, purpose prefetchPurpose) {
 		switch {
 		case node == previous:
 		case purpose == prefetchForUpdate && node.level == 0:
-			sum += readCacheLines(node.data[node.getMetadataOffset():node.getKeysOffset()])
+			sum += readCacheLines(node.data[node.getBaseOffset():node.getKeysOffset()])
 		case purpose == prefetchForUpdate:
 			sum += readCacheLines(node.getImage()) + countLoadedSamples(node.children)
 		case node.level == 0:

@@ -53,8 +53,8 @@ func VerifyProof(root Hash, key []byte, proof Proof) (valueHash Hash, found bool
 			expected = entries[index].value.Hash
 			continue
 		}
-		if len(input.data) > 0 {
-			return Hash{}, false, fmt.Errorf("%w: %d trailing bytes", ErrInvalidProof, len(input.data))
+		if input.getUnreadLength() > 0 {
+			return Hash{}, false, fmt.Errorf("%w: %d trailing bytes", ErrInvalidProof, input.getUnreadLength())
 		}
 		if !node.hasKeyAt(index, key) {
 			return Hash{}, false, nil
@@ -75,7 +75,7 @@ func decodeProofNode(input *decoder) (level uint8, entries []entry) {
 		copy(entries[index].value.Hash[:], input.readBytes(HashSize))
 	}
 	if len(entries) > maxFanout || !slices.IsSortedFunc(entries, func(first, second entry) int { return bytes.Compare(first.key, second.key) }) {
-		input.failed = true
+		input.markFailed()
 	}
 	return level, entries
 }

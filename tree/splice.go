@@ -89,5 +89,6 @@ func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities 
 		leaf.setValue(index, edit.value)
 	}
 	leaf.setPriorities(priorities)
+	leaf.setBase(0, 0)
 	leaf.finishKeys()
 }

@@ -36,12 +36,29 @@ func (s *memoryStore) WriteNode(encoded []byte) (Locator, error) {
 	return Locator(len(s.encoded)), nil
 }
 
+func (s *memoryStore) ReadRecord(locator Locator) ([]byte, error) {
+	if s.readCount++; s.readCount == s.failingRead {
+		return nil, errInjected
+	}
+	return recordList(s.encoded).ReadRecord(locator)
+}
+
+// recordList has the locators from 1.
+type recordList [][]byte
+
+func (l recordList) ReadRecord(locator Locator) ([]byte, error) {
+	if locator == 0 || locator > Locator(len(l)) {
+		return nil, fmt.Errorf("%w: no record at locator %d", ErrCorruptNode, locator)
+	}
+	return l[locator-1], nil
+}
+
 func (s *memoryStore) ReadNode(ref Ref) (node *Node, err error) {
 	if s.readCount++; s.readCount == s.failingRead {
 		return nil, errInjected
 	}
 	if node = s.decoded[ref.Locator]; node == nil {
-		if node, err = DecodeNode(s.encoded[ref.Locator-1]); err != nil {
+		if node, err = DecodeNode(recordList(s.encoded), ref.Locator); err != nil {
 			return nil, err
 		}
 		if s.decoded != nil {

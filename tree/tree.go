@@ -74,22 +74,33 @@ func (t *Tree) flushChildren(parent *Node, writer NodeWriter, buffer *[]byte) er
 		if err := t.flushChildren(child, writer, buffer); err != nil {
 			return err
 		}
-		var locator Locator
-		if child.count > 0 {
-			var err error
-			*buffer = child.appendEncoded((*buffer)[:0])
-			if locator, err = writer.WriteNode(*buffer); err != nil {
-				return fmt.Errorf("write tree node %s: %w", parent.getEntryHash(index), err)
-			}
+		locator, err := writeNode(child, writer, buffer)
+		if err != nil {
+			return fmt.Errorf("write tree node %s: %w", parent.getEntryHash(index), err)
 		}
 		parent.setLocator(index, locator)
+		parent.markChanged(index)
 		child.dirty = false
 		t.dirtyBytes -= child.estimateEncodedSize()
 	}
 	return nil
 }
 
-// DirtyBytes estimates the number of bytes that Flush would write. It takes constant time.
+func writeNode(node *Node, writer NodeWriter, buffer *[]byte) (locator Locator, err error) {
+	if node.count == 0 {
+		return 0, nil
+	}
+	if node.prefersDelta() {
+		*buffer = node.appendDeltaRecord((*buffer)[:0])
+		return writer.WriteNode(*buffer)
+	}
+	*buffer = node.appendFullRecord((*buffer)[:0])
+	locator, err = writer.WriteNode(*buffer)
+	node.setBase(locator, 0)
+	return locator, err
+}
+
+// DirtyBytes estimates the most that Flush would write: the dirty nodes as full records. It takes constant time.
 func (t *Tree) DirtyBytes() int { return t.dirtyBytes }
 
 // MemoryBytes returns the approximate heap size of the loaded nodes. It takes constant time.

@@ -43,7 +43,22 @@ type NodeReader interface {
 	ReadNode(ref Ref) (*Node, error)
 }
 
-// NodeWriter stores encoded nodes. It must return a nonzero Locator and must not retain encoded.
+// RecordReader returns the bytes that a NodeWriter stored at a locator. They need to stay valid only
+// until the next call.
+type RecordReader interface {
+	ReadRecord(locator Locator) ([]byte, error)
+}
+
+// DiffReader reads the nodes of a Diff. A Diff reads leaves as records, which it decodes into reused
+// memory and does not compare with their hashes.
+type DiffReader interface {
+	NodeReader
+	RecordReader
+}
+
+// NodeWriter stores the records of nodes. A record may refer to an earlier one, so storage must keep
+// every record that DecodeNode reads for a live node. WriteNode must return a nonzero
+// Locator and must not retain encoded.
 type NodeWriter interface {
 	WriteNode(encoded []byte) (Locator, error)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -18,14 +19,15 @@ const writesPerRoot = 30
 
 // workload writes parcel records to a store as a shard would.
 type workload struct {
-	t              testing.TB
-	store          *Store
-	random         *rand.Rand
-	keyCount       int
-	isUniform      bool
-	incompressible bool
-	roots          []wire.Root
-	key, value     []byte
+	t                testing.TB
+	store            *Store
+	random           *rand.Rand
+	keyCount         int
+	isUniform        bool
+	incompressible   bool
+	roots            []wire.Root
+	key, value       []byte
+	longestFlushCall time.Duration
 }
 
 func newWorkload(t testing.TB, environment *Environment, directory string, keyCount int) *workload {
@@ -93,11 +95,13 @@ func (w *workload) publish() {
 		w.t.Fatal(err)
 	}
 	if w.roots = append(w.roots, root); w.store.ShouldFlush() {
+		start := time.Now()
 		w.store.Flush(nil, func(err error) {
 			if err != nil {
 				w.t.Error(err)
 			}
 		})
+		w.longestFlushCall = max(w.longestFlushCall, time.Since(start))
 	}
 }
 
@@ -177,7 +181,9 @@ func BenchmarkLiveDiff(b *testing.B) {
 }
 
 // BenchmarkLongDiff reads a diff over many checkpoints in pages of 1 MiB, and then times a restart.
+// The memory budget is that of a node limited to 448 MiB.
 func BenchmarkLongDiff(b *testing.B) {
+	hugepage.AdviseHeap(1 << 30)
 	for _, variant := range []struct {
 		name                      string
 		keyCount, writeCount      int
@@ -188,13 +194,16 @@ func BenchmarkLongDiff(b *testing.B) {
 		{"offline-hour-uniform", 3_900_000, 2_100_000, true, true},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
-			environment, directory := newTestEnvironment(b, Config{}, defaultPolicy), b.TempDir()
+			environment, directory := newTestEnvironment(b, Config{MemoryBytes: 232 << 20}, defaultPolicy), b.TempDir()
 			w := newWorkload(b, environment, directory, variant.keyCount)
 			w.isUniform, w.incompressible = variant.isUniform, variant.incompressible
 			w.loadKeys()
 			w.flush()
 			from, diskBytes := w.getRoot(0), w.store.Stats().DiskBytes
+			w.longestFlushCall = 0
+			start := time.Now()
 			w.write(variant.writeCount)
+			writeSeconds := time.Since(start).Seconds()
 			w.flush()
 			var total DiffPage
 			for b.Loop() {
@@ -202,12 +211,14 @@ func BenchmarkLongDiff(b *testing.B) {
 				total = w.sumPages(DiffRequest{From: &from, To: w.getRoot(0)})
 			}
 			b.ReportMetric(float64(total.ChangeCount), "changes")
+			b.ReportMetric(writeSeconds*1e6/float64(variant.writeCount), "µs/write")
+			b.ReportMetric(w.longestFlushCall.Seconds()*1e3, "stall-ms")
 			b.ReportMetric(float64(total.NodesRead), "nodes")
 			b.ReportMetric(float64(total.BytesRead)/1e6, "read-MB")
 			b.ReportMetric(float64(w.store.Stats().DiskBytes-diskBytes)/float64(variant.writeCount), "disk-B/write")
 
 			require.NoError(b, w.store.Close())
-			start := time.Now()
+			start = time.Now()
 			newWorkload(b, environment, directory, 0)
 			b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 		})

@@ -133,7 +133,7 @@ func (m *merger) siftDown(position int) {
 // treeSource yields the diff of two checkpoints. A tree has no entry for a deleted key, so deletes
 // have depth 0.
 type treeSource struct {
-	reader   tree.NodeReader
+	reader   tree.DiffReader
 	from, to tree.Ref
 	diff     *tree.Diff
 }

@@ -176,9 +176,14 @@ func (c *liveRecordCollector) ReadNode(ref tree.Ref) (*tree.Node, error) {
 	if c.reader.store.closed.Load() {
 		return nil, ErrClosed
 	}
-	node, recordBytes, err := c.reader.readVerifiedNode(ref)
-	c.add(ref.Locator, uint32(recordBytes))
-	return node, err
+	return readVerifiedNode(c, ref)
+}
+
+// ReadRecord sees each node's own record, and its base if it is a delta.
+func (c *liveRecordCollector) ReadRecord(locator tree.Locator) ([]byte, error) {
+	record, err := c.reader.ReadRecord(locator)
+	c.add(locator, uint32(nodeHeaderBytes+len(record)))
+	return record, err
 }
 
 // collectLiveRecords returns what base refers to in a range of segments, in locator order.

@@ -108,7 +108,7 @@ func (b *pageBuilder) buildPage() (page DiffPage, err error) {
 		return page, err
 	}
 	page.ChangeCount, page.LastKey = len(b.changes), bytes.Clone(b.lastKey)
-	page.NodesRead, page.ChangeEntriesRead = b.reader.nodesRead, b.plan.entriesRead
+	page.NodesRead, page.ChangeEntriesRead = b.plan.getNodesRead(), b.plan.entriesRead
 	page.BytesRead = b.reader.blocks.BytesRead + b.values.bytesRead
 	return page, nil
 }

@@ -7,8 +7,7 @@
 //
 // A diff is a merge of sorted sources. With C1 the first checkpoint at or after A, and C2 the last
 // at or before B, the sources of diff(A, B) are the change sets from A to C1, the tree diff of C1
-// and C2, and the change sets from C2 to B. The change indexes between C1 and C2 replace the tree
-// diff where they are estimated to cost less.
+// and C2, and the change sets from C2 to B.
 //
 // # Invariants
 //

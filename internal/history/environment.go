@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	defaultCacheBytes   = 64 << 20
+	defaultMemoryBytes  = 1792 << 20
 	defaultMaxOpenFiles = 8192
 	maxBlockTableBytes  = 64 << 20
 
@@ -31,12 +31,11 @@ const (
 type Config struct {
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
-	// CacheBytes bounds the cache of stored tree nodes and segment indexes. Default: 64 MiB.
-	CacheBytes int64
-	// TreeBytes is the target for the live trees of all stores. Default: 160 MiB and 2 MiB per store.
-	TreeBytes int64
-	// UnflushedBytes is the target for the memtables of all stores. Default: 32 MiB and 1.5 MiB per store.
-	UnflushedBytes int64
+	// MemoryBytes is the target for the live heap of all stores. Default: 1.75 GiB.
+	MemoryBytes int64
+	// The parts of MemoryBytes, by default 1/8, 5/8 and 1/4: the cache of internal tree nodes, segment
+	// indexes and merged change sets; the live trees; and the memtables.
+	CacheBytes, TreeBytes, UnflushedBytes int64
 	// MaxOpenFiles bounds the segment files that are open for reading. Default: 8,192.
 	MaxOpenFiles int
 	// Logger receives background failures. Default: discard.
@@ -63,21 +62,27 @@ type Environment struct {
 	lastStoreID uint64
 }
 
+// cacheKey names a stored record, or a merged block by its segment, first ordinal and size.
 type cacheKey struct {
-	storeID uint64
-	locator tree.Locator
+	storeID        uint64
+	locator        tree.Locator
+	mergedSetCount int
 }
 
-// cacheEntry holds either a tree node or a section of a segment's index.
+// cacheEntry holds one of a tree node, a section of a segment's index, and a merged block.
 type cacheEntry struct {
 	node    *tree.Node
 	section []byte
+	merged  *changeList
 }
 
 func weighCacheEntry(_ cacheKey, entry cacheEntry) uint32 {
 	const overheadBytes = 128
-	if entry.node != nil {
+	switch {
+	case entry.node != nil:
 		return uint32(entry.node.MemorySize() + overheadBytes)
+	case entry.merged != nil:
+		return uint32(entry.merged.getMemoryBytes() + overheadBytes)
 	}
 	return uint32(len(entry.section) + overheadBytes)
 }
@@ -96,7 +101,10 @@ func NewEnvironment(config Config) *Environment { return newEnvironment(config, 
 
 func newEnvironment(config Config, limits policy) *Environment {
 	config.FS = cmp.Or(config.FS, vfs.Default)
-	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	config.CacheBytes = cmp.Or(config.CacheBytes, config.MemoryBytes/8)
+	config.TreeBytes = cmp.Or(config.TreeBytes, config.MemoryBytes/8*5)
+	config.UnflushedBytes = cmp.Or(config.UnflushedBytes, config.MemoryBytes/4)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	environment := &Environment{
 		config: config,

@@ -61,7 +61,6 @@ func (w nodeWriter) WriteNode(encoded []byte) (tree.Locator, error) {
 	binary.LittleEndian.PutUint32(header[:], uint32(len(encoded)))
 	records.Append(header[:])
 	records.Append(encoded)
-	w.table.nodeCount++
 	return locator, nil
 }
 
@@ -155,7 +154,6 @@ func (m *memtable) writeSegment(writer *segment.Writer, description *metadata) e
 	}
 	description.Roots, description.HashPrefixes = writeSection(roots), writeSection(hashPrefixes)
 	description.PayloadBytes, description.ChangeCount = uint64(offset), uint64(len(groups.versions))
-	description.EntryCount, description.NodeCount = uint64(len(groups.groups)), uint64(m.nodeCount)
 	if offset != int(uint32(offset)) {
 		return fmt.Errorf("%d bytes exceed the 32-bit offsets of a segment", offset)
 	}

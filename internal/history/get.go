@@ -28,7 +28,7 @@ func (l *nodeLoader) ReadNode(ref tree.Ref) (node *tree.Node, err error) {
 		return node, nil
 	}
 	err = l.store.read(func(r *reader) (err error) {
-		node, _, err = r.readVerifiedNode(ref)
+		node, err = readVerifiedNode(r, ref)
 		return err
 	})
 	return node, err
@@ -58,7 +58,7 @@ func (s *Store) inspectTree(r *reader, inspect func() error) error {
 		if prefetched == nil {
 			prefetched = map[tree.Ref]*tree.Node{}
 		}
-		if prefetched[missing], _, err = r.readVerifiedNode(missing); err != nil {
+		if prefetched[missing], err = readVerifiedNode(r, missing); err != nil {
 			return err
 		}
 	}

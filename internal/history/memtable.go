@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/fourwinds-freight/rootdiff/internal/segment"
@@ -25,7 +24,6 @@ type memtable struct {
 	boundary
 	records    segment.Buffer // values; once sealed, also the checkpoint's nodes
 	valueBytes int            // the prefix of records that holds values; set when sealed
-	nodeCount  int            // set when sealed
 	state      []byte         // set when sealed
 	sets       []*changeSet
 	setBytes   int64
@@ -38,12 +36,10 @@ type changeSet struct {
 	changeList
 	from         wire.Root
 	supersededMs uint64 // of from
-	// merged caches the compositions of the blocks that start at this set, by level.
-	merged [len(mergedBlockSets)]atomic.Pointer[changeList]
 }
 
 func (c *changeSet) getMemoryBytes() int64 {
-	return int64(unsafe.Sizeof(*c)) + int64(cap(c.entries))*int64(unsafe.Sizeof(changeEntry{})) + int64(cap(c.keys))
+	return int64(unsafe.Sizeof(*c)) + c.changeList.getMemoryBytes()
 }
 
 // changeList is a sequence of changes in key order.
@@ -58,6 +54,10 @@ type changeEntry struct {
 	keyOffset     uint32
 	keyLength     uint16
 	depth         uint8
+}
+
+func (l *changeList) getMemoryBytes() int64 {
+	return int64(cap(l.entries))*int64(unsafe.Sizeof(changeEntry{})) + int64(cap(l.keys))
 }
 
 func (l *changeList) append(key []byte, t transition) {
@@ -98,13 +98,13 @@ func (l *listSource) next(current *change) (bool, error) {
 }
 
 // appendSources appends the sources of the change sets with ordinals in [start, end).
-func (m *memtable) appendSources(sources []listSource, start, end int) []listSource {
+func (m *memtable) appendSources(r *reader, sources []listSource, start, end int) []listSource {
 	useBlocks := end-start > maxUnmergedSets
 	for ordinal := start; ordinal < end; {
 		list, setCount := &m.sets[ordinal].changeList, 1
-		for level, blockSets := range mergedBlockSets {
+		for _, blockSets := range mergedBlockSets {
 			if useBlocks && ordinal%blockSets == 0 && ordinal+blockSets <= end {
-				list, setCount = getMergedBlock(m.sets[ordinal:ordinal+blockSets], level), blockSets
+				list, setCount = m.getMergedBlock(r, ordinal, blockSets), blockSets
 				break
 			}
 		}
@@ -113,12 +113,15 @@ func (m *memtable) appendSources(sources []listSource, start, end int) []listSou
 	return sources
 }
 
-// getMergedBlock composes sets on first use. Concurrent first uses compute the same result.
-func getMergedBlock(sets []*changeSet, level int) *changeList {
-	slot := &sets[0].merged[level]
-	if list := slot.Load(); list != nil {
-		return list
-	}
+// getMergedBlock returns the composition of setCount change sets, through the shared cache.
+func (m *memtable) getMergedBlock(r *reader, ordinal, setCount int) *changeList {
+	entry, _ := r.readCached(cacheKey{locator: makeLocator(m.Number, ordinal), mergedSetCount: setCount}, func() (cacheEntry, error) {
+		return cacheEntry{merged: mergeSets(m.sets[ordinal:][:setCount])}, nil
+	})
+	return entry.merged
+}
+
+func mergeSets(sets []*changeSet) *changeList {
 	groups := groupByKey(sets)
 	defer groups.release()
 	list := &changeList{entries: make([]changeEntry, 0, groups.keys.getCount()), keys: make([]byte, 0, len(groups.keys.keys))}
@@ -127,7 +130,6 @@ func getMergedBlock(sets []*changeSet, level int) *changeList {
 		last := &groups.versions[group.last]
 		list.append(groups.keys.getKey(index), transition{group.before, last.value, last.depth})
 	}
-	slot.Store(list)
 	return list
 }
 

@@ -48,8 +48,6 @@ type metadata struct {
 	End          boundary
 	PayloadBytes uint64 // before compression
 	ChangeCount  uint64 // versions in the change index
-	EntryCount   uint64 // keys in the change index
-	NodeCount    uint64
 
 	State, Changes, Fences, Roots, HashPrefixes extent
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
 )
 
 // BenchmarkBusyNode measures one write on a node whose 300 stores of 10,000 keys take turns: Zipf
@@ -14,6 +16,7 @@ import (
 // fifth. Run it with -cpu 1 to include the flushes. The "diffs" variant adds a third of the reads
 // that four indexers, and one consumer of old values, would cause.
 func BenchmarkBusyNode(b *testing.B) {
+	hugepage.AdviseHeap(4 << 30)
 	const storeCount, keyCount, writesPerEntry, entriesPerRoot, sampleCount = 300, 10_000, 20, 5, 1 << 12
 	for _, variant := range []string{"writes", "diffs"} {
 		b.Run(variant, func(b *testing.B) {

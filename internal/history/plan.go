@@ -7,23 +7,26 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-const (
-	// The costs of reading a tree node and of opening a change index, in index entries.
-	entriesPerNodeRead  = 20
-	entriesPerIndexSeek = 1000
-)
-
 // plan selects the sources of a diff and merges them. It reuses its memory after reset.
 type plan struct {
 	merger
 	lists []listSource
+	trees treeSource
 }
 
 func (p *plan) reset() {
+	p.trees = treeSource{}
 	clear(p.lists)
 	clear(p.heads[:min(len(p.heads), len(p.sources))])
 	clear(p.sources)
 	p.lists, p.sources, p.heap, p.entriesRead = p.lists[:0], p.sources[:0], p.heap[:0], 0
+}
+
+func (p *plan) getNodesRead() int {
+	if p.trees.diff == nil {
+		return 0
+	}
+	return p.trees.diff.NodesRead()
 }
 
 // addSnapshot adds the sources of the diff from the empty tree to a point.
@@ -31,41 +34,27 @@ func (p *plan) addSnapshot(r *reader, to point) error {
 	return p.addFromTree(r, tree.Ref{}, r.view.findCheckpointBefore(to.number), to)
 }
 
-// addDiff adds the sources of the diff between two points.
+// addDiff adds the sources of the diff between two points. Whatever lies between two checkpoints is
+// compared as trees, so only the two edges read change sets.
 func (p *plan) addDiff(r *reader, from, to point) error {
-	if r.view.getMemtable(from.number) == nil {
-		first, last := r.view.findCheckpointAfter(from, to.number), r.view.findCheckpointBefore(to.number)
-		if first != nil && first.Number < last.Number && !r.areIndexesCheaper(first.Number, last.Number) {
-			if err := p.addChangeSets(r, from, point{number: first.Number + 1}); err != nil {
-				return err
-			}
-			return p.addFromTree(r, first.getTreeRef(), last, to)
-		}
+	first := r.view.findCheckpointAfter(from, to.number)
+	if first == nil {
+		return p.addChangeSets(r, from, to)
 	}
-	return p.addChangeSets(r, from, to)
-}
-
-// areIndexesCheaper reports whether merging the change indexes between two checkpoints costs less
-// than their tree diff, as it does for a few scattered changes per leaf in a large tree. It assumes
-// only that the tree diff reads the nodes of the largest checkpoint between them and their
-// predecessors, so the work that it admits is bounded by one checkpoint, whatever the write count.
-func (r *reader) areIndexesCheaper(firstNumber, lastNumber uint32) bool {
-	if lastNumber-firstNumber > r.store.environment.policy.maxMergedIndexes {
-		return false
+	last := r.view.findCheckpointBefore(to.number)
+	if first.Number == last.Number {
+		return p.addChangeSets(r, from, to)
 	}
-	var entryCount, maxNodeCount uint64
-	for _, file := range r.view.files[r.view.findFileIndex(firstNumber+1):] {
-		if file.End.Number > lastNumber {
-			break
-		}
-		entryCount, maxNodeCount = entryCount+file.EntryCount+entriesPerIndexSeek, max(maxNodeCount, file.NodeCount)
+	if err := p.addChangeSets(r, from, point{number: first.Number + 1}); err != nil {
+		return err
 	}
-	return entryCount <= 2*maxNodeCount*entriesPerNodeRead
+	return p.addFromTree(r, first.getTreeRef(), last, to)
 }
 
 // addFromTree adds the tree diff from origin to checkpoint, and the change sets from there to a point.
 func (p *plan) addFromTree(r *reader, origin tree.Ref, checkpoint *boundary, to point) error {
-	p.sources = append(p.sources, &treeSource{reader: r, from: origin, to: checkpoint.getTreeRef()})
+	p.trees = treeSource{reader: r, from: origin, to: checkpoint.getTreeRef()}
+	p.sources = append(p.sources, &p.trees)
 	return p.addChangeSets(r, point{number: checkpoint.Number + 1}, to)
 }
 
@@ -84,7 +73,7 @@ func (p *plan) addChangeSets(r *reader, from, to point) error {
 		if table := r.view.getMemtable(number); table != nil {
 			// If the append moves p.lists, the sources added earlier keep using the old array.
 			firstIndex := len(p.lists)
-			p.lists = table.appendSources(p.lists, start, min(end, len(table.sets)))
+			p.lists = table.appendSources(r, p.lists, start, min(end, len(table.sets)))
 			for index := firstIndex; index < len(p.lists); index++ {
 				p.sources = append(p.sources, &p.lists[index])
 			}

@@ -1,9 +1,6 @@
 package history
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // policy holds the thresholds of flushes, checkpoints and compaction. They affect cost, never
 // results. journal/history-storage.md has the measurements behind them.
@@ -20,8 +17,10 @@ type policy struct {
 	maxIntervalSegments int
 	checkpointRatio     uint64
 
-	// maxMergedIndexes bounds the change indexes that replace a tree diff. Each page opens all of them.
-	maxMergedIndexes uint32
+	// A small tree gets a flush and a checkpoint once the changes since the last one reach
+	// maxChangesPerKey times its keys, so that no diff reads many more changes than a tree has keys.
+	// The minimums bound the number of files. All three are scaled by the same random factor.
+	maxChangesPerKey, minIntervalChanges, minMemtableAgeMs uint64
 
 	// maintenanceInterval is the period of the checks for compactions and for memtables to release.
 	maintenanceInterval time.Duration
@@ -43,7 +42,9 @@ var defaultPolicy = policy{
 	maxIntervalChanges:      256 << 10,
 	maxIntervalSegments:     16,
 	checkpointRatio:         8,
-	maxMergedIndexes:        128,
+	maxChangesPerKey:        4,
+	minIntervalChanges:      1024,
+	minMemtableAgeMs:        3000,
 	maintenanceInterval:     time.Second,
 	durableMemtableLifetime: 1500 * time.Millisecond,
 	minGarbageBytes:         64 << 10,
@@ -58,15 +59,11 @@ type budget struct{ usedBytes, limitBytes, shareBytes int64 }
 func (b budget) isExceeded() bool { return b.usedBytes > b.limitBytes }
 
 func (e *Environment) getTreeBudget() budget {
-	storeCount := max(e.storeCount.Load(), 1)
-	limitBytes := cmp.Or(e.config.TreeBytes, 160<<20+storeCount*(2<<20))
-	return budget{e.treeBytes.Load(), limitBytes, limitBytes / storeCount}
+	return budget{e.treeBytes.Load(), e.config.TreeBytes, e.config.TreeBytes / max(e.storeCount.Load(), 1)}
 }
 
 func (e *Environment) getUnflushedBudget() budget {
-	storeCount := max(e.storeCount.Load(), 1)
-	limitBytes := cmp.Or(e.config.UnflushedBytes, 32<<20+storeCount*(3<<19))
-	return budget{e.unflushedBytes.Load(), limitBytes, limitBytes / storeCount}
+	return budget{e.unflushedBytes.Load(), e.config.UnflushedBytes, e.config.UnflushedBytes / max(e.storeCount.Load(), 1)}
 }
 
 // interval accumulates the segments since the last checkpoint, including the active memtable.
@@ -89,10 +86,17 @@ func (s *Store) ShouldFlush() bool {
 		return false
 	}
 	memoryBytes, unflushed := float64(active.getMemoryBytes()), s.environment.getUnflushedBudget()
+	ageMs := float64(active.ClockMs - active.sets[0].supersededMs)
 	return memoryBytes >= s.flushJitter*float64(limits.maxMemtableBytes) ||
 		float64(len(active.sets)) >= s.flushJitter*float64(limits.maxMemtableRoots) ||
-		float64(active.ClockMs-active.sets[0].supersededMs) >= s.flushJitter*float64(limits.maxMemtableAgeMs) ||
+		ageMs >= s.flushJitter*float64(limits.maxMemtableAgeMs) ||
+		ageMs >= s.flushJitter*float64(limits.minMemtableAgeMs) && s.hasManyChangesPerKey() ||
 		unflushed.isExceeded() && memoryBytes >= 2*s.flushJitter*float64(unflushed.shareBytes)
+}
+
+func (s *Store) hasManyChangesPerKey() bool {
+	limits := &s.environment.policy
+	return float64(s.interval.changeCount) >= s.flushJitter*float64(max(limits.minIntervalChanges, limits.maxChangesPerKey*s.active.KeyCount))
 }
 
 // hasExpiredGarbage reports whether all history has expired and only a checkpoint is missing to
@@ -104,7 +108,7 @@ func (s *Store) hasExpiredGarbage() bool {
 // isCheckpointDue requires s.mutex.
 func (s *Store) isCheckpointDue() bool {
 	limits := &s.environment.policy
-	return s.needsCheckpoint.Load() || s.hasExpiredGarbage() ||
+	return s.needsCheckpoint.Load() || s.hasExpiredGarbage() || s.hasManyChangesPerKey() ||
 		s.interval.changeCount >= limits.maxIntervalChanges || s.interval.segmentCount >= limits.maxIntervalSegments ||
 		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes())
 }

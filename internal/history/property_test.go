@@ -25,11 +25,7 @@ func TestEveryDiffEqualsModel(t *testing.T) {
 			if seed%2 == 1 {
 				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, 8<<10, 2
 			}
-			limits := smallPolicy
-			if seed%3 == 2 {
-				limits.maxMergedIndexes = defaultPolicy.maxMergedIndexes
-			}
-			h := newHarness(t, seed, config, limits)
+			h := newHarness(t, seed, config, smallPolicy)
 			var compactionCount uint64
 			for range 500 {
 				previousCount, environment := h.environment.Stats().CompactionCount, h.environment

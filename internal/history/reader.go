@@ -14,18 +14,14 @@ const (
 	// A stored node is preceded by its length.
 	nodeHeaderBytes = 4
 	maxNodeBytes    = 16 << 20
-
-	alwaysCachedNodes = 32
-	cachedBytesPerKey = 100
 )
 
 // reader reads the records of one view, on one goroutine.
 type reader struct {
-	store     *Store
-	view      *view
-	blocks    segment.Reader
-	buffer    []byte
-	nodesRead int
+	store  *Store
+	view   *view
+	blocks segment.Reader
+	buffer []byte
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -37,7 +33,7 @@ func (s *Store) acquireReader(current *view) *reader {
 }
 
 func (r *reader) release() {
-	r.store, r.view, r.nodesRead = nil, nil, 0
+	r.store, r.view = nil, nil
 	r.blocks.Reset()
 	readerPool.Put(r)
 }
@@ -122,15 +118,16 @@ func (r *reader) readSection(file *segmentFile, section extent) ([]byte, error) 
 	if section.Length == 0 {
 		return nil, nil
 	}
-	entry, err := r.readCached(makeLocator(file.End.Number, int(section.Offset)), func() (entry cacheEntry, err error) {
+	entry, err := r.readCached(cacheKey{locator: makeLocator(file.End.Number, int(section.Offset))}, func() (entry cacheEntry, err error) {
 		entry.section, err = r.readExtent(file, section)
 		return entry, err
 	})
 	return entry.section, err
 }
 
-func (r *reader) readCached(locator tree.Locator, load func() (cacheEntry, error)) (cacheEntry, error) {
-	environment, key := r.store.environment, cacheKey{r.store.id, locator}
+func (r *reader) readCached(key cacheKey, load func() (cacheEntry, error)) (cacheEntry, error) {
+	environment := r.store.environment
+	key.storeID = r.store.id
 	if entry, found := environment.cache.GetIfPresent(key); found {
 		environment.cacheHits.Add(1)
 		return entry, nil
@@ -143,48 +140,36 @@ func (r *reader) readCached(locator tree.Locator, load func() (cacheEntry, error
 	return entry, err
 }
 
-// ReadNode implements tree.NodeReader for diffs. It relies on block checksums. A tree too large for
-// the cache would only evict other entries, so a page caches just the nodes of its first descent.
+// ReadNode implements tree.NodeReader for the internal nodes of diffs. It relies on block checksums.
 func (r *reader) ReadNode(ref tree.Ref) (*tree.Node, error) {
-	r.nodesRead++
-	if r.nodesRead > alwaysCachedNodes && r.view.active.KeyCount*cachedBytesPerKey > uint64(r.store.environment.config.CacheBytes)/4 {
-		node, _, err := r.decodeNode(ref.Locator)
-		return node, err
-	}
-	entry, err := r.readCached(ref.Locator, func() (entry cacheEntry, err error) {
-		entry.node, _, err = r.decodeNode(ref.Locator)
-		return entry, err
+	entry, err := r.readCached(cacheKey{locator: ref.Locator}, func() (entry cacheEntry, err error) {
+		entry.node, err = tree.DecodeNode(r, ref.Locator)
+		return entry, classifyTreeError(err)
 	})
 	return entry.node, err
 }
 
-// decodeNode also returns the size of the node's record.
-func (r *reader) decodeNode(locator tree.Locator) (node *tree.Node, recordBytes int, err error) {
+// ReadRecord implements tree.RecordReader.
+func (r *reader) ReadRecord(locator tree.Locator) ([]byte, error) {
 	header, err := r.readTemporary(locator, nodeHeaderBytes)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	size := int(binary.LittleEndian.Uint32(header))
 	if size == 0 || size > maxNodeBytes {
-		return nil, 0, fmt.Errorf("%w: node at %#x: invalid size %d", ErrCorrupt, locator, size)
+		return nil, fmt.Errorf("%w: node at %#x: invalid size %d", ErrCorrupt, locator, size)
 	}
-	encoded, err := r.readTemporary(locator+nodeHeaderBytes, size)
-	if err != nil {
-		return nil, 0, err
-	}
-	if node, err = tree.DecodeNode(encoded); err != nil {
-		return nil, 0, fmt.Errorf("%w: node at %#x: %w", ErrCorrupt, locator, err)
-	}
-	return node, nodeHeaderBytes + size, nil
+	return r.readTemporary(locator+nodeHeaderBytes, size)
 }
 
 // readVerifiedNode also checks the node's hash. It is used for nodes from which new data is derived.
-func (r *reader) readVerifiedNode(ref tree.Ref) (node *tree.Node, recordBytes int, err error) {
-	if node, recordBytes, err = r.decodeNode(ref.Locator); err != nil {
-		return nil, 0, err
+func readVerifiedNode(records tree.RecordReader, ref tree.Ref) (*tree.Node, error) {
+	node, err := tree.DecodeNode(records, ref.Locator)
+	if err != nil {
+		return nil, fmt.Errorf("node at %#x: %w", ref.Locator, classifyTreeError(err))
 	}
 	if actual := node.Hash(); actual != ref.Hash {
-		return nil, 0, fmt.Errorf("%w: node at %#x: expected hash %s, actual %s", ErrCorrupt, ref.Locator, ref.Hash, actual)
+		return nil, fmt.Errorf("%w: node at %#x: expected hash %s, actual %s", ErrCorrupt, ref.Locator, ref.Hash, actual)
 	}
-	return node, recordBytes, nil
+	return node, nil
 }

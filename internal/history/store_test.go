@@ -141,7 +141,7 @@ func TestLongDiffWorkFollowsChangedKeys(t *testing.T) {
 	require.LessOrEqual(t, moreKeys.BytesRead, baseline.BytesRead*3)
 }
 
-func TestScatteredChangesUseChangeIndexes(t *testing.T) {
+func TestDiffBetweenCheckpointsReadsNoChangeSets(t *testing.T) {
 	limits := defaultPolicy
 	limits.maxIntervalSegments = 1
 	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, 10_000)
@@ -154,12 +154,9 @@ func TestScatteredChangesUseChangeIndexes(t *testing.T) {
 		w.flush()
 	}
 	request := DiffRequest{From: &from, To: w.getRoot(0), KeysOnly: true}
-	fromIndexes := w.sumPages(request)
-	w.store.environment.policy.maxMergedIndexes = 0
-	fromTrees := w.sumPages(request)
-	require.Equal(t, fromTrees.ChangeCount, fromIndexes.ChangeCount)
-	require.Zero(t, fromIndexes.NodesRead)
-	require.Less(t, fromIndexes.BytesRead, fromTrees.BytesRead/4)
+	total := w.sumPages(request)
+	require.NotZero(t, total.NodesRead)
+	require.Equal(t, total.ChangeCount, total.ChangeEntriesRead, "each change must come from the tree diff alone")
 }
 
 func TestScanAndLiveDiffReadLittle(t *testing.T) {

@@ -23,12 +23,12 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 const testDirectory = "/data/shards/7"
 
 // smallPolicy makes checkpoints, windows and compacted files small enough for short tests. It
-// prefers tree diffs, and leaves maintenance to the test.
+// leaves maintenance to the test.
 var smallPolicy = func() policy {
 	small := defaultPolicy
 	small.maxIntervalSegments, small.checkpointRatio = 3, 20
 	small.minGarbageBytes, small.compactedFileBytes, small.compactionWindowBytes = 1<<10, 8<<10, 64<<10
-	small.maxMergedIndexes, small.maintenanceInterval = 0, time.Hour
+	small.maintenanceInterval = time.Hour
 	return small
 }()
 
