@@ -21,7 +21,6 @@ var errClosed = apierror.New(apierror.Unavailable, "the relay is closed")
 // ReplicaStatus describes a local replica.
 type ReplicaStatus struct {
 	IsLeader bool
-	Leader   uint32
 	// ConfirmedAt is the latest time at which the replica's state is known to have been current, or
 	// the zero time.
 	ConfirmedAt time.Time

@@ -247,7 +247,7 @@ func (n *node) getReplicaStatus(shardIndex uint32) (_ doorbell.ReplicaStatus, ho
 		return doorbell.ReplicaStatus{}, false
 	}
 	status := replica.GetStatus()
-	return doorbell.ReplicaStatus{IsLeader: status.IsLeader, Leader: status.Leader, ConfirmedAt: status.ConfirmedAt}, status.Serving
+	return doorbell.ReplicaStatus{IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt}, status.Serving
 }
 
 func (n *node) getLoad() placement.Load {

@@ -50,7 +50,9 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 	header := entryHeader{publish: true}
 	var commands []Command
 	if len(entry.Data) > 0 {
-		if header, commands, err = decodeEntry(entry.Data, r.commands[:0]); err != nil {
+		buffer := bufferPool.Get().(*[]byte)
+		defer bufferPool.Put(buffer)
+		if header, commands, err = decodeEntry(entry.Data, buffer, r.commands[:0]); err != nil {
 			return err
 		}
 		r.commands = commands

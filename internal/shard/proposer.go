@@ -116,11 +116,7 @@ func (r *Replica) TakeProposal(now time.Time) (multiraft.Proposal, time.Duration
 	if next == nil {
 		return multiraft.Proposal{}, wakeAfter
 	}
-	data := appendHeader(make([]byte, 0, maxHeaderBytes+next.byteCount), header)
-	for index := range next.writes {
-		data = appendCommand(data, &next.writes[index].Command)
-	}
-	return multiraft.Proposal{Data: data, Context: next}, wakeAfter
+	return multiraft.Proposal{Data: encodeEntry(header, next.writes), Context: next}, wakeAfter
 }
 
 // takeWrites decides the next entry: queued writes, a publish point after writes stopped, or a clock

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -251,9 +253,19 @@ func TestSnapshotCarriesSessionsAndHistory(t *testing.T) {
 	require.Equal(t, 1, page.ChangeCount)
 }
 
+func TestLargeEntryIsCompressed(t *testing.T) {
+	f, value := newFixture(t), strings.Repeat("parcel", 1000)
+	f.propose(newCommand(1, 1, newPut("k", value)))
+	proposal, _ := f.replica.TakeProposal(f.now)
+	require.Less(t, len(proposal.Data), len(value)/10)
+	f.applyProposal(proposal)
+	f.requireValue("k", value)
+}
+
 func FuzzDecode(f *testing.F) {
 	command := newCommand(1, 1, newPut("k", "v"))
-	f.Add(appendCommand(appendHeader(nil, entryHeader{publish: true, clockMs: 5}), &command))
+	f.Add(encodeEntry(entryHeader{publish: true, clockMs: 5}, []Write{{Command: command}}))
+	f.Add(encodeEntry(entryHeader{}, slices.Repeat([]Write{{Command: command}}, 100)))
 	f.Add((&state{sessions: map[SessionID]*session{{1}: {results: []Result{{}}}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeState(data); err == nil {
@@ -261,7 +273,7 @@ func FuzzDecode(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, decoded, again)
 		}
-		_, commands, _ := decodeEntry(data, nil)
+		_, commands, _ := decodeEntry(data, new([]byte), nil)
 		var reader wire.TransactionReader
 		for _, command := range commands {
 			for reader.Reset(command.Transactions); reader.Next(); {
