@@ -81,3 +81,10 @@ func TestUnappliedProposalsAreBounded(t *testing.T) {
 	s.runFor(2 * time.Second)
 	require.Equal(t, 1000, acknowledgedCount)
 }
+
+func TestAcknowledgementWaitsForMajorityFsync(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.getNode(2).diskStalledUntil, s.getNode(3).diskStalledUntil = s.now+time.Second, s.now+time.Minute
+	require.False(t, s.tryWrite(0, 900*time.Millisecond))
+	require.True(t, s.tryWrite(0, 200*time.Millisecond))
+}
