@@ -59,10 +59,7 @@ func (s *Store) ReadDiffPage(request DiffRequest) (page DiffPage, err error) {
 	}
 	request.MaxBytes, request.MaxChanges = cmp.Or(request.MaxBytes, defaultPageBytes), cmp.Or(request.MaxChanges, math.MaxInt)
 	err = s.read(func(r *reader) (err error) {
-		builder := pageBuilderPool.Get().(*pageBuilder)
-		defer builder.release()
-		builder.reader, builder.request = r, request
-		page, err = builder.buildPage()
+		page, err = buildPage(r, request, nil, true)
 		return err
 	})
 	if err != nil {
@@ -78,6 +75,10 @@ type pageBuilder struct {
 	plan    plan
 	values  valueBatch
 
+	endKey    []byte // the last key of a part; nil for no bound
+	maySplit  bool
+	splitKeys [][]byte // the end keys of the parts that follow the sample
+
 	changes        []change
 	keys           []byte // backs the keys of changes, and lastKey
 	bounds         []byte // backs the key ranges
@@ -92,22 +93,40 @@ func (b *pageBuilder) release() {
 	b.plan.reset()
 	b.values.reset()
 	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount = nil, DiffRequest{}, nil, 0, 0
+	b.endKey, b.splitKeys = nil, nil
 	b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
 	pageBuilderPool.Put(b)
 }
 
-func (b *pageBuilder) buildPage() (page DiffPage, err error) {
-	if page.FromSupersededClockMs, err = b.addSources(); err != nil {
+// buildPage builds a page, or the part of one that ends at endKey.
+func buildPage(r *reader, request DiffRequest, endKey []byte, maySplit bool) (page DiffPage, err error) {
+	b := pageBuilderPool.Get().(*pageBuilder)
+	defer b.release()
+	b.reader, b.request, b.lastKey, b.endKey = r, request, request.AfterKey, endKey
+	fromSupersededMs, err := b.addSources()
+	if err != nil {
 		return page, err
 	}
-	b.lastKey = b.request.AfterKey
-	if page.Done, err = b.selectChanges(); err != nil {
+	b.maySplit = maySplit && !b.plan.trees.to.IsEmpty()
+	done, err := b.selectChanges()
+	if err != nil {
 		return page, err
 	}
+	if len(b.splitKeys) > 0 {
+		page, err = b.buildInParts()
+	} else {
+		page, err = b.finishPage(done)
+	}
+	page.FromSupersededClockMs = fromSupersededMs
+	return page, err
+}
+
+// finishPage returns the selected changes.
+func (b *pageBuilder) finishPage(done bool) (page DiffPage, err error) {
 	if page.Changes, err = b.encodeChanges(); err != nil {
 		return page, err
 	}
-	page.ChangeCount, page.LastKey = len(b.changes), bytes.Clone(b.lastKey)
+	page.ChangeCount, page.LastKey, page.Done = len(b.changes), bytes.Clone(b.lastKey), done
 	page.NodesRead, page.ChangeEntriesRead = b.plan.getNodesRead(), b.plan.entriesRead
 	page.BytesRead = b.reader.blocks.BytesRead + b.values.bytesRead
 	return page, nil
@@ -133,7 +152,7 @@ func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 	return from.supersededMs, b.plan.addDiff(b.reader, from.point, to.point)
 }
 
-// makeKeyRange returns the keys that have prefix and follow AfterKey.
+// makeKeyRange returns the keys that have prefix, follow AfterKey and do not follow endKey.
 func (b *pageBuilder) makeKeyRange(prefix []byte) (keyRange tree.Range, isEmpty bool) {
 	keyRange.Start = prefix
 	if afterKey := b.request.AfterKey; len(afterKey) > 0 && bytes.Compare(afterKey, prefix) >= 0 {
@@ -148,7 +167,10 @@ func (b *pageBuilder) makeKeyRange(prefix []byte) (keyRange tree.Range, isEmpty 
 			break
 		}
 	}
-	return keyRange, false
+	if b.endKey != nil && !isPastEnd(b.endKey, keyRange.End) {
+		keyRange.End = b.appendBound(b.endKey, 0)
+	}
+	return keyRange, isPastEnd(keyRange.Start, keyRange.End)
 }
 
 func (b *pageBuilder) appendBound(head []byte, last byte) []byte {
@@ -185,6 +207,11 @@ func (b *pageBuilder) selectChanges() (done bool, err error) {
 func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
 	if b.unchangedCount >= maxUnchangedKeys {
 		return true, nil
+	}
+	if b.maySplit {
+		if err := b.planParts(); err != nil || len(b.splitKeys) > 0 {
+			return true, err
+		}
 	}
 	next, err := b.plan.next(&b.keys)
 	if err != nil {

@@ -97,19 +97,19 @@ func (e *Environment) loadDirectory(directory string) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	var files []*segmentFile
-	var obsoletePaths []string
+	var paths, obsoletePaths []string
 	for _, name := range names {
 		path := filesystem.PathJoin(directory, name)
 		if strings.HasSuffix(name, segmentSuffix+temporarySuffix) {
 			obsoletePaths = append(obsoletePaths, path)
 		} else if strings.HasSuffix(name, segmentSuffix) {
-			file, err := e.readSegmentFile(path)
-			if err != nil {
-				return nil, err
-			}
-			files = append(files, file)
+			paths = append(paths, path)
 		}
+	}
+	files, errs := make([]*segmentFile, len(paths)), make([]error, len(paths))
+	e.runInParallel(len(paths), func(index int) { files[index], errs[index] = e.readSegmentFile(paths[index]) })
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
 	}
 	loaded, replacedFiles, err := assembleView(files)
 	if err != nil {

@@ -116,7 +116,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 		}),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, maxConcurrentCompactions),
-		readSlots:       make(chan struct{}, max(3, runtime.GOMAXPROCS(0)/4)),
+		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), partsPerPage)),
 		stop:            make(chan struct{}),
 		stores:          map[*Store]struct{}{},
 	}

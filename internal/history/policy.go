@@ -22,6 +22,9 @@ type policy struct {
 	// The minimums bound the number of files. All three are scaled by the same random factor.
 	maxChangesPerKey, minIntervalChanges, minMemtableAgeMs uint64
 
+	// minSampleChanges is the smallest sample for which a page is built in parts.
+	minSampleChanges int
+
 	// maintenanceInterval is the period of the checks for compactions and for memtables to release.
 	maintenanceInterval time.Duration
 	// durableMemtableLifetime is how long live diffs can read a flushed memtable from memory.
@@ -45,6 +48,7 @@ var defaultPolicy = policy{
 	maxChangesPerKey:        4,
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
+	minSampleChanges:        64,
 	maintenanceInterval:     time.Second,
 	durableMemtableLifetime: 1500 * time.Millisecond,
 	minGarbageBytes:         64 << 10,

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,6 +158,26 @@ func TestDiffBetweenCheckpointsReadsNoChangeSets(t *testing.T) {
 	total := w.sumPages(request)
 	require.NotZero(t, total.NodesRead)
 	require.Equal(t, total.ChangeCount, total.ChangeEntriesRead, "each change must come from the tree diff alone")
+}
+
+// The values vary in size by region, so some predictions overshoot and others fall short.
+func TestPagesBuiltInPartsAreExact(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1, Config{FS: vfs.NewMem()}, smallPolicy)
+	h.keyCount = 6000
+	for range 7 {
+		h.writeRandomKeys(1500)
+		for index := range 300 {
+			h.put(fmt.Sprint("container/2", index), strings.Repeat("y", 500+h.random.IntN(100)))
+		}
+		h.publish()
+		h.flush()
+	}
+	for range 60 {
+		request := drawRequest(h.random)
+		request.MaxBytes, request.MaxChanges = 10_000<<h.random.IntN(6), []int{0, 0, 300}[h.random.IntN(3)]
+		h.checkDiff(h.random.IntN(4)-1, 6+h.random.IntN(2), request)
+	}
 }
 
 func TestScanAndLiveDiffReadLittle(t *testing.T) {

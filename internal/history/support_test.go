@@ -28,7 +28,7 @@ var smallPolicy = func() policy {
 	small := defaultPolicy
 	small.maxIntervalSegments, small.checkpointRatio = 3, 20
 	small.minGarbageBytes, small.compactedFileBytes, small.compactionWindowBytes = 1<<10, 8<<10, 64<<10
-	small.maintenanceInterval = time.Hour
+	small.minSampleChanges, small.maintenanceInterval = 1, time.Hour
 	return small
 }()
 

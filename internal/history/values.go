@@ -3,16 +3,12 @@ package history
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"slices"
-	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// A batch with many values in files is split between goroutines, which overlaps cold reads and
-// spreads decompression. Environment.readSlots bounds the additional goroutines of all batches, so
-// many concurrent diffs use about one core each.
+// A batch with many values in files is read in parallel.
 const (
 	minReadsPerGoroutine = 256
 	maxReadGoroutines    = 8
@@ -23,7 +19,7 @@ const (
 type valueBatch struct {
 	data      []byte
 	fileReads []valueRead
-	bytesRead int // by additional goroutines
+	bytesRead int // by additional readers
 }
 
 type valueRead struct {
@@ -58,34 +54,22 @@ func (b *valueBatch) add(r *reader, value valueRef) {
 // read returns the added values, which are valid until clear.
 func (b *valueBatch) read(r *reader) ([]byte, error) {
 	slices.SortFunc(b.fileReads, func(a, b valueRead) int { return cmp.Compare(a.locator, b.locator) })
-	slots, partCount := r.store.environment.readSlots, 1
-	for partCount < min(len(b.fileReads)/minReadsPerGoroutine, maxReadGoroutines) && tryAcquireSlot(slots) {
-		partCount++
-	}
-	if partCount == 1 {
+	partCount := min(len(b.fileReads)/minReadsPerGoroutine, maxReadGoroutines)
+	if partCount <= 1 {
 		return b.data, b.readPart(r, b.fileReads)
 	}
-	getPart := func(index int) []valueRead {
-		return b.fileReads[index*len(b.fileReads)/partCount : (index+1)*len(b.fileReads)/partCount]
-	}
-	var group sync.WaitGroup
 	var errs [maxReadGoroutines]error
 	var bytesRead [maxReadGoroutines]int
-	for index := 1; index < partCount; index++ {
-		group.Go(func() {
-			partReader := r.store.acquireReader(r.view)
-			errs[index] = b.readPart(partReader, getPart(index))
-			bytesRead[index] = partReader.blocks.BytesRead
-			partReader.release()
-			<-slots
-		})
-	}
-	errs[0] = b.readPart(r, getPart(0))
-	group.Wait()
+	r.store.environment.runInParallel(partCount, func(index int) {
+		partReader := r.store.acquireReader(r.view)
+		defer partReader.release()
+		errs[index] = b.readPart(partReader, b.fileReads[index*len(b.fileReads)/partCount:(index+1)*len(b.fileReads)/partCount])
+		bytesRead[index] = partReader.blocks.BytesRead
+	})
 	for _, count := range bytesRead {
 		b.bytesRead += count
 	}
-	return b.data, errors.Join(errs[:]...)
+	return b.data, cmp.Or(errs[:]...)
 }
 
 func (b *valueBatch) readPart(r *reader, reads []valueRead) error {
@@ -95,13 +79,4 @@ func (b *valueBatch) readPart(r *reader, reads []valueRead) error {
 		}
 	}
 	return nil
-}
-
-func tryAcquireSlot(slots chan<- struct{}) bool {
-	select {
-	case slots <- struct{}{}:
-		return true
-	default:
-		return false
-	}
 }
