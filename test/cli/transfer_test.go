@@ -99,3 +99,26 @@ func TestExportResumesTowardTheSameRoots(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
 }
+
+func TestImportNamesTheAcknowledgedLineWhenTheClusterStops(t *testing.T) {
+	s := newShell(t).withEmptyCluster(shardCount)
+	var text strings.Builder
+	for index := range 20_000 {
+		fmt.Fprintf(&text, `{"key":"stop/%d","value":"%d"}`+"\n", index%15_000, index)
+	}
+	s.writeFile("input.jsonl", text.String())
+	var stderr strings.Builder
+	command := s.newCommand("import", "input.jsonl", "--rate", "200", "--timeout", "2s")
+	command.Stderr = &stderr
+	require.NoError(t, command.Start())
+	s.waitUntil(func() bool { _, err := s.client.Get(t.Context(), []byte("stop/50")); return err == nil })
+	s.cluster.Kill(0)
+	require.Error(t, command.Wait())
+	_, startLine, found := strings.Cut(strings.TrimSpace(stderr.String()), "--start-line ")
+	require.True(t, found, stderr.String())
+
+	require.NoError(t, s.cluster.Restart(0))
+	require.NoError(t, s.cluster.WaitUntilReady(t.Context()))
+	s.runCommand("import", "input.jsonl", "--start-line", startLine)
+	s.runCommand("verify", "input.jsonl")
+}
