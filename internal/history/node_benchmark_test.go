@@ -12,14 +12,17 @@ import (
 )
 
 // BenchmarkBusyNode measures one write on a node whose 300 stores of 10,000 keys take turns: Zipf
-// updates with 8% inserts and 4% deletes, in log entries of 20 writes, with a publish after every
-// fifth. Run it with -cpu 1 to include the flushes. The "diffs" variant adds a third of the reads
-// that four indexers, and one consumer of old values, would cause.
+// updates with 8% inserts and 4% deletes, and 100 writes per root. Run it with -cpu 1 to
+// include the flushes. The "diffs" variant reads every third store's changes with and without old values.
 func BenchmarkBusyNode(b *testing.B) {
 	hugepage.AdviseHeap(4 << 30)
-	const storeCount, keyCount, writesPerEntry, entriesPerRoot, sampleCount = 300, 10_000, 20, 5, 1 << 12
-	for _, variant := range []string{"writes", "diffs"} {
-		b.Run(variant, func(b *testing.B) {
+	const storeCount, keyCount, sampleCount = 300, 10_000, 1 << 12
+	for _, variant := range []struct {
+		name           string
+		writesPerEntry int
+	}{{"entry=10", 10}, {"entry=100", 100}, {"diffs", 20}} {
+		b.Run(variant.name, func(b *testing.B) {
+			writesPerEntry, entriesPerRoot := variant.writesPerEntry, 100/variant.writesPerEntry
 			environment, directory := newTestEnvironment(b, Config{}, defaultPolicy), b.TempDir()
 			workloads, insertCounts := make([]*workload, storeCount), make([]int, storeCount)
 			for index := range workloads {
@@ -56,7 +59,7 @@ func BenchmarkBusyNode(b *testing.B) {
 				if (entryCount/storeCount+storeIndex)%entriesPerRoot != 0 {
 					continue
 				}
-				if w.publish(); variant == "diffs" && storeIndex%3 == 0 {
+				if w.publish(); variant.name == "diffs" && storeIndex%3 == 0 {
 					from := w.getRoot(1)
 					w.sumPages(DiffRequest{From: &from, To: w.getRoot(0)})
 					w.sumPages(DiffRequest{From: &from, To: w.getRoot(0), OldValues: true})

@@ -135,8 +135,9 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 	area := s.staging
 	p.lookups, p.missing = p.lookups[:0], p.missing[:0]
 	for index := range writes {
-		write, found := &writes[index], false
-		if write.keyIndex, found = area.keys.findIndex(write.Key); !found {
+		write := &writes[index]
+		keyIndex, found := area.keys.findIndex(write.Key)
+		if write.keyIndex = keyIndex; !found {
 			p.lookups, p.missing = append(p.lookups, tree.Lookup{Key: write.Key}), append(p.missing, write)
 		}
 	}
@@ -147,8 +148,9 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 		return classifyTreeError(err)
 	}
 	for index, write := range p.missing {
-		lookup, isNew := &p.lookups[index], false
-		if write.keyIndex, isNew = area.keys.insert(write.Key); isNew {
+		keyIndex, isNew := area.keys.insert(write.Key)
+		if write.keyIndex = keyIndex; isNew {
+			lookup := &p.lookups[index]
 			area.writes = append(area.writes, pendingWrite{before: lookup.Value, after: lookup.Value, path: lookup.Path, isAbsent: !lookup.Found})
 		}
 	}
