@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -12,10 +13,13 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 	"github.com/fourwinds-freight/rootdiff/internal/bench/rootdiffdriver"
+	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
 )
 
 // benchGarbageCollectionPercent keeps the load generator's collector off the cores that the nodes need.
 const benchGarbageCollectionPercent = 400
+
+const benchHeapBytes = 16 << 30
 
 func init() { addCommand(newBenchCommand) }
 
@@ -50,6 +54,11 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 			} else if options.WorkerCount > 1 {
 				return newUsageError("--worker-count %d needs --endpoints", options.WorkerCount)
 			}
+			if os.Getenv("GOMAXPROCS") == "" && !command.Flags().Changed("endpoints") {
+				// The load shares the machine with the nodes.
+				runtime.GOMAXPROCS(max(2, runtime.NumCPU()*3/8))
+			}
+			hugepage.AdviseHeap(benchHeapBytes)
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(benchGarbageCollectionPercent)
 			}

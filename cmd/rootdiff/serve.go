@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
 	"github.com/fourwinds-freight/rootdiff/internal/server"
 )
 
@@ -15,7 +16,7 @@ const (
 	// workingMemoryBytes is the default memory limit beyond the cache.
 	workingMemoryBytes = 2560 << 20
 	// garbageCollectionPercent trades memory, up to the limit, for fewer collections.
-	garbageCollectionPercent = 200
+	garbageCollectionPercent = 125
 )
 
 // byteSize is a flag value such as 512MiB.
@@ -64,10 +65,11 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 				return newUsageError("--cache-size is %s, expected above 0 and below --memory-limit (%s)", &cacheSize, &memoryLimit)
 			}
 			debug.SetMemoryLimit(int64(memoryLimit))
+			hugepage.AdviseHeap(int64(memoryLimit))
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(garbageCollectionPercent)
 			}
-			config.CacheBytes, config.TLS = int64(cacheSize), global.tlsFiles
+			config.CacheBytes, config.MemoryLimitBytes, config.TLS = int64(cacheSize), int64(memoryLimit), global.tlsFiles
 			return server.Run(command.Context(), config)
 		},
 	}

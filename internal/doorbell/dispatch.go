@@ -8,17 +8,16 @@ import (
 const (
 	// messageInterval is the inverse of a relay's message budget: 4,000 frames per second, which cost
 	// about a sixth of a core. The budget is exceeded where it would make a tick longer than
-	// maxTickInterval. See journal/doorbell-fan-out.md.
+	// the governor's maximum. See journal/doorbell-fan-out.md.
 	messageInterval = 250 * time.Microsecond
-	maxTickInterval = 100 * time.Millisecond
 	// minTickCost and checkCost pace ticks that send few frames.
 	minTickCost = 2 * time.Millisecond
 	checkCost   = 5 * time.Microsecond
 	// dispatchBurst is the pacing credit that an idle relay accumulates.
 	dispatchBurst = 20 * time.Millisecond
 	// cohortSize bounds how many subscribers are woken together. Each cohort gets the roots that are
-	// current at its turn in the tick. Cohorts of 64 cost more CPU and did not lower write latency.
-	cohortSize = 1024
+	// current at its turn in the tick. Larger cohorts save CPU, but their bursts delay writes.
+	cohortSize = 128
 	// heartbeatInterval is the longest gap between two frames of a subscriber.
 	heartbeatInterval = 240 * time.Millisecond
 	// pollInterval is the tick of a relay on which no root advances.
@@ -32,7 +31,7 @@ type cohort struct {
 
 // getTickInterval returns the tick when every subscriber gets a frame. The caller holds r.mutex.
 func (r *Relay) getTickInterval() time.Duration {
-	return min(time.Duration(r.stats.SubscriberCount)*messageInterval, maxTickInterval)
+	return min(time.Duration(r.stats.SubscriberCount)*messageInterval, r.config.Governor.GetMaxTickInterval(time.Now()))
 }
 
 // schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.

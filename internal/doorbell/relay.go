@@ -12,6 +12,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
@@ -35,8 +36,10 @@ type Config struct {
 	// GetReplicaStatus returns false unless the node has a serving replica of shard. It must not block.
 	GetReplicaStatus func(shard uint32) (status ReplicaStatus, hosted bool)
 	// Pool must not be shared, because the relay closes the connection of every feed that ends.
-	Pool   *rpc.Pool
-	Logger *slog.Logger
+	Pool *rpc.Pool
+	// Governor may be nil.
+	Governor *pacing.Governor
+	Logger   *slog.Logger
 }
 
 // Stats is a snapshot of a Relay's gauges and counters.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -202,7 +203,10 @@ func (c *Cluster) startNode(index int) error {
 	defer c.mutex.Unlock()
 	node := c.members[index]
 	node.Argv = c.buildArgv(index)
-	started, err := startProcess(node.Argv, c.config.Environment, node.LogPath, func(cause error) { c.recordExit(index, cause) })
+	// The nodes share the machine, and each would otherwise size its runtime for all of the cores.
+	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
+	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount)}, c.config.Environment...)
+	started, err := startProcess(node.Argv, environment, node.LogPath, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
 		return fmt.Errorf("starting the node at %s: %w", node.GRPCAddress, err)
 	}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
 	"github.com/fourwinds-freight/rootdiff/internal/transport"
 )
@@ -34,7 +35,9 @@ type Config struct {
 	// Transport must not be started; NewHost starts it.
 	Transport transport.Transport
 	Machines  MachineFactory
-	Logger    *slog.Logger
+	// Governor bounds the batch window. It may be nil.
+	Governor *pacing.Governor
+	Logger   *slog.Logger
 	// OnFatal is called at most once, on its own goroutine, when the node can no
 	// longer acknowledge writes. Every replica has then stopped or is stopping.
 	OnFatal func(error)

@@ -19,10 +19,9 @@ const (
 	proposalRoundCost = time.Millisecond
 	// proposalBurst is the debt that causes no delay. Go timers are not finer.
 	proposalBurst = time.Millisecond
-	// Longer delays end on a grid of one of these intervals, so that workers and
+	// Longer delays end on a grid of this or the governor's interval, so that workers and
 	// nodes share fsyncs and packets.
 	shortBatchWindow = 5 * time.Millisecond
-	longBatchWindow  = 10 * time.Millisecond
 
 	// A leader takes no proposal while this much of its group is unapplied.
 	maxUnappliedBytes     = 4 << 20
@@ -122,14 +121,14 @@ func (w *worker) collectProposals() {
 
 func (w *worker) delayNextProposals(proposalCount int) {
 	cost := proposalRoundCost + time.Duration(proposalCount*len(w.host.workers))*time.Second/proposalsPerSecond
-	window := longBatchWindow
+	window := w.host.config.Governor.GetBatchWindow(w.host.convertTimestamp(w.now))
 	switch {
 	case cost < shortBatchWindow*7/10:
 		w.debtUntil = max(w.debtUntil, w.now) + timestamp(cost)
 		w.nextProposalAt = w.debtUntil - timestamp(proposalBurst)
 		w.batchWindow.Store(int64(max(0, w.nextProposalAt-w.now)))
 		return
-	case cost < longBatchWindow*7/10:
+	case cost < 2*shortBatchWindow*7/10:
 		window = shortBatchWindow
 	}
 	w.nextProposalAt = getNextMultiple(w.now, window)

@@ -27,7 +27,7 @@ func TestBatchWindowFollowsLoad(t *testing.T) {
 	}
 
 	require.InDelta(t, 100*20, countProposals(100, time.Millisecond), 200, "every group proposes once per window")
-	require.Equal(t, longBatchWindow, s.getStats(1).BatchWindow)
+	require.Equal(t, 10*time.Millisecond, s.getStats(1).BatchWindow)
 	s.runFor(time.Second)
 	require.Zero(t, s.getStats(1).BatchWindow)
 

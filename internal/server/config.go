@@ -23,7 +23,7 @@ type Config struct {
 	SourceAddress                    net.IP
 	Zone                             string
 	JoinAddresses                    []string
-	CacheBytes                       int64
+	CacheBytes, MemoryLimitBytes     int64
 	TLS                              certificate.Files
 	AllowInsecure                    bool
 	AllowedOrigins                   []string
@@ -89,4 +89,10 @@ func (c *Config) getAdvertisedHTTPAddress() string {
 		host, _, _ = net.SplitHostPort(c.AdvertiseAddress)
 	}
 	return net.JoinHostPort(host, port)
+}
+
+// getHistoryBytes returns the memory budget of the history stores: the cache less the quarter for
+// diff pages, and the part of the rest that leaves the garbage collector its headroom.
+func (c *Config) getHistoryBytes() int64 {
+	return c.CacheBytes*3/4 + (c.MemoryLimitBytes-c.CacheBytes)*2/5
 }

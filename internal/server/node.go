@@ -22,6 +22,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/doorbell"
 	"github.com/fourwinds-freight/rootdiff/internal/history"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
@@ -48,6 +49,7 @@ type node struct {
 	agent        *placement.Agent
 	listeners    *listeners
 	metrics      *metrics
+	governor     pacing.Governor
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
 	// closers run in reverse order.
@@ -199,11 +201,11 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 }
 
 func (n *node) startDataPath() (err error) {
-	n.history = history.NewEnvironment(history.Config{FS: vfs.Default, CacheBytes: n.config.CacheBytes - n.config.CacheBytes/4, Logger: n.logger})
+	n.history = history.NewEnvironment(history.Config{FS: vfs.Default, MemoryBytes: n.config.getHistoryBytes(), Logger: n.logger})
 	n.addCloser(n.history)
 	slots := doorbell.NewSlots(wire.MaxShardCount)
 	n.shards, err = shard.NewManager(shard.Config{
-		FS: vfs.Default, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots,
+		FS: vfs.Default, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
 		GetRetention:  func() time.Duration { return time.Duration(n.agent.GetTopology().GetRetentionMs()) * time.Millisecond },
 		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,
 	})
@@ -219,7 +221,7 @@ func (n *node) startDataPath() (err error) {
 	n.addCleanup(n.transport.Close)
 	n.host, err = multiraft.NewHost(multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
-		Logger: n.logger, OnFatal: n.fail,
+		Governor: &n.governor, Logger: n.logger, OnFatal: n.fail,
 	})
 	if err != nil {
 		return err
@@ -230,7 +232,7 @@ func (n *node) startDataPath() (err error) {
 	n.addCleanup(feedPool.Close)
 	n.relay = doorbell.NewRelay(doorbell.Config{
 		NodeID: n.identity.NodeID, Slots: slots, GetTopology: n.agent.GetTopology, GetReplicaStatus: n.getReplicaStatus,
-		Pool: feedPool, Logger: n.logger,
+		Pool: feedPool, Governor: &n.governor, Logger: n.logger,
 	})
 	n.addCleanup(n.relay.Close)
 	n.catchup = catchup.NewService(catchup.Config{

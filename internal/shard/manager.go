@@ -11,6 +11,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/history"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -27,6 +28,7 @@ type Config struct {
 	Directory string
 	History   *history.Environment
 	Publisher Publisher
+	Governor  *pacing.Governor
 	// GetRetention returns the cluster's retention period, or 0 while it is unknown.
 	GetRetention func() time.Duration
 	// ObserveCommit receives the latency and transaction count of each entry that this node proposed.
@@ -117,13 +119,14 @@ func (m *Manager) GetCommitLatency() time.Duration {
 	return time.Duration(m.commitLatency.Load())
 }
 
-func (m *Manager) recordCommit(writes []Write, latency time.Duration) {
+func (m *Manager) recordCommit(writes []Write, now time.Time, latency time.Duration) {
 	transactionCount := 0
 	for index := range writes {
 		transactionCount += writes[index].TransactionCount
 	}
 	average := m.commitLatency.Load()
 	m.commitLatency.Store(average + (int64(latency)-average)/64)
-	m.lastCommitUnixMs.Store(time.Now().UnixMilli())
+	m.lastCommitUnixMs.Store(now.UnixMilli())
+	m.config.Governor.ObserveCommit(now, latency)
 	m.config.ObserveCommit(latency, transactionCount)
 }

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	publishInterval = 25 * time.Millisecond
 	// maxEntryBytes is exceeded only by an entry with a single command.
 	maxEntryBytes = 1 << 20
 	// The pending bytes of a shard and of a node are those of writes that are queued or proposed.
@@ -127,6 +126,7 @@ func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *pro
 	if !p.isLeader {
 		return nil, header, 0
 	}
+	publishInterval := p.replica.manager.config.Governor.GetPublishInterval(now)
 	header.publish = now.Sub(p.publishedAt) >= publishInterval
 	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.clockTime) >= min(retention/50, 10*time.Minute)
 	if len(p.queue) > 0 || header.publish && (p.hasUnpublishedWrites || isTickDue) {
@@ -193,7 +193,7 @@ func (p *proposer) claimProposal(committed *proposal) bool {
 	if latency > maxCountedCommitDelay {
 		p.clockTime = now
 	}
-	p.replica.manager.recordCommit(committed.writes, latency)
+	p.replica.manager.recordCommit(committed.writes, now, latency)
 	return true
 }
 

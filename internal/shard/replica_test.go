@@ -13,6 +13,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/history"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -42,7 +43,7 @@ func newFixture(t *testing.T) *fixture {
 	environment := history.NewEnvironment(history.Config{FS: filesystem})
 	var err error
 	f.manager, err = NewManager(Config{
-		FS: filesystem, Directory: "/shards", History: environment, Publisher: f,
+		FS: filesystem, Directory: "/shards", History: environment, Publisher: f, Governor: &pacing.Governor{},
 		GetRetention: func() time.Duration { return testRetention }, ObserveCommit: func(time.Duration, int) {}, OnFatal: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
@@ -96,7 +97,7 @@ func (f *fixture) propose(command Command) *completion {
 
 func (f *fixture) execute(command Command) completion {
 	outcome := f.propose(command)
-	f.commitAfter(publishInterval)
+	f.commitAfter(pacing.MinPublishInterval)
 	return *outcome
 }
 

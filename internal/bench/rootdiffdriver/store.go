@@ -67,10 +67,6 @@ func (s *store) startLocalCluster(ctx context.Context, config localcluster.Confi
 	for zone := range spec.ZoneCount {
 		config.Zones = append(config.Zones, fmt.Sprintf("zone%d", zone))
 	}
-	if spec.ZoneCount > 0 {
-		// Many nodes share the machine, and each would otherwise size its runtime for all of the cores.
-		config.Environment = append([]string{"GOMAXPROCS=2"}, config.Environment...)
-	}
 	if spec.MaxRSSBytes > 0 {
 		// The soft limit leaves room for the executable and for the garbage collector's overshoot.
 		softLimitBytes := spec.MaxRSSBytes * 13 / 16

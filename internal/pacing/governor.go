@@ -1,0 +1,69 @@
+// Package pacing lengthens a node's batching intervals as its commit latency rises.
+//
+// Log entries, published roots and doorbell frames each have a fixed cost that is far above that of
+// one more write in them. Commit latency rises when the node runs short of CPU or disk, and longer
+// intervals then free both. See journal/load-pacing.md.
+package pacing
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MinPublishInterval is the publish interval of a node that keeps up.
+	MinPublishInterval = 25 * time.Millisecond
+	samplePeriod       = 250 * time.Millisecond
+	// maxSample keeps the commits that waited out a failover from dominating the mean.
+	maxSample = 100 * time.Millisecond
+)
+
+// Governor derives intervals from recent commit latencies. The zero value and nil report an idle
+// node. It is safe for concurrent use.
+type Governor struct {
+	latency, sampledAtUnixMs atomic.Int64
+
+	mutex sync.Mutex
+	sum   time.Duration
+	count int
+}
+
+// ObserveCommit records the time from proposing an entry to applying it.
+func (g *Governor) ObserveCommit(now time.Time, latency time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sum, g.count = g.sum+min(latency, maxSample), g.count+1
+	if g.getSampleAge(now) >= samplePeriod {
+		g.latency.Store(int64(g.getLatency(now)+g.sum/time.Duration(g.count)) / 2)
+		g.sampledAtUnixMs.Store(now.UnixMilli())
+		g.sum, g.count = 0, 0
+	}
+}
+
+func (g *Governor) getSampleAge(now time.Time) time.Duration {
+	return (time.Duration(now.UnixMilli()-g.sampledAtUnixMs.Load()) * time.Millisecond).Abs()
+}
+
+func (g *Governor) getLatency(now time.Time) time.Duration {
+	if g == nil || g.getSampleAge(now) > 8*samplePeriod {
+		return 0
+	}
+	return time.Duration(g.latency.Load())
+}
+
+// GetBatchWindow returns the longest time for which a busy node collects writes into one entry. It
+// is a multiple of 10 ms, so that the rounds of different nodes coincide.
+func (g *Governor) GetBatchWindow(now time.Time) time.Duration {
+	return min(max(g.getLatency(now).Round(10*time.Millisecond), 10*time.Millisecond), 40*time.Millisecond)
+}
+
+// GetPublishInterval returns the least time between two roots of a shard.
+func (g *Governor) GetPublishInterval(now time.Time) time.Duration {
+	return min(max(4*g.getLatency(now), MinPublishInterval), 100*time.Millisecond)
+}
+
+// GetMaxTickInterval returns the longest time between two doorbell frames of a subscriber.
+func (g *Governor) GetMaxTickInterval(now time.Time) time.Duration {
+	return min(max(11*g.getLatency(now), 100*time.Millisecond), 230*time.Millisecond)
+}
