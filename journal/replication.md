@@ -96,6 +96,7 @@ Sleeping through every second tick, and quiescing idle groups, are untried.
 | `TestFailoverGap` | 1.21 s after a kill | The dead leader's last append arrived after the refusal and renewed its lease. The refusal is now remembered for 500 ms |
 | The same trace | A split vote despite PreVote | Two equal logs granted each other's pre-vote. The higher replica ID now concedes |
 | Simulation | No commit, for good, after two followers crashed during a restore | Both were damaged and behind the leader's log, so neither could acknowledge its own removal. They now get a snapshot without state |
+| The fault checker | Latest roots took up to 2.29 s after a restart of all nodes | Restarted replicas waited a whole election timeout for a leader that did not exist. They now pre-vote after one tick |
 | Node logs | Joining nodes created and deleted a replica twice | Adding one fresh replica invalidates all others. The leader now asks one node at a time |
 | Reading Raft's source | With asynchronous writes, a candidate can win before its own term is durable | Vote replies wait for that write |
 | Reading Raft's source | A sole voter answers ReadIndex before its first entry is committed | Such reads wait |

@@ -83,7 +83,8 @@ func (r *replica) startElectionTimer() {
 	case isBootstrapping:
 		r.setElectionTimer(bootstrapTimeoutTicks)
 	default:
-		r.setElectionTimer(electionTimeoutTicks)
+		// There may be no leader to wait for, and a pre-vote does not disturb one.
+		r.setElectionTimer(1)
 	}
 }
 

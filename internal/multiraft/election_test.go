@@ -61,6 +61,26 @@ func TestLeaderIsElectedSoonAfterLongPartition(t *testing.T) {
 	require.Less(t, s.write(0, 1), 600*time.Millisecond)
 }
 
+func TestRestartElectsWithoutWaitingOrDisturbingLeader(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	term := s.getStatus(1).Term
+	s.kill(2)
+	s.start(2)
+	s.verifyConvergence()
+	require.Equal(t, term, s.getStatus(1).Term)
+
+	for _, stop := range []func(NodeID){s.kill, s.cutPower} {
+		for _, node := range s.nodes {
+			stop(node.id)
+		}
+		for _, node := range s.nodes {
+			s.start(node.id)
+		}
+		require.Less(t, s.write(0, 1), 400*time.Millisecond)
+		s.verifyConvergence()
+	}
+}
+
 func TestSlowDisksCauseNoElection(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	term := s.getStatus(1).Term
