@@ -138,7 +138,7 @@ func (r *run) readDiff(ctx context.Context, random *rand.Rand, diff *Diff, optio
 			return nil
 		})
 		cancel()
-		if errors.Is(err, errInjected) {
+		if errors.Is(err, errInjected) || ctx.Err() != nil {
 			continue
 		}
 		if err == nil {
@@ -155,7 +155,7 @@ func (r *run) readDiff(ctx context.Context, random *rand.Rand, diff *Diff, optio
 			break
 		}
 	}
-	diff.Return = r.getTime()
+	diff.Return, diff.IsFailed = r.getTime(), !diff.IsDone && !diff.IsRefused && ctx.Err() == nil
 	r.record(func(h *History) {
 		h.Diffs = append(h.Diffs, diff)
 		if diff.To == nil && len(diff.Targets) > 0 {

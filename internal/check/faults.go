@@ -158,10 +158,11 @@ func (f *injection) cutPower(indexes []int) error {
 		path := f.Nodes()[index].DataDirectory + ".power-lost"
 		if err := retryUntilSuccess(f.ctx, recoveryTimeout, func(context.Context) error {
 			summary, err := os.ReadFile(path)
-			if err == nil {
-				f.addDetail("node%d lost %s", index+1, summary)
+			if err != nil {
+				return err
 			}
-			return errors.Join(err, os.Remove(path))
+			f.addDetail("node%d lost %s", index+1, summary)
+			return os.Remove(path)
 		}); err != nil {
 			return err
 		}

@@ -154,8 +154,10 @@ type Diff struct {
 	Changes           []Change
 	ResumeCount       int
 	IsDone, IsRefused bool
-	Error             string `json:",omitzero"`
-	Call, Return      time.Duration
+	// IsFailed marks a diff whose every attempt ended with another error than a refusal.
+	IsFailed     bool   `json:",omitzero"`
+	Error        string `json:",omitzero"`
+	Call, Return time.Duration
 }
 
 // Batch is a batch that a follower stored, atomically with its cursor.
@@ -223,7 +225,7 @@ type History struct {
 	// IsExternal means that the run did not control the cluster.
 	IsExternal bool
 
-	// Initial and Final are indexed by shard. Final is empty if the run was aborted.
+	// Initial and Final are indexed by shard. Final is empty if it could not be read.
 	Initial, Final []Snapshot
 	Writes         []*Write
 	Reads          []Read

@@ -122,8 +122,8 @@ func (s *shardModel) findRoot(position Position) (index int, found bool) {
 	return slices.BinarySearchFunc(s.roots, position, func(root *observedRoot, position Position) int { return root.Position.compare(position) })
 }
 
-// loadReceipts takes the receipts from the final contents. An aborted run has none, and takes them from
-// its followers, which leaves the writes of the last unresolvedDuration open.
+// loadReceipts takes the receipts from the final contents. Without those it takes them from
+// the followers, which leaves the writes of the last unresolvedDuration open.
 func (s *shardModel) loadReceipts() {
 	if len(s.history.Final) > 0 {
 		s.receipts, s.resolvedUntil = s.history.Final[s.shard].Contents, math.MaxInt64

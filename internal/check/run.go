@@ -231,6 +231,12 @@ func (r *run) recordHistory(parent context.Context) error {
 	}
 	if err := r.runPhases(ctx); err != nil {
 		r.recordFailure("the run was aborted: %v", err)
+		// The final contents, if they can be read, tell whether writes were lost as well.
+		r.isEnding.Store(true)
+		r.isPaused.Store(true)
+		if sleep(ctx, readTimeout) && r.recordFinalContents(ctx, readTimeout) == nil {
+			r.awaitFollowers(ctx)
+		}
 	}
 	stopActors()
 	r.record(func(h *History) { h.Duration = r.getTime() })
@@ -319,9 +325,17 @@ func (r *run) runPhases(ctx context.Context) error {
 	if err := r.awaitConvergence(ctx, "the end", r.getTime()); err != nil {
 		return err
 	}
+	if err := r.recordFinalContents(ctx, recoveryTimeout); err != nil {
+		return err
+	}
+	r.awaitFollowers(ctx)
+	return nil
+}
+
+func (r *run) recordFinalContents(ctx context.Context, timeout time.Duration) error {
 	final := make([]Snapshot, len(r.shards))
 	for _, shard := range r.shards {
-		if err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) (err error) {
+		if err := retryUntilSuccess(ctx, timeout, func(ctx context.Context) (err error) {
 			final[shard], err = r.readSnapshot(ctx, shard, 100*maxInitialKeyCount)
 			return err
 		}); err != nil {
@@ -329,7 +343,6 @@ func (r *run) runPhases(ctx context.Context) error {
 		}
 	}
 	r.record(func(h *History) { h.Final = final })
-	r.awaitFollowers(ctx)
 	return nil
 }
 

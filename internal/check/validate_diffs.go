@@ -36,6 +36,9 @@ func (d *Diff) String() string {
 func validateDiffs(m *model, verdict *Verdict) {
 	changeCount, resumedCount := 0, 0
 	for _, diff := range m.Diffs {
+		if diff.IsFailed && m.measureFaultFreeTime(diff.Call, diff.Return) == diff.Return-diff.Call {
+			verdict.addViolation("%s failed without a fault: %s", diff, diff.Error)
+		}
 		if diff.IsFromInvalid || len(diff.Targets) == 0 {
 			continue
 		}

@@ -174,14 +174,15 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"outside the prefix": func(s *sample) {
 			s.Diffs[0].Changes = append(s.Diffs[0].Changes, Change{Kind: "add", Key: "x", Value: hashText("x1")})
 		},
-		"unchanged key":      func(s *sample) { s.Diffs[0].From = &s.roots[2] },
-		"wrong old value":    func(s *sample) { s.Diffs[0].Changes[0].OldValue = hashText("b1") },
-		"wrong kind":         func(s *sample) { s.Diffs[0].Changes[0].Kind = "add" },
-		"out of order":       func(s *sample) { slices.Reverse(s.Diffs[0].Changes) },
-		"target changed":     func(s *sample) { s.Diffs[0].Targets = s.roots[3:5] },
-		"other target":       func(s *sample) { s.Diffs[0].To = &s.roots[4] },
-		"backwards":          func(s *sample) { s.Diffs[0].From = &s.roots[4] },
-		"wrong partial diff": func(s *sample) { s.Diffs[0].IsDone, s.Diffs[0].Changes = false, s.Diffs[0].Changes[1:] },
+		"unchanged key":         func(s *sample) { s.Diffs[0].From = &s.roots[2] },
+		"wrong old value":       func(s *sample) { s.Diffs[0].Changes[0].OldValue = hashText("b1") },
+		"wrong kind":            func(s *sample) { s.Diffs[0].Changes[0].Kind = "add" },
+		"error without a fault": func(s *sample) { s.Diffs[1].IsRefused, s.Diffs[1].IsFailed = false, true },
+		"out of order":          func(s *sample) { slices.Reverse(s.Diffs[0].Changes) },
+		"target changed":        func(s *sample) { s.Diffs[0].Targets = s.roots[3:5] },
+		"other target":          func(s *sample) { s.Diffs[0].To = &s.roots[4] },
+		"backwards":             func(s *sample) { s.Diffs[0].From = &s.roots[4] },
+		"wrong partial diff":    func(s *sample) { s.Diffs[0].IsDone, s.Diffs[0].Changes = false, s.Diffs[0].Changes[1:] },
 	},
 	"roots_retained": {
 		"early refusal":    func(s *sample) { s.Diffs[1].Call, s.Diffs[1].Return = 8*time.Second, 8*time.Second },

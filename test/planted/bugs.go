@@ -27,14 +27,17 @@ var Bugs = map[string]Bug{
 	},
 	"dropped_delete": {
 		Patches: []Patch{
-			{"internal/history/diff.go", "\t\tencoded = wire.AppendChange(encoded, packed)\n",
-				"\t\tif packed.Kind != wire.ChangeDelete || index != 40 {\n\t\t\tencoded = wire.AppendChange(encoded, packed)\n\t\t}\n"},
+			{"internal/history/diff.go", "\tif isEqual {\n", "\tif isEqual || len(b.changes) == 40 && !next.after.isPresent() {\n"},
 		},
 		Faults: []string{"kill"}, Promises: []string{"diffs_exact", "follow_exactly_once"},
 	},
 	"early_expiry": {
 		Patches: []Patch{{"internal/shard/proposer.go", "header.clockMs - retainedMs\n", "header.clockMs - retainedMs*2/3\n"}},
 		Faults:  []string{"kill"}, Promises: []string{"roots_retained"},
+	},
+	"malformed_page": {
+		Patches: []Patch{{"internal/catchup/task.go", "uint32(page.ChangeCount)", "uint32(min(page.ChangeCount, 100))"}},
+		Faults:  []string{"kill"}, Promises: []string{"diffs_exact"},
 	},
 	"no_expiry": {
 		Patches: []Patch{{"internal/shard/proposer.go", "header.clockMs - retainedMs\n", "0\n"}},

@@ -31,7 +31,7 @@ var hookPatches = []Patch{
 var SmallLimits = []Patch{
 	{"internal/history/policy.go", "// budget is a node-wide", `func init() {
 	p := &defaultPolicy
-	p.maxMemtableRoots, p.maxIntervalSegments, p.checkpointRatio, p.maxMergedIndexes = 24, 4, 1000, 2
+	p.maxMemtableRoots, p.maxIntervalSegments, p.checkpointRatio = 24, 4, 1000
 	p.durableMemtableLifetime, p.compactedFileBytes, p.compactionWindowBytes = 100*time.Millisecond, 1<<20, 8<<20
 }
 
