@@ -284,3 +284,20 @@ func TestScenarioCallbackWriteBack(t *testing.T) {
 	require.ErrorIs(t, err, ErrWriteLoop)
 	assert.Equal(t, strings.Repeat("x", wire.MaxDepth), fake.getContents()["key"])
 }
+
+func TestFollowReportsAShardWhoseDiffsFailWhileDoorbellsArrive(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client, consumer := fake.newClient(t, Config{}), newTestConsumer()
+	var staleCount atomic.Int32
+	result, _ := consumer.start(t, client, FollowOptions{OnHeartbeat: func(staleShards []uint32) { staleCount.Store(int32(len(staleShards))) }})
+	consumer.waitUntil(t, result, func() bool { return consumer.caughtUp[0] })
+	fake.runLocked(func() {
+		fake.pageFault = func(*fakeNode, *rootdiffv1.PageRead) *Error { return apierror.New(apierror.Unavailable, "injected") }
+	})
+	putKeys(t, client, "k", 1, "unread")
+	consumer.waitUntil(t, result, func() bool { return staleCount.Load() == 1 })
+	fake.runLocked(func() { fake.pageFault = nil })
+	consumer.waitForContents(t, result, fake.getContents())
+	consumer.waitUntil(t, result, func() bool { return staleCount.Load() == 0 })
+}

@@ -19,6 +19,8 @@ const (
 	// The backoff between a handler error and the reload of the cursors.
 	initialReloadDelay = 100 * time.Millisecond
 	maxReloadDelay     = 5 * time.Second
+	// staleLag is how far behind a shard whose reads fail must be for OnHeartbeat to list it.
+	staleLag = 1500 * time.Millisecond
 )
 
 // follower is the state of Follow on one cluster. It has no dispatcher: each of Concurrency workers takes
@@ -260,6 +262,18 @@ func (f *follower) runNextJob(w *worker) bool {
 	return true
 }
 
+// addUnreadableShards adds the shards whose diffs fail, even if their doorbells arrive, to the sorted staleShards.
+func (f *follower) addUnreadableShards(staleShards []uint32) []uint32 {
+	now := getMonotonicTime()
+	for index, shardID := range f.shardIDs {
+		if shard := &f.shards[index]; shard.readFailureCount > 0 && shard.isBehind && now-shard.behindSince >= staleLag {
+			staleShards = append(staleShards, shardID)
+		}
+	}
+	slices.Sort(staleShards)
+	return slices.Compact(staleShards)
+}
+
 // sendNotifications calls OnError and OnHeartbeat, on one worker at a time, and reports whether it did.
 func (f *follower) sendNotifications(w *worker) bool {
 	if f.isNotifying {
@@ -267,7 +281,9 @@ func (f *follower) sendNotifications(w *worker) bool {
 	}
 	var isHeartbeatDue bool
 	if f.options.OnHeartbeat != nil {
-		w.staleShards, isHeartbeatDue = f.subscription.takeHeartbeat(w.staleShards)
+		if w.staleShards, isHeartbeatDue = f.subscription.takeHeartbeat(w.staleShards); isHeartbeatDue {
+			w.staleShards = f.addUnreadableShards(w.staleShards)
+		}
 	}
 	retriedErrors := f.errors
 	if !isHeartbeatDue && len(retriedErrors) == 0 {

@@ -199,7 +199,8 @@ type FollowOptions struct {
 	Concurrency int
 	// ConsumerName overrides Config.ConsumerName.
 	ConsumerName string
-	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler.
+	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler, and also
+	// lists the shards that are at least 1.5 s behind and whose last read failed.
 	OnHeartbeat func(staleShards []uint32)
 	// OnError receives each handler, LoadCursors or internal server error that Follow is about to
 	// retry. If it is nil, they are logged with log/slog.

@@ -77,8 +77,8 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
         isCaughtUp = Boolean(data.caught_up);
         backoffMs = MIN_BACKOFF_MS;
       }
-      if (staleHeartbeatCount > MAX_STALE_HEARTBEAT_COUNT) throw new Error("the shard has no quorum");
-      onStatus(staleHeartbeatCount > 0 ? "the shard has no quorum" : isCaughtUp ? "" : "catching up");
+      if (staleHeartbeatCount > MAX_STALE_HEARTBEAT_COUNT) throw new Error("the shard is unavailable");
+      onStatus(staleHeartbeatCount > 0 ? "the shard is unavailable" : isCaughtUp ? "" : "catching up");
     }
     throw new Error("the stream ended");
   }

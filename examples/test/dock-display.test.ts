@@ -96,7 +96,7 @@ test("values are text, the token is scoped, and the banner reports a lost quorum
 
   const pausedNodes = cluster.liveNodes.slice(1);
   for (const { pid } of pausedNodes) process.kill(pid, "SIGSTOP");
-  await waitForBanner(page, /no quorum/);
+  await waitForBanner(page, /shard is unavailable/);
   await saveScreenshot(page, "stale");
   for (const { pid } of pausedNodes) process.kill(pid, "SIGCONT");
   await writeParcels(0, 3, "sorted");

@@ -1,0 +1,25 @@
+# Example consumers
+
+The examples were written against a real cluster, through public interfaces, to find where the obvious consumer code is wrong.
+
+## What they found
+
+- **A follower could be behind and look current.** The dock display's banner depends on `stale_shards`, which listed only shards without a quorum
+  confirmation. If doorbells arrived but diff reads failed, `Follow` retried silently. A test with failing reads never saw the shard listed. `Follow` now also
+  lists a shard that is 1.5 s behind and whose last read failed. Listing every shard that is behind was rejected without being built: clients reconnect when a
+  shard stays stale, which would interrupt each long catch-up.
+- **The batch command in the API reference failed on an empty cluster**, because its `check` needs a key that no earlier command wrote. A test now runs the
+  commands in order.
+- **The tree format page was sufficient.** The TypeScript implementation, written without reading the Go package, matched the five root vectors and live roots on its first run.
+
+## Choices
+
+- Billing has two protections. The primary key on the parcel is needed for a resnapshot, but it would hide a broken cursor swap. The test therefore also
+  requires that no insert is skipped before the resnapshot.
+- The dock display holds a diff's batches until its last one, so it never shows half of an atomic write. The cost is memory for one diff.
+
+## A wrong test
+
+The first test of a kill in the middle of a diff timed out while waiting for the banner text "no data". That text is replaced at the next attempt, 0.1 to 0.2 s
+later, and does not appear if the test's proxy resets the connection first. The test now waits for the page to close that stream and for any reconnection banner,
+and its proxy does not reset an open stream. The checks on rows and on the number of delivered changes are unchanged.
