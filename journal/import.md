@@ -1,0 +1,50 @@
+# Import, export and backup
+
+The target for import was 500,000 records/s on five local nodes, with later lines winning and a bad file changing nothing.
+All runs used 3,000,000 records (950 MB of JSON Lines, random keys), 512 shards and 3 replicas, on a 32-core machine that other
+work kept at a load average of 50 to 80. Wall times are therefore noisy; the nodes' CPU time is the steadier figure.
+
+## Parsing
+
+A file is parsed twice, once to check it and once to write it, so parsing counts double.
+
+| Parser, one core (`BenchmarkRead`) | Per record |
+|---|---|
+| `encoding/json` with the check for invalid Unicode | 7.1 µs (one run) |
+| A parser for the usual line, with `encoding/json` for all others | 0.67, 0.90, 1.05 µs |
+| `encoding/csv` | 1.1, 1.4, 1.7, 2.0 µs |
+
+Two passes at 7.1 µs would have been more than half of the 25 µs that a write may cost in total. The short parser accepts only lines that
+it is sure of, and a fuzz test compares it with `encoding/json`. Both formats are split into 256 KiB chunks that are parsed in
+parallel; a CSV chunk ends at a line break with an even number of quotes before it.
+
+## Order of writes
+
+The first version wrote records in file order. It took 7.9 s, but 4.1 s for an export of the same data, which is ordered by shard.
+The first guess was that 32 MB of unacknowledged writes was too few. A larger window helped the wall time a little and left the nodes'
+CPU time as it was. The cause was that random keys reach each of 512 shards a few at a time, and cost is mostly per batch.
+
+| Design | Wall time, s | Nodes' CPU time, s |
+|---|---|---|
+| File order, 32 MB in flight | 13.6, 11.8 | 137, 146 |
+| File order, up to the client's 64 MB buffer (alternating with the row above) | 11.8, 9.5 | 142, 141 |
+| File order, 32 MB (alternating with the rows below) | 12.8, 14.3 | 134, 133 |
+| **Groups of 16 MiB, issued shard by shard** | 7.1, 12.6 | 87, 91 |
+| Groups of 32 MiB | 7.2, 9.3 | 83, 80 |
+
+Grouping saves a third of the cluster's CPU time. Equal keys share a shard and keep their order. The larger group saves 8% more,
+but two of them fill the client's buffer and make the resume point coarser, so 16 MiB stayed. A later series, with less
+competing work, took 5.1, 5.8 and 6.3 s. An idle machine was not available.
+
+## CSV that stays text
+
+The usual defence against formulas, a leading apostrophe, cannot be undone exactly: import cannot tell it from an apostrophe in a
+user's own file. Separate base64 columns leave the text columns without any escape rule. Base64 can itself start with `+` or be all
+digits, so there it does get an apostrophe, which is not in its alphabet. `encoding/csv` turns CRLF inside a field into LF, so control
+characters go to base64 too.
+
+## Restoring twice
+
+A restore must refuse a cluster with other data, yet continue after an interruption. A marker key would change a root, and a local
+state file would tie the restore to one machine. Instead it checks that the cluster's records are a subset of the backup's, by merging
+a scan with the sorted shard files. That needs no state and works for any shard count. It costs one read of what was already restored.
