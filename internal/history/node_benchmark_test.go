@@ -14,16 +14,18 @@ import (
 // BenchmarkBusyNode measures one write on a node whose 300 stores of 10,000 keys take turns: Zipf
 // updates with 8% inserts and 4% deletes, and 100 writes per root. Run it with -cpu 1 to
 // include the flushes. The "diffs" variant reads every third store's changes with and without old values.
+// The "large" variant is a tenth of a node with ten times the keys, whose trees exceed their budget.
 func BenchmarkBusyNode(b *testing.B) {
 	hugepage.AdviseHeap(4 << 30)
-	const storeCount, keyCount, sampleCount = 300, 10_000, 1 << 12
+	const sampleCount = 1 << 12
 	for _, variant := range []struct {
-		name           string
-		writesPerEntry int
-	}{{"entry=10", 10}, {"entry=100", 100}, {"diffs", 20}} {
+		name                       string
+		storeCount, writesPerEntry int
+	}{{"entry=10", 300, 10}, {"entry=100", 300, 100}, {"diffs", 300, 20}, {"large", 30, 20}} {
 		b.Run(variant.name, func(b *testing.B) {
 			writesPerEntry, entriesPerRoot := variant.writesPerEntry, 100/variant.writesPerEntry
-			environment, directory := newTestEnvironment(b, Config{}, defaultPolicy), b.TempDir()
+			storeCount, keyCount := variant.storeCount, 3_000_000/variant.storeCount
+			environment, directory := newTestEnvironment(b, Config{MemoryBytes: defaultMemoryBytes / 300 * int64(storeCount)}, defaultPolicy), b.TempDir()
 			workloads, insertCounts := make([]*workload, storeCount), make([]int, storeCount)
 			for index := range workloads {
 				workloads[index] = newWorkload(b, environment, fmt.Sprint(directory, "/", index), keyCount)
@@ -31,9 +33,9 @@ func BenchmarkBusyNode(b *testing.B) {
 				workloads[index].flush()
 			}
 			var values [sampleCount][]byte
-			var keyIndexes [sampleCount * 64]uint16
+			var keyIndexes [sampleCount * 64]int32
 			for index := range keyIndexes {
-				keyIndexes[index] = uint16(workloads[0].drawKeyIndex())
+				keyIndexes[index] = int32(workloads[0].drawKeyIndex())
 			}
 			for index := range values {
 				values[index] = workloads[0].appendValue(nil)
@@ -71,6 +73,42 @@ func BenchmarkBusyNode(b *testing.B) {
 			}
 			b.ReportMetric(float64(environment.Stats().BytesWritten-before.BytesWritten)/float64(writeCount), "disk-B/op")
 		})
+	}
+}
+
+// BenchmarkRandomLoad inserts 3.9 million keys in random order, with the budget of a node limited to 448 MiB.
+func BenchmarkRandomLoad(b *testing.B) {
+	const keyCount = 3_900_000
+	hugepage.AdviseHeap(1 << 30)
+	writes := make([]Write, 2000)
+	for b.Loop() {
+		w := newWorkload(b, newTestEnvironment(b, Config{MemoryBytes: 232 << 20}, defaultPolicy), b.TempDir(), keyCount)
+		for keyIndex := range keyCount {
+			write := &writes[keyIndex%len(writes)]
+			write.Key, write.Value = appendParcelKey(write.Key[:0], keyIndex), w.appendValue(write.Value[:0])
+			if keyIndex%len(writes) == len(writes)-1 {
+				w.stageWrites(writes)
+				w.publish()
+			}
+		}
+		w.flush()
+		b.ReportMetric(float64(w.store.Stats().DiskBytes)/keyCount, "disk-B/key")
+		b.ReportMetric(w.longestFlushCall.Seconds()*1e3, "stall-ms")
+	}
+}
+
+// BenchmarkOpenManyFiles opens a store with one file for every 10 seconds of a day.
+func BenchmarkOpenManyFiles(b *testing.B) {
+	environment, directory := newTestEnvironment(b, Config{}, defaultPolicy), b.TempDir()
+	w := newWorkload(b, environment, directory, 10_000)
+	w.loadKeys()
+	for range 8640 {
+		w.write(writesPerRoot)
+		w.flush()
+	}
+	for b.Loop() {
+		require.NoError(b, w.store.Close())
+		w = newWorkload(b, environment, directory, 0)
 	}
 }
 
