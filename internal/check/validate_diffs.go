@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -36,7 +37,9 @@ func (d *Diff) String() string {
 func validateDiffs(m *model, verdict *Verdict) {
 	changeCount, resumedCount := 0, 0
 	for _, diff := range m.Diffs {
-		if diff.IsFailed && m.measureFaultFreeTime(diff.Call, diff.Return) == diff.Return-diff.Call {
+		// A cursor names its shard, so another shard's cursor is refused as an invalid argument.
+		isRefused := diff.IsFromInvalid && strings.HasPrefix(diff.Error, "invalid_argument")
+		if diff.IsFailed && !isRefused && m.measureFaultFreeTime(diff.Call, diff.Return) == diff.Return-diff.Call {
 			verdict.addViolation("%s failed without a fault: %s", diff, diff.Error)
 		}
 		if diff.IsFromInvalid || len(diff.Targets) == 0 {

@@ -71,6 +71,7 @@ func newSample() *sample {
 			Changes: []Change{{"update", "p/a", a2, a1}, {"delete", "p/b", Hash{}, b1}}, Call: time.Second, Return: time.Second},
 		{From: &s.roots[1], IsRefused: true, Call: 30 * time.Second, Return: 30 * time.Second},
 		{From: &Root{Hash: hashText("invented")}, IsFromInvalid: true, IsRefused: true},
+		{From: &Root{Hash: hashText("foreign")}, IsFromInvalid: true, IsFailed: true, Error: "invalid_argument: cursor belongs to another shard"},
 	}
 	s.Followers = []*Follower{{IsFinal: true, Filter: Filter{Prefixes: []string{"p/"}}, Batches: []Batch{
 		{Cursor: "1", SnapshotBegin: true, Target: s.roots[1], Changes: []Change{{Kind: "add", Key: "p/a", Value: a1}}, At: time.Second},
