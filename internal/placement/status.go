@@ -111,6 +111,7 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 			addProblem("node %d has less than %d%% of its disk free and receives no replicas", node.Id, 100/lowDiskDivisor)
 		}
 	}
+	stalledShardCount := 0
 	for _, record := range state.Shards {
 		status := buildGroupStatus(record, observations[record.Group], reports)
 		for _, id := range listHosts(record) {
@@ -122,6 +123,9 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		}
 		if status.Leader == 0 {
 			response.LeaderlessShardCount++
+			if len(observations[record.Group].stalledReasons) > 0 && slices.ContainsFunc(status.NodeIds, func(id uint32) bool { return reports[id] == nil }) {
+				stalledShardCount++
+			}
 		} else if len(status.Problems) > 0 {
 			response.UnderReplicatedShardCount++
 		}
@@ -131,6 +135,9 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		if allShards || len(status.Problems)+len(status.LeavingNodeIds) > 0 {
 			response.Shards = append(response.Shards, status)
 		}
+	}
+	if stalledShardCount > 0 {
+		addProblem(`%d shards wait for a node that is down: start it or, if another node merely rebooted, see "rootdiff node confirm-disk --help"`, stalledShardCount)
 	}
 	if len(state.Shards) == 0 {
 		addProblem("%s", describeInitWait(state, reports))
