@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 // Free ports are taken from below the ephemeral range, so that no outgoing connection takes the
@@ -22,6 +23,11 @@ func checkPort(port int) error {
 	listener, err := net.Listen("tcp", formatAddress(port))
 	if err != nil {
 		return fmt.Errorf("port %d is not available: %w", port, err)
+	}
+	// A process forked meanwhile holds a copy of the socket until its exec, and Close alone would
+	// leave that copy listening.
+	if socket, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
 	}
 	return listener.Close()
 }
