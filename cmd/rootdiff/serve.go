@@ -5,9 +5,9 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
 	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
 	"github.com/fourwinds-freight/rootdiff/internal/server"
 )
@@ -19,26 +19,14 @@ const (
 	garbageCollectionPercent = 125
 )
 
-// byteSize is a flag value such as 512MiB.
-type byteSize int64
-
-func (s *byteSize) String() string { return humanize.IBytes(uint64(*s)) }
-func (s *byteSize) Type() string   { return "size" }
-
-func (s *byteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	*s = byteSize(size)
-	return err
-}
-
 func init() { addCommand(newServeCommand) }
 
 func newServeCommand(global *globalFlags) *cobra.Command {
 	var config server.Config
 	var logLevel slog.Level
 	var logFormat string
-	var memoryLimit byteSize
-	cacheSize := byteSize(1 << 30)
+	var memoryLimit bytesize.Size
+	cacheSize := bytesize.Size(1 << 30)
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +47,7 @@ type Node struct {
 
 type member struct {
 	Node
-	process        *process // nil before the first run.
+	process        *Process // nil before the first run.
 	earlierCPUTime time.Duration
 	// exitError is set if the latest run ended unexpectedly.
 	exitError error
@@ -155,9 +154,9 @@ func (c *Cluster) addMember() (index int, err error) {
 	}
 	name := fmt.Sprintf("node%d", index+1)
 	node := Node{
-		GRPCAddress:   formatAddress(ports.GRPC),
-		ListenAddress: formatAddress(ports.GRPC),
-		HTTPAddress:   formatAddress(ports.HTTP),
+		GRPCAddress:   FormatAddress(ports.GRPC),
+		ListenAddress: FormatAddress(ports.GRPC),
+		HTTPAddress:   FormatAddress(ports.HTTP),
 		DataDirectory: filepath.Join(c.config.Directory, name),
 		LogPath:       filepath.Join(c.config.Directory, name+".log"),
 	}
@@ -168,7 +167,7 @@ func (c *Cluster) addMember() (index int, err error) {
 		node.MarkerDirectory = filepath.Join(c.markerDirectory, name)
 	}
 	if c.Network != nil {
-		node.GRPCAddress = formatAddress(ports.Proxy)
+		node.GRPCAddress = FormatAddress(ports.Proxy)
 		if err := c.Network.addProxy(index, node.GRPCAddress, node.ListenAddress); err != nil {
 			return 0, err
 		}
@@ -206,12 +205,12 @@ func (c *Cluster) startNode(index int) error {
 	// The nodes share the machine, and each would otherwise size its runtime for all of the cores.
 	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
 	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount)}, c.config.Environment...)
-	started, err := startProcess(node.Argv, environment, node.LogPath, func(cause error) { c.recordExit(index, cause) })
+	started, err := StartProcess(node.Argv, environment, node.LogPath, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
 		return fmt.Errorf("starting the node at %s: %w", node.GRPCAddress, err)
 	}
 	if node.process != nil {
-		usage, _ := node.process.readUsage() // It cannot fail after the exit.
+		usage, _ := node.process.ReadUsage() // It cannot fail after the exit.
 		node.earlierCPUTime += usage.CPUTime
 	}
 	node.process, node.PID, node.exitError = started, started.command.Process.Pid, nil
@@ -286,16 +285,16 @@ func (c *Cluster) Err() error {
 	return errors.Join(c.exitErrors...)
 }
 
-func (c *Cluster) getProcess(index int) *process {
+func (c *Cluster) getProcess(index int) *Process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.members[index].process
 }
 
-func (c *Cluster) listProcesses() []*process {
+func (c *Cluster) listProcesses() []*Process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	processes := make([]*process, len(c.members))
+	processes := make([]*Process, len(c.members))
 	for index, node := range c.members {
 		processes[index] = node.process
 	}
@@ -303,27 +302,19 @@ func (c *Cluster) listProcesses() []*process {
 }
 
 // IsRunning reports whether the node has a process, paused or not.
-func (c *Cluster) IsRunning(index int) bool { return c.getProcess(index).isRunning() }
+func (c *Cluster) IsRunning(index int) bool { return c.getProcess(index).IsRunning() }
 
 // Kill sends SIGKILL to the node, if it runs, and waits for its exit.
-func (c *Cluster) Kill(index int) { c.getProcess(index).kill() }
+func (c *Cluster) Kill(index int) { c.getProcess(index).Kill() }
 
 // Terminate stops the node gracefully and waits for its exit.
 func (c *Cluster) Terminate(index int) error { return c.getProcess(index).terminate() }
 
 // Pause sends SIGSTOP to the node.
-func (c *Cluster) Pause(index int) error {
-	p := c.getProcess(index)
-	p.paused.Store(true)
-	return p.command.Process.Signal(syscall.SIGSTOP)
-}
+func (c *Cluster) Pause(index int) error { return c.getProcess(index).Pause() }
 
 // Resume sends SIGCONT to the node.
-func (c *Cluster) Resume(index int) error {
-	p := c.getProcess(index)
-	p.paused.Store(false)
-	return p.command.Process.Signal(syscall.SIGCONT)
-}
+func (c *Cluster) Resume(index int) error { return c.getProcess(index).Resume() }
 
 // Restart kills the node if it runs, and starts it again. It does not wait for readiness.
 func (c *Cluster) Restart(index int) error {
@@ -350,7 +341,7 @@ func (c *Cluster) Stop() error {
 	for _, p := range c.listProcesses() {
 		stoppers.Go(func() error {
 			if c.config.Temporary {
-				p.kill()
+				p.Kill()
 			}
 			return p.terminate()
 		})

@@ -16,11 +16,12 @@ const (
 	freePortCount = 22000
 )
 
-func formatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+// FormatAddress returns the loopback address with port.
+func FormatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
 // checkPort returns an error if a node could not listen on port.
 func checkPort(port int) error {
-	listener, err := net.Listen("tcp", formatAddress(port))
+	listener, err := net.Listen("tcp", FormatAddress(port))
 	if err != nil {
 		return fmt.Errorf("port %d is not available: %w", port, err)
 	}
@@ -32,12 +33,12 @@ func checkPort(port int) error {
 	return listener.Close()
 }
 
-// reservePort picks a free TCP port. The reservation is the UDP port of the same number, which
+// ReservePort picks a free TCP port. The reservation is the UDP port of the same number, which
 // keeps other local clusters from picking the port until it is closed.
-func reservePort() (port int, reservation io.Closer, err error) {
+func ReservePort() (port int, reservation io.Closer, err error) {
 	for range 1000 {
 		port = firstFreePort + rand.IntN(freePortCount)
-		if reservation, err = net.ListenPacket("udp", formatAddress(port)); err != nil {
+		if reservation, err = net.ListenPacket("udp", FormatAddress(port)); err != nil {
 			continue
 		}
 		if err = checkPort(port); err == nil {
@@ -62,7 +63,7 @@ func (c *Cluster) assignPorts(index int) (ports nodePorts, err error) {
 	}
 	for _, port := range unassigned {
 		var reservation io.Closer
-		if *port, reservation, err = reservePort(); err != nil {
+		if *port, reservation, err = ReservePort(); err != nil {
 			return nodePorts{}, err
 		}
 		c.reservations = append(c.reservations, reservation)

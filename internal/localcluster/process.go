@@ -18,8 +18,8 @@ const (
 	logTailBytes     = 4096
 )
 
-// process is one run of a node.
-type process struct {
+// Process is one run of a node. The benchmark drivers of other stores use it too.
+type Process struct {
 	command *exec.Cmd
 	exited  chan struct{}
 	// exitExpected is set before this package ends the process on request.
@@ -29,15 +29,15 @@ type process struct {
 	killReason atomic.Pointer[error]
 }
 
-// startProcess runs argv with its output appended to logPath. If the exit was not requested,
+// StartProcess runs argv with its output appended to logPath. If the exit was not requested,
 // onUnexpectedExit is called before the process counts as exited.
-func startProcess(argv, environment []string, logPath string, onUnexpectedExit func(error)) (*process, error) {
+func StartProcess(argv, environment []string, logPath string, onUnexpectedExit func(error)) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
-	p := &process{command: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{})}
+	p := &Process{command: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{})}
 	p.command.Env = append(os.Environ(), environment...)
 	p.command.Stdout, p.command.Stderr = logFile, logFile
 	p.command.SysProcAttr = newProcessAttributes()
@@ -65,8 +65,8 @@ func startProcess(argv, environment []string, logPath string, onUnexpectedExit f
 	return p, nil
 }
 
-// isRunning accepts a nil process.
-func (p *process) isRunning() bool {
+// IsRunning accepts a nil process.
+func (p *Process) IsRunning() bool {
 	if p == nil {
 		return false
 	}
@@ -78,18 +78,30 @@ func (p *process) isRunning() bool {
 	}
 }
 
-// kill sends SIGKILL and waits for the exit.
-func (p *process) kill() {
-	if p.isRunning() {
+// Kill sends SIGKILL and waits for the exit.
+func (p *Process) Kill() {
+	if p.IsRunning() {
 		p.exitExpected.Store(true)
 		_ = p.command.Process.Kill() // It fails only if the process has exited.
 		<-p.exited
 	}
 }
 
+// Pause sends SIGSTOP.
+func (p *Process) Pause() error {
+	p.paused.Store(true)
+	return p.command.Process.Signal(syscall.SIGSTOP)
+}
+
+// Resume sends SIGCONT.
+func (p *Process) Resume() error {
+	p.paused.Store(false)
+	return p.command.Process.Signal(syscall.SIGCONT)
+}
+
 // terminate asks for a graceful stop and waits for it. After terminateTimeout it kills the process.
-func (p *process) terminate() error {
-	if !p.isRunning() {
+func (p *Process) terminate() error {
+	if !p.IsRunning() {
 		return nil
 	}
 	p.exitExpected.Store(true)
@@ -99,7 +111,7 @@ func (p *process) terminate() error {
 	case <-p.exited:
 		return nil
 	case <-time.After(terminateTimeout):
-		p.kill()
+		p.Kill()
 		return fmt.Errorf("process %d was killed because it still ran %s after SIGTERM", p.command.Process.Pid, terminateTimeout)
 	}
 }

@@ -110,7 +110,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 // listActiveNodes returns the nodes that run and are not paused. It fails if there is none, or one has crashed.
 func (c *Cluster) listActiveNodes() (active []Node, err error) {
 	for index, node := range c.Nodes() {
-		if p := c.getProcess(index); p.isRunning() && !p.paused.Load() {
+		if p := c.getProcess(index); p.IsRunning() && !p.paused.Load() {
 			active = append(active, node)
 		}
 	}
@@ -236,7 +236,7 @@ func (c *Cluster) loadNodeIDs(ctx context.Context, source Node) error {
 	for _, node := range c.members {
 		if id, found := idsByAddress[node.GRPCAddress]; found {
 			node.ID = id
-		} else if node.ID == 0 && node.process.isRunning() {
+		} else if node.ID == 0 && node.process.IsRunning() {
 			return fmt.Errorf("the node at %s is not in topology version %d", node.GRPCAddress, topology.Version)
 		}
 	}

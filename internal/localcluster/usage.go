@@ -18,8 +18,9 @@ type Usage struct {
 	RSSBytes int64
 }
 
-func (p *process) readUsage() (Usage, error) {
-	if !p.isRunning() {
+// ReadUsage reads the CPU time and resident memory from /proc.
+func (p *Process) ReadUsage() (Usage, error) {
+	if !p.IsRunning() {
 		state := p.command.ProcessState
 		return Usage{CPUTime: state.UserTime() + state.SystemTime()}, nil
 	}
@@ -39,9 +40,21 @@ func (c *Cluster) GetUsage(index int) (Usage, error) {
 	c.mutex.Lock()
 	current, earlierCPUTime := c.members[index].process, c.members[index].earlierCPUTime
 	c.mutex.Unlock()
-	usage, err := current.readUsage()
+	usage, err := current.ReadUsage()
 	usage.CPUTime += earlierCPUTime
 	return usage, err
+}
+
+// EnforceMemoryLimit kills p, as an unexpected exit, if its resident memory exceeds maxRSSBytes now.
+func (p *Process) EnforceMemoryLimit(maxRSSBytes int64) {
+	if !p.IsRunning() {
+		return
+	}
+	if usage, err := p.ReadUsage(); err == nil && usage.RSSBytes > maxRSSBytes {
+		reason := fmt.Errorf("killed at %d MiB of resident memory, limit %d MiB", usage.RSSBytes>>20, maxRSSBytes>>20)
+		p.killReason.Store(&reason)
+		_ = p.command.Process.Kill()
+	}
 }
 
 // enforceMemoryLimit kills nodes that exceed Config.MaxRSSBytes until ctx ends.
@@ -49,14 +62,7 @@ func (c *Cluster) enforceMemoryLimit(ctx context.Context) {
 	for {
 		processes := c.listProcesses()
 		for _, p := range processes {
-			if !p.isRunning() {
-				continue
-			}
-			if usage, err := p.readUsage(); err == nil && usage.RSSBytes > c.config.MaxRSSBytes {
-				reason := fmt.Errorf("killed at %d MiB of resident memory, limit %d MiB", usage.RSSBytes>>20, c.config.MaxRSSBytes>>20)
-				p.killReason.Store(&reason)
-				_ = p.command.Process.Kill()
-			}
+			p.EnforceMemoryLimit(c.config.MaxRSSBytes)
 		}
 		select {
 		case <-ctx.Done():

@@ -2,11 +2,6 @@ package rootdiffdriver
 
 import (
 	"context"
-	"fmt"
-	"io"
-	"net/http"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,14 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
-	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
 const (
 	scrapeTimeout     = 10 * time.Second
 	scrapeConcurrency = 32
-	// maxProfileCount bounds the nodes that are profiled.
-	maxProfileCount = 8
 )
 
 // counterNames maps the nodes' metrics to their names in a result.
@@ -38,28 +30,8 @@ var counterNames = map[string]string{
 	"rootdiff_elections_total":                "elections",
 }
 
-// fetchPath returns the body of a GET request to a node, with the client's credentials.
-func (s *store) fetchPath(ctx context.Context, address, path string) ([]byte, error) {
-	scheme := "http"
-	if s.clientConfig.TLS != nil {
-		scheme = "https"
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+address+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	if token := s.clientConfig.Token; token != "" && (s.clientConfig.TLS != nil || rpc.IsLoopback(address)) {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := (&http.Transport{TLSClientConfig: s.clientConfig.TLS, DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
-	}
-	return io.ReadAll(response.Body)
+func (s *store) getHTTPClient() bench.HTTPClient {
+	return bench.HTTPClient{TLS: s.clientConfig.TLS, Token: s.clientConfig.Token}
 }
 
 // scrapeMetrics calls visit, never concurrently, with each sample of each node that answers.
@@ -71,7 +43,7 @@ func (s *store) scrapeMetrics(ctx context.Context, visit func(name string, value
 	scrapers.SetLimit(scrapeConcurrency)
 	for _, address := range s.httpAddresses {
 		scrapers.Go(func() error {
-			body, err := s.fetchPath(ctx, address, "/metrics")
+			body, err := s.getHTTPClient().FetchPath(ctx, address, "/metrics")
 			mutex.Lock()
 			defer mutex.Unlock()
 			for line := range strings.Lines(string(body)) {
@@ -118,23 +90,6 @@ func (s *store) ReadUsage(ctx context.Context) (usage bench.Usage, err error) {
 	return usage, nil
 }
 
-// CaptureProfiles saves nodeN.pprof and, at its end, nodeN-heap.pprof.
 func (s *store) CaptureProfiles(ctx context.Context, directory string, duration time.Duration) error {
-	var profilers errgroup.Group
-	for index, address := range s.httpAddresses[:min(len(s.httpAddresses), maxProfileCount)] {
-		saveProfile := func(path, suffix string) error {
-			profile, err := s.fetchPath(ctx, address, "/debug/pprof/"+path)
-			if err != nil {
-				return err
-			}
-			return os.WriteFile(filepath.Join(directory, fmt.Sprintf("node%d%s.pprof", index+1, suffix)), profile, 0o640)
-		}
-		profilers.Go(func() error {
-			if err := saveProfile(fmt.Sprintf("profile?seconds=%d", max(int(duration.Seconds()), 1)), ""); err != nil {
-				return err
-			}
-			return saveProfile("heap", "-heap")
-		})
-	}
-	return profilers.Wait()
+	return bench.SaveProfiles(ctx, s.getHTTPClient(), s.httpAddresses, directory, duration)
 }

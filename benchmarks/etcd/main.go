@@ -1,0 +1,89 @@
+// Command etcd runs rootdiff's benchmark workloads against independent etcd clusters, one per shard.
+// Its "member" subcommand is the etcd server, which each member runs as a process of its own.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/server/v3/etcdmain"
+
+	"github.com/fourwinds-freight/rootdiff/internal/bench"
+	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
+)
+
+const memberSubcommand = "member"
+
+// config holds the flags. newCommand documents them.
+type config struct {
+	bench.CommandOptions
+	clusterCount         int
+	batchSize, laneCount int
+	linger               time.Duration
+	maxTotalMemory       bytesize.Size
+	memberArguments      []string
+	catchesUpByRange     bool
+}
+
+func newCommand() *cobra.Command {
+	settings := &config{maxTotalMemory: 80 << 30}
+	var format string
+	command := &cobra.Command{
+		Use:           "etcd WORKLOAD",
+		Short:         "Run a rootdiff benchmark against etcd and check its answers",
+		Long:          "Run a rootdiff benchmark against temporary local etcd clusters.\n\nWorkloads:\n" + bench.DescribeWorkloads(),
+		Args:          cobra.ExactArgs(1),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if format != "text" && format != "json" {
+				return fmt.Errorf("--output is %q, expected text or json", format)
+			}
+			if min(settings.clusterCount, settings.batchSize, settings.laneCount) < 1 {
+				return fmt.Errorf("--clusters, --batch-size and --lanes are %d, %d and %d, expected at least 1", settings.clusterCount, settings.batchSize, settings.laneCount)
+			}
+			bench.ConfigureRuntime(true)
+			result, err := bench.Run(command.Context(), settings.GetRunOptions(arguments[0], command.ErrOrStderr()), settings.startStore)
+			if err != nil {
+				return err
+			}
+			return result.Print(command.OutOrStdout(), format == "json")
+		},
+	}
+	flags := command.Flags()
+	settings.AddFlags(flags)
+	flags.StringVarP(&format, "output", "o", "text", "text or json")
+	flags.IntVar(&settings.clusterCount, "clusters", 20, "number of independent 3-member clusters, at most the workload's shards")
+	flags.IntVar(&settings.batchSize, "batch-size", 128, "most operations in a transaction")
+	flags.IntVar(&settings.laneCount, "lanes", 4, "most concurrent transactions of a writer on one cluster")
+	flags.DurationVar(&settings.linger, "linger", 50*time.Millisecond, "longest wait for a transaction to fill; use 0 to measure write latency")
+	flags.Var(&settings.maxTotalMemory, "max-total-memory", "kill the largest members, and fail, if the resident memory of all exceeds this")
+	flags.StringArrayVar(&settings.memberArguments, "member-flag", nil, "extra flag for the members, such as --member-flag=--backend-batch-interval=100ms")
+	// It avoids replaying history, and is off because it misses deletes. Turn it on for catch-up,
+	// which has none (journal/etcd-comparison.md).
+	flags.BoolVar(&settings.catchesUpByRange, "catch-up-by-range", false, "let a returning consumer read all keys instead of the missed events; this misses deletes")
+	return command
+}
+
+// runMemberIfRequested does not return if this process was started as a member.
+func runMemberIfRequested() {
+	if len(os.Args) > 1 && os.Args[1] == memberSubcommand {
+		etcdmain.Main(os.Args[1:])
+		os.Exit(0)
+	}
+}
+
+func main() {
+	runMemberIfRequested()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := newCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "etcd benchmark:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,262 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/version"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/fourwinds-freight/rootdiff/internal/bench"
+	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+)
+
+const (
+	replicaCount        = 3
+	startTimeout        = 2 * time.Minute
+	memoryCheckInterval = 100 * time.Millisecond
+)
+
+// member is one etcd server.
+type member struct {
+	// node is the index of the simulated machine, whose members fail together.
+	node                                int
+	name, endpoint, peerURL             string
+	dataDirectory, logPath, httpAddress string
+	argv                                []string
+	statusClient                        *clientv3.Client
+
+	// store.mutex guards these.
+	process        *localcluster.Process
+	earlierCPUTime time.Duration
+}
+
+// store implements bench.Store. A shard is a cluster.
+type store struct {
+	config      *config
+	nodeCount   int
+	directory   string
+	environment []string
+	clusters    [][]*member
+	members     []*member
+	closers     []io.Closer
+	stopMonitor context.CancelFunc
+	monitor     sync.WaitGroup
+
+	mutex      sync.Mutex // Never held while waiting for a process.
+	exitErrors []error
+}
+
+// startStore is the bench.Driver.
+func (c *config) startStore(ctx context.Context, spec bench.ClusterSpec) (_ bench.Store, err error) {
+	if spec.NeedsIsolation || spec.ZoneCount > 0 {
+		return nil, errors.New("the etcd driver has no zones and cannot isolate a node: large-cluster is unsupported, and failover needs --faults kill,pause")
+	}
+	s := &store{config: c, nodeCount: spec.NodeCount, stopMonitor: func() {}}
+	if s.directory, err = os.MkdirTemp(c.WorkDirectory, "etcd-clusters-"); err != nil {
+		return nil, err
+	}
+	if err := s.startClusters(ctx, min(c.clusterCount, spec.ShardCount)); err != nil {
+		return nil, errors.Join(err, s.Err(), s.Close())
+	}
+	return s, nil
+}
+
+func (s *store) startClusters(ctx context.Context, clusterCount int) error {
+	coreCount := min(max(4, runtime.NumCPU()/clusterCount), runtime.NumCPU())
+	s.environment = append([]string{
+		fmt.Sprint("GOMAXPROCS=", coreCount), "GOGC=200", fmt.Sprint("GOMEMLIMIT=", int64(s.config.MaxNodeMemory)*3/4),
+	}, s.config.NodeEnvironment...)
+	for cluster := range clusterCount {
+		if err := s.addCluster(cluster); err != nil {
+			return err
+		}
+	}
+	for _, m := range s.members {
+		if err := s.startMember(m); err != nil {
+			return err
+		}
+	}
+	var monitorContext context.Context
+	monitorContext, s.stopMonitor = context.WithCancel(context.Background())
+	s.monitor.Go(func() { s.enforceMemoryLimits(monitorContext) })
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return s.WaitUntilReplicated(ctx)
+}
+
+func (s *store) addCluster(cluster int) error {
+	var members []*member
+	var peers []string
+	for replica := range replicaCount {
+		var addresses [3]string
+		for index := range addresses {
+			port, reservation, err := localcluster.ReservePort()
+			if err != nil {
+				return err
+			}
+			s.closers, addresses[index] = append(s.closers, reservation), localcluster.FormatAddress(port)
+		}
+		name := fmt.Sprintf("cluster%d-member%d", cluster, replica)
+		m := &member{
+			node: (cluster + replica) % s.nodeCount, name: name, endpoint: addresses[0], peerURL: "http://" + addresses[1], httpAddress: addresses[2],
+			dataDirectory: filepath.Join(s.directory, name), logPath: filepath.Join(s.directory, name+".log"),
+		}
+		var err error
+		if m.statusClient, err = newClient([]string{m.endpoint}, nil); err != nil {
+			return err
+		}
+		s.closers = append(s.closers, m.statusClient)
+		members, peers = append(members, m), append(peers, name+"="+m.peerURL)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	for _, m := range members {
+		m.argv = append([]string{
+			executable, memberSubcommand, "--name", m.name, "--data-dir", m.dataDirectory, "--log-level", "error",
+			"--listen-client-urls", "http://" + m.endpoint, "--advertise-client-urls", "http://" + m.endpoint,
+			// A separate HTTP port lets gRPC use its own server, without connection multiplexing.
+			"--listen-client-http-urls", "http://" + m.httpAddress, "--enable-pprof",
+			"--listen-peer-urls", m.peerURL, "--initial-advertise-peer-urls", m.peerURL,
+			"--initial-cluster", strings.Join(peers, ","), "--initial-cluster-token", members[0].peerURL,
+			"--quota-backend-bytes", fmt.Sprint(32 << 30), "--max-request-bytes", fmt.Sprint(2 * maxTransactionBytes),
+			"--max-txn-ops", fmt.Sprint(s.config.batchSize),
+			// The write-ahead log makes writes durable, so the backend can commit rarely.
+			"--backend-batch-interval", "500ms", "--backend-batch-limit", "50000",
+			// Entries are transactions of about 30 KB, and those kept for followers stay in memory.
+			"--snapshot-catchup-entries", "2000", "--max-wals", "2",
+			"--auto-compaction-mode", "periodic", "--auto-compaction-retention", s.config.Retention.String(),
+			"--warning-apply-duration", "1m", "--warning-unary-request-duration", "1m",
+		}, s.config.memberArguments...)
+	}
+	s.clusters, s.members = append(s.clusters, members), append(s.members, members...)
+	return nil
+}
+
+func (s *store) startMember(m *member) error {
+	started, err := localcluster.StartProcess(m.argv, s.environment, m.logPath, func(cause error) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.exitErrors = append(s.exitErrors, fmt.Errorf("%s exited (%w); its log ends with:\n%s", m.name, cause, localcluster.Node{LogPath: m.logPath}.ReadLogTail()))
+	})
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if m.process != nil {
+		usage, _ := m.process.ReadUsage() // It cannot fail after the exit.
+		m.earlierCPUTime += usage.CPUTime
+	}
+	m.process = started
+	return nil
+}
+
+func (s *store) getProcess(m *member) *localcluster.Process {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return m.process
+}
+
+// enforceMemoryLimits applies --max-node-memory to each member and --max-total-memory to all, until ctx ends.
+func (s *store) enforceMemoryLimits(ctx context.Context) {
+	for sleepFor(ctx, memoryCheckInterval) == nil {
+		usage, totalBytes := s.sumUsage()
+		limitBytes := int64(s.config.MaxNodeMemory)
+		if totalBytes > int64(s.config.maxTotalMemory) {
+			limitBytes = min(limitBytes, int64(s.config.maxTotalMemory)/int64(len(s.members)))
+		}
+		if usage.MaxRSSBytes > limitBytes {
+			for _, m := range s.members {
+				s.getProcess(m).EnforceMemoryLimit(limitBytes)
+			}
+		}
+	}
+}
+
+// sumUsage leaves out a member that exits meanwhile.
+func (s *store) sumUsage() (total bench.Usage, totalRSSBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range s.members {
+		usage, _ := m.process.ReadUsage()
+		total.CPUTime += m.earlierCPUTime + usage.CPUTime
+		total.MaxRSSBytes, totalRSSBytes = max(total.MaxRSSBytes, usage.RSSBytes), totalRSSBytes+usage.RSSBytes
+	}
+	return total, totalRSSBytes
+}
+
+func (s *store) GetInfo() bench.StoreInfo {
+	return bench.StoreInfo{Name: "etcd " + version.Version, NodeCount: s.nodeCount, ShardCount: len(s.clusters), ReplicaCount: replicaCount}
+}
+
+func (s *store) ReadUsage(context.Context) (bench.Usage, error) {
+	usage, _ := s.sumUsage()
+	return usage, nil
+}
+
+func (s *store) ReadCounters(ctx context.Context) (map[string]float64, error) {
+	counters := map[string]float64{}
+	for _, m := range s.members {
+		status, err := m.readStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		counters[bench.RetainedBytesCounter] += float64(status.DbSizeInUse)
+		if status.Leader == status.Header.MemberId {
+			counters["proposals"] += float64(status.RaftIndex)
+			counters["elections"] += float64(status.RaftTerm)
+		}
+	}
+	return counters, nil
+}
+
+// CaptureProfiles profiles the members of the first cluster.
+func (s *store) CaptureProfiles(ctx context.Context, directory string, duration time.Duration) error {
+	var addresses []string
+	for _, m := range s.clusters[0] {
+		addresses = append(addresses, m.httpAddress)
+	}
+	return bench.SaveProfiles(ctx, bench.HTTPClient{}, addresses, directory, duration)
+}
+
+func (s *store) GetCluster() bench.Cluster { return s }
+
+func (s *store) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return errors.Join(s.exitErrors...)
+}
+
+func (s *store) Close() error {
+	s.stopMonitor()
+	s.monitor.Wait()
+	var killers sync.WaitGroup
+	for _, m := range s.members {
+		killers.Go(s.getProcess(m).Kill)
+	}
+	killers.Wait()
+	for _, closer := range s.closers {
+		_ = closer.Close()
+	}
+	return os.RemoveAll(s.directory)
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+)
+
+const (
+	maxTransactionBytes = 4 << 20
+	// maxQueuedTransactions bounds a lane. Beyond it a write blocks, which shows as generator lag.
+	maxQueuedTransactions = 256
+	requestTimeout        = time.Minute
+	// attemptTimeout is etcd's own request timeout with the default election timeout.
+	attemptTimeout = 7 * time.Second
+)
+
+var laneSeed = maphash.MakeSeed()
+
+// transaction is a batch of writes. etcd refuses two writes to one key in a transaction, so a put
+// replaces an earlier put of its key, and both are acknowledged.
+type transaction struct {
+	createdAt  time.Time
+	operations []clientv3.Op
+	indexByKey map[string]int
+	byteCount  int
+	callbacks  []func(client.WriteResult, error)
+}
+
+// lane sends the writes to a subset of one cluster's keys, one transaction at a time, which keeps
+// each key's writes in order.
+type lane struct {
+	wake chan struct{}
+	// pendingCount counts the transactions that are queued or in progress.
+	pendingCount atomic.Int32
+	isFlushing   atomic.Bool
+
+	mutex sync.Mutex
+	// queue's last transaction is still being filled.
+	queue []*transaction
+}
+
+func (l *lane) wakeSender() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) PutAsync(ctx context.Context, key, value []byte, done func(client.WriteResult, error), _ ...client.WriteOption) error {
+	return c.addWrite(ctx, key, clientv3.OpPut(string(key), string(value)), done)
+}
+
+func (c *connection) DeleteAsync(ctx context.Context, key []byte, done func(client.WriteResult, error), _ ...client.WriteOption) error {
+	return c.addWrite(ctx, key, clientv3.OpDelete(string(key)), done)
+}
+
+func (c *connection) startSenders() {
+	laneCount := c.store.config.laneCount
+	c.lanes = make([]lane, len(c.store.clusters)*laneCount)
+	for index := range c.lanes {
+		c.lanes[index].wake = make(chan struct{}, 1)
+		c.senders.Go(func() { c.runSender(&c.lanes[index], index/laneCount) })
+	}
+}
+
+func (c *connection) addWrite(ctx context.Context, key []byte, operation clientv3.Op, done func(client.WriteResult, error)) error {
+	c.startLanes.Do(c.startSenders)
+	settings := c.store.config
+	cluster := int(keyspace.LocateKey(key, uint32(len(c.store.clusters))))
+	l := &c.lanes[cluster*settings.laneCount+int(maphash.Bytes(laneSeed, key)%uint64(settings.laneCount))]
+	for l.pendingCount.Load() >= maxQueuedTransactions {
+		if err := sleepFor(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.queue) > 0 && l.queue[len(l.queue)-1].addOperation(operation, done, settings.batchSize) {
+		return nil
+	}
+	next := &transaction{createdAt: time.Now(), operations: make([]clientv3.Op, 0, settings.batchSize), indexByKey: make(map[string]int, settings.batchSize)}
+	next.addOperation(operation, done, settings.batchSize)
+	l.queue = append(l.queue, next)
+	l.pendingCount.Add(1)
+	l.wakeSender()
+	return nil
+}
+
+// addOperation returns false if operation needs a new transaction.
+func (t *transaction) addOperation(operation clientv3.Op, done func(client.WriteResult, error), batchSize int) bool {
+	key := operation.KeyBytes()
+	if t.byteCount >= maxTransactionBytes {
+		return false
+	}
+	if index, found := t.indexByKey[string(key)]; found {
+		if operation.IsDelete() {
+			return false // Replacing an insert would leave the two writes without an event.
+		}
+		t.operations[index] = operation
+	} else if len(t.operations) < batchSize {
+		t.indexByKey[string(key)], t.operations = len(t.operations), append(t.operations, operation)
+	} else {
+		return false
+	}
+	t.byteCount += len(key) + len(operation.ValueBytes())
+	t.callbacks = append(t.callbacks, done)
+	return true
+}
+
+// takeTransaction returns the next transaction if it is full or has lingered, and otherwise the time to wait.
+func (l *lane) takeTransaction(linger time.Duration) (*transaction, time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.queue) == 0 {
+		return nil, time.Hour
+	}
+	next := l.queue[0]
+	if remaining := linger - time.Since(next.createdAt); remaining > 0 && len(l.queue) == 1 && !l.isFlushing.Load() {
+		return nil, remaining
+	}
+	l.queue[0], l.queue = nil, l.queue[1:]
+	return next, 0
+}
+
+func (c *connection) runSender(l *lane, cluster int) {
+	var leader *clientv3.Client
+	for c.ctx.Err() == nil {
+		next, delay := l.takeTransaction(c.store.config.linger)
+		if next == nil {
+			select {
+			case <-l.wake:
+			case <-time.After(delay):
+			case <-c.ctx.Done():
+			}
+			continue
+		}
+		result := client.WriteResult{Shard: uint32(cluster), Changed: true}
+		ctx, cancel := context.WithDeadline(c.ctx, next.createdAt.Add(requestTimeout))
+		err := retry(ctx, func(ctx context.Context) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			defer cancel()
+			if leader == nil {
+				if leader, err = c.connectToLeader(ctx, cluster); err != nil {
+					return err
+				}
+			}
+			response, err := leader.Txn(ctx).Then(next.operations...).Commit()
+			if err != nil {
+				leader = nil
+				return err
+			}
+			result.Position.Generation = uint64(response.Header.Revision)
+			return nil
+		})
+		cancel()
+		for _, done := range next.callbacks {
+			done(result, err)
+		}
+		l.pendingCount.Add(-1)
+	}
+}
+
+// Flush must not run concurrently with a write.
+func (c *connection) Flush(ctx context.Context) error {
+	for index := range c.lanes {
+		c.lanes[index].isFlushing.Store(true)
+		defer c.lanes[index].isFlushing.Store(false)
+		c.lanes[index].wakeSender()
+	}
+	for index := range c.lanes {
+		for c.lanes[index].pendingCount.Load() > 0 {
+			if err := sleepFor(ctx, time.Millisecond); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

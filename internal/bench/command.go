@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
+	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
+)
+
+const (
+	// garbageCollectionPercent keeps the load generator's collector off the cores that the nodes need.
+	garbageCollectionPercent = 400
+	hugePageHeapBytes        = 16 << 30
+)
+
+// CommandOptions holds the flags that the benchmark commands of all stores have. AddFlags documents them.
+type CommandOptions struct {
+	Options
+	IsQuiet         bool
+	WorkDirectory   string
+	Retention       time.Duration
+	MaxNodeMemory   bytesize.Size
+	NodeEnvironment []string
+}
+
+// AddFlags binds the options to flags.
+func (o *CommandOptions) AddFlags(flags *pflag.FlagSet) {
+	o.Options.AddFlags(flags)
+	o.MaxNodeMemory = 8 << 30
+	flags.BoolVarP(&o.IsQuiet, "quiet", "q", false, "print no progress")
+	flags.StringVar(&o.WorkDirectory, "work-dir", "", "parent of the temporary cluster's directory; use a real disk (default: the system's temporary directory)")
+	flags.DurationVar(&o.Retention, "retention", 24*time.Hour, "retention period of the temporary cluster")
+	flags.Var(&o.MaxNodeMemory, "max-node-memory", "kill a node, and fail, if its resident memory exceeds this")
+	flags.StringArrayVar(&o.NodeEnvironment, "node-env", nil, "extra NAME=value in the nodes' environment")
+}
+
+// GetRunOptions returns the options of a run of workload that prints its progress to progress.
+func (o *CommandOptions) GetRunOptions(workload string, progress io.Writer) Options {
+	options := o.Options
+	if options.Workload = workload; !o.IsQuiet {
+		options.Progress = progress
+	}
+	return options
+}
+
+// ConfigureRuntime prepares this process to generate load, unless GOMAXPROCS and GOGC are set.
+// sharesMachine is true if the nodes run on the same machine.
+func ConfigureRuntime(sharesMachine bool) {
+	if os.Getenv("GOMAXPROCS") == "" && sharesMachine {
+		runtime.GOMAXPROCS(max(2, runtime.NumCPU()*3/8))
+	}
+	hugepage.AdviseHeap(hugePageHeapBytes)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
+}
+
+// Print writes the result as text or as a line of JSON. It returns an error if the run has not passed.
+func (r *Result) Print(output io.Writer, isJSON bool) (err error) {
+	if isJSON {
+		err = json.NewEncoder(output).Encode(r)
+	} else {
+		err = r.WriteText(output)
+	}
+	if !r.Passed {
+		err = errors.Join(err, fmt.Errorf("the %s benchmark did not pass", r.Workload))
+	}
+	return err
+}
