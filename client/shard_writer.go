@@ -171,7 +171,7 @@ func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *roo
 		w.inFlightCount++
 		request.Id, request.Shard, request.Session, request.KnownIndex = id, w.shard, w.session, w.sessionKnownIndex
 		request.Sequence, request.AcknowledgedSequence = batch.sequence, w.getAcknowledgedSequence()
-		request.Transactions, request.IdempotencyKey = batch.data, batch.idempotencyKey
+		request.Transactions, request.IdempotencyKey, request.MayBeApplied = batch.data, batch.idempotencyKey, batch.mayApply
 		buffer = appendRequest(buffer, writesField, request)
 	}
 	w.advance()

@@ -97,6 +97,9 @@ func (e *exchange) submitWrite(request *rootdiffv1.ShardWrite) {
 		e.outbox.addResponse(len(result.Outcomes), func(message *rootdiffv1.Responses) { message.Writes = append(message.Writes, response) })
 	}
 	write, err := e.validateWrite(request)
+	if err == nil && !request.MayBeApplied {
+		err = e.node.checkQuorumSpace(request.Shard)
+	}
 	var replica *shard.Replica
 	if err == nil {
 		replica, err = e.node.getServingReplica(request.Shard)

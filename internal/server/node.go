@@ -49,7 +49,10 @@ type node struct {
 	agent        *placement.Agent
 	listeners    *listeners
 	metrics      *metrics
-	governor     pacing.Governor
+	// fs holds the data directory.
+	fs        *waitingFS
+	fullDisks fullDisks
+	governor  pacing.Governor
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
 	// closers run in reverse order.
@@ -64,9 +67,11 @@ type node struct {
 	host      *multiraft.Host
 	relay     *doorbell.Relay
 	catchup   *catchup.Service
+	// reportPool carries the reports of a full disk.
+	reportPool *rpc.Pool
 
-	isStarted, isStopping atomic.Bool
-	diskUsage             atomic.Pointer[vfs.DiskUsage]
+	isStarted, isStopping, isDiskFull atomic.Bool
+	diskUsage                         atomic.Pointer[vfs.DiskUsage]
 }
 
 // Run runs a node until ctx ends, which stops it gracefully, or until it fails.
@@ -97,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 func runNode(parent context.Context, config Config) (err error) {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
-	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics()}
+	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), fs: newWaitingFS(ctx, vfs.Default, config.Logger)}
 	defer func() {
 		n.isStopping.Store(true)
 		for _, closer := range slices.Backward(n.closers) {
@@ -148,7 +153,7 @@ func (n *node) start(ctx context.Context) (err error) {
 		n.dialOptions = append(n.dialOptions, grpc.WithTransportCredentials(n.certificates.NewPeerCredentials()))
 	}
 	n.agent, err = placement.NewAgent(placement.Config{
-		FS: vfs.Default, Directory: n.getPath(placementDirectory),
+		FS: n.fs, Directory: n.getPath(placementDirectory),
 		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone,
 		JoinAddresses: config.JoinAddresses, DialOptions: n.dialOptions,
 		GetLoad: n.getLoad, OnFatal: n.fail, Logger: n.logger,
@@ -186,7 +191,7 @@ func (n *node) start(ctx context.Context) (err error) {
 func (n *node) openLog(hadIdentity bool) (err error) {
 	markerName := fmt.Sprintf("%x-%d-%x", n.identity.ClusterID, n.identity.NodeID, n.identity.DiskID)
 	n.log, err = raftlog.Open(raftlog.Config{
-		Directory: n.getPath(logDirectory), MarkerPath: filepath.Join(n.config.MarkerDirectory, markerName), Logger: n.logger,
+		FS: n.fs, Directory: n.getPath(logDirectory), MarkerPath: filepath.Join(n.config.MarkerDirectory, markerName), Logger: n.logger,
 	})
 	if errors.Is(err, raftlog.ErrDamaged) {
 		return n.newLostLogError(err)
@@ -201,18 +206,20 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 }
 
 func (n *node) startDataPath() (err error) {
-	n.history = history.NewEnvironment(history.Config{FS: vfs.Default, MemoryBytes: n.config.getHistoryBytes(), Logger: n.logger})
+	n.history = history.NewEnvironment(history.Config{FS: n.fs, MemoryBytes: n.config.getHistoryBytes(), Logger: n.logger})
 	n.addCloser(n.history)
 	slots := doorbell.NewSlots(wire.MaxShardCount)
 	n.shards, err = shard.NewManager(shard.Config{
-		FS: vfs.Default, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
+		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
 		GetRetention:  func() time.Duration { return time.Duration(n.agent.GetTopology().GetRetentionMs()) * time.Millisecond },
 		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,
 	})
 	if err != nil {
 		return err
 	}
-	n.checkDiskSpace()
+	n.measureDiskSpace()
+	n.reportPool = rpc.NewPool(n.dialOptions...)
+	n.addCleanup(n.reportPool.Close)
 
 	n.transport = transport.NewGRPC(transport.Config{
 		NodeID: n.identity.NodeID, ClusterID: hex.EncodeToString(n.identity.ClusterID[:]), Resolve: n.agent.ResolveAddress,
@@ -256,7 +263,7 @@ func (n *node) getLoad() placement.Load {
 	usage := n.diskUsage.Load()
 	load := placement.Load{
 		WriteCounts: map[uint32]uint64{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
-		IsDiskFull: isDiskFull(usage), SubscriberCount: n.relay.Stats().SubscriberCount,
+		IsDiskFull: n.isDiskFull.Load(), SubscriberCount: n.relay.Stats().SubscriberCount,
 	}
 	for shardIndex, replica := range n.shards.ListReplicas() {
 		load.WriteCounts[shardIndex] = replica.GetWriteCount()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/history"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/pacing"
@@ -42,7 +41,6 @@ type Manager struct {
 	config       Config
 	replicas     [wire.MaxShardCount]atomic.Pointer[Replica]
 	pendingBytes atomic.Int64
-	writeRefusal atomic.Pointer[apierror.Error]
 	// commitLatency is a moving average in nanoseconds. Racing updates may lose a sample.
 	commitLatency, lastCommitUnixMs atomic.Int64
 }
@@ -104,9 +102,6 @@ func (m *Manager) ListReplicas() iter.Seq2[uint32, *Replica] {
 		}
 	}
 }
-
-// SetWriteRefusal refuses new writes with refusal, or accepts them again if it is nil.
-func (m *Manager) SetWriteRefusal(refusal *apierror.Error) { m.writeRefusal.Store(refusal) }
 
 // GetPendingBytes returns the size of the writes that are queued or proposed on this node.
 func (m *Manager) GetPendingBytes() int64 { return m.pendingBytes.Load() }

@@ -97,9 +97,6 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	if !p.isLeader {
 		return false, p.newNotLeaderError(false)
 	}
-	if refusal := manager.writeRefusal.Load(); refusal != nil {
-		return false, refusal
-	}
 	if nodeBytes := manager.pendingBytes.Load(); p.pendingBytes > shardLimit || nodeBytes > nodeLimit {
 		return false, apierror.New(apierror.Overloaded, "shard %d has %d pending bytes (limit %d) and its node %d (limit %d)",
 			p.replica.shard, p.pendingBytes, shardLimit, nodeBytes, nodeLimit)

@@ -586,8 +586,11 @@ type ShardWrite struct {
 	Transactions []byte `protobuf:"bytes,7,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	// Deduplicates across sessions. Requires exactly one transaction.
 	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True if an earlier attempt may have been applied. Such a write is admitted into the disk reserve,
+	// because disk_full would leave its outcome unknown.
+	MayBeApplied  bool `protobuf:"varint,9,opt,name=may_be_applied,json=mayBeApplied,proto3" json:"may_be_applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardWrite) Reset() {
@@ -674,6 +677,13 @@ func (x *ShardWrite) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *ShardWrite) GetMayBeApplied() bool {
+	if x != nil {
+		return x.MayBeApplied
+	}
+	return false
 }
 
 type ShardWriteResult struct {
@@ -1550,7 +1560,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x8b\x02\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xb1\x02\n" +
 	"\n" +
 	"ShardWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1561,7 +1571,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\vknown_index\x18\x06 \x01(\x04R\n" +
 	"knownIndex\x12\"\n" +
 	"\ftransactions\x18\a \x01(\fR\ftransactions\x12'\n" +
-	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\"\x9e\x01\n" +
+	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12$\n" +
+	"\x0emay_be_applied\x18\t \x01(\bR\fmayBeApplied\"\x9e\x01\n" +
 	"\x10ShardWriteResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12\x14\n" +
