@@ -5,6 +5,7 @@ package scenarios
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"net/http"
@@ -68,9 +69,10 @@ func TestScenarioCatchUpBlocksWrites(t *testing.T) {
 	load.WaitForWrites(200)
 }
 
-// journal/failure-scenarios.md explains the scale: each consumer has its own client and connections.
+var stormConsumerCount = flag.Int("storm-consumers", 300, "consumers in TestScenarioReconnectStorm, each with its own connections")
+
 func TestScenarioReconnectStorm(t *testing.T) {
-	const consumerCount, maxRSSBytes = 300, 1 << 30
+	const maxRSSBytes = 1 << 30
 	c := startParallel(t, localcluster.Config{ShardCount: 4, MaxRSSBytes: maxRSSBytes, ExtraArguments: []string{"--memory-limit", "512MiB"}})
 	type checkpoint struct {
 		cursors map[uint32]client.Cursor
@@ -87,7 +89,7 @@ func TestScenarioReconnectStorm(t *testing.T) {
 	}
 	load := c.StartLoad("live/", 64)
 	var subscribers []*Subscriber
-	for index := range consumerCount {
+	for index := range *stormConsumerCount {
 		start := checkpoints[index%len(checkpoints)]
 		copies := slices.Clone(start.copies)
 		for shard := range copies {
@@ -162,13 +164,12 @@ func TestScenarioInterruptedDiff(t *testing.T) {
 			c.PutKeys("parcel/002", 50, 16)
 			cutter.cutConnections()
 			if pageCount++; pageCount == 3 {
-				// The client reads pages from the first follower, and this kills it or the leader in turn.
 				killed, _ = c.FindRoles(0)
 				c.Kill(killed)
 			} else if pageCount == 6 {
 				c.StartNodes(killed)
 				c.WaitUntilHealthy()
-				c.Kill((killed + 1) % 3)
+				c.Kill(c.FindNodeIndex(c.GetStatus(killed).Shards[0].NodeIds[1])) // It serves the pages.
 			}
 			if pageCount%2 == 0 {
 				return errInterrupted

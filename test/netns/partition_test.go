@@ -1,0 +1,130 @@
+//go:build netns && linux
+
+package netns
+
+import (
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/localcluster/clustertest"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/test/scenarios"
+)
+
+var partitionDuration = flag.Duration("partition-duration", 5*time.Minute, "how long packets are dropped")
+
+// launcherScript makes the node with the data directory nodeN dial from 127.SUBNET.0.N, by which a
+// packet filter tells the nodes apart.
+const launcherScript = `#!/bin/sh
+if [ "$1" = serve ]; then set -- "$@" --dial-from "127.%d.0.${3##*node}"; fi
+exec %q "$@"
+`
+
+func startWithSourceAddresses(t *testing.T, subnet int) *scenarios.Cluster {
+	launcher := filepath.Join(t.TempDir(), "rootdiff")
+	require.NoError(t, os.WriteFile(launcher, fmt.Appendf(nil, launcherScript, subnet, clustertest.GetBinary(t)), 0o700))
+	// A process that is forked while the script is open for writing makes it busy, so this precedes t.Parallel.
+	t.Parallel()
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: launcher, Temporary: true, ShardCount: 12, Environment: []string{"GOMAXPROCS=4"}})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		assert.NoError(t, cluster.Err())
+		assert.NoError(t, cluster.Stop())
+	})
+	return scenarios.Attach(t, cluster)
+}
+
+// dropPackets discards on arrival, so that no sender gets an error, each packet that matches a rule.
+func dropPackets(t *testing.T, table string, rules []string) (heal func() time.Time) {
+	runCommand(t, "nft", fmt.Sprintf("table ip %s { chain input { type filter hook input priority 0; %s drop; }; }", table, strings.Join(rules, " drop; ")))
+	return func() time.Time {
+		runCommand(t, "nft", "delete", "table", "ip", table)
+		return time.Now()
+	}
+}
+
+func matchAddress(address string) []string {
+	return []string{"ip saddr " + address, "ip daddr " + address}
+}
+
+func matchNode(c *scenarios.Cluster, subnet, index int) []string {
+	_, port, _ := net.SplitHostPort(c.Nodes()[index].ListenAddress)
+	return append(matchAddress(fmt.Sprintf("127.%d.0.%d", subnet, index+1)), "tcp sport "+port, "tcp dport "+port)
+}
+
+func startSubscribers(c *scenarios.Cluster, newClient func() *client.Client) (subscribers []*scenarios.Subscriber) {
+	for range 6 {
+		subscribers = append(subscribers, c.StartWatch(newClient()), c.StartFollow(newClient(), nil, nil))
+	}
+	for _, subscriber := range subscribers {
+		subscriber.WaitForModel()
+	}
+	return subscribers
+}
+
+func TestScenarioLongOutageBackoff(t *testing.T) {
+	t.Parallel()
+	// One node and some subscribers are cut off while the majority takes writes.
+	t.Run("minority", func(t *testing.T) {
+		const subnet, subscriberAddress = 1, "127.1.1.1"
+		c := startWithSourceAddresses(t, subnet)
+		connected := startSubscribers(c, func() *client.Client { return c.NewClient() })
+		cutOff := startSubscribers(c, func() *client.Client {
+			return c.NewClient(grpc.WithContextDialer(rpc.NewDialer(net.ParseIP(subscriberAddress))))
+		})
+		load := c.StartLoad("before/", 64)
+		load.WaitForWrites(200)
+		heal := dropPackets(t, "minority", append(matchNode(c, subnet, 0), matchAddress(subscriberAddress)...))
+		load.WaitForWrites(500)
+		load.Stop()
+		time.Sleep(*partitionDuration)
+		c.WriteEveryShard()
+		writtenAt := time.Now()
+		for _, subscriber := range connected {
+			subscriber.VerifyConvergence(writtenAt)
+		}
+		require.True(t, cutOff[0].IsStale(0), "the packet filter has no effect")
+
+		healedAt := heal()
+		for _, subscriber := range cutOff {
+			subscriber.VerifyConvergence(healedAt)
+		}
+		// The peers have reconnected if the node can replace another in every quorum.
+		c.VerifyReplicas()
+		c.Kill(1)
+		c.WriteEveryShard()
+	})
+	// Nobody reaches anybody, so healing needs redials, elections and resubscription at once.
+	t.Run("everyone", func(t *testing.T) {
+		const subnet = 2
+		c := startWithSourceAddresses(t, subnet)
+		subscribers := startSubscribers(c, func() *client.Client { return c.NewClient() })
+		var rules []string
+		for index := range c.Nodes() {
+			rules = append(rules, matchNode(c, subnet, index)...)
+		}
+		c.WriteEveryShard()
+		heal := dropPackets(t, "everyone", rules)
+		time.Sleep(*partitionDuration)
+		require.True(t, subscribers[0].IsStale(0), "the packet filter has no effect")
+
+		healedAt := heal()
+		c.PutKeys("after/", 200, 16)
+		for _, subscriber := range subscribers {
+			subscriber.VerifyConvergence(healedAt)
+		}
+		c.VerifyReplicas()
+	})
+}
