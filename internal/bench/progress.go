@@ -6,8 +6,20 @@ import (
 	"time"
 )
 
-// collectInterval is how often the recorder drains its queues.
-const collectInterval = 100 * time.Millisecond
+const (
+	// collectInterval is how often the recorder drains its queues.
+	collectInterval = 100 * time.Millisecond
+	// maxScrapesPerSecond bounds the load that progress reports put on an existing cluster.
+	maxScrapesPerSecond = 100
+)
+
+// getProgressInterval returns the time between two progress reports, each of which reads every node's usage.
+func (r *run) getProgressInterval() time.Duration {
+	if r.store.GetCluster() != nil || r.options.WorkerIndex != 0 {
+		return time.Second
+	}
+	return max(time.Second, time.Duration(r.info.NodeCount)*time.Second/maxScrapesPerSecond)
+}
 
 func printProgress(options *Options, format string, arguments ...any) {
 	if options.Progress != nil {
@@ -21,7 +33,11 @@ func (r *run) setStage(format string, arguments ...any) {
 }
 
 // readUsage returns zero, which the result shows as not measured, where the store cannot tell.
+// Of several workers, only the first measures.
 func (r *run) readUsage(ctx context.Context) Usage {
+	if r.options.WorkerIndex != 0 {
+		return Usage{}
+	}
 	usage, _ := r.store.ReadUsage(ctx)
 	for peak := r.peakRSSBytes.Load(); usage.MaxRSSBytes > peak && !r.peakRSSBytes.CompareAndSwap(peak, usage.MaxRSSBytes); {
 		peak = r.peakRSSBytes.Load()

@@ -90,7 +90,7 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	var monitors sync.WaitGroup
 	monitors.Go(func() { repeatUntilDone(ctx, collectInterval, r.recorder.collect) })
 	reportProgress := r.newProgressReporter(ctx)
-	monitors.Go(func() { repeatUntilDone(ctx, time.Second, reportProgress) })
+	monitors.Go(func() { repeatUntilDone(ctx, r.getProgressInterval(), reportProgress) })
 	runErr := definition.execute(r, ctx)
 	runErr = cmp.Or(store.Err(), context.Cause(ctx), runErr)
 	abort(nil)
