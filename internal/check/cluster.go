@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +23,8 @@ const (
 	settleDuration = 1500 * time.Millisecond
 )
 
+var errorLinePattern = regexp.MustCompile(`time=\S+ level=ERROR .*`)
+
 // faultyCluster is a local cluster and its fault schedule. Only one goroutine injects faults.
 type faultyCluster struct {
 	*localcluster.Cluster
@@ -30,7 +34,8 @@ type faultyCluster struct {
 
 	// damagedNode may hold damage that it has not noticed; -1 if none does. Until its disk is replaced
 	// no other node loses data, so that a majority of each shard's copies stays intact.
-	damagedNode int
+	damagedNode      int
+	everDamagedNodes []int
 	// details describes the current fault.
 	details []string
 	// pausesWrites makes the current fault end with a convergence check.
@@ -81,12 +86,22 @@ func startCluster(ctx context.Context, r *run) (_ *faultyCluster, err error) {
 	return c, err
 }
 
-func (c *faultyCluster) stop() error { return c.Stop() }
-
-func (c *faultyCluster) killAll() {
+// inspectLogs ends the nodes and records the first error that each logged, unless its files were damaged.
+// A replica that diverges or corrupts itself is rebuilt, which clients cannot see.
+func (c *faultyCluster) inspectLogs() error {
 	for index := range c.Nodes() {
 		c.Kill(index)
 	}
+	for index, node := range c.Nodes() {
+		text, err := os.ReadFile(node.LogPath)
+		if err != nil {
+			return err
+		}
+		if line := errorLinePattern.Find(text); line != nil && !slices.Contains(c.everDamagedNodes, index) {
+			c.run.recordFailure("node%d, whose files were not damaged, logged %s", index+1, line)
+		}
+	}
+	return nil
 }
 
 func (c *faultyCluster) isRetired(index int) bool {

@@ -101,7 +101,7 @@ func (f *injection) eraseDisk() error {
 func (f *injection) damageFiles(subdirectory string) error {
 	index := f.drawDiskVictim()
 	f.Kill(index)
-	f.damagedNode = index
+	f.damagedNode, f.everDamagedNodes = index, append(f.everDamagedNodes, index)
 	var paths []string
 	directory := filepath.Join(f.Nodes()[index].DataDirectory, subdirectory)
 	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {

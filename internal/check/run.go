@@ -119,13 +119,15 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 		if r.cluster, err = startCluster(ctx, r); err != nil {
 			return nil, err
 		}
-		defer func() { err = errors.Join(err, r.cluster.stop()) }()
+		defer func() { err = errors.Join(err, r.cluster.Stop()) }()
 	}
 	if err := r.recordHistory(ctx); err != nil {
 		return nil, err
 	}
 	if r.cluster != nil {
-		r.cluster.killAll()
+		if err := r.cluster.inspectLogs(); err != nil {
+			return nil, err
+		}
 	}
 	r.logProgress("validating")
 	report := Validate(r.history)
