@@ -1,9 +1,6 @@
 package tree
 
-import (
-	"bytes"
-	"fmt"
-)
+import "bytes"
 
 // Tree is a sorted map from keys to Values that is modified in place. No method is safe for
 // concurrent use, including Get, which loads nodes.
@@ -50,54 +47,6 @@ func (t *Tree) Root() Hash {
 	}
 	t.rehashNodes()
 	return *t.anchor.getEntryHash(0)
-}
-
-// Flush writes the dirty nodes, children before parents, and returns the root. The nodes must be
-// readable through the tree's NodeReader before the next Unload or UnloadLeaves.
-func (t *Tree) Flush(writer NodeWriter) (Ref, error) {
-	if t.failure != nil {
-		return Ref{}, t.failure
-	}
-	t.rehashNodes()
-	var buffer []byte
-	if err := t.flushChildren(t.anchor, writer, &buffer); err != nil {
-		return Ref{}, t.discardContents(err)
-	}
-	return t.anchor.getRef(0), nil
-}
-
-func (t *Tree) flushChildren(parent *Node, writer NodeWriter, buffer *[]byte) error {
-	for index, child := range parent.children {
-		if child == nil || !child.dirty {
-			continue
-		}
-		if err := t.flushChildren(child, writer, buffer); err != nil {
-			return err
-		}
-		locator, err := writeNode(child, writer, buffer)
-		if err != nil {
-			return fmt.Errorf("write tree node %s: %w", parent.getEntryHash(index), err)
-		}
-		parent.setLocator(index, locator)
-		parent.markChanged(index)
-		child.dirty = false
-		t.dirtyBytes -= child.estimateEncodedSize()
-	}
-	return nil
-}
-
-func writeNode(node *Node, writer NodeWriter, buffer *[]byte) (locator Locator, err error) {
-	if node.count == 0 {
-		return 0, nil
-	}
-	if node.prefersDelta() {
-		*buffer = node.appendDeltaRecord((*buffer)[:0])
-		return writer.WriteNode(*buffer)
-	}
-	*buffer = node.appendFullRecord((*buffer)[:0])
-	locator, err = writer.WriteNode(*buffer)
-	node.setBase(locator, 0)
-	return locator, err
 }
 
 // DirtyBytes estimates the most that Flush would write: the dirty nodes as full records. It takes constant time.

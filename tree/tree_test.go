@@ -39,6 +39,10 @@ func TestScenarioOrderDependentRoot(t *testing.T) {
 						f.tree.Unload()
 					case 4:
 						f.tree.UnloadLeaves()
+					case 5:
+						_, err := f.tree.FlushPart(f.store, testCase.keys[random.IntN(len(testCase.keys))], random.IntN(100_000))
+						require.NoError(t, err)
+						f.tree.Unload()
 					}
 					key := testCase.keys[random.IntN(len(testCase.keys))]
 					value, found, err := f.tree.Get(key)

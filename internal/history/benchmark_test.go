@@ -19,15 +19,15 @@ const writesPerRoot = 30
 
 // workload writes parcel records to a store as a shard would.
 type workload struct {
-	t                testing.TB
-	store            *Store
-	random           *rand.Rand
-	keyCount         int
-	isUniform        bool
-	incompressible   bool
-	roots            []wire.Root
-	key, value       []byte
-	longestFlushCall time.Duration
+	t              testing.TB
+	store          *Store
+	random         *rand.Rand
+	keyCount       int
+	isUniform      bool
+	incompressible bool
+	roots          []wire.Root
+	key, value     []byte
+	longestPublish time.Duration
 }
 
 func newWorkload(t testing.TB, environment *Environment, directory string, keyCount int) *workload {
@@ -90,18 +90,18 @@ func (w *workload) drawKeyIndex() int {
 
 func (w *workload) publish() {
 	generation := w.getRoot(0).Generation + 1
+	start := time.Now()
+	defer func() { w.longestPublish = max(w.longestPublish, time.Since(start)) }()
 	root, _, err := w.store.Publish(wire.Position{Epoch: 1, Generation: generation}, 25*generation)
 	if err != nil {
 		w.t.Fatal(err)
 	}
 	if w.roots = append(w.roots, root); w.store.ShouldFlush() {
-		start := time.Now()
 		w.store.Flush(nil, func(err error) {
 			if err != nil {
 				w.t.Error(err)
 			}
 		})
-		w.longestFlushCall = max(w.longestFlushCall, time.Since(start))
 	}
 }
 
@@ -200,7 +200,7 @@ func BenchmarkLongDiff(b *testing.B) {
 			w.loadKeys()
 			w.flush()
 			from, diskBytes := w.getRoot(0), w.store.Stats().DiskBytes
-			w.longestFlushCall = 0
+			w.longestPublish = 0
 			start := time.Now()
 			w.write(variant.writeCount)
 			writeSeconds := time.Since(start).Seconds()
@@ -212,7 +212,7 @@ func BenchmarkLongDiff(b *testing.B) {
 			}
 			b.ReportMetric(float64(total.ChangeCount), "changes")
 			b.ReportMetric(writeSeconds*1e6/float64(variant.writeCount), "µs/write")
-			b.ReportMetric(w.longestFlushCall.Seconds()*1e3, "stall-ms")
+			b.ReportMetric(w.longestPublish.Seconds()*1e3, "stall-ms")
 			b.ReportMetric(float64(total.NodesRead), "nodes")
 			b.ReportMetric(float64(total.BytesRead)/1e6, "read-MB")
 			b.ReportMetric(float64(w.store.Stats().DiskBytes-diskBytes)/float64(variant.writeCount), "disk-B/write")

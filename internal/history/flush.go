@@ -2,14 +2,12 @@ package history
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/segment"
-	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
 // flush orders one call of Flush before the next. The writer waits only for written, so a callback
@@ -48,23 +46,7 @@ func (s *Store) Flush(state []byte, done func(error)) {
 	})
 }
 
-// nodeWriter appends a checkpoint's nodes to a memtable.
-type nodeWriter struct{ table *memtable }
-
-func (w nodeWriter) WriteNode(encoded []byte) (tree.Locator, error) {
-	records := &w.table.records
-	if size := records.Len() + len(encoded); size > maxRecordBytes {
-		return 0, fmt.Errorf("checkpoint: %d unflushed bytes exceed the limit of %d", size, maxRecordBytes)
-	}
-	locator := makeLocator(w.table.Number, records.Len())
-	var header [nodeHeaderBytes]byte
-	binary.LittleEndian.PutUint32(header[:], uint32(len(encoded)))
-	records.Append(header[:])
-	records.Append(encoded)
-	return locator, nil
-}
-
-// sealMemtable ends the active memtable, with a checkpoint if one is due, and returns its number.
+// sealMemtable ends the active memtable, with a checkpoint if one is ready, and returns its number.
 func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -77,7 +59,7 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 	sealed := s.active
 	sealed.valueBytes, sealed.state = sealed.records.Len(), bytes.Clone(state)
 	s.interval.segmentCount++
-	if s.isCheckpointDue() {
+	if s.isCheckpointReady() {
 		root, err := s.tree.Flush(nodeWriter{&sealed})
 		if err != nil {
 			s.err = classifyTreeError(err)

@@ -22,8 +22,8 @@ var mergedBlockSets = [...]int{256, 16}
 // memtable is a segment in memory. It only grows by appending, so a copy is an immutable snapshot.
 type memtable struct {
 	boundary
-	records    segment.Buffer // values; once sealed, also the checkpoint's nodes
-	valueBytes int            // the prefix of records that holds values; set when sealed
+	records    segment.Buffer // values, and the nodes of a checkpoint
+	valueBytes int            // the prefix of records that holds all values; set when sealed
 	state      []byte         // set when sealed
 	sets       []*changeSet
 	setBytes   int64

@@ -93,7 +93,7 @@ func BenchmarkRandomLoad(b *testing.B) {
 		}
 		w.flush()
 		b.ReportMetric(float64(w.store.Stats().DiskBytes)/keyCount, "disk-B/key")
-		b.ReportMetric(w.longestFlushCall.Seconds()*1e3, "stall-ms")
+		b.ReportMetric(w.longestPublish.Seconds()*1e3, "stall-ms")
 	}
 }
 

@@ -17,6 +17,9 @@ type policy struct {
 	maxIntervalSegments int
 	checkpointRatio     uint64
 
+	// checkpointStepBytes is the amount of dirty nodes that the writer encodes at once.
+	checkpointStepBytes int
+
 	// A small tree gets a flush and a checkpoint once the changes since the last one reach
 	// maxChangesPerKey times its keys, so that no diff reads many more changes than a tree has keys.
 	// The minimums bound the number of files. All three are scaled by the same random factor.
@@ -45,6 +48,7 @@ var defaultPolicy = policy{
 	maxIntervalChanges:      256 << 10,
 	maxIntervalSegments:     16,
 	checkpointRatio:         8,
+	checkpointStepBytes:     4 << 20,
 	maxChangesPerKey:        4,
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
@@ -75,6 +79,7 @@ type interval struct {
 	segmentCount              int
 	changeCount, payloadBytes uint64
 	garbageBytes              uint64 // change entries and replaced values, which expiry will free
+	checkpoint                checkpointProgress
 }
 
 // ShouldFlush reports whether a flush is due and none is running.
@@ -82,7 +87,9 @@ func (s *Store) ShouldFlush() bool {
 	if s.runningFlushCount.Load() > 0 {
 		return false
 	}
-	if s.needsCheckpoint.Load() || s.hasExpiredGarbage() {
+	// Only the writer changes DirtyBytes, so it needs no lock.
+	if s.interval.checkpoint.isFinished || s.hasExpiredGarbage() ||
+		s.needsCheckpoint.Load() && s.tree.DirtyBytes() <= s.environment.policy.checkpointStepBytes {
 		return true
 	}
 	active, limits := &s.active, &s.environment.policy
@@ -112,7 +119,7 @@ func (s *Store) hasExpiredGarbage() bool {
 // isCheckpointDue requires s.mutex.
 func (s *Store) isCheckpointDue() bool {
 	limits := &s.environment.policy
-	return s.needsCheckpoint.Load() || s.hasExpiredGarbage() || s.hasManyChangesPerKey() ||
+	return s.needsCheckpoint.Load() || s.hasManyChangesPerKey() ||
 		s.interval.changeCount >= limits.maxIntervalChanges || s.interval.segmentCount >= limits.maxIntervalSegments ||
 		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes())
 }

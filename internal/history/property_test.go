@@ -25,7 +25,11 @@ func TestEveryDiffEqualsModel(t *testing.T) {
 			if seed%2 == 1 {
 				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, 8<<10, 2
 			}
-			h := newHarness(t, seed, config, smallPolicy)
+			limits := smallPolicy
+			if seed%3 == 2 {
+				limits.checkpointStepBytes = 1 << 10
+			}
+			h := newHarness(t, seed, config, limits)
 			var compactionCount uint64
 			for range 500 {
 				previousCount, environment := h.environment.Stats().CompactionCount, h.environment

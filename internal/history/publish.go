@@ -39,8 +39,11 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 	s.recordPendingWrites(&set.changeList)
 	active.sets = append(active.sets, set)
 	active.setBytes += set.getMemoryBytes()
+	if err = s.tree.Apply(s.staging.edits); err == nil {
+		err = s.advanceCheckpoint(len(set.entries))
+	}
 	s.environment.unflushedBytes.Add(active.getMemoryBytes() - previousBytes)
-	if err := s.tree.Apply(s.staging.edits); err != nil {
+	if err != nil {
 		s.err = classifyTreeError(err)
 		return root, 0, s.err
 	}

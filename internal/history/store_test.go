@@ -180,6 +180,41 @@ func TestPagesBuiltInPartsAreExact(t *testing.T) {
 	}
 }
 
+// Checkpoints span several publishes and flushes here, while nodes are unloaded and history expires.
+func TestLargeCheckpointsProceedInSteps(t *testing.T) {
+	t.Parallel()
+	limits := smallPolicy
+	limits.checkpointStepBytes = 8 << 10
+	filesystem := vfs.NewMem()
+	h := newHarness(t, 1, Config{FS: filesystem, TreeBytes: 256 << 10}, limits)
+	h.keyCount = 6000
+	h.writeRandomKeys(6000)
+	var stepCount int
+	var compactionCount uint64
+	for round := range 150 {
+		h.writeRandomKeys([]int{1, 2, 3, 1, 1, 2, 1, 400}[round%8])
+		h.publish()
+		if progress := h.store.interval.checkpoint; progress.isStarted && !progress.isFinished {
+			stepCount++
+		}
+		if h.store.ShouldFlush() || round%5 == 0 {
+			h.flush()
+		}
+		if round%35 == 0 {
+			h.expireBefore(max(round-10, 0))
+			require.NoError(t, h.store.compact())
+			compactionCount += h.environment.Stats().CompactionCount
+			h.restart(filesystem)
+		}
+		if round%10 == 0 {
+			h.checkDiff(max(round-9, 0), round+1, DiffRequest{OldValues: true})
+		}
+	}
+	require.Greater(t, stepCount, 20)
+	require.NotZero(t, compactionCount)
+	h.checkDiff(-1, len(h.roots)-1, DiffRequest{})
+}
+
 func TestScanAndLiveDiffReadLittle(t *testing.T) {
 	t.Parallel()
 	limits := defaultPolicy

@@ -1,0 +1,103 @@
+package tree
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// Flush writes the dirty nodes, children before parents, and returns the root. The nodes must be
+// readable through the tree's NodeReader before the next Unload or UnloadLeaves.
+func (t *Tree) Flush(writer NodeWriter) (Ref, error) {
+	if t.failure != nil {
+		return Ref{}, t.failure
+	}
+	t.rehashNodes()
+	f := flusher{tree: t, writer: writer}
+	if err := f.flushSubtree(t.anchor, 0); err != nil {
+		return Ref{}, t.discardContents(err)
+	}
+	return t.anchor.getRef(0), nil
+}
+
+// FlushPart does part of the next Flush early. It writes dirty nodes of the two lowest levels, in key
+// order from startKey, until DirtyBytes has fallen by byteCount. It returns the key at which to
+// continue, or nil at the end of the tree. A node that is modified afterwards is written again.
+func (t *Tree) FlushPart(writer NodeWriter, startKey []byte, byteCount int) (nextKey []byte, err error) {
+	if t.failure != nil {
+		return nil, t.failure
+	}
+	t.rehashNodes()
+	root, f := t.anchor.children[0], flusher{tree: t, writer: writer}
+	if root == nil || root.level < 2 {
+		return nil, nil
+	}
+	if nextKey, err = f.flushLowLevels(root, startKey, t.dirtyBytes-byteCount); err != nil {
+		return nil, t.discardContents(err)
+	}
+	return bytes.Clone(nextKey), nil
+}
+
+type flusher struct {
+	tree   *Tree
+	writer NodeWriter
+	record []byte
+}
+
+func (f *flusher) flushLowLevels(parent *Node, startKey []byte, targetDirtyBytes int) (nextKey []byte, err error) {
+	for index := parent.searchKey(startKey); index < parent.getLength() && nextKey == nil && err == nil; index++ {
+		switch child := parent.children[index]; {
+		case child == nil || !child.dirty:
+		case child.level > 1:
+			nextKey, err = f.flushLowLevels(child, startKey, targetDirtyBytes)
+		case f.tree.dirtyBytes <= targetDirtyBytes:
+			nextKey = parent.getKey(index)
+		default:
+			err = f.flushSubtree(parent, index)
+		}
+	}
+	return nextKey, err
+}
+
+// flushSubtree writes child index of parent and its descendants, if they are dirty.
+func (f *flusher) flushSubtree(parent *Node, index int) error {
+	node := parent.children[index]
+	if node == nil || !node.dirty {
+		return nil
+	}
+	var buffer [maxFanout]*Node
+	dirtyChildren := buffer[:0]
+	for _, child := range node.children {
+		if child != nil && child.dirty {
+			dirtyChildren = append(dirtyChildren, child)
+		}
+	}
+	f.tree.prefetchNodes(dirtyChildren, prefetchForUpdate)
+	for childIndex := range node.children {
+		if err := f.flushSubtree(node, childIndex); err != nil {
+			return err
+		}
+	}
+	locator, err := f.writeNode(node)
+	if err != nil {
+		return fmt.Errorf("write tree node %s: %w", parent.getEntryHash(index), err)
+	}
+	parent.setLocator(index, locator)
+	parent.markChanged(index)
+	node.dirty = false
+	f.tree.dirtyBytes -= node.estimateEncodedSize()
+	return nil
+}
+
+func (f *flusher) writeNode(node *Node) (Locator, error) {
+	if node.count == 0 {
+		return 0, nil
+	}
+	if node.prefersDelta() {
+		f.record = node.appendDeltaRecord(f.record[:0])
+		return f.writer.WriteNode(f.record)
+	}
+	f.record = node.appendFullRecord(f.record[:0])
+	locator, err := f.writer.WriteNode(f.record)
+	node.setBase(locator, 0)
+	return locator, err
+}
