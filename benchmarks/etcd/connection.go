@@ -101,11 +101,7 @@ func (c *connection) Follow(ctx context.Context, options client.FollowOptions, h
 		}
 		followers.Go(func() (err error) {
 			// The client balances over the members, which spreads the watchers, and fails over between them.
-			var endpoints []string
-			for _, m := range c.store.clusters[shard] {
-				endpoints = append(endpoints, m.endpoint)
-			}
-			if f.etcd, err = newClient(endpoints, c.options.Dial); err != nil {
+			if f.etcd, err = newClient(listEndpoints(c.store.clusters[shard]), c.options.Dial); err != nil {
 				return err
 			}
 			defer f.etcd.Close()

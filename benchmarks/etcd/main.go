@@ -48,11 +48,8 @@ func newCommand() *cobra.Command {
 				return fmt.Errorf("--clusters, --batch-size and --lanes are %d, %d and %d, expected at least 1", settings.clusterCount, settings.batchSize, settings.laneCount)
 			}
 			bench.ConfigureRuntime(true)
-			result, err := bench.Run(command.Context(), settings.GetRunOptions(arguments[0], command.ErrOrStderr()), settings.startStore)
-			if err != nil {
-				return err
-			}
-			return result.Print(command.OutOrStdout(), format == "json")
+			settings.Workload = arguments[0]
+			return settings.Execute(command, settings.startStore, format == "json")
 		},
 	}
 	flags := command.Flags()
@@ -70,16 +67,11 @@ func newCommand() *cobra.Command {
 	return command
 }
 
-// runMemberIfRequested does not return if this process was started as a member.
-func runMemberIfRequested() {
+func main() {
 	if len(os.Args) > 1 && os.Args[1] == memberSubcommand {
 		etcdmain.Main(os.Args[1:])
-		os.Exit(0)
+		return
 	}
-}
-
-func main() {
-	runMemberIfRequested()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := newCommand().ExecuteContext(ctx); err != nil {

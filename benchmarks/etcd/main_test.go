@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -12,18 +13,24 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 )
 
+// mainVariable makes the test binary, and so its child processes too, run main.
+const mainVariable = "ETCD_BENCH_RUN_MAIN"
+
 func TestMain(m *testing.M) {
-	runMemberIfRequested()
+	if os.Getenv(mainVariable) != "" {
+		main()
+		return
+	}
 	os.Exit(m.Run())
 }
 
-func runCommand(t *testing.T, commandLine string) ([]byte, error) {
-	var output bytes.Buffer
-	command := newCommand()
-	command.SetOut(&output)
-	command.SetArgs(append(strings.Fields("-q -o json --clusters 2 --records 500 --rate 500 --duration 500ms --warm-up 100ms "+commandLine), "--work-dir", t.TempDir()))
-	err := command.ExecuteContext(t.Context())
-	return output.Bytes(), err
+func runCommand(t *testing.T, commandLine string) (output []byte, errorOutput string) {
+	arguments := strings.Fields("-q -o json --clusters 2 --records 500 --rate 500 --duration 500ms --warm-up 100ms " + commandLine)
+	command := exec.CommandContext(t.Context(), os.Args[0], append(arguments, "--work-dir", t.TempDir())...)
+	var stderr bytes.Buffer
+	command.Env, command.Stderr = append(os.Environ(), mainVariable+"=1"), &stderr
+	output, _ = command.Output() // The exit code also depends on latencies.
+	return output, stderr.String()
 }
 
 func TestWorkloadsEndWithExactCopies(t *testing.T) {
@@ -34,9 +41,9 @@ func TestWorkloadsEndWithExactCopies(t *testing.T) {
 	} {
 		t.Run(commandLine, func(t *testing.T) {
 			t.Parallel()
-			output, err := runCommand(t, commandLine)
+			output, errorOutput := runCommand(t, commandLine)
 			var result bench.Result
-			require.NoError(t, json.Unmarshal(output, &result), "the command returned %v", err)
+			require.NoError(t, json.Unmarshal(output, &result), errorOutput)
 			require.True(t, result.Completed, result.Failures)
 			require.Empty(t, result.Violations)
 			require.NotZero(t, result.VerifiedCopyCount)
@@ -46,6 +53,6 @@ func TestWorkloadsEndWithExactCopies(t *testing.T) {
 }
 
 func TestIsolationIsRefused(t *testing.T) {
-	_, err := runCommand(t, "failover")
-	require.ErrorContains(t, err, "--faults kill,pause")
+	_, errorOutput := runCommand(t, "failover")
+	require.Contains(t, errorOutput, "--faults kill,pause")
 }

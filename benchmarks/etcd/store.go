@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -61,6 +62,9 @@ func (c *config) startStore(ctx context.Context, spec bench.ClusterSpec) (_ benc
 		return nil, errors.New("the etcd driver has no zones and cannot isolate a node: large-cluster is unsupported, and failover needs --faults kill,pause")
 	}
 	s := &store{config: c, nodeCount: spec.NodeCount, stopMonitor: func() {}}
+	if len(spec.Endpoints) > 0 {
+		return s, s.attachClusters(spec.Endpoints)
+	}
 	if s.directory, err = os.MkdirTemp(c.WorkDirectory, "etcd-clusters-"); err != nil {
 		return nil, err
 	}
@@ -68,6 +72,26 @@ func (c *config) startStore(ctx context.Context, spec bench.ClusterSpec) (_ benc
 		return nil, errors.Join(err, s.Err(), s.Close())
 	}
 	return s, nil
+}
+
+// attachClusters prepares s for connections to members that another process has started.
+func (s *store) attachClusters(endpoints []string) error {
+	for _, endpoint := range endpoints {
+		if err := s.addMember(&member{endpoint: endpoint}); err != nil {
+			return errors.Join(err, s.Close())
+		}
+	}
+	return nil
+}
+
+// addMember adds m to the last cluster, or to a new one if that is complete.
+func (s *store) addMember(m *member) (err error) {
+	if m.statusClient, err = newClient([]string{m.endpoint}, nil); err != nil {
+		return err
+	}
+	s.closers, s.members = append(s.closers, m.statusClient), append(s.members, m)
+	s.clusters = slices.Collect(slices.Chunk(s.members, replicaCount))
+	return nil
 }
 
 func (s *store) startClusters(ctx context.Context, clusterCount int) error {
@@ -110,11 +134,9 @@ func (s *store) addCluster(cluster int) error {
 			node: (cluster + replica) % s.nodeCount, name: name, endpoint: addresses[0], peerURL: "http://" + addresses[1], httpAddress: addresses[2],
 			dataDirectory: filepath.Join(s.directory, name), logPath: filepath.Join(s.directory, name+".log"),
 		}
-		var err error
-		if m.statusClient, err = newClient([]string{m.endpoint}, nil); err != nil {
+		if err := s.addMember(m); err != nil {
 			return err
 		}
-		s.closers = append(s.closers, m.statusClient)
 		members, peers = append(members, m), append(peers, name+"="+m.peerURL)
 	}
 	executable, err := os.Executable()
@@ -139,7 +161,6 @@ func (s *store) addCluster(cluster int) error {
 			"--warning-apply-duration", "1m", "--warning-unary-request-duration", "1m",
 		}, s.config.memberArguments...)
 	}
-	s.clusters, s.members = append(s.clusters, members), append(s.members, members...)
 	return nil
 }
 
@@ -197,7 +218,7 @@ func (s *store) sumUsage() (total bench.Usage, totalRSSBytes int64) {
 }
 
 func (s *store) GetInfo() bench.StoreInfo {
-	return bench.StoreInfo{Name: "etcd " + version.Version, NodeCount: s.nodeCount, ShardCount: len(s.clusters), ReplicaCount: replicaCount}
+	return bench.StoreInfo{Endpoints: listEndpoints(s.members), Name: "etcd " + version.Version, NodeCount: s.nodeCount, ShardCount: len(s.clusters), ReplicaCount: replicaCount}
 }
 
 func (s *store) ReadUsage(context.Context) (bench.Usage, error) {
@@ -250,6 +271,13 @@ func (s *store) Close() error {
 		_ = closer.Close()
 	}
 	return os.RemoveAll(s.directory)
+}
+
+func listEndpoints(members []*member) (endpoints []string) {
+	for _, m := range members {
+		endpoints = append(endpoints, m.endpoint)
+	}
+	return endpoints
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) error {

@@ -14,7 +14,7 @@ import (
 func init() { addCommand(newBenchCommand) }
 
 func newBenchCommand(global *globalFlags) *cobra.Command {
-	var common bench.CommandOptions
+	var options bench.CommandOptions
 	var config rootdiffdriver.Config
 	command := &cobra.Command{
 		Use:   "bench WORKLOAD",
@@ -27,9 +27,9 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: bench.ListWorkloads(),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			options := common.GetRunOptions(arguments[0], command.ErrOrStderr())
-			config.Local.Directory, config.Local.Retention = common.WorkDirectory, common.Retention
-			config.Local.MaxRSSBytes, config.Local.Environment = int64(common.MaxNodeMemory), common.NodeEnvironment
+			options.Workload = arguments[0]
+			config.Local.Directory, config.Local.Retention = options.WorkDirectory, options.Retention
+			config.Local.MaxRSSBytes, config.Local.Environment = int64(options.MaxNodeMemory), options.NodeEnvironment
 			if command.Flags().Changed("endpoints") {
 				if config.Client, err = global.loadClientConfig(); err != nil {
 					return err
@@ -42,15 +42,11 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 				return newUsageError("--worker-count %d needs --endpoints", options.WorkerCount)
 			}
 			bench.ConfigureRuntime(!command.Flags().Changed("endpoints"))
-			result, err := bench.Run(command.Context(), options, rootdiffdriver.New(config))
-			if err != nil {
-				return err
-			}
-			return result.Print(command.OutOrStdout(), global.isJSON())
+			return options.Execute(command, rootdiffdriver.New(config), global.isJSON())
 		},
 	}
 	flags := command.Flags()
-	common.AddFlags(flags)
+	options.AddFlags(flags)
 	flags.StringArrayVar(&config.Local.ExtraArguments, "serve-flag", nil, "extra flag for the nodes, such as --serve-flag=--cache-size=2GiB")
 	flags.StringVar(&config.Local.Binary, "node-binary", "", "executable of the nodes, to compare builds (default: this one)")
 	command.AddCommand(newBenchMergeCommand(global))

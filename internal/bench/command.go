@@ -8,8 +8,10 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
@@ -20,6 +22,7 @@ const (
 	// garbageCollectionPercent keeps the load generator's collector off the cores that the nodes need.
 	garbageCollectionPercent = 400
 	hugePageHeapBytes        = 16 << 30
+	writerProcessFlag        = "writer-process"
 )
 
 // CommandOptions holds the flags that the benchmark commands of all stores have. AddFlags documents them.
@@ -30,6 +33,7 @@ type CommandOptions struct {
 	Retention       time.Duration
 	MaxNodeMemory   bytesize.Size
 	NodeEnvironment []string
+	isWriterProcess bool
 }
 
 // AddFlags binds the options to flags.
@@ -41,15 +45,29 @@ func (o *CommandOptions) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Retention, "retention", 24*time.Hour, "retention period of the temporary cluster")
 	flags.Var(&o.MaxNodeMemory, "max-node-memory", "kill a node, and fail, if its resident memory exceeds this")
 	flags.StringArrayVar(&o.NodeEnvironment, "node-env", nil, "extra NAME=value in the nodes' environment")
+	flags.BoolVar(&o.isWriterProcess, writerProcessFlag, false, "send the scheduled writes of the parent process")
+	flags.Lookup(writerProcessFlag).Hidden = true
 }
 
-// GetRunOptions returns the options of a run of workload that prints its progress to progress.
-func (o *CommandOptions) GetRunOptions(workload string, progress io.Writer) Options {
+// Execute runs o.Workload and prints the result. The command line must be this process's, since
+// the writer process repeats it.
+func (o *CommandOptions) Execute(command *cobra.Command, driver Driver, isJSON bool) (err error) {
 	options := o.Options
-	if options.Workload = workload; !o.IsQuiet {
-		options.Progress = progress
+	if o.isWriterProcess {
+		return serveWriters(command.Context(), options, driver, os.Stdin, os.Stdout)
 	}
-	return options
+	if !o.IsQuiet {
+		options.Progress = command.ErrOrStderr()
+	}
+	options.WriterArgv = append(slices.Clone(os.Args), "--"+writerProcessFlag)
+	if options.WriterArgv[0], err = os.Executable(); err != nil {
+		return err
+	}
+	result, err := Run(command.Context(), options, driver)
+	if err != nil {
+		return err
+	}
+	return result.Print(command.OutOrStdout(), isJSON)
 }
 
 // ConfigureRuntime prepares this process to generate load, unless GOMAXPROCS and GOGC are set.

@@ -26,6 +26,9 @@ type ClusterSpec struct {
 	MaxRSSBytes int64
 	// NeedsIsolation is true if the workload calls Cluster.Isolate.
 	NeedsIsolation bool
+	// Endpoints, if set, is StoreInfo.Endpoints of a store that another process controls. The driver
+	// starts nothing, and only GetInfo, Connect and Close are called.
+	Endpoints []string
 }
 
 // Store is the system under test. A key's shard must be that of keyspace.LocateKey.
@@ -49,6 +52,7 @@ type Store interface {
 type StoreInfo struct {
 	Name                                string
 	NodeCount, ShardCount, ReplicaCount int
+	Endpoints                           []string
 	// CacheBytes is each node's cache budget.
 	CacheBytes int64
 	// HasDoorbells is false if Connection.Watch must not be called.

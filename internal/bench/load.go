@@ -171,35 +171,54 @@ func (r *run) writeBacklog(ctx context.Context, count int) error {
 
 // load is an open-loop schedule in progress: Poisson arrivals that do not wait for the store.
 type load struct {
-	phase          phaseIndex
-	startUs, endUs atomic.Int64
-	senders        sync.WaitGroup
+	phase   phaseIndex
+	startUs int64
+	endUs   atomic.Int64
 
-	mutex sync.Mutex // Guards the results, which are complete after stop.
-	// lag is the time from each write's scheduled send until it was handed to the client.
-	lag         histogram.Histogram
-	unsentCount uint64
+	mutex  sync.Mutex
+	result loadResult
 }
 
-func (r *run) startLoad(ctx context.Context, phase phaseIndex) *load {
-	l := &load{phase: phase}
-	l.startUs.Store(r.recorder.getTimeUs())
-	l.endUs.Store(math.MaxInt64 - maxOverrunUs)
-	for _, w := range r.writers {
-		l.senders.Go(func() { w.sendSchedule(ctx, l, 1e6/(r.options.Rate*w.generator.Share)) })
+// loadResult says how well a load kept to its schedule.
+type loadResult struct {
+	// Lag is the time from each write's scheduled send until it was handed to the client.
+	Lag         histogram.Histogram
+	UnsentCount uint64
+	// ChildCPUTime is that of the writer process, if there is one.
+	ChildCPUTime time.Duration
+}
+
+// startLoad starts a schedule. stop ends it at endUs and waits until its writes are sent, but not
+// necessarily acknowledged.
+func (r *run) startLoad(ctx context.Context, phase phaseIndex) (startUs int64, stop func(endUs int64) loadResult) {
+	if r.writerProcess != nil {
+		return r.writerProcess.startLoad(r, phase)
 	}
-	return l
+	return r.startLocalLoad(ctx, phase)
 }
 
-// stop ends the schedule at endUs and waits until its writes are sent, not until they are acknowledged.
-func (l *load) stop(endUs int64) {
-	l.endUs.Store(endUs)
-	l.senders.Wait()
+func (r *run) startLocalLoad(ctx context.Context, phase phaseIndex) (startUs int64, stop func(endUs int64) loadResult) {
+	l := &load{phase: phase, startUs: r.recorder.getTimeUs()}
+	l.endUs.Store(math.MaxInt64 - maxOverrunUs)
+	var senders sync.WaitGroup
+	for _, w := range r.writers {
+		senders.Go(func() { w.sendSchedule(ctx, l, 1e6/(r.options.Rate*w.generator.Share)) })
+	}
+	return l.startUs, func(endUs int64) loadResult {
+		l.endUs.Store(endUs)
+		senders.Wait()
+		return l.result
+	}
+}
+
+// flushWriters waits until every write that this process has sent is acknowledged.
+func (r *run) flushWriters(ctx context.Context) error {
+	return r.forEachWriter(func(w *writer) error { return w.connection.Flush(ctx) })
 }
 
 func (w *writer) sendSchedule(ctx context.Context, l *load, meanIntervalUs float64) {
 	var lag histogram.Histogram
-	scheduledUs := float64(l.startUs.Load()) + w.generator.DrawInterval()*meanIntervalUs
+	scheduledUs := float64(l.startUs) + w.generator.DrawInterval()*meanIntervalUs
 	for ctx.Err() == nil {
 		nowUs, endUs := w.run.recorder.getTimeUs(), l.endUs.Load()
 		if int64(scheduledUs) >= endUs || nowUs > endUs+maxOverrunUs {
@@ -216,8 +235,8 @@ func (w *writer) sendSchedule(ctx context.Context, l *load, meanIntervalUs float
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lag.Merge(&lag)
+	l.result.Lag.Merge(&lag)
 	if remainingUs := float64(l.endUs.Load()) - scheduledUs; remainingUs >= 1 && ctx.Err() == nil {
-		l.unsentCount += uint64(math.Ceil(remainingUs / meanIntervalUs))
+		l.result.UnsentCount += uint64(math.Ceil(remainingUs / meanIntervalUs))
 	}
 }

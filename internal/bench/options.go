@@ -41,6 +41,8 @@ type Options struct {
 	WorkerIndex, WorkerCount int
 	StartTime                time.Time
 
+	// WriterArgv starts a process that calls serveWriters. Without it, all writes are sent from this one.
+	WriterArgv []string
 	// Progress receives a line per second. It may be nil.
 	Progress io.Writer
 }

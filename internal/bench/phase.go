@@ -88,14 +88,14 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 	if spec.IsMain && r.options.ProfileDirectory != "" {
 		profiler.Go(func() error { return r.captureProfiles(ctx) })
 	}
-	schedule := r.startLoad(ctx, phase.index)
+	startUs, stopLoad := r.startLoad(ctx, phase.index)
 	serverTime, generatorTime := r.readUsage(ctx).CPUTime, readProcessCPUTime()
 	err := action()
 	endUs := r.recorder.getTimeUs()
-	schedule.stop(endUs)
+	sent := stopLoad(endUs)
 	phase.ServerCPUSeconds = max(r.readUsage(ctx).CPUTime-serverTime, 0).Seconds()
-	phase.GeneratorCPUSeconds = (readProcessCPUTime() - generatorTime).Seconds()
-	phase.startUs, phase.GeneratorLag, phase.UnsentCount = schedule.startUs.Load(), schedule.lag, schedule.unsentCount
+	phase.GeneratorCPUSeconds = (readProcessCPUTime() - generatorTime + sent.ChildCPUTime).Seconds()
+	phase.startUs, phase.GeneratorLag, phase.UnsentCount = startUs, sent.Lag, sent.UnsentCount
 	phase.Seconds = float64(endUs-phase.startUs) / 1e6
 	return errors.Join(err, profiler.Wait())
 }
@@ -108,8 +108,8 @@ func (r *run) runTimedPhase(ctx context.Context, spec phaseSpec, duration time.D
 // warmUp sends unmeasured load.
 func (r *run) warmUp(ctx context.Context) error {
 	r.setStage("warming up")
-	schedule := r.startLoad(ctx, 0)
-	defer func() { schedule.stop(r.recorder.getTimeUs()) }()
+	_, stopLoad := r.startLoad(ctx, 0)
+	defer func() { stopLoad(r.recorder.getTimeUs()) }()
 	return sleepFor(ctx, r.options.WarmUp)
 }
 

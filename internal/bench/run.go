@@ -29,6 +29,7 @@ type run struct {
 	// activeShards have keys. ownedShards are those that this worker writes to.
 	activeShards, ownedShards []uint32
 	writers                   []*writer
+	writerProcess             *writerProcess // May be nil.
 	consumers                 []*consumer
 	measurement               Measurement
 
@@ -44,21 +45,34 @@ type run struct {
 // Run executes a workload against the store that driver provides. A run that started but went wrong
 // is a Result that has not passed, not an error.
 func Run(ctx context.Context, options Options, driver Driver) (*Result, error) {
-	definition, err := findWorkload(options.Workload)
+	definition, err := options.resolveDefaults()
 	if err != nil {
 		return nil, err
 	}
-	if err := options.validate(); err != nil {
-		return nil, err
-	}
-	options.Rate = cmp.Or(options.Rate, definition.rate*options.Scale)
-	options.Duration = cmp.Or(options.Duration, definition.duration)
-	options.RecordCount = cmp.Or(options.RecordCount, scaleCount(definition.recordCount, options.Scale))
-	options.ConsumerCount = cmp.Or(options.ConsumerCount, scaleCount(definition.consumerCount, options.Scale))
 	if options.FindCapacity {
 		return findCapacity(options, func(options Options) (*Result, error) { return runOnce(ctx, definition, options, driver) })
 	}
 	return runOnce(ctx, definition, options, driver)
+}
+
+// resolveDefaults validates the options and fills in the workload's defaults.
+func (o *Options) resolveDefaults() (*workload, error) {
+	definition, err := findWorkload(o.Workload)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.validate(); err != nil {
+		return nil, err
+	}
+	o.Rate = cmp.Or(o.Rate, definition.rate*o.Scale)
+	o.Duration = cmp.Or(o.Duration, definition.duration)
+	o.RecordCount = cmp.Or(o.RecordCount, scaleCount(definition.recordCount, o.Scale))
+	o.ConsumerCount = cmp.Or(o.ConsumerCount, scaleCount(definition.consumerCount, o.Scale))
+	return definition, nil
+}
+
+func newRun(options Options, store Store) *run {
+	return &run{options: options, store: store, info: store.GetInfo(), population: newPopulation(options.ConsumerCount)}
 }
 
 func runOnce(parent context.Context, definition *workload, options Options, driver Driver) (result *Result, err error) {
@@ -74,7 +88,7 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	if definition.needsCluster && store.GetCluster() == nil {
 		return nil, newOptionError("%s stops and starts nodes, so it cannot run against an existing cluster", definition.name)
 	}
-	r := &run{options: options, store: store, info: store.GetInfo(), population: newPopulation(options.ConsumerCount)}
+	r := newRun(options, store)
 	r.measurement.Details = map[string]float64{}
 	if store.GetCluster() != nil {
 		r.recordSeconds("ready_seconds", start)
@@ -85,6 +99,12 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	defer r.closeWriters()
 	if err := r.prepareWriters(definition); err != nil {
 		return nil, err
+	}
+	if definition.hasWriterProcess && len(options.WriterArgv) > 0 {
+		if r.writerProcess, err = r.startWriterProcess(ctx); err != nil {
+			return nil, err
+		}
+		defer func() { _ = r.writerProcess.command.Wait() }() // abort has killed it.
 	}
 
 	var monitors sync.WaitGroup

@@ -34,6 +34,28 @@ func (p *problemLog) listExamples() []string {
 	return append([]string{}, p.examples...)
 }
 
+// problemList is the content of a problemLog.
+type problemList struct {
+	Count    uint64
+	Examples []string
+}
+
+// takeProblems empties p.
+func (p *problemLog) takeProblems() problemList {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	list := problemList{p.count.Swap(0), p.examples}
+	p.examples = nil
+	return list
+}
+
+func (p *problemLog) addProblems(list problemList) {
+	for _, example := range list.Examples {
+		p.report("%s", example)
+	}
+	p.count.Add(list.Count - uint64(len(list.Examples)))
+}
+
 // toError returns nil if there was no problem.
 func (p *problemLog) toError(description string) error {
 	if examples := p.listExamples(); len(examples) > 0 {
@@ -102,7 +124,7 @@ func (r *run) describeDifference(f *follower, shard uint32) string {
 // drainWrites waits until every write that was sent is acknowledged and has reached the consumers.
 func (r *run) drainWrites(ctx context.Context, consumers []*consumer) error {
 	r.setStage("draining")
-	if err := r.forEachWriter(func(w *writer) error { return w.connection.Flush(ctx) }); err != nil {
+	if err := r.flushWriters(ctx); err != nil {
 		return err
 	}
 	return r.synchronizeConsumers(ctx, consumers)

@@ -22,6 +22,8 @@ type workload struct {
 	usesOneShard               bool
 	// needsCluster is true if the workload cannot run without controlling the nodes' processes.
 	needsCluster bool
+	// hasWriterProcess sends the scheduled writes from a child process; see writer_process.go.
+	hasWriterProcess bool
 
 	getCluster  func(*Options) ClusterSpec
 	execute     func(*run, context.Context) error

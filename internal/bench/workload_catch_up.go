@@ -21,7 +21,7 @@ const (
 
 var catchUpWorkload = workload{
 	name: "catch-up", description: "1 consumer, then 300, return after 2 million writes to 200,000 keys",
-	rate: 2000, recordCount: 200_000, consumerCount: 300, duration: defaultDuration, uniformKeys: true,
+	rate: 2000, recordCount: 200_000, consumerCount: 300, duration: defaultDuration, uniformKeys: true, hasWriterProcess: true,
 	getCluster: getPeakCluster,
 	execute:    (*run).runCatchUp,
 	listTargets: func(result *Result) []Target {

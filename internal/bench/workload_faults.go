@@ -15,7 +15,7 @@ var faultNames = []string{"kill", "pause", "isolate"}
 var stormWorkload = workload{
 	name: "storm", description: "3,000 consumers drop out, every node restarts, and all reconnect at once",
 	rate: 100_000, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, mix: peakMix, needsCluster: true,
-	getCluster: getPeakCluster,
+	getCluster: getPeakCluster, hasWriterProcess: true,
 	execute: func(r *run, ctx context.Context) error {
 		return r.runPeakTraffic(ctx, func() error { return r.runStormPhases(ctx) })
 	},

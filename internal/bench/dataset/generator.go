@@ -55,11 +55,14 @@ func (s *slot) toOperation(changesState bool) Operation {
 type Generator struct {
 	// Share is the generator's fraction of all writes.
 	Share float64
+	// OperationCount counts the calls of DrawOperation, and determines the state of the keys.
+	OperationCount uint64
 
 	dataset *Dataset
 	mix     Mix
 	isOwner func(number, shard uint32) bool
-	random  randomSource
+	// random draws the operations, and intervalRandom the intervals.
+	random, intervalRandom randomSource
 
 	slots []slot // In order of popularity; inserts that found no free slot follow.
 	// Band i holds the slots from bandStarts[i] to bandStarts[i+1]. cumulativeWeights is by band.
@@ -114,6 +117,7 @@ func (d *Dataset) NewGenerators(traffic Traffic, count int) []*Generator {
 		g.Share /= totalWeight
 		if len(g.slots) > 0 {
 			g.random = newRandomSource(d.Seed+2, uint64(g.slots[0].number))
+			g.intervalRandom = newRandomSource(d.Seed+3, uint64(g.slots[0].number))
 		}
 	}
 	return generators
@@ -131,7 +135,7 @@ func (g *Generator) ListRecords() iter.Seq[Operation] {
 }
 
 // DrawInterval returns the time to the next arrival of a Poisson process with mean interval 1.
-func (g *Generator) DrawInterval() float64 { return -math.Log(1 - g.random.nextFraction()) }
+func (g *Generator) DrawInterval() float64 { return -math.Log(1 - g.intervalRandom.nextFraction()) }
 
 func (g *Generator) drawPopularSlot() int {
 	weight := g.random.nextFraction() * g.cumulativeWeights[len(g.cumulativeWeights)-1]
@@ -141,6 +145,7 @@ func (g *Generator) drawPopularSlot() int {
 
 // DrawOperation returns the next write and applies it to the record.
 func (g *Generator) DrawOperation() Operation {
+	g.OperationCount++
 	for {
 		var operation Operation
 		var ok bool

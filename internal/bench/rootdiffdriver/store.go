@@ -49,7 +49,9 @@ type store struct {
 func New(config Config) bench.Driver {
 	return func(ctx context.Context, spec bench.ClusterSpec) (bench.Store, error) {
 		s := &store{clientConfig: config.Client, info: bench.StoreInfo{Name: "rootdiff", HasDoorbells: true, HasNetDiffs: true, CacheBytes: defaultCacheBytes}}
-		if len(config.Client.Endpoints) == 0 {
+		if len(spec.Endpoints) > 0 {
+			s.clientConfig.Endpoints = spec.Endpoints
+		} else if len(config.Client.Endpoints) == 0 {
 			if err := s.startLocalCluster(ctx, config.Local, spec); err != nil {
 				return nil, err
 			}
@@ -57,7 +59,7 @@ func New(config Config) bench.Driver {
 		if err := s.loadTopology(ctx); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		s.clientConfig.Timeout = requestTimeout
+		s.clientConfig.Timeout, s.info.Endpoints = requestTimeout, s.clientConfig.Endpoints
 		return s, nil
 	}
 }
