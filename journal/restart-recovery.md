@@ -48,7 +48,7 @@ the configuration before it.
 - Only voters' logs set the required entry. A learner cannot campaign, so an entry that only it holds could block every election.
 - A peer answers after its reported entry is durable, for the same reason.
 - A damaged replica answers, and may campaign. If it has the longest log, nobody else can win; it replicates that log and yields.
-- A sole voter has nobody to ask. It waits 1 s for a leader of a grown group to contact it. This is a mitigation, not a proof.
+- A sole voter has nobody to ask. At first it trusted its disk after 1 s, which could fork a group that had grown; see [library-review.md](library-review.md).
 - A bootstrap on a disk that was ever possibly old starts unproven, because it may repeat an earlier one.
 
 ## Failures in the simulation
@@ -65,4 +65,5 @@ rollback, and now counts it as a wipe. `TestWipedPeerCannotVouchUntilDiskIsConfi
 
 The state machine and the log cannot change atomically. An intent record was unnecessary. At a restart Raft never takes its commit
 index from the machine, and entries up to the machine's index are skipped. So a restored machine beside an old log, even one with a
-conflicting tail, is harmless. If its index is outside the log, the replica is rebuilt.
+conflicting tail, is harmless. A machine beyond the end of the log was at first treated as damage, which could lose writes; see
+[library-review.md](library-review.md).

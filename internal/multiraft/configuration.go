@@ -34,9 +34,15 @@ type configuration struct {
 	// entry is the log entry that made the change; zero for the bootstrap configuration.
 	entry            entryID
 	voters, learners []ReplicaID
-	// desiredNodes is the target when the change was proposed. It lets a leader
-	// finish a repair without the metadata group.
-	desiredNodes []NodeID
+	// desired is the target when the change was proposed. It lets a leader finish a
+	// repair without the metadata group, and keeps one with an older target from undoing it.
+	desired placement
+}
+
+// placement is the list of nodes that should host a group. A higher version supersedes a lower one.
+type placement struct {
+	version uint64
+	nodes   []NodeID
 }
 
 func (c *configuration) isVoter(id ReplicaID) bool   { return slices.Contains(c.voters, id) }
@@ -87,12 +93,12 @@ func (c *configuration) listChangesTo(next *configuration) []*pb.ConfChange {
 }
 
 // newChange returns the proposal that applies one change of the given kind to c.
-func (c *configuration) newChange(kind pb.ConfChangeType, id ReplicaID, desiredNodes []NodeID) *pb.ConfChange {
+func (c *configuration) newChange(kind pb.ConfChangeType, id ReplicaID, desired placement) *pb.ConfChange {
 	isSubject := func(other ReplicaID) bool { return other == id }
 	next := configuration{
-		voters:       slices.DeleteFunc(slices.Clone(c.voters), isSubject),
-		learners:     slices.DeleteFunc(slices.Clone(c.learners), isSubject),
-		desiredNodes: desiredNodes,
+		voters:   slices.DeleteFunc(slices.Clone(c.voters), isSubject),
+		learners: slices.DeleteFunc(slices.Clone(c.learners), isSubject),
+		desired:  desired,
 	}
 	switch kind {
 	case pb.ConfChangeAddNode:
@@ -157,15 +163,16 @@ func readEntryID(decoder *wire.Decoder) entryID {
 
 func appendConfiguration(buffer []byte, c *configuration) []byte {
 	buffer = appendUvarints(buffer, c.entry.term, c.entry.index)
-	return appendIDs(appendIDs(appendIDs(buffer, c.voters), c.learners), c.desiredNodes)
+	buffer = appendIDs(appendIDs(buffer, c.voters), c.learners)
+	return appendIDs(appendUvarints(buffer, c.desired.version), c.desired.nodes)
 }
 
 func readConfiguration(decoder *wire.Decoder) *configuration {
 	return &configuration{
-		entry:        readEntryID(decoder),
-		voters:       readIDs[ReplicaID](decoder),
-		learners:     readIDs[ReplicaID](decoder),
-		desiredNodes: readIDs[NodeID](decoder),
+		entry:    readEntryID(decoder),
+		voters:   readIDs[ReplicaID](decoder),
+		learners: readIDs[ReplicaID](decoder),
+		desired:  placement{decoder.ReadUvarint(), readIDs[NodeID](decoder)},
 	}
 }
 

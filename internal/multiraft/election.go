@@ -45,12 +45,15 @@ type electionState struct {
 	hasConceded bool
 }
 
-func (r *replica) getDesiredNodes() []NodeID {
-	if nodes, found := r.worker.desiredNodes[r.slot.id]; found {
-		return nodes
+// getPlacement returns the newer of this node's placement and the configuration's.
+func (r *replica) getPlacement() placement {
+	if local, found := r.worker.placements[r.slot.id]; found && local.version >= r.configuration.desired.version {
+		return local
 	}
-	return r.configuration.desiredNodes
+	return r.configuration.desired
 }
+
+func (r *replica) getDesiredNodes() []NodeID { return r.getPlacement().nodes }
 
 // listVotersByPreference returns the voters in the order of the desired nodes, then the others.
 func (r *replica) listVotersByPreference() []ReplicaID {

@@ -110,6 +110,8 @@ func (r *replica) getStalledReason() string {
 	switch {
 	case r.isClosed:
 		return ErrClosed.Error()
+	case r.proof == proofPolling && r.isSoleVoter():
+		return "the disk may be old, and names this replica as the only voter: waiting for later voters or for confirm-disk"
 	case r.proof == proofPolling:
 		return fmt.Sprintf("the disk may be old: waiting for the replicas on nodes %v to report their logs",
 			listNodes(r.listMissingAnswers()))

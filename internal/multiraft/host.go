@@ -44,6 +44,10 @@ type Config struct {
 	// MaxLogBytes is the log size up to which entries are kept for an absent or
 	// lagging follower, which needs a snapshot beyond it. The default is 4 GiB.
 	MaxLogBytes int64
+	// TrustSoleVoter lets a group's only voter serve from a possibly old disk after
+	// 1 s without ConfirmDisk. That forks a group that has grown since, so set it only
+	// in a cluster with one replica per shard. See journal/library-review.md.
+	TrustSoleVoter bool
 }
 
 // timestamp is a host's wall time at its start plus the monotonic time since, in nanoseconds.
@@ -198,14 +202,15 @@ func validateNodes(nodes []NodeID) error {
 
 // SetDesiredNodes sets the nodes that should host a group; nodes[0] is the
 // preferred leader. It has an effect wherever the group's leader is, so call it on
-// every node. An invalid list is logged and ignored.
-func (h *Host) SetDesiredNodes(group GroupID, nodes []NodeID) {
+// every node. version orders a group's lists: a leader ignores one that is older than
+// the list behind the group's last change. An invalid list is logged and ignored.
+func (h *Host) SetDesiredNodes(group GroupID, version uint64, nodes []NodeID) {
 	if err := validateNodes(nodes); err != nil {
 		h.config.Logger.Error("ignoring desired nodes", "group", group, "error", err)
 		return
 	}
 	w, nodes := h.getWorker(group), slices.Clone(nodes)
-	w.post(func() { w.desiredNodes[group] = nodes })
+	w.post(func() { w.placements[group] = placement{version, nodes} })
 }
 
 // GetGroup returns the local replica of a group, or nil. It takes no lock.

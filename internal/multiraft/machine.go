@@ -140,7 +140,7 @@ func (r *replica) finishOpening(err error) {
 	r.machineState = machineOpen
 	if err == nil {
 		r.machineIndex = r.machine.GetDurableIndex()
-		if base := r.getBaseIndex(); r.machineIndex < base || r.machineIndex > r.lastEntry.index {
+		if base := r.getBaseIndex(); r.machineIndex < base || r.machineIndex > r.lastEntry.index && !r.hasBegunRestore {
 			err = fmt.Errorf("durable index %d is outside the log [%d, %d]", r.machineIndex, base, r.lastEntry.index)
 		}
 	}

@@ -21,7 +21,7 @@ func encodePacket(messages []message) (packet []byte) {
 }
 
 func newSampleConfiguration() *configuration {
-	return &configuration{entryID{3, 9}, []ReplicaID{1, 5<<nodeIDBits | 2}, []ReplicaID{3}, []NodeID{1, 2, 3}}
+	return &configuration{entryID{3, 9}, []ReplicaID{1, 5<<nodeIDBits | 2}, []ReplicaID{3}, placement{7, []NodeID{1, 2, 3}}}
 }
 
 func newSampleMessages() (messages []message) {
@@ -88,7 +88,7 @@ func FuzzDecodePacket(f *testing.F) {
 
 func TestReplicaRecordRoundTrip(t *testing.T) {
 	sample := newSampleConfiguration()
-	expected := replicaRecord{5, true, true, proofCatchingUp, entryID{1, 2}, sample, []*configuration{sample}}
+	expected := replicaRecord{5, true, true, true, proofCatchingUp, entryID{1, 2}, sample, []*configuration{sample}}
 	encoded := expected.encode()
 	actual, err := decodeReplicaRecord(encoded)
 	require.NoError(t, err)

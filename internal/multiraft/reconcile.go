@@ -51,7 +51,7 @@ func (r *replica) canChangeConfiguration() bool {
 
 func (r *replica) proposeChange(kind pb.ConfChangeType, id ReplicaID) {
 	r.logger.Debug("changing the configuration", "change", kind.String(), "subject", uint64(id), "node", id.GetNodeID())
-	if err := r.node.ProposeConfChange(r.configuration.newChange(kind, id, r.getDesiredNodes())); err != nil {
+	if err := r.node.ProposeConfChange(r.configuration.newChange(kind, id, r.getPlacement())); err != nil {
 		r.logger.Warn("Raft dropped a configuration change", "error", err)
 	}
 	r.handleReady()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func (s *simulator) getStats(node NodeID) Stats { return s.getNode(node).process.host.Stats() }
@@ -39,7 +40,7 @@ func TestReplicaRemovedWhileDownIsDeleted(t *testing.T) {
 	s.waitUntilHealthy()
 	require.Contains(t, s.getNode(3).machines.images, GroupID(0))
 	s.start(3)
-	s.getNode(3).process.host.SetDesiredNodes(0, []NodeID{1, 2, 3})
+	s.getNode(3).process.host.SetDesiredNodes(0, 0, []NodeID{1, 2, 3})
 	s.runFor(100 * time.Millisecond)
 	s.verifyConvergence()
 }
@@ -113,7 +114,9 @@ func TestCrashBetweenRestoreAndLogRecord(t *testing.T) {
 	s.runUntil(5*time.Second, "a restore", func() bool { return s.getNode(3).process == nil })
 	s.start(3)
 	s.verifyConvergence()
-	require.Positive(t, s.getStats(3).DamagedReplicaCount)
+	// A damaged replica counts in quorums without holding a usable copy, so one more fault would lose writes.
+	require.Zero(t, s.getStats(3).DamagedReplicaCount)
+	require.EqualValues(t, 3, s.findReplica(3, 0).id)
 }
 
 func TestScenarioCrashMidApply(t *testing.T) {
@@ -203,4 +206,20 @@ func TestSnapshotsInFlightAreBounded(t *testing.T) {
 		return s.isHealthy()
 	})
 	require.EqualValues(t, maxSendingSnapshots, highestCount)
+}
+
+func TestLeaderWithOldPlacementDoesNotUndoMove(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 4)
+	// Node 2 does not learn of the move.
+	uninformed := s.getNode(2).process
+	s.getNode(2).process = nil
+	s.setDesiredNodes(0, 1, 2, 4)
+	s.getNode(2).process = uninformed
+	s.waitUntilHealthy()
+	s.dropMessage = func(m message) bool { return m.from.GetNodeID() == 4 && isRaftMessage(m, pb.MsgPreVote) }
+	s.kill(1)
+	s.runUntil(10*time.Second, "node 2 as the leader", func() bool { return s.findLeader(0) == 2 })
+
+	s.runFor(10 * time.Second)
+	require.ElementsMatch(t, []NodeID{1, 2, 4}, s.findReplica(2, 0).group.GetMembers().Voters)
 }

@@ -29,9 +29,12 @@ type replicaRecord struct {
 	isRemoved bool
 	// isDiverged is durable because, unlike a bad checksum, a wrong state cannot
 	// be detected again without peers.
-	isDiverged    bool
-	proof         proofState
-	requiredEntry entryID
+	isDiverged bool
+	// hasBegunRestore is durable before the first snapshot replaces the machine. From
+	// then on a crash can leave the machine ahead of the log.
+	hasBegunRestore bool
+	proof           proofState
+	requiredEntry   entryID
 	// configuration is the latest that is known to be committed. It may be ahead of the log.
 	configuration *configuration
 	// pendingConfigurations are the later ones in the log, in order. They are
@@ -58,7 +61,7 @@ func readBool(decoder *wire.Decoder) bool { return decoder.ReadUvarint() != 0 }
 
 func (r *replicaRecord) encode() []byte {
 	buffer := appendUvarints(nil, recordVersion, uint64(r.id), encodeBool(r.isRemoved), encodeBool(r.isDiverged),
-		uint64(r.proof), r.requiredEntry.term, r.requiredEntry.index)
+		encodeBool(r.hasBegunRestore), uint64(r.proof), r.requiredEntry.term, r.requiredEntry.index)
 	return appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations)
 }
 
@@ -84,6 +87,7 @@ func decodeReplicaRecord(data []byte) (replicaRecord, error) {
 		id:                    ReplicaID(decoder.ReadUvarint()),
 		isRemoved:             readBool(decoder),
 		isDiverged:            readBool(decoder),
+		hasBegunRestore:       readBool(decoder),
 		proof:                 proofState(decoder.ReadUvarint()),
 		requiredEntry:         readEntryID(decoder),
 		configuration:         readConfiguration(decoder),

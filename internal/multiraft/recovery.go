@@ -21,7 +21,7 @@ const (
 	pollRetryTicks  = 4
 	repeatPollTicks = 3 * ticksPerSecond
 	// soleVoterDelayTicks gives a leader time to contact a replica whose old
-	// configuration names no other voter.
+	// configuration names no other voter, under Config.TrustSoleVoter.
 	soleVoterDelayTicks = ticksPerSecond
 )
 
@@ -160,11 +160,13 @@ func (r *replica) handlePollReply(from ReplicaID, reply *pollReply) {
 }
 
 func (r *replica) finishPollingIfAnswered() {
-	isSoleVoter := slices.Equal(r.configuration.voters, []ReplicaID{r.id})
-	if len(r.listMissingAnswers()) == 0 && (!isSoleVoter || r.worker.tickCount-r.recovery.startTick > soleVoterDelayTicks) {
+	canTrustItself := r.worker.host.config.TrustSoleVoter && r.worker.tickCount-r.recovery.startTick > soleVoterDelayTicks
+	if len(r.listMissingAnswers()) == 0 && (!r.isSoleVoter() || canTrustItself) {
 		r.finishPolling()
 	}
 }
+
+func (r *replica) isSoleVoter() bool { return slices.Equal(r.configuration.voters, []ReplicaID{r.id}) }
 
 // finishPolling is step 3. The new term covers every vote that the replica may have
 // forgotten, and forces an election, which resets the leader's match index for it.

@@ -211,7 +211,7 @@ func TestFormerSoleVoterFindsItsGrownGroup(t *testing.T) {
 	s.write(MetadataGroup, 3)
 	s.replaceDisk(1, backup)
 	s.start(1)
-	s.getNode(1).process.host.SetDesiredNodes(MetadataGroup, []NodeID{1})
+	s.getNode(1).process.host.SetDesiredNodes(MetadataGroup, 0, []NodeID{1})
 	s.write(MetadataGroup, 200)
 	s.verifyConvergence()
 }
@@ -248,5 +248,35 @@ func TestRepeatedBootstrapOnOldDiskIsUnproven(t *testing.T) {
 
 	s.requireNoWrites()
 	s.start(1)
+	s.verifyConvergence()
+}
+
+// The old disk names no other voter, and the voters that joined later are unreachable.
+func TestFormerSoleVoterDoesNotForkItsGroup(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.bootstrap(map[GroupID][]NodeID{0: {1}})
+	backup := s.copyDisk(1)
+	s.setDesiredNodes(0, 2, 1, 3)
+	s.runUntil(10*time.Second, "node 2 as the leader", func() bool { return s.isHealthy() && s.findLeader(0) == 2 })
+	s.write(0, 3)
+	s.replaceDisk(1, backup)
+	s.isolate(1)
+	s.start(1)
+
+	s.runFor(time.Minute)
+	require.False(t, s.getStatus(1).Serving)
+	require.Contains(t, s.getStatus(1).StalledReason, "only voter")
+	s.heal()
+	s.verifyConvergence()
+}
+
+func TestSoleVoterOfReplicatedClusterWaitsForConfirmation(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.bootstrap(map[GroupID][]NodeID{0: {1}})
+	s.write(0, 3)
+	s.cutPower(1)
+	s.start(1)
+	s.requireNoWrites()
+	s.getNode(1).process.host.ConfirmDisk()
 	s.verifyConvergence()
 }

@@ -52,8 +52,9 @@ type simulator struct {
 	events   eventHeap
 	sequence uint64
 	// nodes[i] has node ID i+1.
-	nodes   []*simulatedNode
-	desired map[GroupID][]NodeID
+	nodes          []*simulatedNode
+	desired        map[GroupID][]NodeID
+	desiredVersion uint64
 
 	lossRate         float64
 	maxDelay         time.Duration
@@ -179,13 +180,14 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 	node.process, node.clockOffset = p, node.clockOffset+s.drawDuration(time.Hour)
 	config := Config{
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes,
-		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
+		TrustSoleVoter: len(s.nodes) == 1,
+		OnFatal:        func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
 	}
 	p.host, err = newHost(config, p, 1+int(node.id%2), s.random.Uint64(), func() {})
 	require.NoError(s.t, err)
 	p.host.bootstrapGroups(bootstrapGroups, func() {})
 	for _, id := range s.listGroups() {
-		p.host.SetDesiredNodes(id, s.desired[id])
+		p.host.SetDesiredNodes(id, s.desiredVersion, s.desired[id])
 	}
 	p.scheduleSync()
 }
@@ -248,9 +250,10 @@ func (s *simulator) heal() { clear(s.blockedLinks) }
 
 func (s *simulator) setDesiredNodes(group GroupID, nodes ...NodeID) {
 	s.desired[group] = nodes
+	s.desiredVersion++
 	for _, node := range s.nodes {
 		if node.process != nil {
-			node.process.host.SetDesiredNodes(group, nodes)
+			node.process.host.SetDesiredNodes(group, s.desiredVersion, nodes)
 		}
 	}
 }

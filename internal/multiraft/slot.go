@@ -58,7 +58,7 @@ func (w *worker) bootstrapGroup(id GroupID, nodes []NodeID, isUnproven bool, onO
 		onOpened()
 		return
 	}
-	record := replicaRecord{id: ReplicaID(w.host.config.NodeID), configuration: &configuration{desiredNodes: nodes}}
+	record := replicaRecord{id: ReplicaID(w.host.config.NodeID), configuration: &configuration{desired: placement{nodes: nodes}}}
 	for _, node := range nodes {
 		record.configuration.voters = append(record.configuration.voters, ReplicaID(node))
 	}

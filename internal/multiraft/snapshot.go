@@ -211,7 +211,19 @@ func (r *replica) beginRestore(header snapshotHeader, body io.ReadCloser, done f
 	r.publishStatus()
 	r.failReads(ErrNoLeader)
 	r.closeMachine()
-	r.snapshotBody = body
+	r.snapshotBody, r.hasBegunRestore = body, true
+	r.saveRecord()
+	r.runWhenDurable(func() { r.restoreMachine(body, done) })
+	return nil
+}
+
+func (r *replica) restoreMachine(body io.Reader, done func(error)) {
+	host := r.worker.host
+	if r.isClosed {
+		host.receivingSnapshots.Add(-1)
+		done(ErrClosed)
+		return
+	}
 	r.slot.queue.pushLong(func() {
 		reader := &snapshotReader{source: bufio.NewReaderSize(body, snapshotBufferBytes)}
 		err := host.config.Machines.Restore(r.slot.id, reader)
@@ -221,12 +233,11 @@ func (r *replica) beginRestore(header snapshotHeader, body io.ReadCloser, done f
 		host.receivingSnapshots.Add(-1)
 		r.worker.post(func() { r.finishRestore(reader.trailer, err, done) })
 	})
-	return nil
 }
 
 // finishRestore restarts Raft from the log and whichever state the machine now has.
-// After a crash before the log record, the machine's index is either in the log,
-// which is harmless, or outside it, which has the replica rebuilt.
+// After a crash before the log record, the machine is ahead of the log. That is harmless:
+// its state is committed, and the entries up to its index are stored but not applied.
 func (r *replica) finishRestore(trailer *snapshotTrailer, err error, done func(error)) {
 	r.snapshotBody = nil
 	if r.isClosed {

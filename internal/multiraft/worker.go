@@ -68,9 +68,9 @@ type worker struct {
 	proposers  []*replica
 
 	// The remaining fields belong to the goroutine in runRound.
-	random       *rand.Rand
-	slots        map[GroupID]*groupSlot
-	desiredNodes map[GroupID][]NodeID
+	random     *rand.Rand
+	slots      map[GroupID]*groupSlot
+	placements map[GroupID]placement
 	// replicas is replaced, not modified, on removal, so it may be ranged over meanwhile.
 	replicas   []*replica
 	isShutDown bool
@@ -94,7 +94,7 @@ type worker struct {
 func newWorker(host *Host, random *rand.Rand) *worker {
 	return &worker{
 		host: host, random: random, wakeSignal: make(chan struct{}, 1),
-		slots: map[GroupID]*groupSlot{}, desiredNodes: map[GroupID][]NodeID{},
+		slots: map[GroupID]*groupSlot{}, placements: map[GroupID]placement{},
 	}
 }
 

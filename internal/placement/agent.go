@@ -119,6 +119,9 @@ func (a *Agent) Close() {
 // GetTopology returns the immutable topology without locking, or nil until the shard map exists.
 func (a *Agent) GetTopology() *rootdiffv1.Topology { return a.view.Load().topology }
 
+// GetReplicaCount returns the number of replicas per shard, or 0 if the node has no identity.
+func (a *Agent) GetReplicaCount() uint32 { return a.getState().GetConfig().GetReplicaCount() }
+
 // ResolveAddress returns the gRPC address of a member.
 func (a *Agent) ResolveAddress(nodeID uint32) (address string, found bool) {
 	record := getNode(a.getState(), nodeID)

@@ -48,7 +48,7 @@ func (a *Agent) runApplyLoop() {
 			}
 		}
 		for _, record := range selectNewer(listGroups(state), a.hostVersion.Load()) {
-			a.host.Load().SetDesiredNodes(record.Group, record.Placement.NodeIds)
+			a.host.Load().SetDesiredNodes(record.Group, record.Version, record.Placement.NodeIds)
 		}
 		a.hostVersion.Store(state.Version)
 		select {

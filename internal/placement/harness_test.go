@@ -273,7 +273,8 @@ func (n *testNode) start() *testNode {
 		defer network.Close()
 		network.Register(registrar)
 		host, err := multiraft.NewHost(multiraft.Config{
-			NodeID: identity.NodeID, Log: log, Transport: network, Machines: agent.WrapMachineFactory(emptyShards{}), Logger: logger, OnFatal: onFatal,
+			TrustSoleVoter: agent.GetReplicaCount() == 1,
+			NodeID:         identity.NodeID, Log: log, Transport: network, Machines: agent.WrapMachineFactory(emptyShards{}), Logger: logger, OnFatal: onFatal,
 		})
 		if !assert.NoError(c.t, err) {
 			return
