@@ -1,12 +1,15 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
 const (
@@ -15,6 +18,10 @@ const (
 	// maxResponseMessageBytes is exceeded by at most one response.
 	maxResponseMessageBytes = 1 << 20
 	responseOverheadBytes   = 128
+	// minSharedChangesBytes is the size from which a page's changes are sent without being copied.
+	minSharedChangesBytes = 8 << 10
+	// The field numbers of Responses.pages and PageReadResult.changes.
+	pagesField, changesField protowire.Number = 4, 5
 )
 
 // outbox batches the responses of one stream. Adding a response never blocks, so apply workers can
@@ -102,12 +109,43 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) (hasSent bool, err error) {
 		messages = append(messages, &rootdiffv1.Responses{})
 	}
 	for _, message := range messages {
-		if err := o.stream.SendMsg(message); err != nil {
+		if err := o.stream.SendMsg(encodeResponses(message)); err != nil {
 			return false, err
 		}
 		o.onSent(message)
 	}
 	return len(messages) > 0, nil
+}
+
+func isLargePage(page *rootdiffv1.PageReadResult) bool {
+	return len(page.Changes) >= minSharedChangesBytes
+}
+
+// encodeResponses returns message, or an encoding of it that refers to the changes of its large
+// pages, which many streams share. Those pages come last.
+func encodeResponses(message *rootdiffv1.Responses) any {
+	pages := message.Pages
+	if !slices.ContainsFunc(pages, isLargePage) {
+		return message
+	}
+	// The generated code fails only for nested messages of other packages, which responses do not have.
+	message.Pages = slices.DeleteFunc(slices.Clone(pages), isLargePage)
+	head, _ := message.MarshalVT()
+	message.Pages = pages
+	var parts rpc.RawParts
+	for _, page := range pages {
+		if !isLargePage(page) {
+			continue
+		}
+		changes := page.Changes
+		page.Changes = nil
+		fields, _ := page.MarshalVT()
+		page.Changes = changes
+		fields = protowire.AppendVarint(protowire.AppendTag(fields, changesField, protowire.BytesType), uint64(len(changes)))
+		head = protowire.AppendVarint(protowire.AppendTag(head, pagesField, protowire.BytesType), uint64(len(fields)+len(changes)))
+		parts, head = append(parts, append(head, fields...), changes), nil
+	}
+	return parts
 }
 
 // runSender sends responses and heartbeats until the stream ends or is drained.
