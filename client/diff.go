@@ -52,6 +52,8 @@ type diffReader struct {
 	fromKind, toKind rootKind
 	from, to         wire.Root
 	lastKey          []byte
+	// acceptsEarlierTarget applies to the next page only; see PageRead.accepts_earlier_to.
+	acceptsEarlierTarget bool
 }
 
 // parseShardCursor decodes cursor and checks that it belongs to shard of this cluster.
@@ -120,7 +122,8 @@ func (r *diffReader) getCursor() Cursor {
 // startPage sends the request for the next page through call.
 func (r *diffReader) startPage(call *readCall, maxBytes, maxChanges uint32) *readCall {
 	request := &rootdiffv1.PageRead{Id: call.id, Shard: r.shard, FromIsBare: r.fromKind == rootBare, ToIsBare: r.toKind == rootBare, AfterKey: r.lastKey,
-		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes, MaxChanges: maxChanges}
+		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes, MaxChanges: maxChanges,
+		AcceptsEarlierTo: r.acceptsEarlierTarget}
 	if r.fromKind != rootUnset {
 		request.From = r.from.ToProto()
 	}

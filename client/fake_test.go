@@ -45,6 +45,8 @@ type fakeCluster struct {
 
 	writeFault writeFault
 	pageFault  func(*fakeNode, *rootdiffv1.PageRead) *Error
+	// earlierTarget, if set, is the target of every page request that accepts one.
+	earlierTarget *rootdiffv1.Root
 	// appliedValues lists the values of all executed puts, in order.
 	appliedValues []string
 	messageCount  int
@@ -257,7 +259,14 @@ func (n *fakeNode) answerRequests(requests *rootdiffv1.Requests) *rootdiffv1.Res
 		responses.Roots = append(responses.Roots, &rootdiffv1.RootReadResult{Id: request.Id, Root: f.shards[request.Shard].getCurrent().root.ToProto(), Leader: f.leaderID})
 	}
 	for _, request := range requests.Pages {
+		isToEarlier := request.AcceptsEarlierTo && f.earlierTarget != nil
+		if isToEarlier {
+			request.To = f.earlierTarget
+		}
 		page, err := f.shards[request.Shard].readPage(request)
+		if isToEarlier {
+			page.To, page.IsToEarlier = request.To, true
+		}
 		if f.pageFault != nil {
 			err = cmp.Or(f.pageFault(n, request), err)
 		}

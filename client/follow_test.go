@@ -301,3 +301,21 @@ func TestFollowReportsAShardWhoseDiffsFailWhileDoorbellsArrive(t *testing.T) {
 	consumer.waitForContents(t, result, fake.getContents())
 	consumer.waitUntil(t, result, func() bool { return staleCount.Load() == 0 })
 }
+
+func TestFollowContinuesPastAnEarlierTarget(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client, consumer := fake.newClient(t, Config{}), newTestConsumer()
+	consumer.applyBatches(t, client, FollowOptions{}, 1)
+	putKeys(t, client, "k", 1, "earlier")
+	fake.runLocked(func() { fake.earlierTarget = fake.shards[0].getCurrent().root.ToProto() })
+	putKeys(t, client, "k", 1, "current")
+	var deliveries []string
+	require.NoError(t, client.Follow(t.Context(), FollowOptions{LoadCursors: consumer.loadCursors}, func(_ context.Context, batch *Batch) error {
+		if deliveries = append(deliveries, string(batch.Changes[0].Value)); batch.CaughtUp {
+			return StopFollow(nil)
+		}
+		return nil
+	}))
+	require.Equal(t, []string{"earlier", "current"}, deliveries)
+}

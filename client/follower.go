@@ -60,7 +60,8 @@ type followedShard struct {
 	latest           wire.Root
 	depth, callDepth uint8
 	// needsCurrentRoot asks the shard for its root instead of waiting for a doorbell. That validates the
-	// cursor of an idle shard, and needs no relay. isResumed is true while a stored diff is being finished.
+	// cursor of an idle shard, and needs no relay. isResumed is true during a diff to a stored or a shared
+	// target, which another to the current root must follow.
 	needsCurrentRoot, isResumed bool
 
 	call          *readCall
@@ -101,6 +102,7 @@ func (f *follower) resetShard(shard *followedShard, cursor Cursor) error {
 		return err
 	}
 	shard.cursor, shard.needsCurrentRoot, shard.isResumed, shard.isFailed = cursor, true, shard.reader.isMidDiff(), false
+	shard.reader.acceptsEarlierTarget = true
 	shard.markBehind(getMonotonicTime())
 	f.enqueueShard(shard)
 	return nil
@@ -320,6 +322,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		f.handleReadError(shard, apierror.Convert(err))
 		return
 	}
+	reader.acceptsEarlierTarget, shard.isResumed = false, shard.isResumed || page.IsToEarlier
 	cursor, batch := reader.getCursor(), &w.batch
 	*batch = Batch{Shard: reader.shard, PreviousCursor: shard.cursor, Cursor: cursor, Depth: shard.callDepth,
 		SnapshotBegin: isSnapshot && isFirstPage, SnapshotEnd: isSnapshot && page.Done,

@@ -48,11 +48,20 @@ func appendRoot(key []byte, root *wire.Root) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(key, root.Epoch), root.Generation), root.Hash[:]...)
 }
 
-// cacheEntry is a page that is being read, or has been. page is immutable once expiresAt is set.
+// getTargetKey returns the key of the entry that holds the target of the latest such query.
+func (q *pageQuery) getTargetKey() string {
+	untargeted := *q
+	untargeted.diff.To = wire.Root{}
+	return string(untargeted.appendKey(make([]byte, 0, 256)))
+}
+
+// cacheEntry is a page that is being read, or has been, or else only a target. It is immutable once
+// expiresAt is set.
 type cacheEntry struct {
 	key       string
 	waiters   []*task
 	page      history.DiffPage
+	target    wire.Root
 	expiresAt time.Time
 }
 
@@ -99,7 +108,33 @@ func (s *Service) runTask(t *task) int {
 		t.complete(nil, err)
 		return 0
 	}
+	if t.acceptsEarlierTarget() {
+		s.adoptSharedTarget(t)
+	}
 	return s.readPage(&t.query, t)
+}
+
+// adoptSharedTarget gives t the target of a long diff that has just begun at the same root. On a shard
+// that is being written, consumers that return together would otherwise share almost no page.
+func (s *Service) adoptSharedTarget(t *task) {
+	key := t.query.getTargetKey()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cache.evictEntries(time.Now())
+	if entry := s.cache.entries[key]; entry != nil && entry.target.Compare(t.query.diff.To.Position) < 0 {
+		t.query.diff.To, t.isToEarlier = entry.target, true
+	}
+}
+
+// addEntry keeps entry for pageLifetime. The caller holds s.mutex.
+func (s *Service) addEntry(entry *cacheEntry) {
+	now := time.Now()
+	entry.expiresAt = now.Add(pageLifetime)
+	s.cache.entries[entry.key] = entry
+	s.cache.fifo = append(s.cache.fifo, entry)
+	s.cache.bytes += entry.getSizeBytes()
+	s.cache.evictEntries(now)
+	s.scheduleSweep()
 }
 
 // readPage gets a page from the cache or the store for t, which is nil for a readahead. It returns the
@@ -149,14 +184,14 @@ func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry) int {
 	waiters := entry.waiters
 	entry.waiters, entry.page = nil, page
 	if err == nil && len(page.Changes)+page.BytesRead >= minCachedWork {
-		now := time.Now()
-		entry.expiresAt = now.Add(pageLifetime)
-		s.cache.fifo = append(s.cache.fifo, entry)
-		s.cache.bytes += entry.getSizeBytes()
-		s.cache.evictEntries(now)
-		s.scheduleSweep()
+		s.addEntry(entry)
 	} else {
 		delete(s.cache.entries, entry.key)
+	}
+	if err == nil && !page.Done && len(waiters) > 0 && waiters[0].acceptsEarlierTarget() && !waiters[0].isToEarlier {
+		if key := query.getTargetKey(); s.cache.entries[key] == nil {
+			s.addEntry(&cacheEntry{key: key, target: query.diff.To})
+		}
 	}
 	if err == nil && len(waiters) > 0 {
 		s.readAhead(query, &page)

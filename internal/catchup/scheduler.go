@@ -19,7 +19,7 @@ const (
 	initialTaskCost = time.Millisecond
 	// sendCostPerByte estimates the CPU time that gRPC and the kernel spend on a result. It counts
 	// toward fairness and the throttle, since a cached page costs little else.
-	sendCostPerByte = 2 * time.Nanosecond
+	sendCostPerByte = time.Nanosecond
 )
 
 // queue holds one consumer's tasks of one class.
@@ -157,6 +157,8 @@ func (s *Service) scheduleReadahead(query pageQuery) {
 }
 
 func (s *Service) runWorker(p *pool) {
+	// sendDebt is the send cost that a throttled worker has yet to sleep off.
+	var sendDebt time.Duration
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for !s.isClosed {
@@ -176,8 +178,8 @@ func (s *Service) runWorker(p *pool) {
 			start := time.Now()
 			sendCost := time.Duration(s.runTask(t)) * sendCostPerByte
 			cost := time.Since(start) + sendCost
-			if isThrottled && sendCost > minThrottleSleep {
-				time.Sleep(sendCost)
+			if isThrottled {
+				sendDebt = sleepOffDebt(sendDebt + sendCost)
 			}
 			s.mutex.Lock()
 			queue.lastCost = cost

@@ -367,3 +367,27 @@ func TestBulkWorkIsSharedFairlyAndYieldsToCommits(t *testing.T) {
 		require.Greater(t, s.service.Stats().BulkWorkerLimit, 1)
 	})
 }
+
+func TestLongDiffsFromOneRootShareATarget(t *testing.T) {
+	runShard(t, Config{}, func(t *testing.T, s *testShard) {
+		from, earlier := s.publishKeys(50, 1), s.publishKeys(50, farDistance+1)
+		consumer := s.openConsumer()
+		requireTarget := func(expected *rootdiffv1.Root, isEarlier bool, request *rootdiffv1.PageRead) {
+			t.Helper()
+			result := consumer.readPage(request)
+			require.True(t, proto.Equal(expected, result.To), "expected target %v, actual %v", expected, result.To)
+			require.Equal(t, isEarlier, result.IsToEarlier)
+		}
+		long := &rootdiffv1.PageRead{From: from, MaxBytes: 10 * valueBytes, AcceptsEarlierTo: true}
+		short := &rootdiffv1.PageRead{From: from, AcceptsEarlierTo: true}
+		requireTarget(earlier, false, long)
+		requireTarget(earlier, false, long)
+		requireTarget(earlier, false, short)
+		current := s.publishKeys(1, 1)
+		requireTarget(earlier, true, long)
+		requireTarget(current, false, short)
+		requireTarget(current, false, &rootdiffv1.PageRead{From: from, MaxBytes: long.MaxBytes})
+		time.Sleep(pageLifetime + time.Millisecond)
+		requireTarget(current, false, long)
+	})
+}

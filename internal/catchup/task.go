@@ -31,6 +31,8 @@ type task struct {
 	// current is the replica's root. isConfirmed is true if it came from ReadCurrentRoot.
 	current     wire.Root
 	isConfirmed bool
+	// isToEarlier is true if the target is that of another consumer's diff, before current.
+	isToEarlier bool
 	// isRunning is true while the task counts in Consumer.runningCount.
 	isRunning bool
 }
@@ -75,6 +77,10 @@ func (t *task) parseRequest() (err error) {
 
 func (t *task) hasExactFrom() bool { return t.request.From != nil && !t.request.FromIsBare }
 func (t *task) hasExactTo() bool   { return t.request.To != nil && !t.request.ToIsBare }
+
+func (t *task) acceptsEarlierTarget() bool {
+	return t.request.AcceptsEarlierTo && t.class == bulk && t.request.To == nil && t.hasExactFrom()
+}
 
 // hasTarget reports whether the request names its target and the replica has reached it.
 func (t *task) hasTarget() bool {
@@ -181,7 +187,7 @@ func (t *task) complete(page *history.DiffPage, err error) {
 		t.handleReadError(err)
 		return
 	}
-	result := &rootdiffv1.PageReadResult{Changes: page.Changes, ChangeCount: uint32(page.ChangeCount), Done: page.Done}
+	result := &rootdiffv1.PageReadResult{Changes: page.Changes, ChangeCount: uint32(page.ChangeCount), Done: page.Done, IsToEarlier: t.isToEarlier}
 	if !page.Done {
 		result.LastKey = page.LastKey
 	}

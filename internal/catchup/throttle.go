@@ -8,9 +8,21 @@ const (
 	maxLatencyIncrease = 15 * time.Millisecond
 	// baselineLifetime is the idle time after which the baseline is measured anew.
 	baselineLifetime = 5 * time.Second
-	// minThrottleSleep is the shortest send cost that a throttled worker sleeps off.
-	minThrottleSleep = 100 * time.Microsecond
+	// minThrottleSleep is the shortest sleep of a throttled worker. Timers are up to 1 ms late, so a
+	// sleep per page would limit it to about 1,000 pages a second.
+	minThrottleSleep = 2 * time.Millisecond
 )
+
+// sleepOffDebt sleeps for debt if that is long enough, and returns the remainder. Oversleeping earns
+// a credit of at most minThrottleSleep.
+func sleepOffDebt(debt time.Duration) time.Duration {
+	if debt < minThrottleSleep {
+		return debt
+	}
+	start := time.Now()
+	time.Sleep(debt)
+	return max(debt-time.Since(start), -minThrottleSleep)
+}
 
 // throttle sets the bulk worker limit by additive increase and multiplicative decrease. The baseline
 // is the lowest commit latency since bulk work began, so a slow disk or network is not taken for load.

@@ -1057,10 +1057,13 @@ type PageRead struct {
 	KeysOnly  bool     `protobuf:"varint,9,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	OldValues bool     `protobuf:"varint,10,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
 	// 0 means the node's limit. A page exceeds max_bytes by at most one change.
-	MaxBytes      uint32 `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	MaxChanges    uint32 `protobuf:"varint,12,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes   uint32 `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxChanges uint32 `protobuf:"varint,12,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
+	// With to unset, the node may instead end a long diff at the root at which it has just begun an
+	// identical one, so that both share their pages.
+	AcceptsEarlierTo bool `protobuf:"varint,13,opt,name=accepts_earlier_to,json=acceptsEarlierTo,proto3" json:"accepts_earlier_to,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PageRead) Reset() {
@@ -1177,6 +1180,13 @@ func (x *PageRead) GetMaxChanges() uint32 {
 	return 0
 }
 
+func (x *PageRead) GetAcceptsEarlierTo() bool {
+	if x != nil {
+		return x.AcceptsEarlierTo
+	}
+	return false
+}
+
 type PageReadResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1191,7 +1201,9 @@ type PageReadResult struct {
 	LastKey []byte `protobuf:"bytes,7,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	Done    bool   `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
 	// How long ago the from root was superseded, by the shard clock.
-	FromAgeMs     uint64 `protobuf:"varint,9,opt,name=from_age_ms,json=fromAgeMs,proto3" json:"from_age_ms,omitempty"`
+	FromAgeMs uint64 `protobuf:"varint,9,opt,name=from_age_ms,json=fromAgeMs,proto3" json:"from_age_ms,omitempty"`
+	// True if accepts_earlier_to took effect, so that to may lack acknowledged writes.
+	IsToEarlier   bool `protobuf:"varint,10,opt,name=is_to_earlier,json=isToEarlier,proto3" json:"is_to_earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,6 +1299,13 @@ func (x *PageReadResult) GetFromAgeMs() uint64 {
 		return x.FromAgeMs
 	}
 	return 0
+}
+
+func (x *PageReadResult) GetIsToEarlier() bool {
+	if x != nil {
+		return x.IsToEarlier
+	}
+	return false
 }
 
 type WatchFramesRequest struct {
@@ -1602,7 +1621,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
 	"\x04root\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04root\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\rR\x06leader\"\xed\x02\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\"\x9b\x03\n" +
 	"\bPageRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -1620,7 +1639,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	" \x01(\bR\toldValues\x12\x1b\n" +
 	"\tmax_bytes\x18\v \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_changes\x18\f \x01(\rR\n" +
-	"maxChanges\"\xa0\x02\n" +
+	"maxChanges\x12,\n" +
+	"\x12accepts_earlier_to\x18\r \x01(\bR\x10acceptsEarlierTo\"\xc4\x02\n" +
 	"\x0ePageReadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
@@ -1630,7 +1650,9 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\fchange_count\x18\x06 \x01(\rR\vchangeCount\x12\x19\n" +
 	"\blast_key\x18\a \x01(\fR\alastKey\x12\x12\n" +
 	"\x04done\x18\b \x01(\bR\x04done\x12\x1e\n" +
-	"\vfrom_age_ms\x18\t \x01(\x04R\tfromAgeMs\"U\n" +
+	"\vfrom_age_ms\x18\t \x01(\x04R\tfromAgeMs\x12\"\n" +
+	"\ris_to_earlier\x18\n" +
+	" \x01(\bR\visToEarlier\"U\n" +
 	"\x12WatchFramesRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12'\n" +
 	"\x0fknown_doorbells\x18\x02 \x01(\fR\x0eknownDoorbells\"H\n" +

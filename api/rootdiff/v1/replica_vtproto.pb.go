@@ -428,6 +428,7 @@ func (m *PageRead) CloneVT() *PageRead {
 	r.OldValues = m.OldValues
 	r.MaxBytes = m.MaxBytes
 	r.MaxChanges = m.MaxChanges
+	r.AcceptsEarlierTo = m.AcceptsEarlierTo
 	if rhs := m.AfterKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -465,6 +466,7 @@ func (m *PageReadResult) CloneVT() *PageReadResult {
 	r.ChangeCount = m.ChangeCount
 	r.Done = m.Done
 	r.FromAgeMs = m.FromAgeMs
+	r.IsToEarlier = m.IsToEarlier
 	if rhs := m.Changes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1562,6 +1564,16 @@ func (m *PageRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsEarlierTo {
+		i--
+		if m.AcceptsEarlierTo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.MaxChanges != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxChanges))
 		i--
@@ -1690,6 +1702,16 @@ func (m *PageReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsToEarlier {
+		i--
+		if m.IsToEarlier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.FromAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromAgeMs))
@@ -2411,6 +2433,9 @@ func (m *PageRead) SizeVT() (n int) {
 	if m.MaxChanges != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxChanges))
 	}
+	if m.AcceptsEarlierTo {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2452,6 +2477,9 @@ func (m *PageReadResult) SizeVT() (n int) {
 	}
 	if m.FromAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromAgeMs))
+	}
+	if m.IsToEarlier {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5355,6 +5383,26 @@ func (m *PageRead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsEarlierTo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsEarlierTo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5659,6 +5707,26 @@ func (m *PageReadResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsToEarlier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsToEarlier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9038,6 +9106,26 @@ func (m *PageRead) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsEarlierTo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsEarlierTo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9336,6 +9424,26 @@ func (m *PageReadResult) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsToEarlier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsToEarlier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
