@@ -18,9 +18,15 @@ type Authenticator struct {
 	// IsRequired refuses requests without a credential. Otherwise they are unrestricted.
 	IsRequired  bool
 	LookupToken func(secret string) (Principal, bool)
+	// HasCurrentTokens is false while LookupToken may miss a valid token. Clients retry the resulting
+	// unavailable on another node, whereas unauthenticated is final.
+	HasCurrentTokens func() bool
 }
 
-var errUnknownToken = apierror.New(apierror.Unauthenticated, "the token is unknown or revoked")
+var (
+	errUnknownToken    = apierror.New(apierror.Unauthenticated, "the token is unknown or revoked")
+	errUnverifiedToken = apierror.New(apierror.Unavailable, "this node does not know the token, and is starting or cannot reach the metadata leader")
+)
 
 // authenticate returns a context that carries the principal, and that is cancelled with
 // errUnknownToken when its token is revoked. A token takes precedence over a certificate.
@@ -33,8 +39,11 @@ func (a *Authenticator) authenticate(ctx context.Context, authorization string, 
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, nil, apierror.New(apierror.Unauthenticated, `the authorization header must be "Bearer TOKEN"`)
 	}
+	isCurrent := a.HasCurrentTokens() // It is read first, so that it holds for the lookup.
 	principal, found := a.LookupToken(secret)
-	if !found {
+	if !found && !isCurrent {
+		return nil, nil, errUnverifiedToken
+	} else if !found {
 		return nil, nil, errUnknownToken
 	}
 	ctx, cancel := context.WithCancelCause(WithPrincipal(ctx, principal))

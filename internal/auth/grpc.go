@@ -23,6 +23,10 @@ func (a *Authenticator) NewServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(a.interceptCall), grpc.ChainStreamInterceptor(a.interceptStream)}
 }
 
+func getAuthorization(ctx context.Context) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ",")
+}
+
 func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (context.Context, context.CancelFunc, error) {
 	if strings.HasPrefix(method, healthMethodPrefix) {
 		return ctx, func() {}, nil
@@ -33,7 +37,7 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 			connection = &info.State
 		}
 	}
-	ctx, cancel, err := a.authenticate(ctx, strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","), connection)
+	ctx, cancel, err := a.authenticate(ctx, getAuthorization(ctx), connection)
 	if err == nil && strings.HasPrefix(method, peerMethodPrefix) {
 		if err = GetPrincipal(ctx).CheckRight(Peer); err != nil {
 			cancel()
@@ -58,7 +62,21 @@ func (a *Authenticator) interceptStream(service any, stream grpc.ServerStream, i
 	}
 	defer cancel()
 	authenticated := &authenticatedStream{stream, ctx}
-	if err = handler(service, authenticated); authenticated.isRevoked() {
+	if getAuthorization(ctx) == "" {
+		return handler(service, authenticated)
+	}
+	// A handler that is blocked in RecvMsg or SendMsg resumes only once the stream has ended, so a
+	// revocation must not wait for it.
+	result := make(chan error, 1)
+	go func() { result <- handler(service, authenticated) }()
+	select {
+	case err = <-result:
+	case <-ctx.Done():
+		if !authenticated.isRevoked() {
+			err = <-result
+		}
+	}
+	if authenticated.isRevoked() {
 		return errUnknownToken
 	}
 	return err

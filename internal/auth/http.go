@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -15,7 +16,9 @@ func (a *Authenticator) Authenticate(rights Rights, next http.Handler) http.Hand
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		ctx, cancel, err := a.authenticate(request.Context(), request.Header.Get("Authorization"), request.TLS)
 		if err != nil {
-			response.Header().Set("WWW-Authenticate", "Bearer")
+			if errors.Is(err, apierror.Unauthenticated) {
+				response.Header().Set("WWW-Authenticate", "Bearer")
+			}
 			apierror.WriteHTTP(response, err)
 			return
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
 // Rights is a set of permissions.
@@ -69,6 +70,24 @@ func (p Principal) CheckKey(right Rights, key []byte) error {
 		return apierror.New(apierror.PermissionDenied, "credential %q is limited to prefixes %q, which exclude key %q", p.Name, p.Prefixes, key)
 	}
 	return p.CheckRight(right)
+}
+
+// CheckOperations returns permission_denied unless p may write the keys of operations, and read
+// those that are only checked.
+func (p Principal) CheckOperations(operations []wire.Operation) error {
+	if len(p.Prefixes) == 0 && p.Rights&(Read|Write) == Read|Write {
+		return nil
+	}
+	for index := range operations {
+		right := Write
+		if operations[index].Kind == wire.OperationCheck {
+			right = Read
+		}
+		if err := p.CheckKey(right, operations[index].Key); err != nil {
+			return err
+		}
+	}
+	return p.CheckRight(Write)
 }
 
 // CheckFilter returns permission_denied unless p has right on every key that filter matches.

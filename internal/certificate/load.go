@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,29 +48,55 @@ func (f Files) Load() (*tls.Config, error) {
 // Node holds a node's TLS material. New handshakes use what Reload last loaded.
 type Node struct {
 	files  Files
+	host   string
 	config atomic.Pointer[tls.Config]
+	expiry atomic.Pointer[time.Time]
 }
 
-// LoadNode loads a node's three files.
-func LoadNode(files Files) (*Node, error) {
+// LoadNode loads a node's three files. The certificate must be valid for host.
+func LoadNode(files Files, host string) (*Node, error) {
 	if files.Authority == "" || files.Certificate == "" || files.Key == "" {
 		return nil, fmt.Errorf("a node needs all of a CA (%q), a certificate (%q) and a key (%q)", files.Authority, files.Certificate, files.Key)
 	}
-	node := &Node{files: files}
+	node := &Node{files: files, host: host}
 	return node, node.Reload()
 }
 
-// Reload reads the files again. After an error the previous material stays in use.
+// Reload reads the files again. It refuses a certificate that other nodes would refuse. After an
+// error the previous material stays in use.
 func (n *Node) Reload() error {
 	config, err := n.files.Load()
 	if err != nil {
 		return err
 	}
-	if err := checkNodeRole(config.Certificates[0].Leaf); err != nil {
-		return fmt.Errorf("%s: %w", n.files.Certificate, err)
+	expiry, err := verifyNodeCertificate(config, n.host)
+	if err != nil {
+		return fmt.Errorf("verify %s with the CA file %s: %w", n.files.Certificate, n.files.Authority, err)
 	}
 	n.config.Store(config)
+	n.expiry.Store(&expiry)
 	return nil
+}
+
+// verifyNodeCertificate returns the earliest expiry in the chain of config's certificate.
+func verifyNodeCertificate(config *tls.Config, host string) (time.Time, error) {
+	pair := config.Certificates[0]
+	if err := checkNodeRole(pair.Leaf); err != nil {
+		return time.Time{}, err
+	}
+	options := x509.VerifyOptions{DNSName: host, Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
+	for _, encoded := range pair.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return time.Time{}, err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	chains, err := pair.Leaf.Verify(options)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return slices.MinFunc(chains[0], func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }).NotAfter, nil
 }
 
 func checkNodeRole(certificate *x509.Certificate) error {
@@ -79,8 +106,8 @@ func checkNodeRole(certificate *x509.Certificate) error {
 	return nil
 }
 
-// GetExpiry returns when the node's certificate expires.
-func (n *Node) GetExpiry() time.Time { return n.config.Load().Certificates[0].Leaf.NotAfter }
+// GetExpiry returns when the node's certificate or its CA expires, whichever is earlier.
+func (n *Node) GetExpiry() time.Time { return *n.expiry.Load() }
 
 // NewServerConfig returns the configuration of a listener. A client certificate is optional, since
 // a client may send a token instead.
@@ -88,6 +115,7 @@ func (n *Node) NewServerConfig() *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		config := n.config.Load().Clone()
 		config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, config.RootCAs
+		config.SessionTicketsDisabled = true // Every connection is verified with the current CA file.
 		config.NextProtos = []string{"h2", "http/1.1"}
 		return config, nil
 	}}

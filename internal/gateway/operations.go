@@ -15,18 +15,8 @@ func newInvalidArgument(format string, arguments ...any) error {
 }
 
 func (g *Gateway) writeOperations(ctx context.Context, operations []client.Operation, options *rootdiffv1.WriteOptions) (client.WriteResult, error) {
-	principal := auth.GetPrincipal(ctx)
-	if err := principal.CheckRight(auth.Write); err != nil {
+	if err := auth.GetPrincipal(ctx).CheckOperations(operations); err != nil {
 		return client.WriteResult{}, err
-	}
-	for index := range operations {
-		right := auth.Write
-		if operations[index].Kind == client.OperationCheck {
-			right = auth.Read
-		}
-		if err := principal.CheckKey(right, operations[index].Key); err != nil {
-			return client.WriteResult{}, err
-		}
 	}
 	writeOptions := []client.WriteOption{client.WithDepth(options.GetDepth())}
 	if key := options.GetIdempotencyKey(); key != "" {

@@ -82,11 +82,16 @@ func (c *Config) validate() error {
 	return nil
 }
 
+func (c *Config) getAdvertisedHost() string {
+	host, _, _ := net.SplitHostPort(c.AdvertiseAddress)
+	return host
+}
+
 // getAdvertisedHTTPAddress returns the HTTP listen address, with the advertised host if it names none.
 func (c *Config) getAdvertisedHTTPAddress() string {
 	host, port, _ := net.SplitHostPort(c.HTTPListenAddress)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(c.AdvertiseAddress)
+		host = c.getAdvertisedHost()
 	}
 	return net.JoinHostPort(host, port)
 }

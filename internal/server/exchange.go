@@ -152,14 +152,7 @@ func (e *exchange) validateTransaction(expectedShard uint32, depth uint8, operat
 	if actualShard != expectedShard {
 		return apierror.New(apierror.InvalidArgument, "key %q belongs to shard %d, not %d", operations[0].Key, actualShard, expectedShard)
 	}
-	if len(e.principal.Prefixes) > 0 {
-		for index := range operations {
-			if err := e.principal.CheckKey(auth.Write, operations[index].Key); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return e.principal.CheckOperations(operations)
 }
 
 func (e *exchange) submitKeyRead(request *rootdiffv1.KeyRead) {

@@ -34,7 +34,7 @@ type listeners struct {
 	http   *http.Server
 	health *health.Server
 	client *client.Client
-	// These services need the node's identity. gRPC wants them registered before it serves, so they
+	// These services need the node's identity. gRPC requires them registered before it serves, so they
 	// are filled in later and refused until then.
 	transport struct{ peerpb.TransportServer }
 	feed      struct{ peerpb.RootFeedServer }
@@ -60,7 +60,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 		return nil, err
 	}
 	publicAPI := gateway.New(gateway.Config{Client: l.client, Logger: n.logger})
-	authenticator := &auth.Authenticator{IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken}
+	authenticator := &auth.Authenticator{IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens}
 
 	options := append(append(rpc.NewServerOptions(), authenticator.NewServerOptions()...), n.newStartupInterceptors()...)
 	if n.certificates != nil {

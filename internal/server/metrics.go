@@ -128,7 +128,7 @@ func (n *node) collectCluster(output chan<- prometheus.Metric) {
 	emitGauge(output, "retention_seconds", float64(n.agent.GetTopology().GetRetentionMs())/1000, "The cluster's retention period.")
 	emitGauge(output, "metadata_sync_age_seconds", cluster.SyncAge.Seconds(), "Time since the metadata leader answered this node.")
 	if n.certificates != nil {
-		emitGauge(output, "certificate_expiry_timestamp_seconds", n.certificates.GetExpiry().Unix(), "When this node's certificate expires.")
+		emitGauge(output, "certificate_expiry_timestamp_seconds", n.certificates.GetExpiry().Unix(), "When this node's certificate or its CA expires.")
 	}
 	if !cluster.IsMetadataLeader {
 		return

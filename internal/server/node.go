@@ -147,7 +147,7 @@ func (n *node) start(ctx context.Context) (err error) {
 	config := &n.config
 	n.dialOptions = []grpc.DialOption{grpc.WithContextDialer(rpc.NewDialer(config.SourceAddress))}
 	if !config.TLS.IsEmpty() {
-		if n.certificates, err = certificate.LoadNode(config.TLS); err != nil {
+		if n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost()); err != nil {
 			return newConfigError("%v", err)
 		}
 		n.dialOptions = append(n.dialOptions, grpc.WithTransportCredentials(n.certificates.NewPeerCredentials()))
