@@ -71,10 +71,10 @@ func (s *store) Resume(node int) error {
 }
 
 // Isolate is never called, because startStore refuses a workload that needs it.
-func (s *store) Isolate(int) { panic("the etcd driver cannot isolate a node") }
+func (s *store) Isolate(int) error { return errors.New("the etcd driver cannot isolate a node") }
 
 // Heal has nothing to undo; see Isolate.
-func (s *store) Heal() {}
+func (s *store) Heal() error { return nil }
 
 func (s *store) WaitUntilReady(ctx context.Context) error {
 	for cluster := range s.clusters {

@@ -2,13 +2,16 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 	"github.com/fourwinds-freight/rootdiff/internal/bench/rootdiffdriver"
+	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
 )
 
 func init() { addCommand(newBenchCommand) }
@@ -16,6 +19,7 @@ func init() { addCommand(newBenchCommand) }
 func newBenchCommand(global *globalFlags) *cobra.Command {
 	var options bench.CommandOptions
 	var config rootdiffdriver.Config
+	var isolation string
 	command := &cobra.Command{
 		Use:   "bench WORKLOAD",
 		Short: "Run a benchmark and check its answers",
@@ -41,6 +45,19 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 			} else if options.WorkerCount > 1 {
 				return newUsageError("--worker-count %d needs --endpoints", options.WorkerCount)
 			}
+			if isolation != "packets" && isolation != "proxies" {
+				return newUsageError("--isolation is %q, expected packets or proxies", isolation)
+			}
+			if options.Workload == "failover" && slices.Contains(options.Faults, "isolate") && !command.Flags().Changed("endpoints") {
+				if config.Local.PacketFilter = isolation == "packets"; config.Local.PacketFilter && !localcluster.IsInOwnNetwork() {
+					exitCode, err := localcluster.RunInOwnNetwork(command.Context())
+					if err != nil {
+						return fmt.Errorf("run in a network namespace (--isolation proxies needs none): %w", err)
+					}
+					os.Exit(exitCode) // The child has printed its result or its error.
+				}
+				fmt.Fprintf(command.ErrOrStderr(), "isolation: %s\n", isolation)
+			}
 			bench.ConfigureRuntime(!command.Flags().Changed("endpoints"))
 			return options.Execute(command, rootdiffdriver.New(config), global.isJSON())
 		},
@@ -48,6 +65,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	flags := command.Flags()
 	options.AddFlags(flags)
 	flags.StringArrayVar(&config.Local.ExtraArguments, "serve-flag", nil, "extra flag for the nodes, such as --serve-flag=--cache-size=2GiB")
+	flags.StringVar(&isolation, "isolation", "packets", "failover: packets (dropped by nft in a network namespace; Linux) or proxies (in this process; up to about --scale 0.1)")
 	flags.StringVar(&config.Local.Binary, "node-binary", "", "executable of the nodes, to compare builds (default: this one)")
 	command.AddCommand(newBenchMergeCommand(global))
 	return command

@@ -97,8 +97,8 @@ type Cluster interface {
 	Restart(node int) error
 	Pause(node int) error
 	Resume(node int) error
-	Isolate(node int)
-	Heal()
+	Isolate(node int) error
+	Heal() error
 	// WaitUntilReady waits until every shard has a leader.
 	WaitUntilReady(ctx context.Context) error
 	// WaitUntilReplicated waits until every shard has all of its replicas on running nodes, and they are current.

@@ -66,7 +66,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.DeleteHeavy, "delete-heavy", false, "make 40% of the writes deletes and 40% inserts")
 	flags.BoolVar(&o.SpreadWriters, "spread-writers", false, "let every writer write to every shard, which makes batches smaller")
 	flags.IntVar(&o.HistoryMultiple, "history-multiple", 10, "catch-up: repeat with this many times the writes; 0 skips it")
-	flags.StringSliceVar(&o.Faults, "faults", faultNames, "failover: the faults to inject; isolate adds TCP proxies to the whole run")
+	flags.StringSliceVar(&o.Faults, "faults", faultNames, "failover: the faults to inject")
 	flags.BoolVar(&o.FindCapacity, "find-capacity", false, "peak: search for the highest rate that passes, starting at --rate")
 	flags.StringVar(&o.ProfileDirectory, "profile-dir", "", "save CPU profiles of the nodes and the load generator here")
 	flags.DurationVar(&o.ConvergenceTimeout, "convergence-timeout", 2*time.Minute, "longest wait for consumers to catch up or the cluster to recover")

@@ -192,7 +192,7 @@ func (r *run) runFailoverPhases(ctx context.Context) error {
 		case "pause":
 			inject, heal = func() error { return cluster.Pause(node) }, func() error { return cluster.Resume(node) }
 		case "isolate":
-			inject, heal = func() error { cluster.Isolate(node); return nil }, func() error { cluster.Heal(); return nil }
+			inject, heal = func() error { return cluster.Isolate(node) }, cluster.Heal
 		}
 		if err := r.runFaultPhase(ctx, name, func() error {
 			if err := inject(); err != nil {

@@ -106,6 +106,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.config.Proxies {
 		c.Network = newNetwork()
 	}
+	if c.config.PacketFilter {
+		if err := c.preparePacketFilter(); err != nil {
+			return err
+		}
+	}
 	for range nodeCount {
 		if _, err := c.addMember(); err != nil {
 			return err
@@ -191,7 +196,7 @@ func (c *Cluster) buildArgv(index int) []string {
 	if node.MarkerDirectory != "" {
 		argv = append(argv, "--marker-dir", node.MarkerDirectory)
 	}
-	if c.Network != nil {
+	if c.Network != nil || c.config.PacketFilter {
 		argv = append(argv, "--advertise", node.GRPCAddress, "--dial-from", getSourceAddress(index).String())
 	}
 	return append(argv, c.config.ExtraArguments...)

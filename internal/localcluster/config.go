@@ -48,6 +48,10 @@ type Config struct {
 	// off by default because forwarding costs CPU and latency. It needs all of 127.0.0.0/8 to be
 	// loopback addresses, as on Linux.
 	Proxies bool
+	// PacketFilter enables Cluster.DropPackets, which costs nothing outside a fault. It is off by default
+	// because it needs nft and a process that RunInOwnNetwork started. Turn it on for loads that Proxies
+	// cannot carry. See journal/benchmark-isolation.md.
+	PacketFilter bool
 	// OnExit, if set, is called when a node exits other than through Kill, Terminate or Stop.
 	OnExit func(index int, err error)
 }
