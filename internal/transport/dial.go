@@ -66,9 +66,9 @@ func (s *supervisor) connectSession() bool {
 		}
 		select {
 		case <-ctx.Done():
-			return !s.stopIfIdle(0)
+			return !s.stopIfIdle(1, 0)
 		case <-s.ticker.C:
-			if s.stopIfIdle(min(dialIdleTimeout, s.transport.config.IdleTimeout)) {
+			if s.stopIfIdle(1, min(dialIdleTimeout, s.transport.config.IdleTimeout)) {
 				return false
 			}
 			if tickCount++; tickCount == unreachableTicks && !round.hasFailure {

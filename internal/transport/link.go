@@ -14,6 +14,8 @@ const (
 	// Timeouts count ticks that this process observed, so its own pauses are not
 	// attributed to the peer.
 	tickInterval = 100 * time.Millisecond
+	// maxTicksPerWake is how many ticks a link without an overdue probe counts at once.
+	maxTicksPerWake = 4
 	// backoffDecayTicks in which the base timeout sufficed halve a raised timeout.
 	backoffDecayTicks = 100
 	// minSessionLifetime paces the redialling of a peer that breaks every stream.
@@ -174,12 +176,12 @@ func (l *link) discardQueueLocked(cause error) {
 	l.completeDialLocked(nil, cause)
 }
 
-// stopIfIdle counts one tick. It stops the link if that was unused for timeout,
+// stopIfIdle counts tickCount ticks. It stops the link if that was unused for timeout,
 // or the transport is closed; the next use then starts a new run goroutine.
-func (l *link) stopIfIdle(timeout time.Duration) bool {
+func (l *link) stopIfIdle(tickCount int, timeout time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.idleTicks++; l.used || l.callCount.Load() > 0 {
+	if l.idleTicks += tickCount; l.used || l.callCount.Load() > 0 {
 		l.used, l.idleTicks = false, 0
 	}
 	if l.idleTicks <= int(timeout/tickInterval) && l.transport.lifetime.Err() == nil {
@@ -219,16 +221,29 @@ func (l *link) run() {
 // when the link has stopped.
 func (s *supervisor) watchSession() bool {
 	session, config := s.current, &s.transport.config
-	stalledTicks, healthyTicks := 0, 0
+	stalledTicks, healthyTicks, ticksPerWake := 0, 0, 1
+	setTicksPerWake := func(count int) {
+		if count != ticksPerWake {
+			ticksPerWake = count
+			s.ticker.Reset(time.Duration(count) * tickInterval)
+		}
+	}
+	defer setTicksPerWake(1)
 	for {
 		select {
 		case <-session.ctx.Done():
 			s.dropSession(context.Cause(session.ctx))
 			time.Sleep(minSessionLifetime - time.Since(session.startTime))
 			return true
+		case <-session.overdueTimer.C:
+			if ticksPerWake == 1 {
+				continue
+			}
+			setTicksPerWake(1)
+			session.checkProgress() // Discards the acknowledgements of earlier probes.
 		case <-s.ticker.C:
 		}
-		if s.stopIfIdle(config.IdleTimeout) {
+		if s.stopIfIdle(ticksPerWake, config.IdleTimeout) {
 			return false
 		}
 		timeoutTicks, waiting := session.checkProgress()
@@ -239,10 +254,17 @@ func (s *supervisor) watchSession() bool {
 			s.transport.counters.stalledStreams.Add(1)
 			return true
 		}
-		if healthyTicks++; stalledTicks > timeoutTicks {
+		if healthyTicks += ticksPerWake; stalledTicks > timeoutTicks {
 			healthyTicks = 0
-		} else if healthyTicks%backoffDecayTicks == 0 && s.backoffShift > 0 {
+		} else if healthyTicks >= backoffDecayTicks && s.backoffShift > 0 {
+			healthyTicks = 0
 			s.backoffShift--
+		}
+		if session.hasOutstandingProbe() {
+			setTicksPerWake(1)
+		} else {
+			stalledTicks = 0
+			setTicksPerWake(min(1+int(config.IdleTimeout/tickInterval/10), maxTicksPerWake))
 		}
 	}
 }

@@ -55,6 +55,8 @@ type session struct {
 	mutex sync.Mutex
 	// probeSizes holds, for each outstanding probe, the bytes since the one before.
 	probeSizes []int
+	// overdueTimer fires if some probe has been outstanding for a whole tick.
+	overdueTimer *time.Timer
 }
 
 // openSession performs the handshake within handshakeContext. It takes ownership
@@ -65,6 +67,7 @@ func openSession(handshakeContext context.Context, link *link, connection *peerC
 		link: link, connection: connection, startTime: time.Now(),
 		writeSignal: make(chan struct{}, 1), closeSignal: make(chan struct{}), progressSignal: make(chan struct{}, 1),
 	}
+	s.overdueTimer = time.NewTimer(tickInterval)
 	s.ctx, s.cancel = context.WithCancelCause(t.lifetime)
 	t.tasks.Go(func() {
 		<-s.ctx.Done()
@@ -104,7 +107,9 @@ func (s *session) readAcknowledgements() error {
 			return err
 		}
 		s.mutex.Lock()
-		s.probeSizes = s.probeSizes[min(1, len(s.probeSizes)):]
+		if s.probeSizes = s.probeSizes[min(1, len(s.probeSizes)):]; len(s.probeSizes) == 0 {
+			s.overdueTimer.Stop()
+		}
 		s.mutex.Unlock()
 		sendSignal(s.progressSignal)
 	}
@@ -124,6 +129,12 @@ func (s *session) checkProgress() (timeoutTicks int, waiting bool) {
 		return 0, false
 	}
 	return min(baseTimeoutTicks+s.probeSizes[0]/bytesPerTick, maxTimeoutTicks), true
+}
+
+func (s *session) hasOutstandingProbe() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.probeSizes) > 0
 }
 
 func (s *session) writeBatches() error {
@@ -169,7 +180,9 @@ func (s *session) writeBatch(batchBytes int) error {
 	batch.AcknowledgementRequested = s.unprobedBytes >= probeBytes || time.Since(s.lastProbeTime) >= probeInterval
 	if batch.AcknowledgementRequested {
 		s.mutex.Lock()
-		s.probeSizes = append(s.probeSizes, s.unprobedBytes)
+		if s.probeSizes = append(s.probeSizes, s.unprobedBytes); len(s.probeSizes) == 1 {
+			s.overdueTimer.Reset(tickInterval)
+		}
 		s.mutex.Unlock()
 		s.lastProbeTime, s.unprobedBytes = time.Now(), 0
 	} else if batchBytes == 0 {
