@@ -21,7 +21,7 @@ const (
 	// heartbeatInterval is the longest gap between two frames of a subscriber.
 	heartbeatInterval = 240 * time.Millisecond
 	// pollInterval is the tick of a relay on which no root advances.
-	pollInterval = 40 * time.Millisecond
+	pollInterval = 100 * time.Millisecond
 )
 
 type cohort struct {
@@ -53,7 +53,7 @@ func (r *Relay) runDispatcher() {
 		case <-r.wake:
 		case <-poll.C:
 		}
-		poll.Reset(pollInterval)
+		poll.Reset(getGridDelay(pollInterval))
 		var tickCost time.Duration
 		for index := 0; ; index++ {
 			cost, hasCohort := r.runStep(index)

@@ -15,7 +15,7 @@ const (
 	planInterval             = 50 * time.Millisecond
 	minFeedHeartbeatInterval = 100 * time.Millisecond
 	maxFeedHeartbeatInterval = 300 * time.Millisecond
-	minFeedFrameInterval     = 10 * time.Millisecond
+	minFeedFrameInterval     = 5 * time.Millisecond
 	maxFeedFrameInterval     = 50 * time.Millisecond
 	// leaderGrace is how long past a heartbeat interval a leader's confirmation may age before the
 	// relay also asks the followers.

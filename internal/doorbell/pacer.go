@@ -18,6 +18,12 @@ func (p *pacer) spend(ctx context.Context, cost, burst time.Duration) {
 	sleep(ctx, p.readyAt.Sub(now))
 }
 
+// getGridDelay returns the time until the wall clock's next multiple of interval. Timers on that
+// grid share a wake-up with each other and with Raft's heartbeats.
+func getGridDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}
+
 func sleep(ctx context.Context, duration time.Duration) {
 	if duration <= 0 {
 		return

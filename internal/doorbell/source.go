@@ -13,7 +13,7 @@ import (
 
 const (
 	// feedBurstFrames is how many frames an idle feed may send without delay.
-	feedBurstFrames = 4
+	feedBurstFrames = 12
 	// stateRefreshAge is the age of a reported confirmation beyond which a doorbell brings a new one.
 	stateRefreshAge = 500 * time.Millisecond
 )
@@ -61,7 +61,7 @@ func runSource(ctx context.Context, config *Config, requests <-chan *peerpb.Feed
 		}
 		frame := s.readFrame(withAllStates)
 		if withAllStates {
-			heartbeat.Reset(max(minFeedHeartbeatInterval, time.Duration(s.request.HeartbeatIntervalUs)*time.Microsecond))
+			heartbeat.Reset(getGridDelay(max(minFeedHeartbeatInterval, time.Duration(s.request.HeartbeatIntervalUs)*time.Microsecond)))
 		} else if len(frame.Doorbells) == 0 {
 			continue
 		}
@@ -97,6 +97,10 @@ func (s *source) setShards(shards []uint32) {
 func (s *source) readFrame(withAllStates bool) *peerpb.FeedFrame {
 	now := time.Now()
 	frame := &peerpb.FeedFrame{RelayClockUs: s.request.RelayClockUs + now.Sub(s.arrival).Microseconds()}
+	var states []peerpb.ReplicaState
+	if withAllStates {
+		states, frame.States = make([]peerpb.ReplicaState, 0, len(s.progress)), make([]*peerpb.ReplicaState, 0, len(s.progress))
+	}
 	for index := range s.progress {
 		progress := &s.progress[index]
 		slot := &s.config.Slots.slots[progress.shard]
@@ -106,7 +110,8 @@ func (s *source) readFrame(withAllStates bool) *peerpb.FeedFrame {
 			status, hosted := s.config.GetReplicaStatus(progress.shard)
 			// A confirmation holds only for a root that is read after it.
 			value = slot.value.Load()
-			state := &peerpb.ReplicaState{Shard: progress.shard}
+			states = append(states, peerpb.ReplicaState{Shard: progress.shard})
+			state := &states[len(states)-1]
 			if hosted && value != nil && !status.ConfirmedAt.IsZero() {
 				state.Confirmed, state.IsLeader = true, status.IsLeader
 				state.ConfirmationAgeUs = uint64(max(0, now.Sub(status.ConfirmedAt).Microseconds()))
