@@ -14,8 +14,11 @@ import (
 
 const (
 	// hedgeDelay is how long a topology request waits before it also asks the next node.
-	hedgeDelay      = 300 * time.Millisecond
-	topologyTimeout = 3 * time.Second
+	hedgeDelay = 300 * time.Millisecond
+	// firstContactHedgeDelay is longer, because thousands of clients that start at once would otherwise
+	// each connect to every endpoint. An unreachable endpoint fails sooner than this.
+	firstContactHedgeDelay = time.Second
+	topologyTimeout        = 3 * time.Second
 	// The minimum intervals between refreshes, before jitter.
 	firstContactInterval = 100 * time.Millisecond
 	refreshInterval      = time.Second
@@ -176,8 +179,9 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 	defer cancel()
 	current := c.cluster.Load()
 	var addresses []string
+	delay := firstContactHedgeDelay
 	if current != nil {
-		addresses = current.sampleAddresses()
+		addresses, delay = current.sampleAddresses(), hedgeDelay
 	}
 	for _, endpoint := range shuffle(c.config.Endpoints) {
 		if !slices.Contains(addresses, endpoint) {
@@ -205,7 +209,7 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 			}()
 		}
 		select {
-		case <-time.After(hedgeDelay):
+		case <-time.After(delay):
 		case answer := <-answers:
 			answerCount++
 			switch {

@@ -3,9 +3,12 @@
 package rpc
 
 import (
+	"fmt"
+
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Raw is an encoded message. Sending one does not copy it, so many streams can share it and it must
@@ -24,7 +27,26 @@ type fastMessage interface {
 // codec is wire-compatible with the standard protobuf codec. The bytes and string fields of a
 // decoded message alias one buffer that is never reused, so whatever retains a field retains the
 // whole message.
-type codec struct{}
+type codec struct {
+	// maxFieldCount, unless 0, bounds the top-level fields of a received message. An empty element of a
+	// repeated field takes 2 bytes encoded and over 100 decoded, so the size limit alone allows gigabytes.
+	maxFieldCount int
+}
+
+// checkFieldCount leaves malformed data to the decoder.
+func (c codec) checkFieldCount(encoded []byte) error {
+	if c.maxFieldCount == 0 || len(encoded) <= 2*c.maxFieldCount {
+		return nil
+	}
+	for range c.maxFieldCount + 1 {
+		_, _, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return nil
+		}
+		encoded = encoded[size:]
+	}
+	return fmt.Errorf("the message has more than %d fields", c.maxFieldCount)
+}
 
 func (codec) Name() string { return grpcproto.Name }
 
@@ -56,7 +78,7 @@ func (codec) Marshal(message any) (mem.BufferSlice, error) {
 // Reused receives an encoded message into Data, reusing its capacity.
 type Reused struct{ Data []byte }
 
-func (codec) Unmarshal(data mem.BufferSlice, message any) error {
+func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message := message.(type) {
 	case *Raw:
 		*message = data.Materialize()
@@ -68,7 +90,11 @@ func (codec) Unmarshal(data mem.BufferSlice, message any) error {
 		}
 		return nil
 	case fastMessage:
-		return message.UnmarshalVTUnsafe(data.Materialize())
+		encoded := data.Materialize()
+		if err := c.checkFieldCount(encoded); err != nil {
+			return err
+		}
+		return message.UnmarshalVTUnsafe(encoded)
 	}
 	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, message)
 }

@@ -2,8 +2,11 @@ package rpc
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/url"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,12 +22,16 @@ const (
 	// gRPC's bandwidth estimator, which double the packet count of a stream of small messages.
 	WindowBytes = 4 << 20
 
+	// maxRequestFieldCount is twice the number of requests that a stream may leave unanswered.
+	maxRequestFieldCount = 1 << 17
 	// connectTimeout abandons a TCP handshake before the kernel's 1 s retransmission, so that a new
 	// attempt is under way soon after a partition heals.
 	connectTimeout = 400 * time.Millisecond
 	// handshakeTimeout covers TLS and HTTP/2 set-up on a node that thousands of clients dial at once.
 	handshakeTimeout = 10 * time.Second
 )
+
+var errConnectTimeout = fmt.Errorf("no TCP handshake within %s", connectTimeout)
 
 // NewDialOptions returns the options of every connection, in plaintext. Later options override them.
 func NewDialOptions() []grpc.DialOption {
@@ -47,7 +54,7 @@ func NewDialOptions() []grpc.DialOption {
 // NewServerOptions returns the options of a node's gRPC server.
 func NewServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec{}),
+		grpc.ForceServerCodecV2(codec{maxFieldCount: maxRequestFieldCount}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(WindowBytes),
 		grpc.StaticConnWindowSize(4 * WindowBytes),
@@ -58,14 +65,29 @@ func NewServerOptions() []grpc.ServerOption {
 }
 
 // NewDialer returns a function that opens TCP connections from source, or from any local address if
-// source is nil.
+// source is nil. It gives up if the kernel has not completed the handshake after connectTimeout. A
+// plain timeout would also discard connections that a busy process has yet to notice, and the
+// redialling would keep it busy.
 func NewDialer(source net.IP) func(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
-	if source != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: source}
-	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", address)
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		dialer := net.Dialer{Timeout: handshakeTimeout, Control: func(_, _ string, socket syscall.RawConn) error {
+			time.AfterFunc(connectTimeout, func() {
+				if isConnecting(socket) {
+					cancel(errConnectTimeout)
+				}
+			})
+			return nil
+		}}
+		if source != nil {
+			dialer.LocalAddr = &net.TCPAddr{IP: source}
+		}
+		connection, err := dialer.DialContext(ctx, "tcp", address)
+		if err != nil && errors.Is(context.Cause(ctx), errConnectTimeout) {
+			return nil, fmt.Errorf("dial tcp %s: %w", address, errConnectTimeout)
+		}
+		return connection, err
 	}
 }
 

@@ -1,0 +1,8 @@
+//go:build !unix
+
+package rpc
+
+import "syscall"
+
+// isConnecting assumes that a dial that has not returned is still connecting.
+func isConnecting(syscall.RawConn) bool { return true }
