@@ -46,9 +46,18 @@ func startWithSourceAddresses(t *testing.T, subnet int) *scenarios.Cluster {
 	return scenarios.Attach(t, cluster)
 }
 
+// exemptAddress is a source address whose packets are never dropped.
+const exemptAddress = "127.3.0.1"
+
+// startPinnedSubscriber keeps a working connection to a node that is cut off, and cannot move.
+func startPinnedSubscriber(c *scenarios.Cluster, index int) *scenarios.Subscriber {
+	return c.StartStoreWatch(c.Nodes()[index].ListenAddress, grpc.WithContextDialer(rpc.NewDialer(net.ParseIP(exemptAddress))))
+}
+
 // dropPackets discards on arrival, so that no sender gets an error, each packet that matches a rule.
 func dropPackets(t *testing.T, table string, rules []string) (heal func() time.Time) {
-	runCommand(t, "nft", fmt.Sprintf("table ip %s { chain input { type filter hook input priority 0; %s drop; }; }", table, strings.Join(rules, " drop; ")))
+	runCommand(t, "nft", fmt.Sprintf("table ip %s { chain input { type filter hook input priority 0; ip saddr %[2]s accept; ip daddr %[2]s accept; %s drop; }; }",
+		table, exemptAddress, strings.Join(rules, " drop; ")))
 	return func() time.Time {
 		runCommand(t, "nft", "delete", "table", "ip", table)
 		return time.Now()
@@ -84,6 +93,7 @@ func TestScenarioLongOutageBackoff(t *testing.T) {
 		cutOff := startSubscribers(c, func() *client.Client {
 			return c.NewClient(grpc.WithContextDialer(rpc.NewDialer(net.ParseIP(subscriberAddress))))
 		})
+		cutOff = append(cutOff, startPinnedSubscriber(c, 0))
 		load := c.StartLoad("before/", 64)
 		load.WaitForWrites(200)
 		heal := dropPackets(t, "minority", append(matchNode(c, subnet, 0), matchAddress(subscriberAddress)...))
@@ -113,6 +123,7 @@ func TestScenarioLongOutageBackoff(t *testing.T) {
 		subscribers := startSubscribers(c, func() *client.Client { return c.NewClient() })
 		var rules []string
 		for index := range c.Nodes() {
+			subscribers = append(subscribers, startPinnedSubscriber(c, index))
 			rules = append(rules, matchNode(c, subnet, index)...)
 		}
 		c.WriteEveryShard()

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"google.golang.org/grpc"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -113,6 +115,26 @@ func (c *Cluster) StartWatch(consumer *client.Client) *Subscriber {
 		})
 	})
 	return s
+}
+
+// StartStoreWatch watches every shard through the Store service of one node, and cannot move to another.
+func (c *Cluster) StartStoreWatch(address string, options ...grpc.DialOption) *Subscriber {
+	subscriber, store := c.NewSubscriber(), rootdiffv1.NewStoreClient(c.Dial(address, options...))
+	c.RunInBackground(func(ctx context.Context) error {
+		stream, err := store.Watch(ctx, &rootdiffv1.WatchRequest{})
+		for err == nil {
+			var response *rootdiffv1.WatchResponse
+			response, err = stream.Recv()
+			for _, doorbell := range response.GetDoorbells() {
+				subscriber.RecordRoot(doorbell.Shard, wire.Root{Position: wire.Position{Epoch: doorbell.Epoch, Generation: doorbell.Generation}, Hash: tree.Hash(doorbell.Root)})
+			}
+			if heartbeat := response.GetHeartbeat(); heartbeat != nil {
+				subscriber.RecordHeartbeat(heartbeat.StaleShards)
+			}
+		}
+		return err
+	})
+	return subscriber
 }
 
 // StartFollow keeps a copy of every shard, from cursors and their contents or else from snapshots. It

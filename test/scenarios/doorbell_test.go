@@ -169,7 +169,7 @@ func TestScenarioIsolatedReplica(t *testing.T) {
 		c := startParallel(t, localcluster.Config{ShardCount: 3, Proxies: true})
 		subscribers := startSubscribers(c)
 		for index, node := range c.Nodes() {
-			pinned := watchStore(c, node.GRPCAddress)
+			pinned := c.StartStoreWatch(node.GRPCAddress)
 			pinned.WaitForModel()
 			c.Network.Partition([]int{index}, c.ListOtherNodes(index))
 			c.WriteEveryShard()
@@ -203,7 +203,7 @@ func TestScenarioIsolatedReplica(t *testing.T) {
 // The partition outlasts every backoff limit. test/netns has the five-minute form with dropped packets.
 func TestScenarioLongOutageBackoff(t *testing.T) {
 	c := startParallel(t, localcluster.Config{ShardCount: 6, Proxies: true})
-	subscribers := append(startSubscribers(c), watchStore(c, c.Nodes()[0].ListenAddress))
+	subscribers := append(startSubscribers(c), c.StartStoreWatch(c.Nodes()[0].ListenAddress))
 	load := c.StartLoad("", 64)
 	load.WaitForWrites(100)
 	c.Network.Isolate(0)

@@ -15,13 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster/clustertest"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
-	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
 // clusterSlots bounds the clusters that run at once.
@@ -68,26 +66,6 @@ func (c *connectionCutter) cutConnections() {
 		_ = connection.Close()
 	}
 	c.connections = nil
-}
-
-// watchStore watches every shard through the Store service of one node, and cannot move to another.
-func watchStore(c *Cluster, address string) *Subscriber {
-	subscriber, store := c.NewSubscriber(), rootdiffv1.NewStoreClient(c.Dial(address))
-	c.RunInBackground(func(ctx context.Context) error {
-		stream, err := store.Watch(ctx, &rootdiffv1.WatchRequest{})
-		for err == nil {
-			var response *rootdiffv1.WatchResponse
-			response, err = stream.Recv()
-			for _, doorbell := range response.GetDoorbells() {
-				subscriber.RecordRoot(doorbell.Shard, wire.Root{Position: wire.Position{Epoch: doorbell.Epoch, Generation: doorbell.Generation}, Hash: tree.Hash(doorbell.Root)})
-			}
-			if heartbeat := response.GetHeartbeat(); heartbeat != nil {
-				subscriber.RecordHeartbeat(heartbeat.StaleShards)
-			}
-		}
-		return err
-	})
-	return subscriber
 }
 
 // doorbellEvent is a server-sent event of /v1/watch. A heartbeat has no Cursor.

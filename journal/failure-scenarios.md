@@ -1,0 +1,87 @@
+# Failure scenarios on real clusters
+
+Package tests show each failure against fakes. These suites show them on real processes, through the public
+interfaces only. They were written by someone who had not written the system.
+
+```sh
+go test -tags cluster ./test/scenarios    # 53 s at a load average of 120 to 190 on 32 cores
+sudo go test -tags netns ./test/netns     # about 6 minutes; -partition-duration shortens it
+```
+
+A model records acknowledged writes. Every replica's root, snapshot and diff, and every consumer's copy, is compared with
+a root that is built from scratch. Half of the background writes go to keys that are written once, because an overwrite
+would hide a loss. The only times asserted are promises: 2 s from healing to the latest root, and no expiry before the retention.
+
+## A full disk
+
+The first design refused writes on a leader below its reserve, handed over its leaderships, and exited on `ENOSPC`. It had
+no test. On 1 GiB ext4 images it failed in three ways:
+
+| Situation | Failure | Cause |
+|---|---|---|
+| The leader is below the reserve and both followers have space | A write failed with `disk_full` | The refusal began before the handover, and the client takes it as final |
+| That node then follows | It exited in a log append | A follower appends whatever the leader accepts |
+| Both followers have no space | Both exited, and clients got `unavailable` for a minute | The leader knew only its own disk |
+
+Options for `ENOSPC`:
+
+| Option | Verdict |
+|---|---|
+| Exit, and let the supervisor restart | Measured above. It loses the quorum, reads included, and the error names no cause |
+| A ballast file that is deleted on `ENOSPC` | Not built. It costs space on every node, and whatever filled the disk takes the ballast too |
+| Drop appends on a follower below the reserve | Not built. With all nodes low, no leader could commit its first entry, so reads and expiry would stop |
+| **Repeat the write until there is space** | Chosen. Replication already treats a slow disk correctly: it acknowledges nothing and avoids leadership |
+
+A failed fsync is still fatal, because the kernel may have dropped the pages.
+
+A node below its reserve, or with a waiting write, hands over its leaderships and tells its shard peers once a second. A report
+lasts 3 s. **A shard refuses writes only if the nodes with space are not a majority.** Nodes with space send nothing. The
+metadata group would have been the obvious carrier, but it cannot commit when the disks are full.
+
+The first version of this failed with all three nodes below the reserve: one write ended as `outcome_unknown`. It was in
+flight during a handover, and its retry was refused with `disk_full`, which says nothing about the first attempt. The
+client now marks such a retry (`may_be_applied`), and it is admitted into the reserve. The send window bounds those.
+
+Limits:
+
+- A lone full node keeps following until it has no space at all. It then cannot compact or log the removal of a replica, so
+  the space must come from outside: grow the filesystem, or empty the directory and let it rebuild.
+- If a quorum goes from enough space to none between two checks, the writes in flight wait, and end as `outcome_unknown`
+  if their deadline comes first.
+- With one node dead and another full, the full one uses up its reserve, and writes then time out instead of getting `disk_full`.
+
+## Other failures
+
+| Failure | Cause | Change |
+|---|---|---|
+| With a rebooted and a dead node, `status` said whom the shards waited for, but not what to do | No message named the override | `status` names `node confirm-disk` |
+| A cluster failed to start with "address already in use", once in about 30 parallel starts | Probably a process that was forked during the port probe and held the listener until its `exec`; not reproduced | The probe shuts its socket down before closing it |
+| Another shard's *cursor* got `invalid_argument` where the test expected `resnapshot` | The test was wrong: that is the documented answer. Another shard's *root* gets `resnapshot` | The test asserts both |
+
+No test found a lost write, a wrong diff, or a position that went back.
+
+Two suspicions were wrong. The write gap after `SIGKILL` is no longer larger behind the proxies, which now refuse connections
+for a dead node: 32 to 69 ms with them and 33 to 200 ms without, in six kills each. And clients refresh the relay list only
+after a failure, but the smallest list has 8 relays, which covers 3,200 subscribers. Beyond that, connected clients do not move to new relays.
+
+## Measurements
+
+All on a machine that was busy with other work.
+
+| Case | Result |
+|---|---|
+| Latest root after five minutes of dropped packets, one node and its subscribers cut off | 30 to 527 ms |
+| The same with everyone cut off, including elections and new writes | 191 to 517 ms |
+| Latest root in any scenario behind the proxies, or after a leader stopped before its doorbell | At most 855 ms |
+| Retention 2 s, 245 MB of overwrites per 15 s: peak in the second and third period | Segments 124 and 115 MB, log 202 and 202 MB, heap 96 and 106 MB |
+| 3,000 consumers from 30 old roots, with two restarts (`-storm-consumers 3000`) | No resnapshot, no failed write, every node below 1 GiB |
+
+## What the tests do not show
+
+- Roots are seconds old, not hours: their age is in writes, flushes and checkpoints.
+- `catch-up-blocks-writes` asserts the cost of a page and that writes progress. Latency is a benchmark's subject.
+- `reconnect-storm` runs 300 consumers by default, and does not measure how retries spread.
+- `endless-rebuild` rebuilds over a slow link under writes, but stays below the log size that forces truncation.
+  `internal/multiraft` tests that with a small limit.
+- `hot-fan-out`, `diff-slot-hog`, `failed-fsync`, `expiry-during-diff`, `gc-races-writes`, `prune-after-replay`, `unreadable-node`
+  and `order-dependent-root` have package tests only. `restore-rewinds` is in `test/cli`.
