@@ -22,6 +22,8 @@ const (
 	maxCountedCommitDelay = 500 * time.Millisecond
 	// idleWakeInterval is how often an idle leader checks whether its clock must advance.
 	idleWakeInterval = 500 * time.Millisecond
+	// maxEarlyPublishCount is how many roots a shard may publish within the publish interval after it was idle.
+	maxEarlyPublishCount = 2
 )
 
 // Write is a validated Command and its completion.
@@ -56,6 +58,8 @@ type proposer struct {
 	clockTime            time.Time
 	publishedAt          time.Time
 	hasUnpublishedWrites bool
+	// earlyPublishCount grows by one for each whole publish interval in which no root was due.
+	earlyPublishCount int
 }
 
 func failWrites(writes []Write, refusal *apierror.Error) {
@@ -124,7 +128,8 @@ func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *pro
 		return nil, header, 0
 	}
 	publishInterval := p.replica.manager.config.Governor.GetPublishInterval(now)
-	header.publish = now.Sub(p.publishedAt) >= publishInterval
+	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
+	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && len(p.queue) > 0
 	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.clockTime) >= min(retention/50, 10*time.Minute)
 	if len(p.queue) > 0 || header.publish && (p.hasUnpublishedWrites || isTickDue) {
 		header.clockMs = p.advanceClock(now)
@@ -132,6 +137,9 @@ func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *pro
 			header.horizonMs = header.clockMs - retainedMs
 		}
 		next = p.dequeueProposal(now)
+		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
+			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
+		}
 		if p.hasUnpublishedWrites = !header.publish; header.publish {
 			p.publishedAt = now
 		}
