@@ -93,7 +93,8 @@ func (s *state) executeOnce(command *Command, execute func(transactions []byte) 
 	if len(command.IdempotencyKey) == 0 {
 		result, err = execute(command.Transactions)
 	} else {
-		key, transaction := computeFingerprint(command.IdempotencyKey), computeFingerprint(command.Transactions)
+		// The first byte of the only transaction is its depth, which a repeat need not share.
+		key, transaction := computeFingerprint(command.IdempotencyKey), computeFingerprint(command.Transactions[1:])
 		switch first, found := s.idempotentWrites[key]; {
 		case !found:
 			result, err = execute(command.Transactions)

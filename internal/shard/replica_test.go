@@ -283,3 +283,28 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// A snapshot replaces the Replica and keeps its Raft group, whose confirmations then concern the successor.
+func TestReplacedReplicaConfirmsNoRead(t *testing.T) {
+	f := newFixture(t)
+	f.execute(newCommand(1, 1, newPut("k", "old")))
+	f.flush()
+	replaced := f.replica
+	require.NoError(t, replaced.Close())
+	f.openAsLeader()
+	f.execute(newCommand(1, 2, newPut("k", "new")))
+
+	var readErr error
+	replaced.ReadCurrentRoot(func(_ wire.Root, err error) { readErr = err })
+	require.ErrorIs(t, readErr, apierror.Unavailable)
+}
+
+// A redelivered batch can have another depth than its first delivery.
+func TestIdempotencyKeyIgnoresDepth(t *testing.T) {
+	f := newFixture(t)
+	executeAtDepth := func(depth uint8) completion {
+		transactions := wire.AppendTransaction(nil, depth, []wire.Operation{newPut("k", "v")})
+		return f.execute(Command{Session: SessionID{depth}, Sequence: 1, IdempotencyKey: []byte("request"), Transactions: transactions})
+	}
+	require.Equal(t, executeAtDepth(2), executeAtDepth(1))
+}

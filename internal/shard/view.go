@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -92,6 +93,10 @@ func (r *Replica) AwaitPosition(position wire.Position, done func(error)) {
 // call, or with unavailable. done must not block.
 func (r *Replica) AwaitCurrent(done func(error)) {
 	r.group.ReadIndex(func(err error) {
+		// After a snapshot the group confirms reads for this Replica's successor.
+		if err == nil && r.manager.GetReplica(r.shard) != r {
+			err = multiraft.ErrClosed
+		}
 		if err != nil {
 			err = apierror.New(apierror.Unavailable, "shard %d: %v", r.shard, err)
 		}
