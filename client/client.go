@@ -87,9 +87,12 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Close fails every pending call and releases the connections. Call Flush first to complete
-// asynchronous writes. Their callbacks may still be running when Close returns.
+// Close flushes the asynchronous writes for at most Config.Timeout, then fails every pending call and
+// releases the connections. It returns the error of that Flush. A callback must not call it.
 func (c *Client) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), c.config.Timeout)
+	defer cancel()
+	err := c.flushWriters(ctx, (*shardWriter).hasAsynchronousWrites)
 	c.refreshMutex.Lock()
 	c.cancel(errClosed)
 	c.refreshMutex.Unlock()
@@ -97,7 +100,7 @@ func (c *Client) Close() error {
 		current.close(errClosed)
 	}
 	c.pool.Close()
-	return nil
+	return err
 }
 
 // GetShardCount returns the cluster's shard count, from the cache after the first call.

@@ -180,12 +180,13 @@ func (e *exchange) getPacingInterval() time.Duration {
 }
 
 func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Requests, rootdiffv1.Responses]) {
-	for hasReceived := false; ; hasReceived = true {
+	// A node checks the credential and the cluster ID, sends the header, and only then reads a request.
+	header, _ := stream.Header() // Recv returns the error.
+	for {
 		responses, err := stream.Recv()
 		if err != nil {
-			// A node checks the credential and the cluster ID before it reads a request.
 			code := apierror.Convert(err).Code
-			wasRefused := !hasReceived && (isCredentialError(code) || code == apierror.Resnapshot)
+			wasRefused := header == nil && (isCredentialError(code) || code == apierror.Resnapshot)
 			e.fail(convertStreamError(e.node.address, err), !wasRefused)
 			return
 		}

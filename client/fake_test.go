@@ -197,6 +197,12 @@ func (n *fakeNode) ReportConsumer(_ context.Context, report *rootdiffv1.Consumer
 
 func (n *fakeNode) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Requests, rootdiffv1.Responses]) error {
 	ctx := stream.Context()
+	if err := n.admit(ctx, true); err != nil {
+		return err
+	}
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
 	messages := make(chan *rootdiffv1.Requests)
 	go func() {
 		for requests, err := stream.Recv(); err == nil; requests, err = stream.Recv() {
@@ -215,7 +221,11 @@ func (n *fakeNode) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Requests,
 		if err := n.admit(ctx, true); err != nil {
 			return err
 		}
-		if err := stream.Send(n.answerRequests(requests)); err != nil {
+		responses := n.answerRequests(requests)
+		if err := n.admit(ctx, true); err != nil {
+			return err
+		}
+		if err := stream.Send(responses); err != nil {
 			return err
 		}
 	}

@@ -31,8 +31,9 @@ var errStopped = errors.New("follow was stopped")
 // the cursor. Writes made with the handler's context are write-backs.
 //
 // After a handler error, Follow waits, reloads the cursors and continues from them; see LoadCursors and
-// StopFollow. It retries unavailable shards indefinitely. It fails with ErrResnapshotRequired if a cursor
-// is expired, unknown or foreign, unless AllowResnapshot is set. No handler runs after Follow returns.
+// StopFollow. It returns a handler's ErrWriteLoop at once, and retries unavailable shards indefinitely.
+// It fails with ErrResnapshotRequired if a cursor is expired, unknown or foreign, unless AllowResnapshot
+// is set. No handler runs after Follow returns.
 func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func(context.Context, *Batch) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
 	if err != nil {

@@ -319,3 +319,17 @@ func TestFollowContinuesPastAnEarlierTarget(t *testing.T) {
 	}))
 	require.Equal(t, []string{"earlier", "current"}, deliveries)
 }
+
+func TestFollowDoesNotRetryAWriteLoop(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	options := FollowOptions{LoadCursors: newTestConsumer().loadCursors}
+	client := fake.newClient(t, Config{})
+	result, _ := runInBackground(t, func(ctx context.Context) error {
+		return client.Follow(ctx, options, func(ctx context.Context, _ *Batch) error {
+			_, err := client.Put(ctx, testKey, nil, WithDepth(wire.MaxDepth+1))
+			return err
+		})
+	})
+	require.ErrorIs(t, receive(t, result), ErrWriteLoop)
+}

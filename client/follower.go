@@ -408,7 +408,8 @@ func (f *follower) scheduleReload(err error, subject string, failureCount int) {
 		f.cancel(stop.error)
 		return
 	}
-	if f.options.LoadCursors == nil {
+	// A redelivered change has the same depth, so its write-back would be refused again.
+	if f.options.LoadCursors == nil || errors.Is(err, ErrWriteLoop) {
 		f.cancel(err)
 		return
 	}

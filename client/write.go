@@ -72,6 +72,10 @@ func (c *Client) BatchAsync(ctx context.Context, operations []Operation, done fu
 // call it. It returns the first failure, since the last Flush, of a write without a callback.
 func (c *Client) Flush(ctx context.Context) error {
 	// Each write ends by its own deadline, so Config.Timeout is not applied.
+	return c.flushWriters(ctx, func(*shardWriter) bool { return true })
+}
+
+func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter) bool) error {
 	wait := func(done chan struct{}) error {
 		select {
 		case <-done:
@@ -83,6 +87,9 @@ func (c *Client) Flush(ctx context.Context) error {
 	var barriers []chan struct{}
 	if cluster := c.cluster.Load(); cluster != nil {
 		for writer := range cluster.iterateWriters {
+			if !isSelected(writer) {
+				continue
+			}
 			if barrier := writer.addBarrier(); barrier != nil {
 				barriers = append(barriers, barrier)
 			}

@@ -365,7 +365,7 @@ func TestCredentialErrorsAreNotRetried(t *testing.T) {
 func TestCloseEndsPendingCalls(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
+	client := fake.newClient(t, Config{Timeout: time.Second})
 	sent := make(chan struct{}, 1)
 	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
 		signal(sent)
@@ -374,9 +374,11 @@ func TestCloseEndsPendingCalls(t *testing.T) {
 	watch, _ := runInBackground(t, func(ctx context.Context) error {
 		return client.Watch(ctx, WatchOptions{}, func(context.Context, []Doorbell) error { return nil })
 	})
-	require.NoError(t, client.PutAsync(t.Context(), testKey, nil, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	require.NoError(t, client.PutAsync(ctx, testKey, nil, nil))
 	receive(t, sent)
-	require.NoError(t, client.Close())
+	require.ErrorIs(t, client.Close(), ErrOutcomeUnknown)
 	require.ErrorIs(t, client.Flush(t.Context()), ErrOutcomeUnknown)
 	require.ErrorIs(t, receive(t, watch), ErrUnavailable)
 	_, err := client.Put(t.Context(), testKey, nil)
@@ -436,4 +438,27 @@ func TestUncertainWriteBehindRefusalMovesToNewSession(t *testing.T) {
 	putValue(t, client, "key", "c")
 	fake.runLocked(func() { applyLate() })
 	assert.Equal(t, []string{"a", "b", "c"}, fake.getAppliedValues())
+}
+
+func TestWriteWhoseTokenIsRevokedBeforeTheFirstResponseHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{Token: "secret"})
+	fake.setWriteFault(func(_ *fakeNode, _ *shardWrite, apply func() *writeAnswer) *writeAnswer {
+		fake.token = "rotated"
+		return apply()
+	})
+	_, err := client.Put(t.Context(), testKey, []byte("applied"))
+	require.Equal(t, []string{"applied"}, fake.getAppliedValues())
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+}
+
+func TestCloseCompletesAsynchronousWrites(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{})
+	require.NoError(t, client.PutAsync(t.Context(), testKey, []byte("first"), nil))
+	require.NoError(t, client.PutAsync(t.Context(), testKey, []byte("second"), nil, IfAbsent()))
+	require.ErrorIs(t, client.Close(), ErrConditionFailed)
+	require.Equal(t, "first", fake.getContents()[string(testKey)])
 }

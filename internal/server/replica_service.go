@@ -54,6 +54,10 @@ func (s *replicaService) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Req
 	if err != nil {
 		return err
 	}
+	// The header tells the client that a later refusal, as of a revoked token, may follow applied writes.
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
 	return serveExchange(s.node, stream, shardCount)
 }
 
