@@ -194,7 +194,7 @@ func parseBatch(body []byte) ([]client.Operation, error) {
 	return operations, nil
 }
 
-// decodeJSON refuses unknown fields, since a misspelt condition would otherwise be ignored.
+// decodeJSON refuses unknown and repeated fields, since a condition would otherwise be ignored.
 func decodeJSON(data []byte, target any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
@@ -204,7 +204,7 @@ func decodeJSON(data []byte, target any) error {
 	if offset := decoder.InputOffset(); len(bytes.TrimSpace(data[offset:])) > 0 {
 		return newInvalidArgument("request body continues after the JSON object that ends at byte %d", offset)
 	}
-	return nil
+	return jsonform.CheckUniqueFields(data)
 }
 
 func (g *Gateway) serveBatch(e *exchange) error {

@@ -72,6 +72,7 @@ func testBadRequests(t *testing.T, f *fixture) {
 	} {
 		f.send("POST /v1/batch", body).requireError(400, "invalid_argument")
 	}
+	f.send("POST /v1/batch", `{"operations": [{"kind": "delete", "key": "a", "if_absent": true, "if_absent": false}]}`).requireError(400, "invalid_argument")
 	f.send("GET /v1/unknown", "").requireError(404, "not_found")
 	f.send("POST /v1/kv/a", "").requireError(405, "invalid_argument")
 	f.send("GET /v1/shards/0/diff?from="+strings.Repeat("ab", 32), "").requireError(410, "resnapshot")

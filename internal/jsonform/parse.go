@@ -57,3 +57,29 @@ func selectForm(name string, text *Text, binary *[]byte) ([]byte, error) {
 	}
 	return *binary, nil
 }
+
+// CheckUniqueFields refuses a valid JSON object that has a field twice, of which encoding/json would
+// silently take the last. Like that package, it ignores the case of names.
+func CheckUniqueFields(object []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
+		return err
+	}
+	isSeen := map[string]bool{}
+	for value := (json.RawMessage{}); decoder.More(); {
+		token, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		name, _ := token.(string)
+		foldedName := strings.ToLower(strings.ToUpper(name))
+		if isSeen[foldedName] {
+			return apierror.New(apierror.InvalidArgument, "field %q appears twice", name)
+		}
+		isSeen[foldedName] = true
+		if err := decoder.Decode(&value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -49,6 +49,9 @@ func (d *lineDecoder) decodeLine(text []byte, entry *Entry) error {
 	if d.decoder.InputOffset() != end {
 		return explainJSONError(text, errors.New("text follows the object; expected one object per line"))
 	}
+	if err := jsonform.CheckUniqueFields(text); err != nil {
+		return err
+	}
 	entry.Shard = d.decoded.Shard
 	return d.decoded.fillEntry(entry)
 }

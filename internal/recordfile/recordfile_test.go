@@ -101,6 +101,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{first + `{"key":"a"}`, `line 2: expected exactly one of the fields "value"`},
 		{first + `{"key":"a","value":{"b":1}}`, `line 2: field "value" is a JSON object, expected a string`},
 		{first + `{"kind":"delete","key":"a"}`, `line 2: json: unknown field "kind"`},
+		{first + `{"key":"a","value":"b","value":"c"}`, `field "value" appears twice`},
+		{first + `{"key":"","value":"b","\u004bey":"c"}`, `field "Key" appears twice`},
 		{first + `{"key":"a","value":"\ud800"}`, "line 2: a string is not valid Unicode"},
 		{first + "{\"key\":\"\xeb\",\"value\":\"\"}", "is not UTF-8 text"},
 	} {
