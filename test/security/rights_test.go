@@ -105,6 +105,7 @@ func TestRights(t *testing.T) {
 	t.Run("RefusedWritesChangeNothing", f.testRefusedWrites)
 	t.Run("LimitedDiffsNameNoOtherKey", f.testLimitedDiffs)
 	t.Run("RevocationEndsStreams", f.testRevocation)
+	t.Run("RevocationDuringWrites", f.testRevocationDuringWrites)
 	t.Run("CommandLine", f.testCommandLine)
 }
 
@@ -463,6 +464,34 @@ func (f *rightsFixture) testRevocation(t *testing.T) {
 		assert.Contains(t, string(events[max(0, len(events)-200):]), `"unauthenticated"`, path)
 	}
 	assert.ErrorIs(t, <-followResult, apierror.Unauthenticated)
+}
+
+// testRevocationDuringWrites requires that no write that failed with unauthenticated was applied.
+func (f *rightsFixture) testRevocationDuringWrites(t *testing.T) {
+	const writerCount = 16
+	ctx, store := newContext(t), f.nodes[0].newClient(t, f.createToken(t, "scanner", "write"))
+	var writers sync.WaitGroup
+	refusedKeys := make([][]byte, writerCount)
+	for writerIndex := range writerCount {
+		writers.Go(func() {
+			for index := 0; ; index++ {
+				key := fmt.Appendf(nil, "scans/%d/%d", writerIndex, index)
+				if _, err := store.Put(ctx, key, nil); err != nil && (getCode(err) != apierror.OutcomeUnknown || ctx.Err() != nil) {
+					assert.Equal(t, apierror.Unauthenticated, getCode(err), err)
+					refusedKeys[writerIndex] = key
+					return
+				}
+			}
+		})
+	}
+	f.nodes[0].waitForPath(t, f.admin, "/v1/kv/scans/0/1")
+	f.runAsAdmin(t, "token", "revoke", "scanner", "--force")
+	writers.Wait()
+	reader := f.nodes[0].newClient(t, f.admin)
+	for _, key := range refusedKeys {
+		_, err := reader.Get(ctx, key)
+		assert.ErrorIs(t, err, apierror.NotFound, string(key))
+	}
 }
 
 func (f *rightsFixture) testCommandLine(t *testing.T) {
