@@ -51,7 +51,7 @@ type Options struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Scale, "scale", 1, "multiplies the workload's rates, keys and consumers")
 	flags.Float64Var(&o.Rate, "rate", 0, "writes per second (default: the workload's, scaled)")
-	flags.DurationVar(&o.Duration, "duration", 0, "length of the measured phase (default 30s; storm 60s)")
+	flags.DurationVar(&o.Duration, "duration", 0, "length of the measured phase (default 30s; storm 60s), or of the missed history in catch-up and offline-hour (20s)")
 	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "unmeasured load before the first measured phase")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the keys, values and schedule")
 	flags.IntVar(&o.RecordCount, "records", 0, "initial number of records (default: the workload's, scaled)")

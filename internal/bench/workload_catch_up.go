@@ -9,6 +9,8 @@ import (
 
 const (
 	catchUpWritesPerRecord = 10
+	historyBurstCount      = 50
+	historyDuration        = 20 * time.Second
 	// A real shard takes 2.1 million writes an hour.
 	offlineHourRecordCount, offlineHourWriteCount = 3_900_000, 2_100_000
 	// RetainedBytesCounter is the entry of Store.ReadCounters with the bytes that all replicas keep on disk.
@@ -21,7 +23,7 @@ const (
 
 var catchUpWorkload = workload{
 	name: "catch-up", description: "1 consumer, then 300, return after 2 million writes to 200,000 keys",
-	rate: 2000, recordCount: 200_000, consumerCount: 300, duration: defaultDuration, uniformKeys: true, hasWriterProcess: true,
+	rate: 2000, recordCount: 200_000, consumerCount: 300, duration: historyDuration, uniformKeys: true, hasWriterProcess: true,
 	getCluster: getPeakCluster,
 	execute:    (*run).runCatchUp,
 	listTargets: func(result *Result) []Target {
@@ -35,7 +37,7 @@ var catchUpWorkload = workload{
 
 var offlineHourWorkload = workload{
 	name: "offline-hour", description: "a consumer returns to a shard of 3.9 million keys after an hour's writes",
-	rate: peakRate / 512, recordCount: offlineHourRecordCount, consumerCount: 1, duration: defaultDuration, incompressible: true, usesOneShard: true,
+	rate: peakRate / 512, recordCount: offlineHourRecordCount, consumerCount: 1, duration: historyDuration, incompressible: true, usesOneShard: true,
 	getCluster: func(*Options) ClusterSpec { return ClusterSpec{NodeCount: 3, ShardCount: 1, MaxRSSBytes: 512 << 20} },
 	execute:    (*run).runOfflineHour,
 	listTargets: func(result *Result) []Target {
@@ -71,6 +73,24 @@ func (r *run) prepareOfflineConsumers(ctx context.Context, count int) ([]*consum
 	return r.consumers, nil
 }
 
+// writeHistory sends the count writes that the consumers miss, and records the store's counters under
+// prefix. It spreads them over at least Duration, because one short burst would span no checkpoint
+// and leave the consumers only recent changes in memory to read.
+func (r *run) writeHistory(ctx context.Context, prefix string, count int) error {
+	return r.recordCounters(ctx, prefix, func() error {
+		start := time.Now()
+		for burst := range historyBurstCount {
+			if err := sleepFor(ctx, r.options.Duration*time.Duration(burst)/(historyBurstCount-1)-time.Since(start)); err != nil {
+				return err
+			}
+			if err := r.writeBacklog(ctx, count*(burst+1)/historyBurstCount-count*burst/historyBurstCount); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // measureCatchUp connects the consumers under live writes, and records as prefix+catchUpDetail the
 // time until the slowest has every write acknowledged before then. It checks their copies and
 // takes them offline again.
@@ -101,7 +121,7 @@ func (r *run) runCatchUp(ctx context.Context) error {
 	}
 	single, crowd := consumers[:1], consumers[1:]
 	writeCount := catchUpWritesPerRecord * r.options.RecordCount
-	if err := r.writeBacklog(ctx, writeCount); err != nil {
+	if err := r.writeHistory(ctx, "backlog_", writeCount); err != nil {
 		return err
 	}
 	if err := r.measureCatchUp(ctx, phaseSpec{Name: "one consumer"}, "single_", single); err != nil {
@@ -110,7 +130,7 @@ func (r *run) runCatchUp(ctx context.Context) error {
 	if err := r.measureCatchUp(ctx, phaseSpec{Name: "all consumers", IsMain: true}, "", crowd); err != nil || r.options.HistoryMultiple == 0 {
 		return err
 	}
-	if err := r.writeBacklog(ctx, r.options.HistoryMultiple*writeCount); err != nil {
+	if err := r.writeHistory(ctx, "long_history_backlog_", r.options.HistoryMultiple*writeCount); err != nil {
 		return err
 	}
 	if err := r.measureCatchUp(ctx, phaseSpec{Name: "long history"}, "long_history_", single); err != nil {
@@ -128,7 +148,7 @@ func (r *run) runOfflineHour(ctx context.Context) error {
 	}
 	warm, cold := consumers[:r.options.ConsumerCount], consumers[r.options.ConsumerCount:]
 	writeCount := scaleCount(offlineHourWriteCount, float64(r.options.RecordCount)/offlineHourRecordCount)
-	if err := r.recordCounters(ctx, "backlog_", func() error { return r.writeBacklog(ctx, writeCount) }); err != nil {
+	if err := r.writeHistory(ctx, "backlog_", writeCount); err != nil {
 		return err
 	}
 	if bytes, found := r.measurement.Details["backlog_"+RetainedBytesCounter]; found {
