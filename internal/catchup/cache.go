@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/history"
@@ -61,6 +62,7 @@ type cacheEntry struct {
 	key       string
 	waiters   []*task
 	page      history.DiffPage
+	buffer    *pageBuffer // nil unless page.Changes is recycled.
 	target    wire.Root
 	expiresAt time.Time
 }
@@ -82,6 +84,7 @@ func (c *pageCache) evictEntries(now time.Time) {
 	for len(c.fifo) > 0 && (c.bytes > c.maxBytes || now.After(c.fifo[0].expiresAt)) {
 		c.bytes -= c.fifo[0].getSizeBytes()
 		delete(c.entries, c.fifo[0].key)
+		c.fifo[0].buffer.addReferences(-1)
 		c.fifo[0], c.fifo = nil, c.fifo[1:]
 	}
 }
@@ -130,6 +133,7 @@ func (s *Service) adoptSharedTarget(t *task) {
 func (s *Service) addEntry(entry *cacheEntry) {
 	now := time.Now()
 	entry.expiresAt = now.Add(pageLifetime)
+	entry.buffer.addReferences(1)
 	s.cache.entries[entry.key] = entry
 	s.cache.fifo = append(s.cache.fifo, entry)
 	s.cache.bytes += entry.getSizeBytes()
@@ -153,6 +157,7 @@ func (s *Service) readPage(query *pageQuery, t *task) int {
 	switch {
 	case t == nil:
 	case isCached:
+		entry.buffer.addReferences(1)
 		s.readAhead(query, &entry.page)
 	default:
 		entry.waiters = append(entry.waiters, t)
@@ -165,24 +170,32 @@ func (s *Service) readPage(query *pageQuery, t *task) int {
 	s.mutex.Unlock()
 
 	if !isShared {
-		return s.fillEntry(query, entry)
+		return s.fillEntry(query, entry, t != nil && t.class == live)
 	}
 	if t == nil || !isCached {
 		return 0
 	}
-	t.complete(&entry.page, nil)
+	t.complete(entry, nil)
 	return len(entry.page.Changes)
 }
 
 // fillEntry reads a page and answers the tasks that wait for it.
-func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry) int {
-	page, err := query.store.ReadDiffPage(query.diff)
+func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry, isLive bool) int {
+	request := query.diff
+	if isLive {
+		request.Allocate = entry.allocateChanges
+	}
+	page, err := query.store.ReadDiffPage(request)
+	if entry.buffer == nil || len(page.Changes) == cap(page.Changes) {
+		entry.buffer, page.Changes = nil, slices.Clip(page.Changes)
+	}
 	s.mutex.Lock()
 	s.stats.NodesRead += uint64(page.NodesRead)
 	s.stats.ChangeEntriesRead += uint64(page.ChangeEntriesRead)
 	s.stats.BytesRead += uint64(page.BytesRead)
 	waiters := entry.waiters
 	entry.waiters, entry.page = nil, page
+	entry.buffer.addReferences(len(waiters))
 	if err == nil && len(page.Changes)+page.BytesRead >= minCachedWork {
 		s.addEntry(entry)
 	} else {
@@ -198,7 +211,7 @@ func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry) int {
 	}
 	s.mutex.Unlock()
 	for _, t := range waiters {
-		t.complete(&entry.page, err)
+		t.complete(entry, err)
 	}
 	return len(waiters) * len(page.Changes)
 }

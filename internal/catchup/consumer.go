@@ -32,13 +32,14 @@ type Consumer struct {
 	pendingBytes     int
 	undeliveredBytes int
 	runningCount     int
+	buffers          map[Result]*pageBuffer
 	queues           [classCount]queue
 }
 
 // OpenConsumer registers a stream. deliver must not block. It runs on any goroutine, also inside
 // Submit, and may still run during or just after Close.
 func (s *Service) OpenConsumer(deliver func(id uint64, result Result)) *Consumer {
-	c := &Consumer{service: s, deliver: deliver}
+	c := &Consumer{service: s, deliver: deliver, buffers: map[Result]*pageBuffer{}}
 	for class := range c.queues {
 		c.queues[class].consumer = c
 	}
@@ -82,11 +83,22 @@ func (c *Consumer) admit(t *task) error {
 	return nil
 }
 
-// Release reports that results with byteCount bytes of Changes in all were sent.
-func (c *Consumer) Release(byteCount int) {
+// Release reports that results were sent.
+func (c *Consumer) Release(results ...Result) {
+	byteCount := 0
+	for _, result := range results {
+		byteCount += len(result.Changes)
+	}
+	if byteCount == 0 {
+		return
+	}
 	s := c.service
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, result := range results {
+		c.buffers[result].addReferences(-1)
+		delete(c.buffers, result)
+	}
 	if !c.isClosed {
 		c.undeliveredBytes -= byteCount
 		s.stats.UndeliveredBytes -= int64(byteCount)

@@ -123,8 +123,8 @@ func (s *testShard) openConsumer() testConsumer {
 func (c testConsumer) readPage(request *rootdiffv1.PageRead) Result {
 	c.Submit([]*rootdiffv1.PageRead{request})
 	result := <-c.results
-	c.Release(len(result.Changes))
-	return result
+	defer c.Release(result)
+	return result.CloneVT()
 }
 
 // requireDiff reads all pages and checks that they hold exactly the first keyCount keys.
@@ -340,7 +340,7 @@ func TestBulkWorkIsSharedFairlyAndYieldsToCommits(t *testing.T) {
 		var greedyPageCount atomic.Int64
 		greedy = s.service.OpenConsumer(func(_ uint64, result Result) {
 			greedyPageCount.Add(1)
-			greedy.Release(len(result.Changes))
+			greedy.Release(result)
 		})
 		modest := s.openConsumer()
 		modest.readPage(request)

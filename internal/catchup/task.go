@@ -182,11 +182,12 @@ func (t *task) newBackwardsError() error {
 }
 
 // complete answers t with the outcome of its read.
-func (t *task) complete(page *history.DiffPage, err error) {
+func (t *task) complete(entry *cacheEntry, err error) {
 	if err != nil {
 		t.handleReadError(err)
 		return
 	}
+	page := &entry.page
 	result := &rootdiffv1.PageReadResult{Changes: page.Changes, ChangeCount: uint32(page.ChangeCount), Done: page.Done, IsToEarlier: t.isToEarlier}
 	if !page.Done {
 		result.LastKey = page.LastKey
@@ -198,7 +199,7 @@ func (t *task) complete(page *history.DiffPage, err error) {
 		result.To = t.query.diff.To.ToProto()
 	}
 	result.FromAgeMs = t.getFromAgeMs(page)
-	t.finish(result)
+	t.finish(result, entry.buffer)
 }
 
 func (t *task) handleReadError(err error) {
@@ -232,16 +233,21 @@ func (t *task) failWithResnapshot(format string, arguments ...any) {
 	t.fail(apierror.New(apierror.Resnapshot, "shard %d: "+format+"; start from a snapshot", append([]any{t.request.Shard}, arguments...)...))
 }
 
-func (t *task) fail(err error) { t.finish(&rootdiffv1.PageReadResult{Error: apierror.ToProto(err)}) }
+func (t *task) fail(err error) {
+	t.finish(&rootdiffv1.PageReadResult{Error: apierror.ToProto(err)}, nil)
+}
 
-// finish delivers the task's only result.
-func (t *task) finish(result Result) {
+// finish delivers the task's only result, and passes the reference to its buffer, if any, to the consumer.
+func (t *task) finish(result Result, buffer *pageBuffer) {
 	c := t.consumer
 	s := c.service
 	s.mutex.Lock()
 	c.pendingBytes -= t.weightBytes
 	isClosed := c.isClosed
 	if !isClosed {
+		if buffer != nil {
+			c.buffers[result] = buffer
+		}
 		c.undeliveredBytes += len(result.Changes)
 		s.stats.UndeliveredBytes += int64(len(result.Changes))
 		s.stats.BytesServed += uint64(len(result.Changes))

@@ -33,6 +33,8 @@ type DiffRequest struct {
 	// MaxBytes (default 1 MiB) bounds Changes, except for a page with a single change. MaxChanges
 	// (default unlimited) bounds ChangeCount.
 	MaxBytes, MaxChanges int
+	// Allocate, if set, may be called on the calling goroutine for an empty slice to build Changes in.
+	Allocate func(byteCount int) []byte
 }
 
 // DiffPage is one page of a diff. It may be empty and not Done, with LastKey advanced.
@@ -113,6 +115,7 @@ func buildPage(r *reader, request DiffRequest, endKey []byte, maySplit bool) (pa
 		return page, err
 	}
 	if len(b.splitKeys) > 0 {
+		b.request.Allocate = nil
 		page, err = b.buildInParts()
 	} else {
 		page, err = b.finishPage(done)
@@ -263,7 +266,11 @@ func (b *pageBuilder) encodeChanges() ([]byte, error) {
 	// The values are read straight into the page.
 	values, scratch := &b.values, b.values.data
 	defer func() { values.data = scratch }()
-	values.data = make([]byte, 0, b.pageBytes)
+	if b.request.Allocate != nil {
+		values.data = b.request.Allocate(b.pageBytes)
+	} else {
+		values.data = make([]byte, 0, b.pageBytes)
+	}
 	for index := range b.changes {
 		selected, kind := &b.changes[index], wire.ChangeUpdate
 		if !selected.before.isPresent() {

@@ -73,13 +73,7 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 
 // releaseResponses frees what a sent message held.
 func (e *exchange) releaseResponses(sent *rootdiffv1.Responses) {
-	pageBytes := 0
-	for _, page := range sent.Pages {
-		pageBytes += len(page.Changes)
-	}
-	if pageBytes > 0 {
-		e.consumer.Release(pageBytes)
-	}
+	e.consumer.Release(sent.Pages...)
 	for _, read := range sent.Reads {
 		if read.Error == nil {
 			<-e.readSlots

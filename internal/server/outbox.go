@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
@@ -118,7 +119,7 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) (hasSent bool, err error) {
 }
 
 func isLargePage(page *rootdiffv1.PageReadResult) bool {
-	return len(page.Changes) >= minSharedChangesBytes
+	return len(page.Changes) >= minSharedChangesBytes && !catchup.IsBorrowed(page)
 }
 
 // encodeResponses returns message, or an encoding of it that refers to the changes of its large

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,7 @@ import (
 )
 
 func TestLargePagesAreEncodedWithoutCopying(t *testing.T) {
-	changes := bytes.Repeat([]byte("change"), minSharedChangesBytes)
+	changes := slices.Clip(bytes.Repeat([]byte("change"), minSharedChangesBytes))
 	message := &rootdiffv1.Responses{
 		Writes: []*rootdiffv1.ShardWriteResult{{Id: 1, Generation: 7}},
 		Pages: []*rootdiffv1.PageReadResult{
