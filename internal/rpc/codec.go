@@ -9,6 +9,7 @@ import (
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // Raw is an encoded message. Sending one does not copy it, so many streams can share it and it must
@@ -19,6 +20,7 @@ type Raw []byte
 type RawParts [][]byte
 
 type fastMessage interface {
+	protoreflect.ProtoMessage
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVTUnsafe([]byte) error
@@ -28,24 +30,28 @@ type fastMessage interface {
 // decoded message alias one buffer that is never reused, so whatever retains a field retains the
 // whole message.
 type codec struct {
-	// maxFieldCount, unless 0, bounds the top-level fields of a received message. An empty element of a
-	// repeated field takes 2 bytes encoded and over 100 decoded, so the size limit alone allows gigabytes.
-	maxFieldCount int
+	// maxNestedCount, unless 0, bounds the messages within a received message. An empty one takes
+	// 2 bytes encoded and over 100 decoded, so the size limit alone allows gigabytes.
+	maxNestedCount int
 }
 
-// checkFieldCount leaves malformed data to the decoder.
-func (c codec) checkFieldCount(encoded []byte) error {
-	if c.maxFieldCount == 0 || len(encoded) <= 2*c.maxFieldCount {
-		return nil
-	}
-	for range c.maxFieldCount + 1 {
-		_, _, size := protowire.ConsumeField(encoded)
+// countNestedMessages leaves malformed data to the decoder.
+func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescriptor) (count int) {
+	for len(encoded) > 0 {
+		number, wireType, size := protowire.ConsumeField(encoded)
 		if size < 0 {
-			return nil
+			break
+		}
+		if wireType == protowire.BytesType {
+			if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil {
+				_, _, tagSize := protowire.ConsumeTag(encoded)
+				nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
+				count += 1 + countNestedMessages(nested, field.Message())
+			}
 		}
 		encoded = encoded[size:]
 	}
-	return fmt.Errorf("the message has more than %d fields", c.maxFieldCount)
+	return count
 }
 
 func (codec) Name() string { return grpcproto.Name }
@@ -91,8 +97,10 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 		return nil
 	case fastMessage:
 		encoded := data.Materialize()
-		if err := c.checkFieldCount(encoded); err != nil {
-			return err
+		if c.maxNestedCount > 0 && len(encoded) > 2*c.maxNestedCount {
+			if count := countNestedMessages(encoded, message.ProtoReflect().Descriptor()); count > c.maxNestedCount {
+				return fmt.Errorf("the request has %d nested messages, limit is %d", count, c.maxNestedCount)
+			}
 		}
 		return message.UnmarshalVTUnsafe(encoded)
 	}

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,17 +9,21 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
 
-func TestRequestWithTooManyFieldsIsNotDecoded(t *testing.T) {
-	decodeEmptyWrites := func(writeCount int) (int, error) {
-		var requests rootdiffv1.Requests
-		encoded := mem.SliceBuffer(bytes.Repeat([]byte{0x0a, 0}, writeCount))
-		err := codec{maxFieldCount: maxRequestFieldCount}.Unmarshal(mem.BufferSlice{encoded}, &requests)
-		return len(requests.Writes), err
+func TestRequestWithTooManyNestedMessagesIsNotDecoded(t *testing.T) {
+	decodePages := func(pageCount int) (int, error) {
+		var sent, received rootdiffv1.Requests
+		for range pageCount {
+			sent.Pages = append(sent.Pages, &rootdiffv1.PageRead{From: &rootdiffv1.Root{}})
+		}
+		encoded, err := sent.MarshalVT()
+		require.NoError(t, err)
+		err = codec{maxNestedCount: 100}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &received)
+		return len(received.Pages), err
 	}
-	decodedCount, err := decodeEmptyWrites(maxRequestFieldCount)
+	decodedCount, err := decodePages(50)
 	require.NoError(t, err)
-	require.Equal(t, maxRequestFieldCount, decodedCount)
-	decodedCount, err = decodeEmptyWrites(maxRequestFieldCount + 1)
-	require.ErrorContains(t, err, "more than 131072 fields")
+	require.Equal(t, 50, decodedCount)
+	decodedCount, err = decodePages(51)
+	require.EqualError(t, err, "the request has 102 nested messages, limit is 100")
 	require.Zero(t, decodedCount)
 }

@@ -22,8 +22,8 @@ const (
 	// gRPC's bandwidth estimator, which double the packet count of a stream of small messages.
 	WindowBytes = 4 << 20
 
-	// maxRequestFieldCount is twice the number of requests that a stream may leave unanswered.
-	maxRequestFieldCount = 1 << 17
+	// maxNestedMessageCount exceeds the requests that a stream may leave unanswered, with their roots.
+	maxNestedMessageCount = 1 << 18
 	// connectTimeout abandons a TCP handshake before the kernel's 1 s retransmission, so that a new
 	// attempt is under way soon after a partition heals.
 	connectTimeout = 400 * time.Millisecond
@@ -54,7 +54,7 @@ func NewDialOptions() []grpc.DialOption {
 // NewServerOptions returns the options of a node's gRPC server.
 func NewServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec{maxFieldCount: maxRequestFieldCount}),
+		grpc.ForceServerCodecV2(codec{maxNestedCount: maxNestedMessageCount}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(WindowBytes),
 		grpc.StaticConnWindowSize(4 * WindowBytes),

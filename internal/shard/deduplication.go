@@ -15,6 +15,9 @@ const (
 	sweepIntervalMs   = 60_000
 	// maxRecordCount bounds a shard's sessions, and separately its idempotency keys.
 	maxRecordCount = 100_000
+	// maxResultBytes bounds the unacknowledged results of all sessions, which every flush stores.
+	maxResultBytes      = 64 << 20
+	resultOverheadBytes = 40
 )
 
 // Result is the result of a Command. It is immutable.
@@ -29,6 +32,13 @@ type session struct {
 	openIndex, usedClockMs, lastSequence uint64
 	// results belong to the last len(results) sequence numbers.
 	results []Result
+}
+
+func sumResultBytes(results ...Result) (byteCount int) {
+	for _, result := range results {
+		byteCount += resultOverheadBytes + len(result.Outcomes)
+	}
+	return byteCount
 }
 
 type fingerprint [16]byte
@@ -64,7 +74,9 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 	current.usedClockMs = s.clockMs
 	unacknowledgedCount := current.lastSequence - min(command.AcknowledgedSequence, current.lastSequence)
 	if resultCount := uint64(len(current.results)); resultCount > unacknowledgedCount {
-		current.results = slices.Delete(current.results, 0, int(resultCount-unacknowledgedCount))
+		acknowledgedCount := int(resultCount - unacknowledgedCount)
+		s.resultBytes -= sumResultBytes(current.results[:acknowledgedCount]...)
+		current.results = slices.Delete(current.results, 0, acknowledgedCount)
 	}
 	switch {
 	case command.Sequence <= current.lastSequence:
@@ -75,6 +87,8 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 	case command.Sequence != current.lastSequence+1 || len(current.results) >= wire.MaxUnacknowledgedWrites:
 		return nil, Result{}, apierror.New(apierror.SequenceGap, "expected sequence %d, actual %d, with %d unacknowledged results",
 			current.lastSequence+1, command.Sequence, len(current.results))
+	case s.resultBytes >= maxResultBytes:
+		return nil, Result{}, apierror.New(apierror.Overloaded, "the shard holds %d bytes of unacknowledged results, limit is %d", s.resultBytes, maxResultBytes)
 	case len(command.IdempotencyKey) > 0 && len(s.idempotentWrites) >= maxRecordCount:
 		if _, found := s.idempotentWrites[computeFingerprint(command.IdempotencyKey)]; !found {
 			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard holds %d idempotency keys, which is the limit", len(s.idempotentWrites))
@@ -107,6 +121,7 @@ func (s *state) executeOnce(command *Command, execute func(transactions []byte) 
 	}
 	current.lastSequence++
 	current.results = append(current.results, result)
+	s.resultBytes += sumResultBytes(result)
 	return result, nil, err
 }
 
@@ -120,6 +135,7 @@ func (s *state) advanceClock(clockMs uint64) {
 	for id, session := range s.sessions {
 		if s.clockMs-session.usedClockMs > sessionLifetimeMs {
 			s.expiredOpenIndex = max(s.expiredOpenIndex, session.openIndex)
+			s.resultBytes -= sumResultBytes(session.results...)
 			delete(s.sessions, id)
 		}
 	}

@@ -308,3 +308,22 @@ func TestIdempotencyKeyIgnoresDepth(t *testing.T) {
 	}
 	require.Equal(t, executeAtDepth(2), executeAtDepth(1))
 }
+
+func TestUnacknowledgedResultsAreBounded(t *testing.T) {
+	s, err := decodeState(nil)
+	require.NoError(t, err)
+	outcomes := make([]wire.Outcome, maxResultBytes/2)
+	execute := func(command Command) *apierror.Error {
+		_, refusal, err := s.executeOnce(&command, func([]byte) (Result, error) { return Result{Outcomes: outcomes}, nil })
+		require.NoError(t, err)
+		return refusal
+	}
+	require.Nil(t, execute(Command{Session: SessionID{1}, Sequence: 1}))
+	require.Nil(t, execute(Command{Session: SessionID{2}, Sequence: 1}))
+	s, err = decodeState(s.encode())
+	require.NoError(t, err)
+	require.Equal(t, apierror.Overloaded, execute(Command{Session: SessionID{3}, Sequence: 1}).Code)
+	require.Nil(t, execute(Command{Session: SessionID{2}, Sequence: 2, AcknowledgedSequence: 1}))
+	s.advanceClock(2 * sessionLifetimeMs)
+	require.Zero(t, s.resultBytes)
+}

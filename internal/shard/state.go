@@ -17,6 +17,8 @@ type state struct {
 	clockMs, horizonMs uint64
 
 	sessions map[SessionID]*session
+	// resultBytes is derived from the results of sessions.
+	resultBytes int
 	// expiredOpenIndex is the highest log index at which a session was opened that has since expired.
 	expiredOpenIndex uint64
 	idempotentWrites map[fingerprint]idempotentWrite
@@ -75,6 +77,7 @@ func decodeState(data []byte) (state, error) {
 			loaded.results = append(loaded.results, readResult(&decoder))
 		}
 		s.sessions[id] = loaded
+		s.resultBytes += sumResultBytes(loaded.results...)
 	}
 	for count := decoder.ReadUvarint(); count > 0 && decoder.Err() == nil; count-- {
 		key := readID(&decoder)
