@@ -76,8 +76,14 @@ func (m *Manager) Restore(shard multiraft.GroupID, snapshot io.Reader) error {
 // Destroy implements multiraft.MachineFactory.
 func (m *Manager) Destroy(shard multiraft.GroupID) error {
 	temporaryPath := m.getPath(shard, temporarySuffix)
-	if err := m.renameDurably(m.getPath(shard, ""), temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return classifyError(shard, err)
+	// A failed Restore can leave a snapshot that would block the next one, or supersede it at a restart.
+	for _, suffix := range []string{restoredSuffix, ""} {
+		if err := m.config.FS.RemoveAll(temporaryPath); err != nil {
+			return classifyError(shard, err)
+		}
+		if err := m.renameDurably(m.getPath(shard, suffix), temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return classifyError(shard, err)
+		}
 	}
 	return classifyError(shard, m.config.FS.RemoveAll(temporaryPath))
 }

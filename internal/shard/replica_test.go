@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -326,4 +327,13 @@ func TestUnacknowledgedResultsAreBounded(t *testing.T) {
 	require.Nil(t, execute(Command{Session: SessionID{2}, Sequence: 2, AcknowledgedSequence: 1}))
 	s.advanceClock(2 * sessionLifetimeMs)
 	require.Zero(t, s.resultBytes)
+}
+
+func TestDestroyRemovesASnapshotThatWasNotInstalled(t *testing.T) {
+	f := newFixture(t)
+	filesystem, path := f.manager.config.FS, f.manager.getPath(1, restoredSuffix)
+	require.NoError(t, filesystem.MkdirAll(path, 0o700))
+	require.NoError(t, f.manager.Destroy(1))
+	_, err := filesystem.Stat(path)
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }
