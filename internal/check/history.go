@@ -202,8 +202,9 @@ type Pause struct {
 
 // Stall is an interval without faults in which subscribers did not read.
 type Stall struct {
-	Start, End  time.Duration
-	Subscribers []StalledSubscriber
+	// BaselineStart begins the interval before Start whose write latency is the reference.
+	BaselineStart, Start, End time.Duration
+	Subscribers               []StalledSubscriber
 }
 
 // StalledSubscriber is what a subscriber found when it read its stream again.

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -69,15 +70,38 @@ func (r *run) stallSubscriber(ctx context.Context, endpoint string, resume <-cha
 	return subscriber, nil
 }
 
+// awaitLargeValues waits for the burst of writes that creates the large keys, and for the writes that
+// queued behind it. Their latency is no baseline.
+func (r *run) awaitLargeValues(ctx context.Context) {
+	if err := retryUntilSuccess(ctx, recoveryTimeout, func(context.Context) error {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		counts := make([]int, len(r.shards))
+		for _, write := range r.history.Writes {
+			if write.IsPipelined && write.Return != 0 {
+				counts[write.Shard]++
+			}
+		}
+		if slices.Min(counts) < 2*largeKeyCount {
+			return errors.New("the initial writes did not finish")
+		}
+		return nil
+	}); err != nil {
+		r.recordFailure("%v", err)
+	}
+}
+
 // stallSubscribers is the fault-free start of a run. It lasts until a root must have expired, if the
 // retention period is short enough for that.
 func (r *run) stallSubscribers(ctx context.Context) {
 	loadStart := r.getTime()
+	r.awaitLargeValues(ctx)
+	baselineStart := r.getTime()
 	sleep(ctx, baselineDuration)
 	endpoints := r.getEndpoints()
 	endpoints = endpoints[:min(len(endpoints), maxStalledSubscribers)]
 	r.logProgress("%d subscribers stop reading", len(endpoints))
-	stall := Stall{Start: r.getTime()}
+	stall := Stall{BaselineStart: baselineStart, Start: r.getTime()}
 	resume, results := make(chan struct{}), make(chan StalledSubscriber, len(endpoints))
 	for _, endpoint := range endpoints {
 		go func() {

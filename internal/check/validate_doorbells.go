@@ -116,7 +116,7 @@ func validateCommitLatency(m *model, verdict *Verdict) {
 	var before, during []time.Duration
 	for _, write := range m.Writes {
 		switch {
-		case !write.IsPipelined || write.Call >= m.Stall.End:
+		case !write.IsPipelined || write.Call < m.Stall.BaselineStart || write.Call >= m.Stall.End:
 		case write.Call < m.Stall.Start:
 			before = append(before, write.Return-write.Call)
 		case write.Outcome == OutcomeRefused || write.Outcome == OutcomeUnknown:

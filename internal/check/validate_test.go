@@ -80,7 +80,7 @@ func newSample() *sample {
 	}}}
 	s.Faults = []Fault{{Kind: "kill", Start: 250 * millisecond, End: 400 * millisecond, RecoveredAt: time.Second}}
 	s.Pauses = []Pause{{"kill", 400 * millisecond, 10 * time.Second}}
-	s.Stall = Stall{50 * millisecond, 200 * millisecond, []StalledSubscriber{{"node1", "slow_subscriber"}}}
+	s.Stall = Stall{0, 50 * millisecond, 200 * millisecond, []StalledSubscriber{{"node1", "slow_subscriber"}}}
 	return s
 }
 

@@ -1,0 +1,69 @@
+# Checking the promises
+
+## Problem
+
+The package tests were written together with the code that they test, and none of them runs the whole system under load and faults.
+`rootdiff check` was written from the requirements and the public documents by someone else. The product's source was read for its wiring
+and to place the hooks and planted bugs, not to decide what is right.
+
+The hard requirement is to recompute *every* announced root. That needs a shard's exact contents at a position, but writes that commit together
+share a position, and some writes have no known outcome.
+
+## Knowing the contents
+
+| Option | Why not, or result |
+|---|---|
+| Fetch each root's contents with a diff and hash them | Not built. It checks diffs against diffs, and with an 8 s retention a root can expire during a fault before it is fetched |
+| Resolve unknown outcomes by retrying with an idempotency key | Not built. Every write would take the idempotency path, which would hide a bug in session deduplication |
+| Search all subsets of the unknown writes at each root | Not built. A 100 s run has about 750 unknown writes, and those that never applied stay candidates for ever |
+| **Receipts, and a small search** | Chosen |
+
+Most keys belong to one pipelined writer per shard, whose order is known. Only three keys per shard are contended. A write with a short timeout also
+creates a key of its own, its receipt, so the final contents say whether it applied. What stays open at a root is the order of a few contended writes and
+the position of a few unknown ones, and the root's hash selects among those. The same receipts take the writes that never applied out of porcupine's input.
+
+The root check works per key, so it would accept a mixture of two contended batches that share a position. Porcupine checks their atomicity.
+
+## Power loss and clock jumps on one machine
+
+A build tag would leave hooks in the product's source. Buffering unsynced writes in the node's memory would make every SIGKILL a power loss, and
+lose the case of a kill with an intact page cache. The hooks are instead added by `go build -overlay`: writes go to the real files with an undo record, and a signal
+undoes the unsynced ones. An fsync takes about 0.1 ms here, so a random instant would rarely find unsynced data. Syncs therefore hang for the last 100 ms. Directory operations
+are not undone; the package tests on the crashable filesystem cover those.
+
+At the default thresholds a shard in this workload fills a memtable only every 30 to 60 s (estimated from its write rate), so the first passing runs said little
+about checkpoints, compaction or snapshots. `-small-limits` flushes every 12 to 24 roots and keeps 3 MiB of log.
+
+## Failures
+
+All runs shared a 32-core machine with other work, at load averages of 30 to 190.
+
+| Run | Failure | Cause | Fix |
+|---|---|---|---|
+| Seed 21 | `convergence`: 2.29 s after `cluster_restart` | Product. Start-up took 0.7 to 1.6 s, and replicas then waited a full election timeout (0.65 s) for a leader that could not exist | A restarted replica pre-votes after one tick. Before it, the slowest doorbell of a run was 0.45 to 2.29 s, median 1.42 s (10 runs); after it, 0.54 to 1.96 s, median 1.05 s (20 runs) |
+| Seed 34 | Aborted in `cluster_power_loss` | Checker. It removed the node's confirmation file after a read that had failed just before the file appeared | Remove it only after reading it |
+| Planted `dropped_delete`, first form | **The check passed** | The page's change count no longer matched, so the client returned an error instead of a wrong diff, and the checker ignored diff errors | A diff that keeps failing outside a fault is now a violation. That form is kept as `malformed_page`; `dropped_delete` now keeps the count consistent |
+| Planted `vote_from_old_disk` | Found, but `writes_durable` was `unchecked` | The lost writes left sessions stuck, the run aborted, and the final contents were never read | They are now read after an abort too |
+| Seeds 41, 43, 45, 47, 49, 61, 62 | `diffs_exact`: failed without a fault | Checker. The new rule counted `invalid_argument` for another shard's cursor, which is an explicit refusal | That one case is exempt. The saved histories then passed |
+| Seed 71, nodes built with `-race` | `convergence`: up to 3.72 s after `cluster_power_loss` | The instrumented nodes took up to 1.7 s to start, at a load average above 150. The rest was not traced | None. The run was for data races, and found none |
+| Seed 81, 64 shards on 7 nodes | `commits_unaffected`: a write took 5.1 s | Checker. The workload starts by writing 3 MiB per shard, and the median was 3.9 s before any subscriber stalled. That burst also inflated the baseline of smaller runs | The baseline starts after the burst. The seed then passed a 45 s run, with a slowest write of 138 ms |
+
+No run of the unmodified product lost a write, announced a wrong root or returned a wrong diff.
+
+A replica that corrupts itself is rebuilt without any client noticing, so the check also fails if a node with undamaged files logs an error.
+
+## Results
+
+Commit `0c7b422`, seeds 101 to 120, 2 minutes each, seven at a time, with hooks; the seeds not divisible by 3 with `-small-limits`. All 20 passed:
+479 faults, 3,558,580 acknowledged writes, 277,414 recomputed roots and 24,644 diffs. Nineteen runs injected all 23 kinds. Seven runs took 11.7 cores together.
+
+Earlier runs also passed with 5 replicas on 6 nodes, with 8,000 writes per second and a 20 s retention, with `--endpoints` and a pause from outside, and
+with `--shared` beside `bench peak --scale 0.02`. All nine planted bugs were found.
+
+In each of the 20 runs the slowest doorbell followed the restart of a majority, where the 2 s include the nodes' start-up. Three were within 0.2 s of the limit.
+A larger log takes longer to replay, so there the limit is a property of this workload and not of the design.
+
+## Not covered
+
+Separate machines, real power loss, packet loss, partitions longer than 6 s, independent faults that overlap, full disks, failed syncs, TLS, the HTTP API, idempotency keys and write-back
+depth. The Go client drops doorbells that do not advance, so `doorbell_order` tests what a consumer sees and not the relay's own filter.
