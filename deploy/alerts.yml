@@ -6,6 +6,17 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} shards have no leader. Run rootdiff status."}
+      # The rootdiff_cluster_ series come from the metadata leader. This rule also works without one.
+      - alert: RootdiffReplicasWithoutQuorum
+        expr: rootdiff_replicas_without_quorum > 0 unless on () rootdiff_cluster_nodes
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} replicas on the node have no leader or are stalled. Run rootdiff status."}
+      - alert: RootdiffNodeDown
+        expr: rootdiff_cluster_nodes - rootdiff_cluster_live_nodes > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} nodes are down. Restart or remove them."}
       - alert: RootdiffMetadataUnreachable
         expr: rootdiff_metadata_sync_age_seconds > 60
         labels: {severity: page}
@@ -36,4 +47,4 @@ groups:
       - alert: RootdiffCertificateExpiring
         expr: rootdiff_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "The node's certificate expires within 21 days."}
+        annotations: {summary: "The node's certificate or its CA expires within 21 days."}

@@ -4,6 +4,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: rootdiff_cluster_leaderless_shards, values: 0x9 2x120}
+      - {series: rootdiff_cluster_nodes, values: 6x60 stale}
+      - {series: rootdiff_cluster_live_nodes, values: 6x9 4x50 stale}
+      - {series: rootdiff_replicas_without_quorum, values: 0x9 7x120}
       - {series: rootdiff_metadata_sync_age_seconds, values: 1x9 90x120}
       - {series: rootdiff_cluster_under_replicated_shards, values: 0x9 2x120}
       - {series: rootdiff_damaged_replicas_total, values: 0x99 1x30}
@@ -20,6 +23,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "2 shards have no leader. Run rootdiff status."}
+      - {alertname: RootdiffReplicasWithoutQuorum, eval_time: 30m}
+      - alertname: RootdiffReplicasWithoutQuorum
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "7 replicas on the node have no leader or are stalled. Run rootdiff status."}
+      - {alertname: RootdiffNodeDown, eval_time: 9m}
+      - alertname: RootdiffNodeDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "2 nodes are down. Restart or remove them."}
       - {alertname: RootdiffMetadataUnreachable, eval_time: 9m}
       - alertname: RootdiffMetadataUnreachable
         eval_time: 2h
@@ -61,4 +76,4 @@ tests:
         eval_time: 2h
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "The node's certificate expires within 21 days."}
+            exp_annotations: {summary: "The node's certificate or its CA expires within 21 days."}

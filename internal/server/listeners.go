@@ -40,6 +40,8 @@ type listeners struct {
 	feed      struct{ peerpb.RootFeedServer }
 }
 
+const drainTimeout = 500 * time.Millisecond
+
 var errStarting = apierror.New(apierror.Unavailable, `this node is starting or has not joined a cluster; a new cluster needs "rootdiff cluster init"`)
 
 func startListeners(n *node) (_ *listeners, err error) {
@@ -94,6 +96,21 @@ func (l *listeners) RegisterService(_ *grpc.ServiceDesc, service any) {
 		l.transport.TransportServer = service
 	case peerpb.RootFeedServer:
 		l.feed.RootFeedServer = service
+	}
+}
+
+// drain refuses new requests, and gives the accepted ones drainTimeout to finish. Streams do not
+// finish, so it usually takes that long.
+func (l *listeners) drain() {
+	l.health.Shutdown()
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	isGRPCDrained := make(chan struct{})
+	go func() { l.grpc.GracefulStop(); close(isGRPCDrained) }()
+	_ = l.http.Shutdown(ctx) // After a timeout, stop closes the connections.
+	select {
+	case <-isGRPCDrained:
+	case <-ctx.Done():
 	}
 }
 

@@ -123,6 +123,7 @@ func runNode(parent context.Context, config Config) (err error) {
 	case n.isStarted.Load():
 		n.isStopping.Store(true)
 		n.handOverLeaderships(context.WithoutCancel(ctx))
+		n.listeners.drain()
 	}
 	return nil
 }
