@@ -42,6 +42,10 @@ type transition struct {
 type change struct {
 	key []byte
 	transition
+	// isPlaceholder means that the source has no change up to and including key. It lets a source
+	// postpone a long search until the merge gets that far. The transition is zero. A source of a
+	// whole segment yields none.
+	isPlaceholder bool
 }
 
 // source yields the changes of one range of history in key order.
@@ -87,14 +91,19 @@ func (m *merger) seek(keyRange tree.Range) error {
 
 func (m *merger) hasNext() bool { return len(m.heap) > 0 }
 
-// next returns the change of the smallest remaining key, which it appends to keys.
+// next returns the change of the smallest remaining key, which it appends to keys. It is a
+// placeholder if no source changed that key.
 func (m *merger) next(keys *[]byte) (change, error) {
 	merged, start := m.heads[m.heap[0]], len(*keys)
 	*keys = append(*keys, merged.key...)
 	merged.key = (*keys)[start:]
 	for {
 		index := m.heap[0]
-		merged.after, merged.depth = m.heads[index].after, m.heads[index].depth
+		if head := &m.heads[index]; merged.isPlaceholder {
+			merged.transition, merged.isPlaceholder = head.transition, head.isPlaceholder
+		} else if !head.isPlaceholder {
+			merged.after, merged.depth = head.after, head.depth
+		}
 		m.entriesRead++
 		found, err := m.sources[index].next(&m.heads[index])
 		if err != nil {

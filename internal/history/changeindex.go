@@ -16,7 +16,11 @@ import (
 // change sets is therefore one sorted, seekable sequence. Entries are packed into groups, and a
 // fence per group gives its last key and its length.
 
-const indexGroupBytes = 2 << 10
+const (
+	indexGroupBytes = 2 << 10
+	// maxSkippedEntries bounds the search for a change, which every page of a diff would repeat.
+	maxSkippedEntries = 64
+)
 
 // appendValueRef encodes the locator relative to the segment with the given number.
 func appendValueRef(buffer []byte, value valueRef, number uint32) []byte {
@@ -106,7 +110,7 @@ func (s *indexSource) seek(keyRange tree.Range) {
 }
 
 func (s *indexSource) next(current *change) (bool, error) {
-	for {
+	for skippedCount := 0; ; skippedCount++ {
 		if !s.hasEntry {
 			if found, err := s.decodeEntry(); !found {
 				return false, err
@@ -116,10 +120,15 @@ func (s *indexSource) next(current *change) (bool, error) {
 			return false, nil
 		}
 		s.hasEntry = false
-		if s.lastVersion.ordinal >= s.start && bytes.Compare(s.key, s.keyRange.Start) >= 0 {
+		isInRange := bytes.Compare(s.key, s.keyRange.Start) >= 0
+		if isInRange && s.lastVersion.ordinal >= s.start {
 			if found, err := s.selectVersions(current); found || err != nil {
 				return found, err
 			}
+		}
+		if isInRange && skippedCount >= maxSkippedEntries {
+			*current = change{key: s.key, isPlaceholder: true}
+			return true, nil
 		}
 		*s.skipCount++
 	}

@@ -93,7 +93,7 @@ func (l *listSource) next(current *change) (bool, error) {
 	if isPastEnd(key, l.end) {
 		return false, nil
 	}
-	*current, l.entries = change{key, transition{entry.before, entry.after, entry.depth}}, l.entries[1:]
+	*current, l.entries = change{key: key, transition: transition{entry.before, entry.after, entry.depth}}, l.entries[1:]
 	return true, nil
 }
 

@@ -142,6 +142,36 @@ func TestLongDiffWorkFollowsChangedKeys(t *testing.T) {
 	require.LessOrEqual(t, moreKeys.BytesRead, baseline.BytesRead*3)
 }
 
+// The from root is near the end of a segment, whose index mostly holds earlier changes.
+func TestPageDoesNotSearchAheadInChangeIndex(t *testing.T) {
+	const keyCount = 5000
+	limits := defaultPolicy
+	limits.checkpointRatio = 1 << 20
+	h := newHarness(t, 1, Config{FS: vfs.NewMem()}, limits)
+	writeKeys := func(first, end, step int, value string) modelRoot {
+		for index := first; index < end; index += step {
+			h.put(fmt.Sprintf("key/%05d", index), value)
+		}
+		return h.publish()
+	}
+	writeKeys(0, keyCount, 1, "first")
+	from, fromIndex := h.store.GetCurrentRoot(), len(h.roots)-1
+	writeKeys(keyCount-1, keyCount, 1, "second")
+	h.flush()
+	writeKeys(0, keyCount, 2, "third")
+	h.flush()
+	releaseMemtables(h.store)
+
+	page, err := h.store.ReadDiffPage(DiffRequest{From: &from, To: h.store.GetCurrentRoot(), MaxChanges: 10})
+	require.NoError(t, err)
+	require.Equal(t, 10, page.ChangeCount)
+	require.Less(t, page.ChangeEntriesRead, 4*maxSkippedEntries)
+	for toIndex := fromIndex; toIndex < len(h.roots); toIndex++ {
+		h.checkDiff(fromIndex, toIndex, DiffRequest{OldValues: true})
+		h.checkDiff(fromIndex, toIndex, DiffRequest{MaxChanges: 7, Prefixes: [][]byte{[]byte("key/00"), []byte("key/049")}})
+	}
+}
+
 func TestDiffBetweenCheckpointsReadsNoChangeSets(t *testing.T) {
 	limits := defaultPolicy
 	limits.maxIntervalSegments = 1
