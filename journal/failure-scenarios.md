@@ -32,7 +32,8 @@ Options for `ENOSPC`:
 | Drop appends on a follower below the reserve | Not built. With all nodes low, no leader could commit its first entry, so reads and expiry would stop |
 | **Repeat the write until there is space** | Chosen. Replication already treats a slow disk correctly: it acknowledges nothing and avoids leadership |
 
-A failed fsync is still fatal, because the kernel may have dropped the pages.
+A failed fsync is still fatal, because the kernel may have dropped the pages. A waiting node stayed at 54 MiB of resident
+memory while its peers took 330 MB of writes.
 
 A node below its reserve, or with a waiting write, hands over its leaderships and tells its shard peers once a second. A report
 lasts 3 s. **A shard refuses writes only if the nodes with space are not a majority.** Nodes with space send nothing. The
@@ -54,11 +55,12 @@ Limits:
 
 | Failure | Cause | Change |
 |---|---|---|
+| In one run of four, a diff page of 100 changes read 50,479 change entries | When a root lies inside a segment, the segment's index also holds changes outside the diff. The search for the next relevant one was unbounded, and every page repeated it | After 64 skipped entries the source yields a placeholder, and continues only when the merge reaches it. A deterministic case fell from 5,010 entries to under 256 |
 | With a rebooted and a dead node, `status` said whom the shards waited for, but not what to do | No message named the override | `status` names `node confirm-disk` |
 | A cluster failed to start with "address already in use", once in about 30 parallel starts | Probably a process that was forked during the port probe and held the listener until its `exec`; not reproduced | The probe shuts its socket down before closing it |
 | Another shard's *cursor* got `invalid_argument` where the test expected `resnapshot` | The test was wrong: that is the documented answer. Another shard's *root* gets `resnapshot` | The test asserts both |
 
-No test found a lost write, a wrong diff, or a position that went back.
+No test found a lost write, a wrong diff, or a position that went back. The fault scenarios also pass with nodes built by `GOFLAGS=-race`.
 
 Two suspicions were wrong. The write gap after `SIGKILL` is no longer larger behind the proxies, which now refuse connections
 for a dead node: 32 to 69 ms with them and 33 to 200 ms without, in six kills each. And clients refresh the relay list only
@@ -66,13 +68,13 @@ after a failure, but the smallest list has 8 relays, which covers 3,200 subscrib
 
 ## Measurements
 
-All on a machine that was busy with other work.
+All on a machine that was busy with other work. The five-minute partitions ran twice.
 
 | Case | Result |
 |---|---|
-| Latest root after five minutes of dropped packets, one node and its subscribers cut off | 30 to 527 ms |
+| Latest root after five minutes of dropped packets, one node and its subscribers cut off | 30 to 591 ms |
 | The same with everyone cut off, including elections and new writes | 191 to 517 ms |
-| Latest root in any scenario behind the proxies, or after a leader stopped before its doorbell | At most 855 ms |
+| Latest root in any scenario behind the proxies, or after a leader stopped before its doorbell | At most 882 ms |
 | Retention 2 s, 245 MB of overwrites per 15 s: peak in the second and third period | Segments 124 and 115 MB, log 202 and 202 MB, heap 96 and 106 MB |
 | 3,000 consumers from 30 old roots, with two restarts (`-storm-consumers 3000`) | No resnapshot, no failed write, every node below 1 GiB |
 
