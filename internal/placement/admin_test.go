@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
 func TestEveryAdminMethodNeedsAdminRight(t *testing.T) {
@@ -171,5 +173,16 @@ func TestOfflineConsumerCountsDownAcrossFailover(t *testing.T) {
 		stats := c.getMetadataLeader().agent.Stats()
 		require.Equal(t, 1, stats.OfflineConsumerCount)
 		require.Equal(t, 2, stats.LiveNodeCount)
+	})
+}
+
+func TestConsumerReportWithUnknownFieldsDoesNotBlockHeartbeats(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		follower := startCluster(t, 3, newSmallConfig()).getFollower()
+		report := &rootdiffv1.ConsumerReport{Name: "billing"}
+		report.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, rpc.MaxMessageBytes-100)))
+		require.NoError(t, follower.agent.ReportConsumer(report))
+		time.Sleep(10 * time.Second)
+		require.Less(t, follower.agent.Stats().SyncAge, 5*time.Second)
 	})
 }

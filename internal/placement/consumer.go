@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -50,8 +51,11 @@ func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
 		return apierror.New(apierror.InvalidArgument, "consumer name and instance have %d and %d bytes, expected UTF-8 of 1 to %d and at most %[3]d",
 			len(report.Name), len(report.Instance), maxConsumerNameBytes)
 	}
-	report = report.CloneVT()
-	report.LagMs = min(report.LagMs, uint64(maximumDuration.Milliseconds()))
+	// A clone would keep unknown fields of any size, and strings that alias the whole request.
+	report = &rootdiffv1.ConsumerReport{
+		Name: strings.Clone(report.Name), Instance: strings.Clone(report.Instance), ShardCount: report.ShardCount,
+		BehindShardCount: report.BehindShardCount, LagMs: min(report.LagMs, uint64(maximumDuration.Milliseconds())),
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	key := getConsumerKey(report)

@@ -1,0 +1,63 @@
+# Review against the libraries, and of the defaults
+
+The findings are model-labelled: a language model that had not written the code read it, and no person has checked its judgement.
+"Failed first" means that the named test was run, and failed, before the fix.
+
+## Problem
+
+The fault tests passed, but they find only what their generators produce. The review read replication, the log, the shard state machine, the
+server, the transport, the client, the doorbells and the store's durability paths. It compared them with the duties that etcd raft v3.7, grpc-go and
+Pebble's `vfs` place on a caller, and then went through the manual's warnings and the flags' defaults. The tree's algorithms, the change index
+and the placement planner were not read.
+
+## Lost writes and wrong answers
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| **A crash after a snapshot's restore, plus one old disk, lost acknowledged writes.** The machine was ahead of its log, which counted as damage. A damaged voter still acknowledges entries but may discard them, so the only usable copy was on the disk that was then rolled back | Simulation seed 42, after an unrelated change to tick timing: entries 75 to 97 were committed and on no replica. `TestCrashBetweenRestoreAndLogRecord` had asserted the damage; it now asserts its absence | A flag is logged before a restore begins. With it, a machine ahead of its log is valid |
+| **An old copy of a sole voter forked its group.** It trusted its disk after 1 s without contact. The first node is the metadata group's sole voter until three have joined | `TestFormerSoleVoterDoesNotForkItsGroup` failed first: "node 1 applied a different entry 2" | It waits for a later voter or for `confirm-disk`, unless the cluster has one replica per shard |
+| **An applied write was reported as refused.** The client took `unauthenticated` before a stream's first response as proof that no request was read. A revocation also ends streams that have read some. The client would then reuse the sequence number, and the shard would answer the next write with the old result | `TestWriteWhoseTokenIsRevokedBeforeTheFirstResponseHasAnUnknownOutcome` failed first | The node sends the header before it reads. Only a trailers-only response is a certain refusal |
+| **A replaced replica answered with its old root.** A page request that waited for its target while a snapshot was installed had its ReadIndex confirmed for the successor. It then compared against the closed store, and could answer `resnapshot` for a valid cursor | `TestReplacedReplicaConfirmsNoRead` failed first | A confirmation holds only for the shard's open replica |
+| A repeat with an idempotency key was refused as a different write if its write-back depth differed, as it can in a redelivered batch | `TestIdempotencyKeyIgnoresDepth` failed first | The depth is not part of the fingerprint |
+
+For the sole voter I also considered asking the `--join` nodes, and discarding an identity that has no shard map yet. The first proves nothing when
+the list is empty or unreachable. The second strands the nodes that have joined. The choice costs one `confirm-disk` if the first node reboots
+during `cluster init`; `status` says so, which I checked with three processes.
+
+## Availability and memory
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| A leader that had missed a placement began to undo the move | `TestLeaderWithOldPlacementDoesNotUndoMove` failed first | Each configuration change carries its placement's version, and the newer one wins |
+| Consumer reports with large unknown fields made a node's heartbeat exceed gRPC's message limit for good. The read right sufficed | `TestConsumerReportWithUnknownFieldsDoesNotBlockHeartbeats` failed first | Only known fields are copied |
+| A 16 MiB request could hold 8 million empty messages of over 100 bytes each when decoded. grpc-go decodes a unary request before the interceptors authenticate it | Read in the code; `TestRequestWithTooManyNestedMessagesIsNotDecoded` | The server's codec counts nested messages first |
+| Results that no client acknowledged were bounded per session only, at about 48 MB. Every flush stores them, and a flush above 4 GiB stops every replica's node | Read in the code; `TestUnacknowledgedResultsAreBounded` | A shard refuses writes as `overloaded` beyond 64 MiB of results |
+| A snapshot whose installation failed outlived its replica, and blocked later restores until a restart | Read in the code; `TestDestroyRemovesASnapshotThatWasNotInstalled` | It is deleted with the replica |
+
+## Defaults
+
+| Was | Is |
+|---|---|
+| `Client.Close` dropped asynchronous writes and returned nil | It flushes for at most `Config.Timeout`, and returns the failure |
+| A repeated JSON field took the last value, in an import and in an HTTP batch, where it could cancel a condition | Refused, also if the names differ in case or escapes. Import lines outside the plain form are parsed twice for this; the cost was not measured |
+| `Follow` retried a handler's `ErrWriteLoop` for ever, which blocked the shard | It returns the error. Skipping the batch would lose changes |
+
+## Suspects that were not faults
+
+- **A store that lost its newest file** opens at an older flush. Its index is then either in the log, which is replayed, or before it, which is damage.
+- **Unsynced segments after a process crash.** A file gets its name only after its fsync, and opening a store syncs the directory before the log can be truncated.
+- **Asynchronous storage writes.** Responses wait for all earlier writes, in order, and a restarted `RawNode` waits for the last. Raft's single-voter
+  ReadIndex shortcut, and its leading before its own vote is durable, were already guarded.
+- **Buffers.** Decoded messages alias a buffer that is never reused, and recycled page buffers are copied by the codec. The transport reuses a message after
+  `Send`, which grpc-go forbids for the sake of stats handlers; none is installed, and adding one requires a copy.
+
+## Not fixed
+
+- A rebuild can hold up to 64 GiB of log on each replica's node. A smaller disk then refuses writes with `disk_full`; nothing is lost.
+- Crafted keys can make one insert rewrite many leaves ([tree-shape.md](tree-shape.md)). A secret boundary hash would prevent that, but roots would then
+  differ between clusters. It costs work and never a wrong result.
+- The number of streams per connection is unbounded, and each may hold a 16 MiB request before it is authenticated.
+- With one replica per shard, a sole voter still trusts an old disk.
+- CRLF inside a quoted CSV field becomes LF, as in `encoding/csv`.
+
+After the replication fixes, 2,500 further simulation seeds (1000 to 3499) passed, as did one 50 s `rootdiff check` (seed 9101).
