@@ -36,6 +36,10 @@ type follower struct {
 	mutex  sync.Mutex // Guards the copy.
 	table  *fingerprintTable
 	copies map[uint32]*shardCopy
+	// entries has the table entry of each change of the current batch, or nil if it must have none.
+	entries []*uint64
+	// loadedSum keeps the compiler from removing the reads of loadEntries.
+	loadedSum uint64
 }
 
 // followChanges runs until ctx ends. afterBatch may be nil.
@@ -83,12 +87,13 @@ func (f *follower) applyBatch(batch *client.Batch) {
 	if batch.Position.Compare(state.position) < 0 {
 		f.reportViolation(batch, "the copy is at %s already", state.position)
 	}
+	f.loadEntries(batch.Changes)
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
 		if index > 0 && f.run.info.HasNetDiffs && bytes.Compare(batch.Changes[index-1].Key, change.Key) >= 0 {
 			f.reportViolation(batch, "key %q follows key %q", change.Key, batch.Changes[index-1].Key)
 		}
-		if problem := f.applyChange(state, change); problem != "" {
+		if problem := f.applyChange(state, change, f.entries[index]); problem != "" {
 			f.reportViolation(batch, "%s of key %q: %s", change.Kind, change.Key, problem)
 		}
 	}
@@ -101,16 +106,32 @@ func (f *follower) applyBatch(batch *client.Batch) {
 	}
 }
 
-// applyChange returns what is wrong with change, or "".
-func (f *follower) applyChange(state *shardCopy, change *client.Change) (problem string) {
-	number, ok := f.run.data.ParseKey(change.Key)
-	if !ok {
-		return "" // A write-back, or data that was in the store before this run.
+// loadEntries sets f.entries. It reads them in a loop of its own, in which their cache misses overlap.
+func (f *follower) loadEntries(changes []client.Change) {
+	f.entries = f.entries[:0]
+	for index := range changes {
+		var entry *uint64
+		number, ok := f.run.data.ParseKey(changes[index].Key)
+		if ok && number < maxKeyNumber && (f.group == dataset.AllKeys || f.run.data.GetGroup(number) == f.group) {
+			entry = f.table.getEntry(number)
+		}
+		f.entries = append(f.entries, entry)
 	}
-	if number >= maxKeyNumber || f.group != dataset.AllKeys && f.run.data.GetGroup(number) != f.group {
+	for _, entry := range f.entries {
+		if entry != nil {
+			f.loadedSum += *entry
+		}
+	}
+}
+
+// applyChange returns what is wrong with change, or "".
+func (f *follower) applyChange(state *shardCopy, change *client.Change, entry *uint64) (problem string) {
+	if entry == nil {
+		if _, ok := f.run.data.ParseKey(change.Key); !ok {
+			return "" // A write-back, or data that was in the store before this run.
+		}
 		return "the key is outside the consumer's filter"
 	}
-	entry := f.table.getEntry(number)
 	keyHash := xxhash.Sum64(change.Key)
 	var after uint64
 	if change.Kind != client.ChangeDelete {
