@@ -43,6 +43,10 @@ The first version of this failed with all three nodes below the reserve: one wri
 flight during a handover, and its retry was refused with `disk_full`, which says nothing about the first attempt. The
 client now marks such a retry (`may_be_applied`), and it is admitted into the reserve. The send window bounds those.
 
+That change caused the next failure, in one run of two: with both followers out of space, a client got `unavailable` for a
+minute. The shard had lost its leader, no vote could be stored, and the marked retry at the head of the client's queue
+got `not_leader` each time. A report now says whether the reserve is used up too, and then retries also get `disk_full`.
+
 Limits:
 
 - A lone full node keeps following until it has no space at all. It then cannot compact or log the removal of a replica, so

@@ -22,8 +22,10 @@ const (
 )
 
 type FullDiskReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The reserve is used up too: a write waits for space.
+	IsExhausted   bool `protobuf:"varint,2,opt,name=is_exhausted,json=isExhausted,proto3" json:"is_exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (x *FullDiskReport) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *FullDiskReport) GetIsExhausted() bool {
+	if x != nil {
+		return x.IsExhausted
+	}
+	return false
 }
 
 type FullDiskResponse struct {
@@ -105,9 +114,10 @@ var File_internal_peerpb_disk_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/peerpb/disk.proto\x12\x10rootdiff.peer.v1\")\n" +
+	"\x1ainternal/peerpb/disk.proto\x12\x10rootdiff.peer.v1\"L\n" +
 	"\x0eFullDiskReport\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x12\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
+	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\x12\n" +
 	"\x10FullDiskResponse2c\n" +
 	"\tDiskSpace\x12V\n" +
 	"\x0eReportFullDisk\x12 .rootdiff.peer.v1.FullDiskReport\x1a\".rootdiff.peer.v1.FullDiskResponseB7Z5github.com/fourwinds-freight/rootdiff/internal/peerpbb\x06proto3"

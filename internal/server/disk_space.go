@@ -29,37 +29,43 @@ func getReserveBytes(usage *vfs.DiskUsage) uint64 { return min(usage.TotalBytes/
 // only if its other replicas are no quorum, so one full disk costs no availability.
 type fullDisks struct {
 	peerpb.UnimplementedDiskSpaceServer
-	mutex sync.Mutex // Serializes writers of expiryByNode.
-	// expiryByNode is immutable, and nil until the first report.
-	expiryByNode atomic.Pointer[map[uint32]time.Time]
+	mutex sync.Mutex // Serializes writers of byNode.
+	// byNode is immutable, and nil until the first report.
+	byNode atomic.Pointer[map[uint32]fullDisk]
 }
 
-func (f *fullDisks) recordFullDisk(nodeID uint32) {
+type fullDisk struct {
+	expiresAt   time.Time
+	isExhausted bool
+}
+
+func (f *fullDisks) recordFullDisk(report *peerpb.FullDiskReport) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	next := map[uint32]time.Time{}
-	if previous := f.expiryByNode.Load(); previous != nil {
+	next := map[uint32]fullDisk{}
+	if previous := f.byNode.Load(); previous != nil {
 		maps.Copy(next, *previous)
 	}
-	next[nodeID] = time.Now().Add(fullDiskLifetime)
-	f.expiryByNode.Store(&next)
+	next[report.NodeId] = fullDisk{time.Now().Add(fullDiskLifetime), report.IsExhausted}
+	f.byNode.Store(&next)
 }
 
 func (f *fullDisks) ReportFullDisk(_ context.Context, report *peerpb.FullDiskReport) (*peerpb.FullDiskResponse, error) {
-	f.recordFullDisk(report.NodeId)
+	f.recordFullDisk(report)
 	return &peerpb.FullDiskResponse{}, nil
 }
 
-// checkQuorumSpace returns disk_full unless a majority of the shard's nodes has space.
-func (n *node) checkQuorumSpace(shardIndex uint32) error {
-	expiryByNode := n.fullDisks.expiryByNode.Load()
-	if expiryByNode == nil {
+// checkQuorumSpace returns disk_full unless a majority of the shard's nodes has space, which
+// includes the reserve if mayUseReserve.
+func (n *node) checkQuorumSpace(shardIndex uint32, mayUseReserve bool) error {
+	disks := n.fullDisks.byNode.Load()
+	if disks == nil {
 		return nil
 	}
 	nodeIDs, now := n.agent.GetTopology().Shards[shardIndex].NodeIds, time.Now()
 	var fullNodeIDs []uint32
 	for _, id := range nodeIDs {
-		if now.Before((*expiryByNode)[id]) {
+		if disk := (*disks)[id]; now.Before(disk.expiresAt) && (disk.isExhausted || !mayUseReserve) {
 			fullNodeIDs = append(fullNodeIDs, id)
 		}
 	}
@@ -85,7 +91,8 @@ func (n *node) measureDiskSpace() {
 // reportFullDisk tells this node and its shard peers that its disk is full.
 func (n *node) reportFullDisk(ctx context.Context) {
 	ownID := n.identity.NodeID
-	n.fullDisks.recordFullDisk(ownID)
+	report := &peerpb.FullDiskReport{NodeId: ownID, IsExhausted: n.fs.waiterCount.Load() > 0}
+	n.fullDisks.recordFullDisk(report)
 	peerIDs := map[uint32]bool{}
 	for _, placement := range n.agent.GetTopology().GetShards() {
 		if slices.Contains(placement.NodeIds, ownID) {
@@ -105,7 +112,7 @@ func (n *node) reportFullDisk(ctx context.Context) {
 		}
 		calls.Go(func() {
 			if connection, err := n.reportPool.Get(address); err == nil {
-				if _, err := peerpb.NewDiskSpaceClient(connection).ReportFullDisk(ctx, &peerpb.FullDiskReport{NodeId: ownID}); err != nil {
+				if _, err := peerpb.NewDiskSpaceClient(connection).ReportFullDisk(ctx, report); err != nil {
 					n.reportPool.Reset(address, connection)
 				}
 			}

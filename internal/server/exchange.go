@@ -91,8 +91,8 @@ func (e *exchange) submitWrite(request *rootdiffv1.ShardWrite) {
 		e.outbox.addResponse(len(result.Outcomes), func(message *rootdiffv1.Responses) { message.Writes = append(message.Writes, response) })
 	}
 	write, err := e.validateWrite(request)
-	if err == nil && !request.MayBeApplied {
-		err = e.node.checkQuorumSpace(request.Shard)
+	if err == nil {
+		err = e.node.checkQuorumSpace(request.Shard, request.MayBeApplied)
 	}
 	var replica *shard.Replica
 	if err == nil {
