@@ -23,3 +23,14 @@ The examples were written against a real cluster, through public interfaces, to 
 The first test of a kill in the middle of a diff timed out while waiting for the banner text "no data". That text is replaced at the next attempt, 0.1 to 0.2 s
 later, and does not appear if the test's proxy resets the connection first. The test now waits for the page to close that stream and for any reconnection banner,
 and its proxy does not reset an open stream. The checks on rows and on the number of delivered changes are unchanged.
+
+### Independent check (model-labelled)
+
+A model that wrote neither version checked the replacement. The first version was never committed, so it was judged from the description above.
+
+**Verdict: the replacement was slightly weaker, and is now as strict.** It still required the page to close the stream itself, and it failed a page
+that drops its pending changes on a reconnect. But "any reconnection banner" no longer showed *why* the page left. A mutated page that parses the
+truncated event, throws and reconnects passed it, although that page never shows "no data". The test now records every banner text with a
+`MutationObserver`, which has no race, and requires "no data" with the killed node's URL. The real page passes and that mutant fails.
+
+The later change from `/no quorum/` to `/shard is unavailable/` follows the page's new wording and is equally strict.

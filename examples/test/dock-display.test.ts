@@ -118,7 +118,8 @@ test("a node kill in the middle of a diff resumes on another node without a repe
   let isOffline = false;
   let killedNode: ClusterNode | undefined;
   let hasLeftKilledNode = false;
-  const proxyURLs = await Promise.all(cluster.liveNodes.map((node) =>
+  const nodes = [...cluster.liveNodes];
+  const proxyURLs = await Promise.all(nodes.map((node) =>
     startServer(context, (request, response) => {
       if (isOffline) return void response.destroy();
       const upstream = createRequest(`http://${node.http_address}${request.url}`, { method: request.method, headers: request.headers });
@@ -152,10 +153,19 @@ test("a node kill in the middle of a diff resumes on another node without a repe
   await waitForBanner(page, /reconnecting/);
   await writeParcels(0, 50);
   for (let index = 50; index < 1050; index += 100) await writeParcels(index, 100, "loaded", 4000);
+  // The next attempt replaces the banner too soon for polling, so every text is recorded.
+  const bannerTexts = await page.locator("#banner").evaluateHandle((banner) => {
+    const texts: string[] = [];
+    new MutationObserver(() => texts.push(banner.textContent ?? "")).observe(banner, { childList: true });
+    return texts;
+  });
   changeCount = 0;
   isOffline = false;
   await waitUntil(() => assert.ok(hasLeftKilledNode));
   await waitForBanner(page, /reconnecting/);
+  const killedNodeURL = proxyURLs[nodes.indexOf(killedNode!)];
+  const reasons = await bannerTexts.jsonValue();
+  assert.ok(reasons.some((text) => text.includes("no data") && text.includes(`(${killedNodeURL})`)), reasons.join("\n"));
   assert.ok(changeCount > 0 && changeCount < 1050, `${changeCount} changes before the kill`);
   assert.deepEqual(await readRows(page), rowsBeforeDiff);
 
