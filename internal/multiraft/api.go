@@ -64,7 +64,8 @@ type Entry struct {
 type StateMachine interface {
 	// TakeProposal is called between SetLeader(true) and SetLeader(false): once
 	// directly after SetLeader(true), after Group.Wake, and when a positive
-	// wakeAfter from the previous call has passed. The host delays the call by
+	// wakeAfter from the previous call has passed, or up to 100 ms before the end
+	// of one of 400 ms or more. The host delays the call by
 	// its batch window and while too much is uncommitted. A machine that has
 	// more than fits in one proposal calls Wake again. It runs on a Raft worker,
 	// so it must not block, and it may run concurrently with Apply.

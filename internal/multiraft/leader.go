@@ -10,6 +10,7 @@ import (
 
 const (
 	heartbeatIntervalTicks = 2
+	heartbeatInterval      = heartbeatIntervalTicks * tickInterval
 	// checkQuorumHeartbeats is the period within which a leader must hear a quorum.
 	checkQuorumHeartbeats = 10
 	// liveTimeoutTicks is the silence after which a leader treats a peer as down.
@@ -203,7 +204,7 @@ func (r *replica) tickLeader() {
 	hasUnsentCommit := l.hasUnsentCommit
 	l.hasUnsentCommit = false
 	// The phase comes from the clock, so that all workers' heartbeats share packets.
-	if r.worker.now/timestamp(tickInterval)%heartbeatIntervalTicks != 0 && r.worker.tickCount-l.heartbeatTick < heartbeatIntervalTicks {
+	if r.worker.tickedAt/timestamp(tickInterval)%heartbeatIntervalTicks != 0 && r.worker.tickCount-l.heartbeatTick < heartbeatIntervalTicks {
 		if hasUnsentCommit {
 			r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 		}

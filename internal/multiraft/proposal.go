@@ -150,7 +150,10 @@ func (r *replica) takeProposal() bool {
 	r.group.isWoken.Store(false)
 	proposal, wakeAfter := r.machine.TakeProposal(w.host.convertTimestamp(w.now))
 	if l.wakeAt = 0; wakeAfter > 0 {
-		l.wakeAt = w.now + timestamp(wakeAfter)
+		// A long delay ends early, on a heartbeat, so that idle groups add no wake-ups.
+		if l.wakeAt = w.now + timestamp(wakeAfter); wakeAfter >= 4*heartbeatInterval {
+			l.wakeAt -= l.wakeAt % timestamp(heartbeatInterval)
+		}
 		w.setWakeTimer(l.wakeAt)
 	}
 	if len(proposal.Data) == 0 {

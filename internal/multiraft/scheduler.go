@@ -63,8 +63,8 @@ func (s *liveScheduler) runWorker(w *worker) {
 		case <-timer.C:
 			armedDeadline = 0
 		}
-		// An early timer costs only an empty round, so it is not moved back.
-		if deadline := w.runRound(); deadline != 0 && (armedDeadline == 0 || deadline < armedDeadline) {
+		// An early timer costs only an empty round, so a busy worker does not move it back.
+		if deadline := w.runRound(); deadline != 0 && (armedDeadline == 0 || deadline < armedDeadline || deadline > armedDeadline && w.deferredUntil != 0) {
 			armedDeadline = deadline
 			timer.Reset(time.Duration(deadline - w.host.getTimestamp()))
 		}

@@ -75,12 +75,14 @@ type worker struct {
 	replicas   []*replica
 	isShutDown bool
 
-	now, nextTickAt timestamp
-	tickCount       int64
-	roundNumber     uint64
-	spareInbox      []event
-	dirtyReplicas   []*replica
-	packets         []packet
+	now, tickedAt, nextTickAt timestamp
+	// Ticks up to deferredUntil have no timer, and run at the start of the next round.
+	deferredUntil timestamp
+	tickCount     int64
+	roundNumber   uint64
+	spareInbox    []event
+	dirtyReplicas []*replica
+	packets       []packet
 
 	batch  raftlog.Batch
 	writes []*pendingWrite
@@ -144,10 +146,11 @@ func (w *worker) runRound() (deadline timestamp) {
 		}
 	}()
 	w.roundNumber++
+	w.runDeferredTicks()
 	w.handleInbox()
 	w.handleDirtyReplicas()
 	if w.now >= w.nextTickAt {
-		w.tick()
+		w.tick(w.now)
 		w.handleDirtyReplicas()
 	}
 	w.collectProposals()
@@ -155,10 +158,46 @@ func (w *worker) runRound() (deadline timestamp) {
 	w.sendPackets()
 	w.appendBatch()
 
-	if len(w.replicas) == 0 {
+	if w.deferredUntil = w.findTickDeferral(); len(w.replicas) == 0 {
 		return 0
 	}
-	return min(w.nextTickAt, w.getProposalDeadline())
+	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline())
+}
+
+// findTickDeferral returns the time until which ticks would only count, or 0. A leader
+// then wakes only for its heartbeats, and a follower only on receiving them.
+func (w *worker) findTickDeferral() timestamp {
+	if len(w.replicas) == 0 || len(w.writeStartTicks) > 0 || w.now < w.batchingUntil {
+		return 0
+	}
+	until := w.nextTickAt + timestamp(heartbeatInterval)
+	for _, r := range w.replicas {
+		switch l := r.leadership; {
+		case len(r.reads) > 0 || r.proof != proofComplete || r.leader == 0:
+			return 0
+		case l == nil && (r.silentTicks > heartbeatIntervalTicks || r.isLeaderGone()), l != nil && l.hasUnsentCommit:
+			return 0
+		case l != nil:
+			until = getNextMultiple(w.tickedAt, heartbeatInterval)
+		}
+	}
+	return until
+}
+
+// runDeferredTicks precedes the inbox, whose messages end the silence that the ticks count.
+func (w *worker) runDeferredTicks() {
+	if w.deferredUntil == 0 {
+		return
+	}
+	for w.now = w.host.getTimestamp(); w.nextTickAt <= min(w.now, w.deferredUntil); {
+		// The last one stands for all ticks that the process missed.
+		if w.nextTickAt == w.deferredUntil {
+			w.tick(w.now)
+		} else {
+			w.tick(w.nextTickAt)
+		}
+		w.handleDirtyReplicas()
+	}
 }
 
 func (w *worker) handleInbox() {
@@ -194,8 +233,8 @@ func getNextMultiple(t timestamp, interval time.Duration) timestamp {
 	return t - t%timestamp(interval) + timestamp(interval)
 }
 
-func (w *worker) tick() {
-	w.nextTickAt = getNextMultiple(w.now, tickInterval)
+func (w *worker) tick(at timestamp) {
+	w.tickedAt, w.nextTickAt = at, getNextMultiple(at, tickInterval)
 	w.tickCount++
 	if w.getOldestWriteTicks() >= slowDiskTicks {
 		w.slowDiskUntilTick = w.tickCount + slowDiskMemoryTicks
