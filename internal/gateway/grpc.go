@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -13,6 +14,17 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
+
+// The numbers of the repeated fields that are encoded element by element.
+const (
+	scanRecordsField   protowire.Number = 1
+	diffChangesField   protowire.Number = 1
+	followBatchesField protowire.Number = 1
+	batchChangesField  protowire.Number = 2
+)
+
+// changeOverheadBytes is the usual size of the tags, lengths and numbers of an encoded Change.
+const changeOverheadBytes = 16
 
 // storeServer implements rootdiff.v1.Store.
 type storeServer struct {
@@ -129,44 +141,47 @@ func (s storeServer) Locate(ctx context.Context, request *rootdiffv1.LocateReque
 }
 
 func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStreamingServer[rootdiffv1.ScanResponse]) error {
-	response, byteCount := &rootdiffv1.ScanResponse{}, 0
-	flush := func() error {
-		full := response
-		response, byteCount = &rootdiffv1.ScanResponse{}, 0
-		return sendWithTimeout(stream, full, dataSendTimeout)
-	}
+	var response []byte
+	var message rootdiffv1.Record
 	err := s.gateway.scanRecords(stream.Context(), request, func(record client.Record) error {
-		message := &rootdiffv1.Record{Key: record.Key, Value: record.Value}
-		response.Records = append(response.Records, message)
-		if byteCount += message.SizeVT(); byteCount < streamChunkBytes {
+		message.Key, message.Value = record.Key, record.Value
+		if response = appendField(response, scanRecordsField, &message); len(response) < streamChunkBytes {
 			return nil
 		}
-		return flush()
+		full := response
+		response = make([]byte, 0, streamChunkBytes*9/8)
+		return sendWithTimeout(stream, rpc.Raw(full), dataSendTimeout)
 	})
-	if err == nil && byteCount > 0 {
-		err = flush()
+	if err == nil && len(response) > 0 {
+		err = sendWithTimeout(stream, rpc.Raw(response), dataSendTimeout)
 	}
 	return convertError(err)
 }
 
-func convertChanges(changes []client.Change) []*rootdiffv1.Change {
-	messages, pointers := make([]rootdiffv1.Change, len(changes)), make([]*rootdiffv1.Change, len(changes))
+// appendChanges encodes changes as a repeated field, without a message struct for each.
+func appendChanges(buffer []byte, number protowire.Number, changes []client.Change) []byte {
+	byteCount := 0
 	for index := range changes {
-		change, message := &changes[index], &messages[index]
+		byteCount += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue) + changeOverheadBytes
+	}
+	buffer = slices.Grow(buffer, byteCount)
+	var message rootdiffv1.Change
+	for index := range changes {
+		change := &changes[index]
 		message.Kind, message.Depth = rootdiffv1.Change_Kind(change.Kind), uint32(change.Depth)
 		message.Key, message.Value, message.OldValue = change.Key, change.Value, change.OldValue
-		pointers[index] = message
+		buffer = appendField(buffer, number, &message)
 	}
-	return pointers
+	return buffer
 }
 
 func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStreamingServer[rootdiffv1.DiffResponse]) error {
 	return convertError(s.gateway.readDiff(stream.Context(), request, func(page client.Page) error {
-		response := &rootdiffv1.DiffResponse{Changes: convertChanges(page.Changes), Cursor: string(page.Cursor), Done: page.Done}
+		response := &rootdiffv1.DiffResponse{Cursor: string(page.Cursor), Done: page.Done}
 		if page.Done {
 			response.Root = page.Root[:]
 		}
-		return sendWithTimeout(stream, response, dataSendTimeout)
+		return sendWithTimeout(stream, rpc.Raw(appendChanges(appendMessage(nil, response), diffChangesField, page.Changes)), dataSendTimeout)
 	}))
 }
 
@@ -202,13 +217,14 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 	}
 	return convertError(s.gateway.followChanges(stream.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {
 		message := &rootdiffv1.ChangeBatch{
-			Shard: batch.Shard, Changes: convertChanges(batch.Changes), PreviousCursor: string(batch.PreviousCursor), Cursor: string(batch.Cursor),
+			Shard: batch.Shard, PreviousCursor: string(batch.PreviousCursor), Cursor: string(batch.Cursor),
 			SnapshotBegin: batch.SnapshotBegin, SnapshotEnd: batch.SnapshotEnd, CaughtUp: batch.CaughtUp, Depth: uint32(batch.Depth),
 		}
 		if batch.Done {
 			message.Root = batch.Root[:]
 		}
-		return appendMessage(buffer, &rootdiffv1.FollowResponse{Batches: []*rootdiffv1.ChangeBatch{message}})
+		encoded := appendChanges(appendMessage(nil, message), batchChangesField, batch.Changes)
+		return protowire.AppendBytes(protowire.AppendTag(buffer, followBatchesField, protowire.BytesType), encoded)
 	}))
 }
 
@@ -222,6 +238,11 @@ func appendMessage(buffer []byte, message encodable) []byte {
 	buffer = slices.Grow(buffer, size)[:start+size]
 	_, _ = message.MarshalToSizedBufferVT(buffer[start:]) // These messages have no field that can fail to encode.
 	return buffer
+}
+
+func appendField(buffer []byte, number protowire.Number, message encodable) []byte {
+	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
+	return appendMessage(protowire.AppendVarint(buffer, uint64(message.SizeVT())), message)
 }
 
 // sendWithTimeout sends message. After a timeout the handler must return, which ends the blocked send.

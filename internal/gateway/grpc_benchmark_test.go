@@ -1,0 +1,19 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+)
+
+func BenchmarkAppendChanges(b *testing.B) {
+	changes := make([]client.Change, 10_000)
+	for index := range changes {
+		changes[index] = client.Change{Kind: client.ChangeAdd, Key: fmt.Appendf(nil, "parcel/%09d", index), Value: make([]byte, 16)}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		appendChanges(nil, diffChangesField, changes)
+	}
+}
