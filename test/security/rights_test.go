@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -87,6 +88,9 @@ func TestRights(t *testing.T) {
 		rights := strings.ReplaceAll(name, "-", ",")
 		f.credentials[name], f.credentials["limited-"+name] = f.createToken(t, name, rights), f.createToken(t, "limited-"+name, rights, allowedPrefix)
 	}
+	for _, n := range f.nodes {
+		n.waitForPath(t, f.credentials["limited-read-write"], "/metrics") // It is the newest token.
+	}
 	store := f.nodes[0].newClient(t, f.admin)
 	topology, err := store.GetTopology(newContext(t))
 	require.NoError(t, err)
@@ -121,6 +125,10 @@ func (f *rightsFixture) checkAccess(t *testing.T, description string, allowed []
 			expected = []apierror.Code{apierror.Unauthenticated}
 		}
 		err := send(name)
+		// A node that has briefly lost the metadata leader asks for a retry. That never counts as an answer.
+		for deadline := time.Now().Add(waitTimeout); getCode(err) == apierror.Unavailable && time.Now().Before(deadline); err = send(name) {
+			time.Sleep(pollInterval)
+		}
 		assert.Contains(t, expected, getCode(err), "%s with credential %q: %v", description, name, err)
 	}
 }

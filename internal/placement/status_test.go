@@ -1,0 +1,26 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+)
+
+func TestFullDiskIsUnhealthy(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		for _, node := range c.nodes {
+			if l := node.agent.leader.Load(); l != nil {
+				state, reports := node.agent.getState(), l.getReports(time.Now())
+				require.True(t, buildStatus(state, reports, false).IsHealthy)
+				reports[2] = proto.CloneOf(reports[2])
+				reports[2].IsDiskFull = true
+				require.False(t, buildStatus(state, reports, false).IsHealthy)
+				return
+			}
+		}
+		t.Fatal("the metadata group has no leader")
+	})
+}

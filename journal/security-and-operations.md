@@ -1,0 +1,43 @@
+# Tokens without a metadata leader, and what the operations tests found
+
+## Should a node that is cut off honour tokens?
+
+Each node checks tokens against its own copy, so one that cannot reach the metadata leader misses revocations. No alternative below was built.
+
+| Option | Verdict |
+|---|---|
+| Ask the leader on every request | Puts the metadata group on the data path |
+| Refuse all tokens after a lease | Losing three metadata voters would stop every client of a 1,000-node cluster whose shards all have quorums |
+| **Honour the copy, and alert** | Chosen. The exposure needs a leaked token and a node that is cut off at the same time, and `node list` names that node |
+
+The opposite error was a bug. A node that was starting, or had been down while a token was created, answered `unauthenticated`. Clients take that as
+final, so one such node failed a valid client. It now answers `unavailable` for an unknown token unless the leader answered its last call. The cost is
+that a wrong token gets a less precise error during a metadata outage.
+
+## Other faults
+
+| Fault | Found by | Change |
+|---|---|---|
+| A `write` token could send a `check` operation through `Replica.Exchange`, but not through `Store` or HTTP | Listing the cases for the rights test | Both call `Principal.CheckOperations` |
+| A revoked token's idle `Exchange` stream stayed open until its next message | Reading: the handler blocks in `RecvMsg` | The interceptor ends the stream without waiting for the handler |
+| A node loaded a certificate from an untrusted CA or for another host, so that its new connections failed | Writing the CA replacement test | A reload verifies the chain and the advertised host |
+| The expiry metric ignored the CA | The same | It reports the earliest expiry in the chain |
+| A graceful stop closed HTTP and `Store` requests in flight | Reading | They get 0.5 s. Streams never finish, so each stop takes that much longer |
+| The quorum alert was silent without a metadata leader, which exports its series | Comparing rules with metrics | A second rule uses each node's own count |
+| `status` said "healthy" while two of three disks were full and writes were refused | Running the full-disk procedure | A full disk is unhealthy |
+| systemd would have restarted a removed node once a second | Running the replacement procedure | Exit code 4 prevents a restart |
+
+## A wrong test
+
+The first tests of a rolling restart, growth and removal required that the checker count no refused or unknown write. All three failed, with about 1,000
+unknown and 50 refused writes each. The checker gives some writes a timeout of under 2 ms on purpose, so those counts are never zero. Separate writers
+with the client's default timeout of 10 s now run during each procedure, on shards of their own, and any error fails the test. The checker's verdicts are still required.
+
+## How the manual was run
+
+The commands of `docs/operations.md` ran in a private network namespace, with `127.0.x.y` for `10.0.x.y`, 512 shards, and a 1 GiB tmpfs per node. systemd was not
+running: a shell function started the unit's `ExecStart` with its environment file, and the unit passed only `systemd-analyze verify`. A reboot was the
+deletion of the marker directory. Of the remedies for a full disk, deleting a file freed the space; the others were not run to that point.
+
+Importing 2.1 million skewed updates retained only 188 bytes per write, against 471 for uniform ones. An import puts far more writes into a root than live
+traffic does, so repeated keys probably merged. The manual uses the uniform figure.
