@@ -209,6 +209,9 @@ func (c *Cluster) startNode(index int) error {
 	node.Argv = c.buildArgv(index)
 	// The nodes share the machine, and each would otherwise size its runtime for all of the cores.
 	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
+	if len(c.members) > 8*runtime.NumCPU() {
+		coreCount = 1 // A second thread would only spin for work; see journal/idle-cost.md.
+	}
 	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount)}, c.config.Environment...)
 	started, err := StartProcess(node.Argv, environment, node.LogPath, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
