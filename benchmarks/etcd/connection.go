@@ -20,7 +20,10 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 )
 
-const rangePageSize = 10_000
+const (
+	rangePageSize     = 10_000
+	maxBatchResponses = 64
+)
 
 func newClient(endpoints []string, dial func(context.Context, string) (net.Conn, error)) (*clientv3.Client, error) {
 	options := []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
@@ -137,17 +140,33 @@ func (f *shardFollower) followShard(ctx context.Context, catchesUpByRange bool) 
 	if f.oldValues {
 		options = append(options, clientv3.WithPrevKV())
 	}
-	for response := range f.etcd.Watch(ctx, f.prefix, options...) {
-		if err := response.Err(); err != nil {
-			return err
+	// The buffer lets a slow handler take many responses in one batch.
+	responses := make(chan clientv3.WatchResponse, maxBatchResponses)
+	go func() {
+		defer close(responses)
+		for response := range f.etcd.Watch(ctx, f.prefix, options...) {
+			select {
+			case responses <- response:
+			case <-ctx.Done():
+			}
 		}
-		for _, event := range response.Events {
-			f.addChange(event.Kv, event.PrevKv, event.Type == mvccpb.DELETE, event.IsCreate())
-		}
-		if count := len(response.Events); count > 0 {
-			if err := f.deliverBatch(ctx, response.Events[count-1].Kv.ModRevision); err != nil {
+	}()
+	for response := range responses {
+		var revision int64
+		for queuedCount := len(responses); ; queuedCount, response = queuedCount-1, <-responses {
+			if err := response.Err(); err != nil {
 				return err
 			}
+			for _, event := range response.Events {
+				f.addChange(event.Kv, event.PrevKv, event.Type == mvccpb.DELETE, event.IsCreate())
+				revision = event.Kv.ModRevision
+			}
+			if queuedCount == 0 {
+				break
+			}
+		}
+		if err := f.deliverBatch(ctx, revision); err != nil {
+			return err
 		}
 	}
 	return fmt.Errorf("the watch of cluster %d ended after revision %d", f.batch.Shard, f.revision)

@@ -8,7 +8,12 @@ import (
 	"time"
 )
 
-const largeClusterZoneCount = 10
+const (
+	largeClusterZoneCount = 10
+	// faultDelay lets the previous phase's writes complete. If the fault delayed one of them, the write
+	// gap would count toward that phase.
+	faultDelay = 500 * time.Millisecond
+)
 
 var faultNames = []string{"kill", "pause", "isolate"}
 
@@ -157,6 +162,9 @@ func (r *run) runStormPhases(ctx context.Context) error {
 func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error) error {
 	return r.ignoreDisconnects(func() error {
 		return r.runPhase(ctx, phaseSpec{Name: name, HasFault: true}, func() error {
+			if err := sleepFor(ctx, faultDelay); err != nil {
+				return err
+			}
 			if err := fault(); err != nil {
 				return err
 			}
