@@ -58,7 +58,7 @@ func (g *Governor) GetBatchWindow(now time.Time) time.Duration {
 	return min(max(g.getLatency(now).Round(10*time.Millisecond), 10*time.Millisecond), 40*time.Millisecond)
 }
 
-// GetPublishInterval returns the least time between two roots of a shard.
+// GetPublishInterval returns the least time between two roots of a busy shard.
 func (g *Governor) GetPublishInterval(now time.Time) time.Duration {
 	return min(max(4*g.getLatency(now), MinPublishInterval), 100*time.Millisecond)
 }

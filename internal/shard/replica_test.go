@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -336,4 +337,24 @@ func TestDestroyRemovesASnapshotThatWasNotInstalled(t *testing.T) {
 	require.NoError(t, f.manager.Destroy(1))
 	_, err := filesystem.Stat(path)
 	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestIdleShardPublishesTwoRootsEarly(t *testing.T) {
+	f := newFixture(t)
+	sequence := uint64(0)
+	writeAfter := func(delay time.Duration) {
+		sequence++
+		f.propose(newCommand(1, sequence, newPut("k", fmt.Sprint(sequence))))
+		f.commitAfter(delay)
+	}
+	writeAfter(time.Second)
+	writeAfter(time.Second)
+	for range 20 {
+		writeAfter(time.Millisecond)
+	}
+	require.Len(t, f.published, 2+maxEarlyPublishCount)
+	for range 40 {
+		writeAfter(time.Millisecond)
+	}
+	require.Len(t, f.published, 2+maxEarlyPublishCount+2, "a busy shard publishes every 25 ms")
 }
