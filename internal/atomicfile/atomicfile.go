@@ -6,6 +6,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 )
 
 // WriteJSON durably replaces path with value.
@@ -33,10 +37,5 @@ func Commit(file *os.File, path string) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return fsync.SyncDirectory(vfs.Default, filepath.Dir(path))
 }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/segment"
 )
 
@@ -17,28 +17,6 @@ const (
 	segmentSuffix   = ".segment"
 	temporarySuffix = ".tmp"
 )
-
-func syncDirectory(filesystem vfs.FS, path string) error {
-	directory, err := filesystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// createDirectory durably creates path and its missing ancestors.
-func createDirectory(filesystem vfs.FS, path string) error {
-	parent := filesystem.PathDir(path)
-	if _, err := filesystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
-		if err := createDirectory(filesystem, parent); err != nil {
-			return err
-		}
-	}
-	if err := filesystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(filesystem, parent)
-}
 
 // createFile durably adds a file to the store's directory. write supplies the contents and completes
 // description. The file gets its final name only after its fsync, so a file with such a name is
@@ -60,7 +38,7 @@ func (s *Store) createFile(description metadata, write func(*segment.Writer, *me
 	if err != nil {
 		return nil, errors.Join(err, filesystem.Remove(path+temporarySuffix))
 	}
-	if err := syncDirectory(filesystem, s.directory); err != nil {
+	if err := fsync.SyncDirectory(filesystem, s.directory); err != nil {
 		// A later compaction may group its inputs differently, and must not overlap this file.
 		return nil, errors.Join(err, filesystem.Remove(path))
 	}
@@ -117,7 +95,7 @@ func (e *Environment) loadDirectory(directory string) (*view, error) {
 	}
 	// The previous process may have ended between a rename and its fsync.
 	if len(files) > 0 {
-		if err := syncDirectory(filesystem, directory); err != nil {
+		if err := fsync.SyncDirectory(filesystem, directory); err != nil {
 			return nil, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -18,7 +19,7 @@ func (e *Environment) Open(directory string) (store *Store, state []byte, err er
 			store, state, err = nil, nil, fmt.Errorf("open store %s: %w", directory, err)
 		}
 	}()
-	if err := createDirectory(e.config.FS, directory); err != nil {
+	if err := fsync.CreateDirectory(e.config.FS, directory); err != nil {
 		return nil, nil, err
 	}
 	loaded, err := e.loadDirectory(directory)
@@ -70,8 +71,9 @@ func (s *Store) restoreTree(r *reader) error {
 	var keys []byte
 	var values valueBatch
 	var edits []tree.Edit
+	var lookups []tree.Lookup
 	for tail.hasNext() {
-		keys, edits = keys[:0], edits[:0]
+		keys, edits, lookups = keys[:0], edits[:0], lookups[:0]
 		values.clear()
 		for tail.hasNext() && len(keys)+len(values.data) < replayBatchBytes {
 			next, err := tail.next(&keys)
@@ -79,6 +81,7 @@ func (s *Store) restoreTree(r *reader) error {
 				return err
 			}
 			values.add(r, next.after)
+			lookups = append(lookups, tree.Lookup{Key: next.key})
 			value := tree.Value{Locator: next.after.locator, Size: next.after.size, Depth: next.depth}
 			edits = append(edits, tree.Edit{Key: next.key, Value: value, Delete: !next.after.isPresent()})
 		}
@@ -86,10 +89,17 @@ func (s *Store) restoreTree(r *reader) error {
 		if err != nil {
 			return err
 		}
-		for index := range edits {
-			value := &edits[index].Value
-			value.Hash, data = tree.HashValue(data[:value.Size]), data[value.Size:]
+		// Unlike Apply, the lookups read the leaves in parallel.
+		if err := s.lookUpKeys(lookups); err != nil {
+			return err
 		}
+		var hasher tree.ValueHasher
+		for index := range edits {
+			edit := &edits[index]
+			hasher.Add(data[:edit.Value.Size], &edit.Value.Hash)
+			edit.Path, data = lookups[index].Path, data[edit.Value.Size:]
+		}
+		hasher.Finish()
 		if err := s.tree.Apply(edits); err != nil {
 			return classifyTreeError(err)
 		}

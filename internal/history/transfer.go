@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/segment"
 )
 
@@ -61,7 +62,7 @@ func (s *Store) Export(w io.Writer) (state []byte, err error) {
 // verified and durable on return. After a failure the directory is removed.
 func (e *Environment) Import(directory string, r io.Reader) error {
 	filesystem := e.config.FS
-	if err := createDirectory(filesystem, directory); err != nil {
+	if err := fsync.CreateDirectory(filesystem, directory); err != nil {
 		return fmt.Errorf("import into %s: %w", directory, err)
 	}
 	names, err := filesystem.List(directory)

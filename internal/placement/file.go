@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 )
@@ -58,15 +59,7 @@ func (d directory) create() error {
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	return directory{d.fs, d.fs.PathDir(d.path)}.sync()
-}
-
-func (d directory) sync() error {
-	handle, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
+	return fsync.SyncDirectory(d.fs, d.fs.PathDir(d.path))
 }
 
 // readFile leaves contents alone and returns false if the file does not exist.
@@ -110,14 +103,14 @@ func (d directory) writeFiles(contents message, names ...string) error {
 			return err
 		}
 	}
-	return d.sync()
+	return fsync.SyncDirectory(d.fs, d.path)
 }
 
 func (d directory) removeFile(name string) error {
 	if err := d.fs.Remove(d.fs.PathJoin(d.path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return d.sync()
+	return fsync.SyncDirectory(d.fs, d.path)
 }
 
 // readMembership returns the first intact copy, or nil if the node has no identity.

@@ -9,6 +9,8 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 )
 
 const (
@@ -92,7 +94,7 @@ func (log *Log) createFile(freePath string, lineage, number uint64, capacity int
 	if err := log.config.FS.Rename(freePath, log.getPath(number, logSuffix)); err != nil {
 		return nil, err
 	}
-	return file, syncDirectory(log.config.FS, log.config.Directory)
+	return file, fsync.SyncDirectory(log.config.FS, log.config.Directory)
 }
 
 // decodeHeader fills in the file's identity from the start of data.
@@ -143,30 +145,4 @@ func writeDurably(handle vfs.File, data []byte, offset int64) error {
 		return err
 	}
 	return handle.SyncData()
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// createDirectory creates path and its missing ancestors durably. It also syncs
-// the entry of the deepest existing one, which an interrupted call may have left.
-func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	if parent == path {
-		return nil
-	}
-	if _, err := fs.Stat(path); err != nil {
-		if err := createDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fs, parent)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 )
 
 const (
@@ -179,7 +181,7 @@ func (log *Log) releaseFile(file *logFile) error {
 	if err != nil {
 		return err
 	}
-	return syncDirectory(fs, log.config.Directory)
+	return fsync.SyncDirectory(fs, log.config.Directory)
 }
 
 // selectRewrites returns the groups that have entries in the oldest file, if

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 )
 
 // Open creates or recovers the log in config.Directory and locks it. Everything
@@ -24,7 +26,7 @@ func Open(config Config) (*Log, error) {
 		maintenanceSignal: make(chan struct{}, 1),
 		stopSignal:        make(chan struct{}),
 	}
-	err := createDirectory(log.config.FS, config.Directory)
+	err := fsync.CreateDirectory(log.config.FS, config.Directory)
 	if err == nil {
 		log.directoryLock, err = log.config.FS.Lock(log.config.FS.PathJoin(config.Directory, "LOCK"))
 	}
@@ -262,7 +264,7 @@ func (replay *recovery) prepareForWriting() error {
 		}
 		return err
 	}
-	if err := syncDirectory(log.config.FS, log.config.Directory); err != nil {
+	if err := fsync.SyncDirectory(log.config.FS, log.config.Directory); err != nil {
 		return err
 	}
 	if frame := log.lastFrame; frame.header.sequence != 0 {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"strings"
 
+	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 )
 
@@ -22,19 +23,11 @@ func (m *Manager) getPath(shard uint32, suffix string) string {
 	return m.config.FS.PathJoin(m.config.Directory, fmt.Sprintf("%04d%s", shard, suffix))
 }
 
-func (m *Manager) syncDirectory(path string) error {
-	directory, err := m.config.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 func (m *Manager) renameDurably(oldPath, newPath string) error {
 	if err := m.config.FS.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return m.syncDirectory(m.config.Directory)
+	return fsync.SyncDirectory(m.config.FS, m.config.Directory)
 }
 
 // prepareDirectory creates the parent directory and finishes what a crash interrupted.
@@ -51,7 +44,7 @@ func (m *Manager) prepareDirectory() error {
 			err = errors.Join(err, m.installSnapshot(livePath))
 		}
 	}
-	return errors.Join(err, m.syncDirectory(filesystem.PathDir(parent)))
+	return errors.Join(err, fsync.SyncDirectory(m.config.FS, filesystem.PathDir(parent)))
 }
 
 func (m *Manager) installSnapshot(livePath string) error {
