@@ -24,6 +24,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 // dialAdmin returns a client of the first endpoint that answers, and a function that closes it.
@@ -109,9 +110,7 @@ func pollUntil(ctx context.Context, timeout time.Duration, check func() (isDone 
 		if isDone || !time.Now().Before(deadline) || err != nil && (isFirst || !isTransient(err)) {
 			return err
 		}
-		select {
-		case <-time.After(250 * time.Millisecond):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 250*time.Millisecond) {
 			return ctx.Err()
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -139,7 +140,7 @@ func (c *faultyCluster) callAdmin(ctx context.Context, call func(context.Context
 		}
 		defer connection.Close()
 		if err = call(ctx, rootdiffv1.NewAdminClient(connection)); err != nil {
-			sleep(ctx, 5*pollInterval)
+			wait.Sleep(ctx, 5*pollInterval)
 		}
 		return err
 	})
@@ -194,7 +195,7 @@ func (c *faultyCluster) injectFaults(ctx context.Context) error {
 			if status, err = c.injectFault(ctx, c.kinds[index], status); err != nil {
 				return fmt.Errorf("%s %v: %w", c.kinds[index].name, c.details, err)
 			}
-			if !sleep(ctx, drawDuration(c.random, 200*time.Millisecond, time.Second)) || c.run.getTime() >= c.run.Duration {
+			if !wait.Sleep(ctx, drawDuration(c.random, 200*time.Millisecond, time.Second)) || c.run.getTime() >= c.run.Duration {
 				return ctx.Err()
 			}
 		}
@@ -232,7 +233,7 @@ func (c *faultyCluster) injectFault(ctx context.Context, kind faultKind, status 
 		return nil, err
 	}
 	if kind.needsSettling {
-		sleep(ctx, fault.End+settleDuration-r.getTime())
+		wait.Sleep(ctx, fault.End+settleDuration-r.getTime())
 	}
 	return c.awaitHealth(ctx)
 }

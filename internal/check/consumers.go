@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -94,7 +95,7 @@ func (r *run) runWatcher(ctx context.Context, index int) {
 		_ = store.Close()
 		if ctx.Err() == nil && !errors.Is(err, errInjected) {
 			r.recordFailure("watcher %d: Watch ended: %v", index, err)
-			sleep(ctx, time.Second)
+			wait.Sleep(ctx, time.Second)
 		}
 	}
 }
@@ -119,10 +120,10 @@ func (r *run) runFollower(ctx context.Context, index int) {
 				r.record(func(*History) {
 					follower.Errors = append(follower.Errors, fmt.Sprint(err))
 				})
-				sleep(ctx, time.Second)
+				wait.Sleep(ctx, time.Second)
 			}
 			if random.IntN(6) == 0 && !r.isEnding.Load() {
-				sleep(ctx, drawDuration(random, 0, 4*time.Second))
+				wait.Sleep(ctx, drawDuration(random, 0, 4*time.Second))
 			}
 		}
 		r.record(func(*History) { follower.IsFinal = ctx.Err() != nil })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -57,7 +58,7 @@ func (r *run) readRoots(ctx context.Context, store *client.Client) ([]Position, 
 
 func (r *run) runDiffReader(ctx context.Context, index int) {
 	random := r.newRandom("diff reader", index)
-	for sleep(ctx, drawDuration(random, 0, 150*time.Millisecond)) {
+	for wait.Sleep(ctx, drawDuration(random, 0, 150*time.Millisecond)) {
 		if r.isPaused.Load() {
 			continue
 		}

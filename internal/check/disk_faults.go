@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -29,7 +31,7 @@ func (f *injection) drawDiskVictim() int {
 func (f *injection) copyDisk(index int) error {
 	directory := f.Nodes()[index].DataDirectory
 	err := f.Pause(index)
-	sleep(f.ctx, stopDuration)
+	wait.Sleep(f.ctx, stopDuration)
 	err = errors.Join(err, os.CopyFS(directory+".old", os.DirFS(directory)), f.Resume(index))
 	f.sleepBetween(time.Second, 2*time.Second)
 	return err

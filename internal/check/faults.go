@@ -12,6 +12,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 // faultKind is one kind of fault. When inject returns every member runs, and the caller heals the network.
@@ -73,7 +74,7 @@ func (f *injection) addDetail(format string, arguments ...any) {
 }
 
 func (f *injection) sleepBetween(low, high time.Duration) {
-	sleep(f.ctx, drawDuration(f.random, low, high))
+	wait.Sleep(f.ctx, drawDuration(f.random, low, high))
 }
 
 // holdFault lets the fault last, and stops writes partway if the convergence check follows.

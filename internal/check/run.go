@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -176,15 +177,6 @@ func (r *run) newClient() (*client.Client, error) {
 	return client.New(config)
 }
 
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
 }
@@ -195,7 +187,7 @@ func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(
 		attemptContext, cancel := context.WithTimeout(ctx, 5*readTimeout)
 		err := attempt(attemptContext)
 		cancel()
-		if err == nil || time.Now().After(deadline) || !sleep(ctx, pollInterval) {
+		if err == nil || time.Now().After(deadline) || !wait.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}
@@ -236,7 +228,7 @@ func (r *run) recordHistory(parent context.Context) error {
 		// The final contents, if they can be read, tell whether writes were lost as well.
 		r.isEnding.Store(true)
 		r.isPaused.Store(true)
-		if sleep(ctx, readTimeout) && r.recordFinalContents(ctx, readTimeout) == nil {
+		if wait.Sleep(ctx, readTimeout) && r.recordFinalContents(ctx, readTimeout) == nil {
 			r.awaitFollowers(ctx)
 		}
 	}
@@ -321,7 +313,7 @@ func (r *run) runPhases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sleep(ctx, r.Duration-r.getTime())
+	wait.Sleep(ctx, r.Duration-r.getTime())
 	r.isEnding.Store(true)
 	r.isPaused.Store(true)
 	if err := r.awaitConvergence(ctx, "the end", r.getTime()); err != nil {
@@ -350,9 +342,9 @@ func (r *run) recordFinalContents(ctx context.Context, timeout time.Duration) er
 
 func (r *run) awaitExternalFaults(ctx context.Context) error {
 	r.logProgress("faults may be injected from Unix time %d to %d", r.startTime.Add(r.FaultsFrom).Unix()+1, r.startTime.Add(r.FaultsUntil).Unix())
-	sleep(ctx, r.FaultsUntil-time.Second-r.getTime())
+	wait.Sleep(ctx, r.FaultsUntil-time.Second-r.getTime())
 	r.isPaused.Store(true)
-	sleep(ctx, r.FaultsUntil-r.getTime())
+	wait.Sleep(ctx, r.FaultsUntil-r.getTime())
 	err := r.awaitConvergence(ctx, "the fault window", r.FaultsUntil)
 	r.record(func(h *History) {
 		h.Faults = append(h.Faults, Fault{Kind: "external", Start: r.FaultsFrom, End: r.FaultsUntil, RecoveredAt: r.getTime()})

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -97,7 +98,7 @@ func (r *run) stallSubscribers(ctx context.Context) {
 	loadStart := r.getTime()
 	r.awaitLargeValues(ctx)
 	baselineStart := r.getTime()
-	sleep(ctx, baselineDuration)
+	wait.Sleep(ctx, baselineDuration)
 	endpoints := r.getEndpoints()
 	endpoints = endpoints[:min(len(endpoints), maxStalledSubscribers)]
 	r.logProgress("%d subscribers stop reading", len(endpoints))
@@ -125,7 +126,7 @@ func (r *run) stallSubscribers(ctx context.Context) {
 	}); err != nil {
 		r.recordFailure("%v", err)
 	}
-	sleep(ctx, blockedDuration)
+	wait.Sleep(ctx, blockedDuration)
 	stall.End = r.getTime()
 	close(resume)
 	for range endpoints {
@@ -136,6 +137,6 @@ func (r *run) stallSubscribers(ctx context.Context) {
 		r.recordFailure("the stall of subscribers lasted until %s, into the fault window; start that later than %s", stall.End, r.FaultsFrom)
 	}
 	if end := loadStart + getExpiryAge(r.history.Retention) + 2*time.Second; end < r.Duration && r.cluster != nil {
-		sleep(ctx, end-r.getTime())
+		wait.Sleep(ctx, end-r.getTime())
 	}
 }

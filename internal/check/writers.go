@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -162,7 +163,7 @@ func (r *run) runPipelinedWriter(ctx context.Context, shard uint32) {
 	store := r.clients[int(shard)%clientCount]
 	slots := make(chan struct{}, maxPipelineDepth)
 	interval := time.Second * time.Duration(len(r.shards)) / time.Duration(r.WriteRate)
-	for burst := 0; sleep(ctx, time.Duration(burst)*interval); {
+	for burst := 0; wait.Sleep(ctx, time.Duration(burst)*interval); {
 		burst = 1 + w.random.IntN(max(8, int(10*time.Millisecond/interval)))
 		for range min(burst, cap(slots)-len(slots)) {
 			q, chainValue := w.buildRequest()
@@ -289,7 +290,7 @@ func (c *registerClient) writeBatch(ctx context.Context) {
 		c.staleReceipts = []string{q.Receipt}
 	case OutcomeUnknown:
 		// Waiting for the shard bounds the number of unknown writes that can apply between two roots.
-		for sleep(ctx, pollInterval) {
+		for wait.Sleep(ctx, pollInterval) {
 			if read, ok := c.readKey(ctx, q.Receipt); ok {
 				if read.Value != (Hash{}) {
 					c.record(func(*History) { q.ReceiptReadAt = read.Return })
@@ -302,7 +303,7 @@ func (c *registerClient) writeBatch(ctx context.Context) {
 
 func (r *run) runRegisterClient(ctx context.Context, shard uint32, index int) {
 	c := &registerClient{run: r, random: r.newRandom("register client", int(shard)*clientCount+index), store: r.clients[index], shard: shard, seenValues: map[string]Hash{}}
-	for sleep(ctx, drawDuration(c.random, 0, 200*time.Millisecond)) {
+	for wait.Sleep(ctx, drawDuration(c.random, 0, 200*time.Millisecond)) {
 		// Requests come in bursts, so that those of different clients overlap.
 		for count := c.random.IntN(12); count > 0 && !r.isPaused.Load() && ctx.Err() == nil; count-- {
 			switch choice := c.random.IntN(10); {

@@ -16,11 +16,11 @@ import (
 )
 
 // The numbers of the repeated fields that are encoded element by element.
-const (
-	scanRecordsField   protowire.Number = 1
-	diffChangesField   protowire.Number = 1
-	followBatchesField protowire.Number = 1
-	batchChangesField  protowire.Number = 2
+var (
+	scanRecordsField   = rpc.GetFieldNumber(&rootdiffv1.ScanResponse{}, "records")
+	diffChangesField   = rpc.GetFieldNumber(&rootdiffv1.DiffResponse{}, "changes")
+	followBatchesField = rpc.GetFieldNumber(&rootdiffv1.FollowResponse{}, "batches")
+	batchChangesField  = rpc.GetFieldNumber(&rootdiffv1.ChangeBatch{}, "changes")
 )
 
 // changeOverheadBytes is the usual size of the tags, lengths and numbers of an encoded Change.
@@ -145,7 +145,7 @@ func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStr
 	var message rootdiffv1.Record
 	err := s.gateway.scanRecords(stream.Context(), request, func(record client.Record) error {
 		message.Key, message.Value = record.Key, record.Value
-		if response = appendField(response, scanRecordsField, &message); len(response) < streamChunkBytes {
+		if response = rpc.AppendField(response, scanRecordsField, &message); len(response) < streamChunkBytes {
 			return nil
 		}
 		full := response
@@ -170,7 +170,7 @@ func appendChanges(buffer []byte, number protowire.Number, changes []client.Chan
 		change := &changes[index]
 		message.Kind, message.Depth = rootdiffv1.Change_Kind(change.Kind), uint32(change.Depth)
 		message.Key, message.Value, message.OldValue = change.Key, change.Value, change.OldValue
-		buffer = appendField(buffer, number, &message)
+		buffer = rpc.AppendField(buffer, number, &message)
 	}
 	return buffer
 }
@@ -181,14 +181,14 @@ func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStr
 		if page.Done {
 			response.Root = page.Root[:]
 		}
-		return sendWithTimeout(stream, rpc.Raw(appendChanges(appendMessage(nil, response), diffChangesField, page.Changes)), dataSendTimeout)
+		return sendWithTimeout(stream, rpc.Raw(appendChanges(rpc.AppendMessage(nil, response), diffChangesField, page.Changes)), dataSendTimeout)
 	}))
 }
 
 func (s storeServer) Watch(request *rootdiffv1.WatchRequest, stream grpc.ServerStreamingServer[rootdiffv1.WatchResponse]) error {
 	sink := streamSink{
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
-			return appendMessage(buffer, &rootdiffv1.WatchResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
+			return rpc.AppendMessage(buffer, &rootdiffv1.WatchResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
 		},
 		send: func(data []byte) error { return sendWithTimeout(stream, rpc.Raw(data), watchSendTimeout) },
 	}
@@ -204,14 +204,14 @@ func (s storeServer) Watch(request *rootdiffv1.WatchRequest, stream grpc.ServerS
 				response.Doorbells[index].PriorRoot = doorbell.PriorRoot[:]
 			}
 		}
-		return appendMessage(buffer, response)
+		return rpc.AppendMessage(buffer, response)
 	}))
 }
 
 func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.ServerStreamingServer[rootdiffv1.FollowResponse]) error {
 	sink := streamSink{
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
-			return appendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
+			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
 		},
 		send: func(data []byte) error { return sendWithTimeout(stream, rpc.Raw(data), dataSendTimeout) },
 	}
@@ -223,26 +223,9 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 		if batch.Done {
 			message.Root = batch.Root[:]
 		}
-		encoded := appendChanges(appendMessage(nil, message), batchChangesField, batch.Changes)
+		encoded := appendChanges(rpc.AppendMessage(nil, message), batchChangesField, batch.Changes)
 		return protowire.AppendBytes(protowire.AppendTag(buffer, followBatchesField, protowire.BytesType), encoded)
 	}))
-}
-
-type encodable interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
-func appendMessage(buffer []byte, message encodable) []byte {
-	start, size := len(buffer), message.SizeVT()
-	buffer = slices.Grow(buffer, size)[:start+size]
-	_, _ = message.MarshalToSizedBufferVT(buffer[start:]) // These messages have no field that can fail to encode.
-	return buffer
-}
-
-func appendField(buffer []byte, number protowire.Number, message encodable) []byte {
-	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
-	return appendMessage(protowire.AppendVarint(buffer, uint64(message.SizeVT())), message)
 }
 
 // sendWithTimeout sends message. After a timeout the handler must return, which ends the blocked send.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/doorbell"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -49,13 +50,6 @@ type outbox struct {
 	hasHeartbeat bool
 }
 
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // appendData waits until the outbox holds less than limitBytes. Calls must not overlap.
 func (o *outbox) appendData(ctx context.Context, encode func([]byte) []byte) error {
 	o.mutex.Lock()
@@ -70,7 +64,7 @@ func (o *outbox) appendData(ctx context.Context, encode func([]byte) []byte) err
 	}
 	o.data = encode(o.data)
 	o.mutex.Unlock()
-	notify(o.hasOutput)
+	wait.Notify(o.hasOutput)
 	return nil
 }
 
@@ -80,7 +74,7 @@ func (o *outbox) setHeartbeat(staleShards []uint32) {
 	defer o.mutex.Unlock()
 	if now := time.Now(); now.Sub(o.heartbeatAt) >= heartbeatInterval {
 		o.staleShards, o.heartbeatAt, o.hasHeartbeat = slices.Clone(staleShards), now, true
-		notify(o.hasOutput)
+		wait.Notify(o.hasOutput)
 	}
 }
 
@@ -93,7 +87,7 @@ func (o *outbox) flush(sink streamSink) (byteCount int, err error) {
 	}
 	o.data, o.hasHeartbeat = nil, false
 	o.mutex.Unlock()
-	notify(o.isFree)
+	wait.Notify(o.isFree)
 	if len(data) == 0 {
 		return 0, nil
 	}

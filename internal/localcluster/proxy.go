@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -96,12 +98,7 @@ func (n *Network) forwardBytes(ctx context.Context, l link, source, destination 
 	chunks := make(chan chunk, maxQueuedChunks)
 	n.workers.Go(func() { n.readChunks(ctx, l, source, chunks) })
 	for next := range chunks {
-		if delay := time.Until(next.dueTime); delay > 0 {
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
-			}
-		}
+		wait.Sleep(ctx, time.Until(next.dueTime))
 		if !n.waitUntilOpen(ctx, l) {
 			return
 		}

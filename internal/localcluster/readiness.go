@@ -17,6 +17,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -72,10 +73,8 @@ func (c *Cluster) pollUntilSuccess(ctx context.Context, goal string, probe func(
 		if err := c.findCrashedNode(); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("waiting for %s: %w; last failure: %w", goal, ctx.Err(), lastFailure)
-		case <-time.After(pollInterval):
 		}
 	}
 }

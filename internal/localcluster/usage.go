@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const memoryCheckInterval = 250 * time.Millisecond
@@ -64,10 +66,8 @@ func (c *Cluster) enforceMemoryLimit(ctx context.Context) {
 		for _, p := range processes {
 			p.EnforceMemoryLimit(c.config.MaxRSSBytes)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, max(memoryCheckInterval, time.Duration(len(processes))*time.Millisecond)) {
 			return
-		case <-time.After(max(memoryCheckInterval, time.Duration(len(processes))*time.Millisecond)):
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/transport"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -84,10 +85,7 @@ func (s *liveScheduler) runApplyWorker() {
 func (s *liveScheduler) getTime() time.Time { return time.Now() }
 
 func (s *liveScheduler) wakeWorker(w *worker) {
-	select {
-	case w.wakeSignal <- struct{}{}:
-	default:
-	}
+	wait.Notify(w.wakeSignal)
 }
 
 func (s *liveScheduler) runQueue(queue *machineQueue) { s.queues <- queue }

@@ -190,17 +190,6 @@ func (a *Agent) describeSelf(id uint32) *rootdiffv1.Node {
 	return &rootdiffv1.Node{Id: id, GrpcAddress: a.config.GRPCAddress, HttpAddress: a.config.HTTPAddress, Zone: a.config.Zone}
 }
 
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // shortenDeadline returns a context that ends after limit, and early enough to leave the caller of ctx
 // time to receive a partial result or the reason for a timeout.
 func shortenDeadline(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {

@@ -7,6 +7,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/placement/planner"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -77,7 +78,7 @@ func (l *leader) getReports(now time.Time) nodeReports {
 
 func (l *leader) runController() {
 	l.agent.config.Logger.Info("leading the metadata group")
-	for lastRound := time.Now(); sleep(l.ctx, l.getInterval(l.agent.getState())); lastRound = time.Now() {
+	for lastRound := time.Now(); wait.Sleep(l.ctx, l.getInterval(l.agent.getState())); lastRound = time.Now() {
 		if time.Since(lastRound) > livenessTimeout/2 {
 			// This process was paused, so the silence says nothing about the other nodes.
 			l.mutex.Lock()

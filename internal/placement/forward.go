@@ -11,6 +11,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ func callLeader[Request, Response any](ctx context.Context, a *Agent, method str
 		if !errors.Is(err, apierror.NotLeader) || isForwarded(ctx) {
 			return response, err
 		}
-		if waited >= leaderWaitTimeout || !sleep(ctx, retryInterval) {
+		if waited >= leaderWaitTimeout || !wait.Sleep(ctx, retryInterval) {
 			return nil, apierror.New(apierror.Unavailable, `the metadata group has no reachable leader; "rootdiff status" says why`)
 		}
 	}

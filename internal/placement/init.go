@@ -15,6 +15,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/placement/planner"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -95,7 +96,7 @@ func (a *Agent) foundCluster(ctx context.Context, request *rootdiffv1.InitReques
 	for {
 		isDone, err := a.tryFounding(ctx, request)
 		// The random delay breaks the tie between two nodes that were both asked to found a cluster.
-		if isDone || !sleep(ctx, foundingRetryDelay+rand.N(5*foundingRetryDelay)) {
+		if isDone || !wait.Sleep(ctx, foundingRetryDelay+rand.N(5*foundingRetryDelay)) {
 			return err
 		}
 	}
@@ -160,7 +161,7 @@ func (l *leader) completeInit(ctx context.Context, request *rootdiffv1.InitReque
 		if l.ctx.Err() != nil {
 			return nil, errNotLeader
 		}
-		if !sleep(ctx, l.getBusyInterval(state)/2) {
+		if !wait.Sleep(ctx, l.getBusyInterval(state)/2) {
 			return nil, apierror.New(apierror.Unavailable, "%s; initialization continues, and repeating the request is safe", reason)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -100,7 +101,7 @@ func (l *leader) awaitDistribution(ctx context.Context) {
 		h, found := l.heartbeats[record.Node.Id]
 		return !found || h.knownVersion < state.Version && !h.isDisconnected && time.Since(h.receivedAt) < livenessTimeout
 	}
-	for slices.ContainsFunc(members, isPending) && l.ctx.Err() == nil && sleep(ctx, 5*time.Millisecond) {
+	for slices.ContainsFunc(members, isPending) && l.ctx.Err() == nil && wait.Sleep(ctx, 5*time.Millisecond) {
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -55,7 +56,7 @@ func (a *Agent) runSyncLoop() {
 		// The delay grows with the cluster, which bounds the rate of connections to the surviving voters.
 		limit := min(200*time.Millisecond+time.Duration(len(a.getState().Nodes))*2*time.Millisecond, 2*heartbeatInterval)
 		if delay := min(time.Duration(failureCount)*limit/16, limit); target == "" || failureCount%2 == 0 {
-			sleep(a.ctx, delay/2+rand.N(delay/2))
+			wait.Sleep(a.ctx, wait.AddJitter(delay))
 		}
 	}
 }
@@ -194,7 +195,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 		case <-ctx.Done():
 		}
 	}
-	if !sleep(ctx, minimumHold-time.Since(now)) {
+	if !wait.Sleep(ctx, minimumHold-time.Since(now)) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if l.heartbeats[id].report == request.Report {

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 // Log is an open write-ahead log. It is safe for concurrent use.
@@ -123,7 +125,7 @@ func (log *Log) Append(batch *Batch, done func(error)) {
 	if closed && done != nil {
 		go done(ErrClosed)
 	} else if needsSync {
-		sendSignal(log.syncSignal)
+		wait.Notify(log.syncSignal)
 	}
 }
 
@@ -180,7 +182,7 @@ func (log *Log) applyRecord(change *record, dataPosition int64) error {
 		return nil
 	}
 	if change.kind == kindTruncate || change.kind == kindReset || change.kind == kindRemove {
-		sendSignal(log.maintenanceSignal)
+		wait.Notify(log.maintenanceSignal)
 	}
 	if err := log.getGroupLocked(change.group).applyRecord(change, dataPosition); err != nil {
 		return fmt.Errorf("group %d: %w", change.group, err)
@@ -280,13 +282,6 @@ func (log *Log) closeFiles() error {
 		err = errors.Join(err, log.marker.Close())
 	}
 	return errors.Join(err, log.directoryLock.Close())
-}
-
-func sendSignal(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 // runWorker calls work after each signal, until Close.

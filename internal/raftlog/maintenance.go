@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/fourwinds-freight/rootdiff/internal/fsync"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -75,7 +76,7 @@ func (log *Log) maintainFiles() {
 	if !log.config.ManualSync {
 		select {
 		case <-time.After(maintenanceRetryDelay):
-			sendSignal(log.maintenanceSignal)
+			wait.Notify(log.maintenanceSignal)
 		case <-log.stopSignal:
 		}
 	}

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"fmt"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -69,7 +71,7 @@ func (log *Log) assignFileLocked(frame *pendingFrame) (file *logFile, sealed boo
 	log.activeFrameCount++
 	if log.nextFile == nil {
 		if log.needsNextFileLocked() {
-			sendSignal(log.maintenanceSignal)
+			wait.Notify(log.maintenanceSignal)
 		}
 		return file, false
 	}
@@ -80,7 +82,7 @@ func (log *Log) assignFileLocked(frame *pendingFrame) (file *logFile, sealed boo
 	}
 	log.activateFileLocked(log.nextFile)
 	log.nextFile = nil
-	sendSignal(log.maintenanceSignal)
+	wait.Notify(log.maintenanceSignal)
 	return file, true
 }
 

@@ -21,8 +21,7 @@ type RawParts [][]byte
 
 type fastMessage interface {
 	protoreflect.ProtoMessage
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
+	Encodable
 	UnmarshalVTUnsafe([]byte) error
 }
 

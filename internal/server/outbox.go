@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -21,8 +21,11 @@ const (
 	responseOverheadBytes   = 128
 	// minSharedChangesBytes is the size from which a page's changes are sent without being copied.
 	minSharedChangesBytes = 8 << 10
-	// The field numbers of Responses.pages and PageReadResult.changes.
-	pagesField, changesField protowire.Number = 4, 5
+)
+
+var (
+	pagesField   = rpc.GetFieldNumber(&rootdiffv1.Responses{}, "pages")
+	changesField = rpc.GetFieldNumber(&rootdiffv1.PageReadResult{}, "changes")
 )
 
 // outbox batches the responses of one stream. Adding a response never blocks, so apply workers can
@@ -50,13 +53,6 @@ func newOutbox(stream grpc.ServerStream, onSent func(*rootdiffv1.Responses)) *ou
 	return &outbox{stream: stream, onSent: onSent, wake: make(chan struct{}, 1), drained: make(chan struct{})}
 }
 
-func (o *outbox) wakeSender() {
-	select {
-	case o.wake <- struct{}{}:
-	default:
-	}
-}
-
 // beginRequests expects count more responses and returns how many are now unanswered.
 func (o *outbox) beginRequests(count int) int {
 	o.mutex.Lock()
@@ -73,7 +69,7 @@ func (o *outbox) endRequests() error {
 	isReady, needsHeartbeat := len(o.messages) > 0, o.unansweredCount > 0 && !o.isHeartbeating
 	o.mutex.Unlock()
 	if needsHeartbeat {
-		o.wakeSender()
+		wait.Notify(o.wake)
 	}
 	if !isReady {
 		return nil
@@ -94,7 +90,7 @@ func (o *outbox) addResponse(payloadBytes int, add func(*rootdiffv1.Responses)) 
 	o.unansweredCount--
 	o.mutex.Unlock()
 	if needsWake {
-		o.wakeSender()
+		wait.Notify(o.wake)
 	}
 }
 
@@ -129,9 +125,8 @@ func encodeResponses(message *rootdiffv1.Responses) any {
 	if !slices.ContainsFunc(pages, isLargePage) {
 		return message
 	}
-	// The generated code fails only for nested messages of other packages, which responses do not have.
 	message.Pages = slices.DeleteFunc(slices.Clone(pages), isLargePage)
-	head, _ := message.MarshalVT()
+	head := rpc.AppendMessage(nil, message)
 	message.Pages = pages
 	var parts rpc.RawParts
 	for _, page := range pages {
@@ -140,10 +135,10 @@ func encodeResponses(message *rootdiffv1.Responses) any {
 		}
 		changes := page.Changes
 		page.Changes = nil
-		fields, _ := page.MarshalVT()
+		fields := rpc.AppendMessage(nil, page)
 		page.Changes = changes
-		fields = protowire.AppendVarint(protowire.AppendTag(fields, changesField, protowire.BytesType), uint64(len(changes)))
-		head = protowire.AppendVarint(protowire.AppendTag(head, pagesField, protowire.BytesType), uint64(len(fields)+len(changes)))
+		fields = rpc.AppendFieldHeader(fields, changesField, len(changes))
+		head = rpc.AppendFieldHeader(head, pagesField, len(fields)+len(changes))
 		parts, head = append(parts, append(head, fields...), changes), nil
 	}
 	return parts
@@ -186,7 +181,7 @@ func (o *outbox) drain() error {
 	o.mutex.Lock()
 	o.isDraining = true
 	o.mutex.Unlock()
-	o.wakeSender()
+	wait.Notify(o.wake)
 	<-o.drained
 	return o.stream.Context().Err()
 }

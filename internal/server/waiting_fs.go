@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const spaceRetryInterval = 100 * time.Millisecond
@@ -43,15 +45,10 @@ func (w *waitingFS) retryOperation(operation func() error) error {
 		w.logger.Error("the disk is full; waiting for free space", "error", err)
 	}
 	defer w.waiterCount.Add(-1)
-	select {
-	case w.blocked <- struct{}{}:
-	default:
-	}
+	wait.Notify(w.blocked)
 	for ; isOutOfSpace(err); err = operation() {
-		select {
-		case <-w.ctx.Done():
+		if !wait.Sleep(w.ctx, spaceRetryInterval) {
 			return err
-		case <-time.After(spaceRetryInterval):
 		}
 	}
 	return err

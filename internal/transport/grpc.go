@@ -206,10 +206,3 @@ func (t *GRPC) Stats() Stats {
 		ActiveLinks:       int(t.counters.activeLinks.Load()),
 	}
 }
-
-func sendSignal(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

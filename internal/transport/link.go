@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -86,7 +88,7 @@ func (l *link) enqueueMessage(parts [][]byte) bool {
 	}
 	queue.endOffsets = append(queue.endOffsets, len(queue.data))
 	if wasEmpty && l.session != nil {
-		sendSignal(l.session.writeSignal)
+		wait.Notify(l.session.writeSignal)
 	}
 	return true
 }
@@ -129,7 +131,7 @@ func (l *link) waitForSession(ctx context.Context) (*session, error) {
 	if session := l.session; session != nil {
 		l.mutex.Unlock()
 		// Calls alone must also detect a silent connection.
-		sendSignal(session.writeSignal)
+		wait.Notify(session.writeSignal)
 		return session, nil
 	}
 	if l.dialResult == nil {
@@ -158,7 +160,7 @@ func (l *link) setSession(session *session) {
 	l.session = session
 	if session != nil {
 		l.completeDialLocked(session, nil)
-		sendSignal(session.writeSignal)
+		wait.Notify(session.writeSignal)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 var (
@@ -78,7 +79,7 @@ func (s *service) StreamMessages(stream peerpb.Transport_StreamMessagesServer) e
 		sender := t.getPeer(opening.Hello.FromNodeId)
 		// The sender is up, so links that wait to redial it need not wait.
 		for class := range classCount {
-			sendSignal(sender.links[class].redialSignal)
+			wait.Notify(sender.links[class].redialSignal)
 		}
 		hasDelivered, err := t.receiveBatches(stream, opening, &sender.inbound[opening.MessageClass])
 		if errors.Is(err, io.EOF) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -111,7 +112,7 @@ func (s *session) readAcknowledgements() error {
 			s.overdueTimer.Stop()
 		}
 		s.mutex.Unlock()
-		sendSignal(s.progressSignal)
+		wait.Notify(s.progressSignal)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 // runWithPair runs test in virtual time, with nodes 1 (sender) and 2 (receiver).
@@ -272,7 +274,7 @@ type countingHandler struct {
 
 func (handler *countingHandler) HandleMessages(_ NodeID, messages [][]byte) {
 	handler.count.Add(int64(len(messages)))
-	sendSignal(handler.signal)
+	wait.Notify(handler.signal)
 }
 
 func BenchmarkSend(b *testing.B) {
