@@ -90,6 +90,9 @@ Parallel value reads take their goroutines from one node-wide pool, a quarter of
 
 ## Misses and open work
 
+These were the misses of the first version. [long-diffs.md](long-diffs.md) reverses its choice of change indexes, and
+[checkpoint-layout.md](checkpoint-layout.md) and [write-path.md](write-path.md) take up the rest.
+
 - 200,000 changed keys in **one** shard take 0.41 s against a goal of 0.2 s. Each page costs a serial tree diff and merge (about 0.27 s in all) and then its value
   reads. Splitting a page's key range between goroutines is the next step. Shards are independent, so a consumer of many shards is not bound by this.
 - Values are stored in publish order, so a long diff reads one block per value: 2.2 GiB for 132 MB of values. Sorting values by key at flush would

@@ -84,7 +84,7 @@ Variants on 300 trees, mixed, run alternately (µs per write):
 | Branchless binary search instead of a linear count | 4.4, 5.4, 5.6 | No: within noise |
 | Node header and buffer in one allocation (baseline in that series: 4.5, 4.6, 4.6, 4.9, 5.4) | 4.5, 4.5, 5.3, 5.6, 5.8 | No: no gain |
 
-Not tried: hashing several nodes at once in assembly, and huge pages. Neither changes the format.
+Not tried: hashing several nodes at once in assembly, and huge pages. Neither changes the format. [write-path.md](write-path.md) continues from here.
 
 ## Errors
 
