@@ -12,6 +12,9 @@ import (
 const (
 	// pageLifetime is also the longest time for which a page is served after its root has expired.
 	pageLifetime = time.Second
+	// longDiffLifetime applies instead to a bulk diff of several pages, whose consumers drift seconds
+	// apart. Their requests check that the root is still retained.
+	longDiffLifetime = 10 * time.Second
 	// minCachedWork is the read size in bytes below which a page is cheaper to read again than to cache.
 	minCachedWork      = 1 << 10
 	entryOverheadBytes = 256
@@ -71,27 +74,42 @@ func (e *cacheEntry) getSizeBytes() int64 {
 	return int64(len(e.key) + cap(e.page.Changes) + entryOverheadBytes)
 }
 
-// pageCache holds pages for pageLifetime. All entries live equally long, so one FIFO serves for both
-// expiry and eviction. Pages are the same on every replica, so they stay valid across a rebuild.
+// pageCache holds pages for a fixed time. Each lifetime has a FIFO, which serves for both expiry and
+// eviction. Pages are the same on every replica, so they stay valid across a rebuild.
 type pageCache struct {
-	entries          map[string]*cacheEntry
-	fifo             []*cacheEntry
-	bytes, maxBytes  int64
-	isSweepScheduled bool
+	entries             map[string]*cacheEntry
+	shortFIFO, longFIFO []*cacheEntry
+	bytes, maxBytes     int64
+	isSweepScheduled    bool
 }
 
+// evictEntries removes the expired entries, and then the oldest while the cache is too large.
 func (c *pageCache) evictEntries(now time.Time) {
-	for len(c.fifo) > 0 && (c.bytes > c.maxBytes || now.After(c.fifo[0].expiresAt)) {
-		c.bytes -= c.fifo[0].getSizeBytes()
-		delete(c.entries, c.fifo[0].key)
-		c.fifo[0].buffer.addReferences(-1)
-		c.fifo[0], c.fifo = nil, c.fifo[1:]
+	for _, fifo := range [...]*[]*cacheEntry{&c.shortFIFO, &c.longFIFO} {
+		for len(*fifo) > 0 && now.After((*fifo)[0].expiresAt) {
+			c.evictFirst(fifo)
+		}
 	}
+	for c.bytes > c.maxBytes {
+		if len(c.longFIFO) == 0 || len(c.shortFIFO) > 0 && c.longFIFO[0].expiresAt.Sub(c.shortFIFO[0].expiresAt) > longDiffLifetime-pageLifetime {
+			c.evictFirst(&c.shortFIFO)
+		} else {
+			c.evictFirst(&c.longFIFO)
+		}
+	}
+}
+
+func (c *pageCache) evictFirst(fifo *[]*cacheEntry) {
+	entry := (*fifo)[0]
+	c.bytes -= entry.getSizeBytes()
+	delete(c.entries, entry.key)
+	entry.buffer.addReferences(-1)
+	(*fifo)[0], *fifo = nil, (*fifo)[1:]
 }
 
 // scheduleSweep frees the cache of a node that becomes idle. The caller holds s.mutex.
 func (s *Service) scheduleSweep() {
-	if s.cache.isSweepScheduled || len(s.cache.fifo) == 0 {
+	if s.cache.isSweepScheduled || s.cache.bytes == 0 {
 		return
 	}
 	s.cache.isSweepScheduled = true
@@ -107,7 +125,11 @@ func (s *Service) scheduleSweep() {
 // runTask answers t, or leaves it to the goroutine that is reading the same page. It returns the
 // number of bytes that it delivered.
 func (s *Service) runTask(t *task) int {
-	if err := t.resolveBareRoots(); err != nil {
+	err := t.resolveBareRoots()
+	if err == nil && t.class == bulk {
+		_, err = t.readEmptyDiff()
+	}
+	if err != nil {
 		t.complete(nil, err)
 		return 0
 	}
@@ -117,7 +139,7 @@ func (s *Service) runTask(t *task) int {
 	return s.readPage(&t.query, t)
 }
 
-// adoptSharedTarget gives t the target of a long diff that has just begun at the same root. On a shard
+// adoptSharedTarget gives t the target of a long diff that has recently begun at the same root. On a shard
 // that is being written, consumers that return together would otherwise share almost no page.
 func (s *Service) adoptSharedTarget(t *task) {
 	key := t.query.getTargetKey()
@@ -129,13 +151,16 @@ func (s *Service) adoptSharedTarget(t *task) {
 	}
 }
 
-// addEntry keeps entry for pageLifetime. The caller holds s.mutex.
-func (s *Service) addEntry(entry *cacheEntry) {
-	now := time.Now()
-	entry.expiresAt = now.Add(pageLifetime)
+// addEntry caches entry. The caller holds s.mutex.
+func (s *Service) addEntry(entry *cacheEntry, isLongDiff bool) {
+	now, fifo, lifetime := time.Now(), &s.cache.shortFIFO, pageLifetime
+	if isLongDiff {
+		fifo, lifetime = &s.cache.longFIFO, longDiffLifetime
+	}
+	entry.expiresAt = now.Add(lifetime)
 	entry.buffer.addReferences(1)
 	s.cache.entries[entry.key] = entry
-	s.cache.fifo = append(s.cache.fifo, entry)
+	*fifo = append(*fifo, entry)
 	s.cache.bytes += entry.getSizeBytes()
 	s.cache.evictEntries(now)
 	s.scheduleSweep()
@@ -197,13 +222,13 @@ func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry, isLive bool) in
 	entry.waiters, entry.page = nil, page
 	entry.buffer.addReferences(len(waiters))
 	if err == nil && len(page.Changes)+page.BytesRead >= minCachedWork {
-		s.addEntry(entry)
+		s.addEntry(entry, !isLive && (!page.Done || len(request.AfterKey) > 0))
 	} else {
 		delete(s.cache.entries, entry.key)
 	}
 	if err == nil && !page.Done && len(waiters) > 0 && waiters[0].acceptsEarlierTarget() && !waiters[0].isToEarlier {
 		if key := query.getTargetKey(); s.cache.entries[key] == nil {
-			s.addEntry(&cacheEntry{key: key, target: query.diff.To})
+			s.addEntry(&cacheEntry{key: key, target: query.diff.To}, true)
 		}
 	}
 	if err == nil && len(waiters) > 0 {

@@ -257,7 +257,7 @@ func TestIdenticalPagesAreReadOnce(t *testing.T) {
 		require.Less(t, len(first.readPage(&rootdiffv1.PageRead{From: from, To: to, KeysOnly: true}).Changes), 3000*100)
 
 		s.store.SetHorizon(s.clockMs + 1)
-		time.Sleep(pageLifetime + time.Millisecond)
+		time.Sleep(longDiffLifetime + pageLifetime + time.Millisecond)
 		requireCode(t, apierror.Resnapshot, first.readPage(request))
 		require.Zero(t, s.service.Stats().CacheBytes)
 	})
@@ -387,7 +387,10 @@ func TestLongDiffsFromOneRootShareATarget(t *testing.T) {
 		requireTarget(earlier, true, long)
 		requireTarget(current, false, short)
 		requireTarget(current, false, &rootdiffv1.PageRead{From: from, MaxBytes: long.MaxBytes})
-		time.Sleep(pageLifetime + time.Millisecond)
+		time.Sleep(longDiffLifetime + time.Millisecond)
 		requireTarget(current, false, long)
+
+		s.store.SetHorizon(s.clockMs)
+		requireCode(t, apierror.Resnapshot, consumer.readPage(long))
 	})
 }

@@ -99,9 +99,15 @@ func (t *task) isLive() bool {
 	if distance == 0 || distance <= nearDistance && len(t.request.AfterKey) == 0 {
 		return true
 	}
-	// An empty diff reports the root's age. A failure recurs, and is handled, when the page is read.
-	page, err := t.query.store.ReadDiffPage(history.DiffRequest{From: from, To: *from})
+	// A failure recurs, and is handled, when the task runs.
+	page, err := t.readEmptyDiff()
 	return err == nil && t.getFromAgeMs(&page) <= maxLiveAgeMs
+}
+
+// readEmptyDiff checks that the older of the task's roots is retained, and reports its age.
+func (t *task) readEmptyDiff() (history.DiffPage, error) {
+	root := cmp.Or(t.query.diff.From, &t.query.diff.To)
+	return t.query.store.ReadDiffPage(history.DiffRequest{From: root, To: *root})
 }
 
 func (t *task) getFromAgeMs(page *history.DiffPage) uint64 {

@@ -1059,7 +1059,7 @@ type PageRead struct {
 	// 0 means the node's limit. A page exceeds max_bytes by at most one change.
 	MaxBytes   uint32 `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	MaxChanges uint32 `protobuf:"varint,12,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
-	// With to unset, the node may instead end a long diff at the root at which it has just begun an
+	// With to unset, the node may instead end a long diff at the root at which it recently began an
 	// identical one, so that both share their pages.
 	AcceptsEarlierTo bool `protobuf:"varint,13,opt,name=accepts_earlier_to,json=acceptsEarlierTo,proto3" json:"accepts_earlier_to,omitempty"`
 	unknownFields    protoimpl.UnknownFields
