@@ -47,8 +47,8 @@ func newCommand() *cobra.Command {
 			if min(settings.clusterCount, settings.batchSize, settings.laneCount) < 1 {
 				return fmt.Errorf("--clusters, --batch-size and --lanes are %d, %d and %d, expected at least 1", settings.clusterCount, settings.batchSize, settings.laneCount)
 			}
-			bench.ConfigureRuntime(true)
 			settings.Workload = arguments[0]
+			settings.ConfigureRuntime(true)
 			return settings.Execute(command, settings.startStore, format == "json")
 		},
 	}

@@ -58,7 +58,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 				}
 				fmt.Fprintf(command.ErrOrStderr(), "isolation: %s\n", isolation)
 			}
-			bench.ConfigureRuntime(!command.Flags().Changed("endpoints"))
+			options.ConfigureRuntime(!command.Flags().Changed("endpoints"))
 			return options.Execute(command, rootdiffdriver.New(config), global.isJSON())
 		},
 	}

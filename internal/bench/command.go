@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -72,13 +73,17 @@ func (o *CommandOptions) Execute(command *cobra.Command, driver Driver, isJSON b
 
 // ConfigureRuntime prepares this process to generate load, unless GOMAXPROCS and GOGC are set.
 // sharesMachine is true if the nodes run on the same machine.
-func ConfigureRuntime(sharesMachine bool) {
+func (o *Options) ConfigureRuntime(sharesMachine bool) {
 	if os.Getenv("GOMAXPROCS") == "" && sharesMachine {
 		runtime.GOMAXPROCS(max(2, runtime.NumCPU()*3/8))
 	}
 	hugepage.AdviseHeap(hugePageHeapBytes)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbageCollectionPercent)
+		percent := garbageCollectionPercent
+		if definition, err := findWorkload(o.Workload); err == nil {
+			percent = cmp.Or(definition.garbageCollectionPercent, percent)
+		}
+		debug.SetGCPercent(percent)
 	}
 }
 
