@@ -21,6 +21,7 @@ that a wrong token gets a less precise error during a metadata outage.
 | A `write` token could send a `check` operation through `Replica.Exchange`, but not through `Store` or HTTP | Listing the cases for the rights test | Both call `Principal.CheckOperations` |
 | A revoked token's idle `Exchange` stream stayed open until its next message | Reading: the handler blocks in `RecvMsg` | The interceptor ends the stream without waiting for the handler |
 | A node loaded a certificate from an untrusted CA or for another host, so that its new connections failed | Writing the CA replacement test | A reload verifies the chain and the advertised host |
+| gRPC buffered a unary request of up to 16 MiB before authentication | A review of the library | The headers are checked first. Health checks, which need no credential, are still buffered |
 | The expiry metric ignored the CA | The same | It reports the earliest expiry in the chain |
 | A graceful stop closed HTTP and `Store` requests in flight | Reading | They get 0.5 s. Streams never finish, so each stop takes that much longer |
 | The quorum alert was silent without a metadata leader, which exports its series | Comparing rules with metrics | A second rule uses each node's own count |
@@ -32,6 +33,14 @@ that a wrong token gets a less precise error during a metadata outage.
 The first tests of a rolling restart, growth and removal required that the checker count no refused or unknown write. All three failed, with about 1,000
 unknown and 50 refused writes each. The checker gives some writes a timeout of under 2 ms on purpose, so those counts are never zero. Separate writers
 with the client's default timeout of 10 s now run during each procedure, on shards of their own, and any error fails the test. The checker's verdicts are still required.
+
+With 24 shards on four cores of a shared machine, one run each, no write failed and every promise that was checked held:
+
+| Procedure | Duration | Slowest write |
+|---|--:|--:|
+| Rolling restart of 3 nodes | 6.7 s | 115 ms |
+| Growth from 3 to 6 nodes | 7.7 s | 499 ms |
+| Add, drain and remove | 4.5 s | 85 ms |
 
 ## How the manual was run
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 // NewServerOptions returns interceptors that authenticate every call but health checks, and that
 // admit only nodes to the peer services. Other services authorize with GetPrincipal.
 func (a *Authenticator) NewServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(a.interceptCall), grpc.ChainStreamInterceptor(a.interceptStream)}
+	return []grpc.ServerOption{grpc.InTapHandle(a.checkHeaders), grpc.ChainUnaryInterceptor(a.interceptCall), grpc.ChainStreamInterceptor(a.interceptStream)}
 }
 
 func getAuthorization(ctx context.Context) string {
@@ -44,6 +45,15 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 		}
 	}
 	return ctx, cancel, err
+}
+
+// checkHeaders refuses a call before gRPC buffers its request, which precedes a unary interceptor.
+func (a *Authenticator) checkHeaders(ctx context.Context, info *tap.Info) (context.Context, error) {
+	_, cancel, err := a.authenticateMethod(ctx, info.FullMethodName)
+	if err == nil {
+		cancel()
+	}
+	return ctx, err
 }
 
 func (a *Authenticator) interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {

@@ -302,6 +302,10 @@ func (f *rightsFixture) testGRPC(t *testing.T) {
 
 	_, err := grpc_health_v1.NewHealthClient(connections["none"]).Check(newContext(t), &grpc_health_v1.HealthCheckRequest{})
 	assert.NoError(t, err)
+	// The refusal does not wait for the request message.
+	stream, err := connections["none"].NewStream(newContext(t), &grpc.StreamDesc{ClientStreams: true}, v1.Store_Put_FullMethodName)
+	require.NoError(t, err)
+	assert.Equal(t, apierror.Unauthenticated, getCode(stream.RecvMsg(&v1.WriteResponse{})))
 	// A token limits a connection even if that has a node's certificate.
 	_, err = v1.NewAdminClient(f.nodes[1].dial(t, credential{f.getFiles(nodeHost), f.credentials["read"].token})).Status(newContext(t), &v1.StatusRequest{})
 	assert.Equal(t, apierror.PermissionDenied, getCode(err))
