@@ -71,9 +71,8 @@ func (s *Store) restoreTree(r *reader) error {
 	var keys []byte
 	var values valueBatch
 	var edits []tree.Edit
-	var lookups []tree.Lookup
 	for tail.hasNext() {
-		keys, edits, lookups = keys[:0], edits[:0], lookups[:0]
+		keys, edits = keys[:0], edits[:0]
 		values.clear()
 		for tail.hasNext() && len(keys)+len(values.data) < replayBatchBytes {
 			next, err := tail.next(&keys)
@@ -81,7 +80,6 @@ func (s *Store) restoreTree(r *reader) error {
 				return err
 			}
 			values.add(r, next.after)
-			lookups = append(lookups, tree.Lookup{Key: next.key})
 			value := tree.Value{Locator: next.after.locator, Size: next.after.size, Depth: next.depth}
 			edits = append(edits, tree.Edit{Key: next.key, Value: value, Delete: !next.after.isPresent()})
 		}
@@ -89,17 +87,10 @@ func (s *Store) restoreTree(r *reader) error {
 		if err != nil {
 			return err
 		}
-		// Unlike Apply, the lookups read the leaves in parallel.
-		if err := s.lookUpKeys(lookups); err != nil {
-			return err
-		}
-		var hasher tree.ValueHasher
 		for index := range edits {
-			edit := &edits[index]
-			hasher.Add(data[:edit.Value.Size], &edit.Value.Hash)
-			edit.Path, data = lookups[index].Path, data[edit.Value.Size:]
+			value := &edits[index].Value
+			value.Hash, data = tree.HashValue(data[:value.Size]), data[value.Size:]
 		}
-		hasher.Finish()
 		if err := s.tree.Apply(edits); err != nil {
 			return classifyTreeError(err)
 		}
