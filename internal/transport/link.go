@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,8 @@ const (
 	maxTicksPerWake = 4
 	// backoffDecayTicks in which the base timeout sufficed halve a raised timeout.
 	backoffDecayTicks = 100
+	// maxQueueGrowthBytes is the size beyond which a queue's buffer is not enlarged for a further message.
+	maxQueueGrowthBytes = 2 << 20
 	// minSessionLifetime paces the redialling of a peer that breaks every stream.
 	minSessionLifetime = 50 * time.Millisecond
 )
@@ -41,6 +44,10 @@ type messageQueue struct {
 	endOffsets []int
 }
 
+func (q *messageQueue) getSizeBytes() int {
+	return len(q.data) + len(q.endOffsets)*messageOverheadBytes
+}
+
 // link is the sending side of one class to one peer. While it is in use, one
 // goroutine (run) owns its sessions.
 type link struct {
@@ -52,9 +59,12 @@ type link struct {
 	callCount    atomic.Int32
 
 	// mutex precedes GRPC.mutex, and is never held during I/O or handler calls.
-	mutex   sync.Mutex
-	queue   messageQueue
-	running bool
+	mutex sync.Mutex
+	// sealedQueues precede queue. A backlog grows by adding one, so that it is never copied.
+	sealedQueues []messageQueue
+	sealedBytes  int
+	queue        messageQueue
+	running      bool
 	// used is set by each use and cleared by each tick; idleTicks counts the rest.
 	used      bool
 	idleTicks int
@@ -79,9 +89,13 @@ func (l *link) enqueueMessage(parts [][]byte) bool {
 	defer l.mutex.Unlock()
 	queue := &l.queue
 	wasEmpty := len(queue.endOffsets) == 0
-	queuedBytes := len(queue.data) + len(queue.endOffsets)*messageOverheadBytes
+	queuedBytes := l.sealedBytes + queue.getSizeBytes()
 	if !l.activateLocked() || size > MaxMessageBytes || (!wasEmpty && queuedBytes+size > classLimits[l.class].queueBytes) {
 		return false
+	}
+	if required := len(queue.data) + size; !wasEmpty && required > max(cap(queue.data), maxQueueGrowthBytes) {
+		l.sealedQueues, l.sealedBytes = append(l.sealedQueues, *queue), queuedBytes
+		*queue = messageQueue{data: make([]byte, 0, max(size, maxQueueGrowthBytes))}
 	}
 	for _, part := range parts {
 		queue.data = append(queue.data, part...)
@@ -93,12 +107,18 @@ func (l *link) enqueueMessage(parts [][]byte) bool {
 	return true
 }
 
-// swapQueue exchanges the queue for an empty one, unless session was replaced.
+// swapQueue exchanges the oldest queue for an empty one, unless session was replaced.
 func (l *link) swapQueue(session *session, empty messageQueue) messageQueue {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.session != session {
 		return empty
+	}
+	if len(l.sealedQueues) > 0 {
+		oldest := l.sealedQueues[0]
+		l.sealedQueues, l.sealedBytes = slices.Delete(l.sealedQueues, 0, 1), l.sealedBytes-oldest.getSizeBytes()
+		wait.Notify(session.writeSignal)
+		return oldest
 	}
 	queue := l.queue
 	l.queue = empty
@@ -173,8 +193,10 @@ func (l *link) discardQueue(cause error) {
 }
 
 func (l *link) discardQueueLocked(cause error) {
-	l.transport.counters.droppedMessages.Add(uint64(len(l.queue.endOffsets)))
-	l.queue = messageQueue{}
+	for _, queue := range append(l.sealedQueues, l.queue) {
+		l.transport.counters.droppedMessages.Add(uint64(len(queue.endOffsets)))
+	}
+	l.sealedQueues, l.sealedBytes, l.queue = nil, 0, messageQueue{}
 	l.completeDialLocked(nil, cause)
 }
 
