@@ -321,6 +321,9 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 			return
 		}
 	case pb.MsgHeartbeatResp, pb.MsgAppResp:
+		if m.GetType() == pb.MsgAppResp && r.deferAcknowledgement(m) {
+			return
+		}
 		if r.leadership != nil && (m.GetReject() || m.GetType() == pb.MsgHeartbeatResp) {
 			r.leadership.isProbing = true
 		}

@@ -91,6 +91,7 @@ type worker struct {
 	slowDiskUntilTick int64
 
 	proposalState
+	backlogState
 }
 
 func newWorker(host *Host, random *rand.Rand) *worker {
@@ -155,13 +156,14 @@ func (w *worker) runRound() (deadline timestamp) {
 	}
 	w.collectProposals()
 	w.handleDirtyReplicas()
+	w.sendBacklog()
 	w.sendPackets()
 	w.appendBatch()
 
 	if w.deferredUntil = w.findTickDeferral(); len(w.replicas) == 0 {
 		return 0
 	}
-	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline())
+	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline(), w.getBacklogDeadline())
 }
 
 // findTickDeferral returns the time until which ticks would only count, or 0. A leader
@@ -277,7 +279,9 @@ func (w *worker) send(class transport.Class, m message) {
 		w.packets[index].to, w.packets[index].class = to, class
 	}
 	p := &w.packets[index]
-	if p.data = appendMessage(p.data, m); len(p.data) >= maxPacketBytes {
+	previousBytes := len(p.data)
+	p.data = appendMessage(p.data, m)
+	if w.sentBytes += len(p.data) - previousBytes; len(p.data) >= maxPacketBytes {
 		w.sendPacket(p)
 	}
 }
