@@ -165,6 +165,10 @@ func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error
 			if err := sleepFor(ctx, faultDelay); err != nil {
 				return err
 			}
+			// A write gap counts in the phase of the write that ends it, so no earlier phase may have one in flight.
+			if err := sleepFor(ctx, min(time.Second, r.options.Duration/12)); err != nil {
+				return err
+			}
 			if err := fault(); err != nil {
 				return err
 			}
