@@ -78,10 +78,14 @@ func (f *relayFeed) handleTick(isLate bool) {
 }
 
 // listRelays returns the preferred relays and a few other nodes, each in random order, and lastID last.
-func (f *relayFeed) listRelays(lastID uint32) []uint32 {
-	table := f.hub.cluster.routing.Load()
-	others := slices.DeleteFunc(shuffle(table.nodeIDs), func(id uint32) bool { return slices.Contains(table.relayIDs, id) })
-	relays := append(shuffle(table.relayIDs), others[:min(len(others), fallbackRelayCount)]...)
+// All clients choose the same other nodes, because every node that relays opens a feed to every leader.
+func (t *routingTable) listRelays(lastID uint32) []uint32 {
+	others := slices.DeleteFunc(slices.Clone(t.nodeIDs), func(id uint32) bool { return slices.Contains(t.relayIDs, id) })
+	fallbacks := make([]uint32, min(len(others), fallbackRelayCount))
+	for index := range fallbacks {
+		fallbacks[index] = others[index*len(others)/len(fallbacks)]
+	}
+	relays := append(shuffle(t.relayIDs), shuffle(fallbacks)...)
 	if index := slices.Index(relays, lastID); index >= 0 {
 		relays = append(slices.Delete(relays, index, index+1), lastID)
 	}
@@ -97,7 +101,7 @@ func (f *relayFeed) run(ctx context.Context) {
 	)
 	for ctx.Err() == nil {
 		if len(relays) == 0 {
-			relays = f.listRelays(relayID)
+			relays = cluster.routing.Load().listRelays(relayID)
 		}
 		if len(relays) > 0 {
 			relayID, relays = relays[0], relays[1:]
