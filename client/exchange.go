@@ -26,6 +26,10 @@ const (
 	// latency apart, up to maxPacingInterval. Below that, nothing is delayed.
 	pacingTransactionCount = 32
 	maxPacingInterval      = 5 * time.Millisecond
+	// A larger cluster divides a client's writes among more streams. For every pacingNodeCount nodes, up to
+	// maxPacingFactor times, pacing starts at fewer transactions and may be longer. See journal/scale.md.
+	pacingNodeCount = 16
+	maxPacingFactor = 8
 )
 
 // The field numbers of rootdiffv1.Requests.
@@ -171,12 +175,13 @@ func (e *exchange) runSender(ctx context.Context) {
 }
 
 func (e *exchange) getPacingInterval() time.Duration {
+	factor := min(max(len(e.node.cluster.routing.Load().nodeIDs)/pacingNodeCount, 1), maxPacingFactor)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.inFlightTransactionCount < pacingTransactionCount {
+	if e.inFlightTransactionCount < pacingTransactionCount/factor {
 		return 0
 	}
-	return min(e.writeLatency/4, maxPacingInterval)
+	return min(e.writeLatency/4, maxPacingInterval*time.Duration(factor))
 }
 
 func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Requests, rootdiffv1.Responses]) {

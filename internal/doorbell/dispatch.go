@@ -3,6 +3,8 @@ package doorbell
 import (
 	"slices"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/pacing"
 )
 
 const (
@@ -10,6 +12,10 @@ const (
 	// about a sixth of a core. The budget is exceeded where it would make a tick longer than
 	// the governor's maximum. See journal/doorbell-fan-out.md.
 	messageInterval = 250 * time.Microsecond
+	// A frame makes a consumer send a request to each node that has news for it, so a frame costs
+	// messageIntervalPerFeed more for each feed, and the tick may grow by tickIntervalPerFeed.
+	messageIntervalPerFeed = time.Microsecond
+	tickIntervalPerFeed    = time.Millisecond
 	// minTickCost and checkCost pace ticks that send few frames.
 	minTickCost = 2 * time.Millisecond
 	checkCost   = 5 * time.Microsecond
@@ -31,7 +37,9 @@ type cohort struct {
 
 // getTickInterval returns the tick when every subscriber gets a frame. The caller holds r.mutex.
 func (r *Relay) getTickInterval() time.Duration {
-	return min(time.Duration(r.stats.SubscriberCount)*messageInterval, r.config.Governor.GetMaxTickInterval(time.Now()))
+	feedCount := time.Duration(len(r.feeds))
+	limit := max(r.config.Governor.GetMaxTickInterval(time.Now()), min(feedCount*tickIntervalPerFeed, pacing.MaxTickInterval))
+	return min(time.Duration(r.stats.SubscriberCount)*(messageInterval+feedCount*messageIntervalPerFeed), limit)
 }
 
 // schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.

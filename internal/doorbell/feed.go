@@ -16,7 +16,7 @@ const (
 	minFeedHeartbeatInterval = 100 * time.Millisecond
 	maxFeedHeartbeatInterval = 300 * time.Millisecond
 	minFeedFrameInterval     = 5 * time.Millisecond
-	maxFeedFrameInterval     = 50 * time.Millisecond
+	maxFeedFrameInterval     = 100 * time.Millisecond
 	// leaderGrace is how long past a heartbeat interval a leader's confirmation may age before the
 	// relay also asks the followers.
 	leaderGrace = 300 * time.Millisecond
@@ -56,7 +56,7 @@ func (r *Relay) planFeeds(now time.Time) {
 	}
 	feedCount := time.Duration(len(r.feeds))
 	r.intervals = feedIntervals{
-		frame:     min(max(minFeedFrameInterval, r.getTickInterval()/5, feedCount*100*time.Microsecond), maxFeedFrameInterval).Round(minFeedFrameInterval),
+		frame:     min(max(minFeedFrameInterval, r.getTickInterval()/5, feedCount*200*time.Microsecond), maxFeedFrameInterval).Round(minFeedFrameInterval),
 		heartbeat: min(max(minFeedHeartbeatInterval, feedCount*time.Millisecond), maxFeedHeartbeatInterval).Round(minFeedHeartbeatInterval),
 	}
 	for nodeID, feed := range r.feeds {
@@ -97,7 +97,8 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 		return
 	}
 	r.planRequest(r.config.NodeID, shard)
-	if now.Sub(entry.leaderConfirmedAt) <= r.intervals.heartbeat+leaderGrace {
+	// The frame interval can delay a heartbeat, and the confirmation in it is about as old.
+	if now.Sub(entry.leaderConfirmedAt) <= r.intervals.heartbeat+2*r.intervals.frame+leaderGrace {
 		r.planRequest(entry.leader, shard)
 		return
 	}

@@ -22,6 +22,8 @@ const (
 	// Longer delays end on a grid of this or the governor's interval, so that workers and
 	// nodes share fsyncs and packets.
 	shortBatchWindow = 5 * time.Millisecond
+	// Larger rounds ignore the window of a large cluster, which would cap a shard's throughput.
+	smallRoundBytes = 256 << 10
 
 	// A leader takes no proposal while this much of its group is unapplied.
 	maxUnappliedBytes     = 4 << 20
@@ -103,26 +105,31 @@ func (w *worker) collectProposals() {
 	w.proposers = w.spareProposers
 	w.inboxMutex.Unlock()
 
-	proposalCount := 0
+	proposalCount, sizeBytes := 0, 0
 	for _, r := range proposers {
-		if r.takeProposal() {
-			proposalCount++
+		if proposalBytes := r.takeProposal(); proposalBytes > 0 {
+			proposalCount, sizeBytes = proposalCount+1, sizeBytes+proposalBytes
 		}
 	}
 	clear(proposers)
 	w.spareProposers = proposers[:0]
 	if proposalCount > 0 {
 		w.host.counters.proposals.Add(uint64(proposalCount))
-		w.delayNextProposals(proposalCount)
+		w.delayNextProposals(proposalCount, sizeBytes)
 	} else if w.now >= w.batchingUntil {
 		w.batchWindow.Store(0)
 	}
 }
 
-func (w *worker) delayNextProposals(proposalCount int) {
+func (w *worker) delayNextProposals(proposalCount, sizeBytes int) {
 	cost := proposalRoundCost + time.Duration(proposalCount*len(w.host.workers))*time.Second/proposalsPerSecond
-	window := w.host.config.Governor.GetBatchWindow(w.host.convertTimestamp(w.now))
+	governor, now := w.host.config.Governor, w.host.convertTimestamp(w.now)
+	window, largeClusterWindow := governor.GetBatchWindow(now), governor.GetLargeClusterWindow(now)
 	switch {
+	case largeClusterWindow > 0 && sizeBytes < smallRoundBytes:
+		w.nextProposalAt = w.now + timestamp(largeClusterWindow)
+		w.batchWindow.Store(int64(largeClusterWindow))
+		return
 	case cost < shortBatchWindow*7/10:
 		w.debtUntil = max(w.debtUntil, w.now) + timestamp(cost)
 		w.nextProposalAt = w.debtUntil - timestamp(proposalBurst)
@@ -136,16 +143,16 @@ func (w *worker) delayNextProposals(proposalCount int) {
 	w.batchWindow.Store(int64(window))
 }
 
-// takeProposal asks a woken machine for a proposal, and reports whether it had one.
-func (r *replica) takeProposal() bool {
+// takeProposal asks a woken machine for a proposal, and returns its size, or 0 if it had none.
+func (r *replica) takeProposal() (sizeBytes int) {
 	l, w := r.leadership, r.worker
 	if l == nil || !l.isAcceptingProposals {
 		r.group.isWoken.Store(false)
-		return false
+		return 0
 	}
 	// isWoken stays set, which keeps further Wake calls cheap.
 	if l.isProposalDeferred = !r.canPropose(); l.isProposalDeferred {
-		return false
+		return 0
 	}
 	r.group.isWoken.Store(false)
 	proposal, wakeAfter := r.machine.TakeProposal(w.host.convertTimestamp(w.now))
@@ -157,18 +164,18 @@ func (r *replica) takeProposal() bool {
 		w.setWakeTimer(l.wakeAt)
 	}
 	if len(proposal.Data) == 0 {
-		return false
+		return 0
 	}
 	if err := r.node.Propose(proposal.Data); err != nil {
 		r.logger.Error("Raft dropped a proposal; giving up leadership", "term", r.term, "error", err)
 		r.stopNode()
 		r.startNodeIfPossible()
-		return false
+		return 0
 	}
 	l.proposals = append(l.proposals, pendingProposal{r.lastEntry.index + 1, len(proposal.Data), proposal.Context})
 	l.unappliedBytes += len(proposal.Data)
 	r.handleReady()
-	return true
+	return len(proposal.Data)
 }
 
 func (r *replica) canPropose() bool {

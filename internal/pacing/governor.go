@@ -14,7 +14,10 @@ import (
 const (
 	// MinPublishInterval is the publish interval of a node that keeps up.
 	MinPublishInterval = 25 * time.Millisecond
-	samplePeriod       = 250 * time.Millisecond
+	// MaxTickInterval keeps a subscriber's frames within its heartbeat interval.
+	MaxTickInterval       = 230 * time.Millisecond
+	samplePeriod          = 250 * time.Millisecond
+	largeClusterNodeCount = 100
 	// maxSample keeps the commits that waited out a failover from dominating the mean.
 	maxSample = 100 * time.Millisecond
 )
@@ -22,6 +25,9 @@ const (
 // Governor derives intervals from recent commit latencies. The zero value and nil report an idle
 // node. It is safe for concurrent use.
 type Governor struct {
+	// GetNodeCount returns the size of the cluster. It is optional, and must be set before the first use.
+	GetNodeCount func() int
+
 	latency, sampledAtUnixMs atomic.Int64
 
 	mutex sync.Mutex
@@ -58,6 +64,17 @@ func (g *Governor) GetBatchWindow(now time.Time) time.Duration {
 	return min(max(g.getLatency(now).Round(10*time.Millisecond), 10*time.Millisecond), 40*time.Millisecond)
 }
 
+// GetLargeClusterWindow returns the time for which a node of a large cluster collects writes into one
+// small entry, or 0 for no delay. Such a node leads so few shards that it never counts as busy, yet
+// each of its entries takes packets and fsyncs of its own. See journal/scale.md.
+func (g *Governor) GetLargeClusterWindow(now time.Time) time.Duration {
+	excess := g.getLatency(now) - 3*time.Millisecond
+	if excess <= 0 || g.GetNodeCount == nil || g.GetNodeCount() < largeClusterNodeCount {
+		return 0
+	}
+	return min(6*excess, 80*time.Millisecond)
+}
+
 // GetPublishInterval returns the least time between two roots of a busy shard.
 func (g *Governor) GetPublishInterval(now time.Time) time.Duration {
 	return min(max(4*g.getLatency(now), MinPublishInterval), 100*time.Millisecond)
@@ -65,5 +82,5 @@ func (g *Governor) GetPublishInterval(now time.Time) time.Duration {
 
 // GetMaxTickInterval returns the longest time between two doorbell frames of a subscriber.
 func (g *Governor) GetMaxTickInterval(now time.Time) time.Duration {
-	return min(max(11*g.getLatency(now), 100*time.Millisecond), 230*time.Millisecond)
+	return min(max(11*g.getLatency(now), 100*time.Millisecond), MaxTickInterval)
 }

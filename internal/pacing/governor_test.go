@@ -25,3 +25,23 @@ func TestIntervalsFollowCommitLatencyWithinBounds(t *testing.T) {
 	requireIntervalsMs(time.Minute, 40, 100, 230)
 	requireIntervalsMs(0, 10, 25, 100)
 }
+
+func TestOnlyALargeClusterWithSlowCommitsDelaysSmallEntries(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount         int
+		latency, expected time.Duration
+	}{
+		{99, time.Second, 0},
+		{100, 3 * time.Millisecond, 0},
+		{100, 8 * time.Millisecond, 30 * time.Millisecond},
+		{1000, time.Second, 80 * time.Millisecond},
+	} {
+		governor := Governor{GetNodeCount: func() int { return test.nodeCount }}
+		now := time.Unix(1_800_000_000, 0)
+		for range 100 {
+			now = now.Add(samplePeriod)
+			governor.ObserveCommit(now, test.latency)
+		}
+		require.Equal(t, test.expected, governor.GetLargeClusterWindow(now).Round(time.Millisecond), "%+v", test)
+	}
+}

@@ -209,6 +209,7 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 func (n *node) startDataPath() (err error) {
 	n.history = history.NewEnvironment(history.Config{FS: n.fs, MemoryBytes: n.config.getHistoryBytes(), Logger: n.logger})
 	n.addCloser(n.history)
+	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
 	slots := doorbell.NewSlots(wire.MaxShardCount)
 	n.shards, err = shard.NewManager(shard.Config{
 		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
