@@ -19,6 +19,10 @@ type Raw []byte
 // RawParts is an encoded message that is the concatenation of its parts, sent without copying.
 type RawParts [][]byte
 
+// encodingPool has a size for each power of two. The default pool has none between 32 KiB and 1 MiB,
+// so a topology that 1,000 callers fetch at once would take 1 GiB. It fails only for an exponent above 63.
+var encodingPool, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20)
+
 type fastMessage interface {
 	protoreflect.ProtoMessage
 	Encodable
@@ -72,10 +76,9 @@ func (codec) Marshal(message any) (mem.BufferSlice, error) {
 			_, err := message.MarshalToSizedBufferVT(data)
 			return mem.BufferSlice{mem.SliceBuffer(data)}, err
 		}
-		pool := mem.DefaultBufferPool()
-		data := pool.Get(size)
+		data := encodingPool.Get(size)
 		_, err := message.MarshalToSizedBufferVT(*data)
-		return mem.BufferSlice{mem.NewBuffer(data, pool)}, err
+		return mem.BufferSlice{mem.NewBuffer(data, encodingPool)}, err
 	}
 	return encoding.GetCodecV2(grpcproto.Name).Marshal(message)
 }
