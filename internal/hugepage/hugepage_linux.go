@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,8 +29,12 @@ func AdviseHeap(byteCount int64) {
 	// The kernel refuses a mapping that is larger than the machine's memory.
 	byteCount = min(byteCount, int64(system.Totalram)*int64(system.Unit)/2)
 	// The advice belongs to the mapping, which the runtime keeps and reuses after the slice is freed.
-	// A large slice is page-aligned and, coming fresh from the kernel, is not touched. The call fails
-	// only where the kernel has no transparent huge pages.
-	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE)
+	// A large slice is page-aligned. make would clear all of it if its first pages had been in use
+	// before, which takes seconds and makes it resident; a Builder does not clear its buffer.
+	var builder strings.Builder
+	builder.Grow(int(byteCount))
+	builder.WriteByte(0)
+	// The call fails only where the kernel has no transparent huge pages.
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(builder.String()), byteCount), unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
 }
