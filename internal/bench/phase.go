@@ -89,11 +89,14 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 		profiler.Go(func() error { return r.captureProfiles(ctx) })
 	}
 	startUs, stopLoad := r.startLoad(ctx, phase.index)
-	serverTime, generatorTime := r.readUsage(ctx).CPUTime, readProcessCPUTime()
+	// Reading 1,000 nodes takes a second, by which this worker's phase would outlast the others'.
+	serverTime := make(chan time.Duration, 1)
+	go func() { serverTime <- r.readUsage(ctx).CPUTime }()
+	generatorTime := readProcessCPUTime()
 	err := action()
 	endUs := r.recorder.getTimeUs()
-	sent := stopLoad(endUs)
-	phase.ServerCPUSeconds = max(r.readUsage(ctx).CPUTime-serverTime, 0).Seconds()
+	sent, startServerTime := stopLoad(endUs), <-serverTime
+	phase.ServerCPUSeconds = max(r.readUsage(ctx).CPUTime-startServerTime, 0).Seconds()
 	phase.GeneratorCPUSeconds = (readProcessCPUTime() - generatorTime + sent.ChildCPUTime).Seconds()
 	phase.startUs, phase.GeneratorLag, phase.UnsentCount = startUs, sent.Lag, sent.UnsentCount
 	phase.Seconds = float64(endUs-phase.startUs) / 1e6
