@@ -180,6 +180,9 @@ func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath
 // editInPlace applies edit to the last node of path, or returns false if it is an insert or delete
 // that may move a boundary.
 func (e *editor) editInPlace(path []step, edit *levelEdit, hasPath bool) bool {
+	if last := len(path) - 1; last > 0 {
+		path[last].node = path[last-1].getChild() // A previous edit may have reallocated it.
+	}
 	node, index, found := path[len(path)-1].node, edit.path.getIndex(0), true
 	if !hasPath {
 		index = node.searchKey(edit.key)

@@ -6,10 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"unsafe"
 )
 
 const (
-	nodeStructBytes = 64 // size of Node on a 64-bit platform
+	nodeStructBytes = int(unsafe.Sizeof(Node{}))
 	pointerBytes    = 8
 
 	metadataBytes    = 13 // locator, size and depth of one entry
@@ -179,12 +180,16 @@ func (n *Node) Hash() Hash {
 // MemorySize returns the approximate heap size of the node in bytes.
 func (n *Node) MemorySize() int { return nodeStructBytes + cap(n.data) + pointerBytes*len(n.children) }
 
+func computeDataSize(count, keyBytes int) int {
+	return (&Node{count: uint8(count)}).getKeysOffset() + 1 + keyLengthBytes*count + keyBytes
+}
+
 // resetEntries makes space for count keys of keyBytes in total, in the existing buffer if they fit.
 // The caller must call allocateKey for each index in order, and then finishKeys.
 func (n *Node) resetEntries(level uint8, count, keyBytes int) {
 	*n = Node{data: n.data, level: level, count: uint8(count)}
 	keysOffset := n.getKeysOffset()
-	if size := keysOffset + 1 + keyLengthBytes*count + keyBytes; size <= cap(n.data) {
+	if size := computeDataSize(count, keyBytes); size <= cap(n.data) {
 		n.data = n.data[:size]
 	} else {
 		n.data = allocateBytes(size)
@@ -227,7 +232,12 @@ func buildNode(level uint8, entries []entry) *Node {
 	for index := range entries {
 		keyBytes += len(entries[index].key)
 	}
-	node := new(Node)
+	var node *Node
+	if level == 0 {
+		node = allocateLeaf(computeDataSize(len(entries), keyBytes))
+	} else {
+		node = new(Node)
+	}
 	node.resetEntries(level, len(entries), keyBytes)
 	if level > 0 {
 		node.children = make([]*Node, len(entries))

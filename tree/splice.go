@@ -44,15 +44,17 @@ func (e *editor) spliceLeaf(path []step, index int, edit *levelEdit) bool {
 	}
 
 	e.tree.releaseNode(leaf)
-	e.rewriteLeaf(leaf, index, edit, e.priorities[:count])
+	leaf = e.rewriteLeaf(leaf, index, edit, e.priorities[:count])
+	parent := ancestors[len(ancestors)-1]
+	parent.node.children[parent.index], path[len(path)-1].node = leaf, leaf
 	e.tree.memoryBytes += leaf.MemorySize()
 	leaf.dirty = false
 	e.tree.markModified(path)
 	return true
 }
 
-// rewriteLeaf applies edit at index. It keeps the leaf's buffer if the result fits.
-func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities []uint32) {
+// rewriteLeaf applies edit at index. It returns leaf if the result fits in it, and otherwise a new one.
+func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities []uint32) *Node {
 	e.oldData = append(e.oldData[:0], leaf.data...)
 	old := Node{data: e.oldData, count: leaf.count}
 	// The old entries from oldTail on become the new entries from newTail on.
@@ -65,7 +67,8 @@ func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities 
 	if size := len(old.data) + keysShift + keyBytes; size <= cap(leaf.data) && size >= cap(leaf.data)/2 {
 		leaf.data = leaf.data[:size]
 	} else {
-		leaf.data = allocateBytes(size)
+		leaf = allocateLeaf(size)
+		leaf.count = uint8(len(priorities))
 	}
 
 	copySection := func(offset, oldOffset, entryBytes int) {
@@ -91,4 +94,5 @@ func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities 
 	leaf.setPriorities(priorities)
 	leaf.setBase(0, 0)
 	leaf.finishKeys()
+	return leaf
 }

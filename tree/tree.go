@@ -1,7 +1,5 @@
 package tree
 
-import "bytes"
-
 // Tree is a sorted map from keys to Values that is modified in place. No method is safe for
 // concurrent use, including Get, which loads nodes.
 //
@@ -103,14 +101,10 @@ func (t *Tree) loadChild(parent *Node, index int) (*Node, error) {
 		return nil, err
 	}
 	// The reader may share stored with other goroutines, so the tree modifies a copy.
-	child := *stored
-	child.data = bytes.Clone(stored.data)
-	if child.level > 0 {
-		child.children = make([]*Node, child.count)
-	}
-	parent.children[index] = &child
+	child := cloneNode(stored)
+	parent.children[index] = child
 	t.memoryBytes += child.MemorySize()
-	return &child, nil
+	return child, nil
 }
 
 // createNode returns a dirty node that is included in the byte counts.
