@@ -50,6 +50,12 @@ In the cluster at 500,000 writes/s (three nodes' profiles, one run on an overloa
 
 Live diffs add 1.0, a third of it for old values read from files. **The goal of 3 µs was missed.**
 
+## Leaves without pointers
+
+Garbage collection marking set the write p99 of `bench peak`, and half of a node's heap objects were leaf headers and their buffers. A leaf is now
+one allocation that the collector does not scan. In the last three cycles of the benchmark above, marking took 52, 108 and 85 ms of CPU, against 114, 146 and 193 ms.
+The time per write did not change (4.46 against 4.55 µs, one run), as [tree-shape.md](tree-shape.md) had found. The effect on the cluster's p99 was not measured here.
+
 ## What failed or was left
 
 - **Prefetching fewer lines.** Reading a leaf's heads first and then only the 5 lines of one entry, instead of all 24, gained nothing: 4.9 and 5.2 µs
