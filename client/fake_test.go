@@ -42,6 +42,8 @@ type fakeCluster struct {
 	shards   []*fakeShard
 	leaderID uint32
 	token    string
+	// moveCount is the number of address changes.
+	moveCount uint64
 
 	writeFault writeFault
 	pageFault  func(*fakeNode, *rootdiffv1.PageRead) *Error
@@ -90,15 +92,19 @@ func startFakeCluster(t testing.TB, shardCount int) *fakeCluster {
 	f := &fakeCluster{leaderID: 1, shards: make([]*fakeShard, shardCount)}
 	f.resetState()
 	for id := uint32(1); id <= fakeNodeCount; id++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		node := &fakeNode{cluster: f, id: id, address: listener.Addr().String(), server: grpc.NewServer(rpc.NewServerOptions()...)}
-		rootdiffv1.RegisterReplicaServer(node.server, node)
-		f.nodes = append(f.nodes, node)
-		go func() { _ = node.server.Serve(listener) }()
-		t.Cleanup(node.server.Stop)
+		f.nodes = append(f.nodes, f.startNode(t, id))
 	}
 	return f
+}
+
+func (f *fakeCluster) startNode(t testing.TB, id uint32) *fakeNode {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	node := &fakeNode{cluster: f, id: id, address: listener.Addr().String(), server: grpc.NewServer(rpc.NewServerOptions()...)}
+	rootdiffv1.RegisterReplicaServer(node.server, node)
+	go func() { _ = node.server.Serve(listener) }()
+	t.Cleanup(node.server.Stop)
+	return node
 }
 
 // resetState makes f an empty cluster with a new ID.
@@ -180,7 +186,7 @@ func (n *fakeNode) GetTopology(ctx context.Context, request *rootdiffv1.GetTopol
 	f := n.cluster
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	topology := &rootdiffv1.Topology{ClusterId: bytes.Clone(f.id[:]), Version: 1, ShardCount: uint32(len(f.shards)), RelayNodeIds: []uint32{1}}
+	topology := &rootdiffv1.Topology{ClusterId: bytes.Clone(f.id[:]), Version: 1 + f.moveCount, ShardCount: uint32(len(f.shards)), RelayNodeIds: []uint32{1}}
 	if request.KnownVersion != topology.Version {
 		for _, node := range f.nodes {
 			topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: node.id, GrpcAddress: node.address})

@@ -33,11 +33,37 @@ type node struct {
 	// silence limit, so a node that is slow, or behind a slow link, is not abandoned for ever.
 	silenceCount atomic.Int32
 
+	// mutex guards the fields below.
 	mutex     sync.Mutex
 	exchanges [laneCount]*exchange
 	downError *Error // Not nil while the node is down.
 	isProbing bool
 	nextProbe time.Duration
+	// movedError is set once n has left cluster.nodes, after which no monitor would watch its streams.
+	movedError *Error
+}
+
+// dropMovedNodes forgets the nodes that the routing table gives another address, and fails their
+// streams. The next request creates each anew. The caller holds no lock.
+func (c *cluster) dropMovedNodes() {
+	var movedNodes []*node
+	c.mutex.Lock()
+	for id, node := range c.nodes {
+		if address, isKnown := c.routing.Load().findAddress(id); isKnown && address != node.address {
+			delete(c.nodes, id)
+			movedNodes = append(movedNodes, node)
+		}
+	}
+	c.mutex.Unlock()
+	for _, node := range movedNodes {
+		err := apierror.New(apierror.Unavailable, "node %d has moved from address %s", node.id, node.address)
+		node.mutex.Lock()
+		node.movedError = err
+		node.mutex.Unlock()
+		for _, stream := range node.appendExchanges(nil) {
+			stream.fail(err, true)
+		}
+	}
 }
 
 func (n *node) isDown() bool {
@@ -50,6 +76,9 @@ func (n *node) isDown() bool {
 func (n *node) getExchange(lane lane) (*exchange, *Error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.movedError != nil {
+		return nil, n.movedError
+	}
 	if n.downError != nil {
 		if !n.isProbing && getMonotonicTime() >= n.nextProbe {
 			n.isProbing = true

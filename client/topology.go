@@ -168,6 +168,9 @@ func (c *Client) installTopology(topology *rootdiffv1.Topology) {
 	c.refreshMutex.Unlock()
 	if replaced != nil {
 		replaced.close(apierror.New(apierror.Resnapshot, "cluster ID changed from %s to %s", replaced.id, id))
+	} else if current != nil {
+		// This also runs for an unchanged topology, since getNode may have raced with the last change.
+		current.dropMovedNodes()
 	}
 }
 

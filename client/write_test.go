@@ -204,6 +204,18 @@ func TestSilentNodeIsLeftAndUsedAgain(t *testing.T) {
 	assert.Equal(t, []string{"a", "b", "c"}, fake.getAppliedValues())
 }
 
+func TestLeaderIsReachedAtItsNewAddress(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{})
+	putValue(t, client, "key", "a")
+	moved := fake.startNode(t, fake.leaderID)
+	fake.nodes[0].server.Stop()
+	fake.runLocked(func() { fake.nodes[0], fake.moveCount = moved, 1 })
+	putValue(t, client, "key", "b")
+	assert.Equal(t, []string{"a", "b"}, fake.getAppliedValues())
+}
+
 func TestCancelledWriteIsFenced(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
