@@ -45,7 +45,7 @@ func TestScenarioCatchUpBlocksWrites(t *testing.T) {
 	}
 	for _, afterKey := range []string{"", "parcel/0050000", "parcel/0099000"} {
 		work := readWork()
-		responses, err := c.callReplica(leader, &rootdiffv1.Requests{Pages: []*rootdiffv1.PageRead{{
+		responses, err := c.CallReplica(leader, &rootdiffv1.Requests{Pages: []*rootdiffv1.PageRead{{
 			From: convertRoot(from).ToProto(), To: convertRoot(to).ToProto(), AfterKey: []byte(afterKey), MaxChanges: pageChangeCount,
 		}}})
 		require.NoError(t, err)
@@ -120,7 +120,7 @@ func TestScenarioLaggingFollower(t *testing.T) {
 
 	require.ErrorIs(t, c.DiffOnReplica(lagging, 0, convertRoot(root), nil, maps.Clone(contents)), apierror.Unavailable)
 	require.ErrorIs(t, c.DiffOnReplica(lagging, 0, nil, convertRoot(root), Contents{}), apierror.Unavailable)
-	responses, err := c.callReplica(lagging, &rootdiffv1.Requests{Pages: []*rootdiffv1.PageRead{{From: &rootdiffv1.Root{Hash: root.Root[:]}, FromIsBare: true}}})
+	responses, err := c.CallReplica(lagging, &rootdiffv1.Requests{Pages: []*rootdiffv1.PageRead{{From: &rootdiffv1.Root{Hash: root.Root[:]}, FromIsBare: true}}})
 	require.NoError(t, err)
 	require.EqualValues(t, apierror.Unavailable, responses.Pages[0].Error.GetCode())
 
@@ -342,7 +342,7 @@ func TestScenarioOversizedMessage(t *testing.T) {
 	// The node refuses what a client did not check.
 	for _, operations := range [][]wire.Operation{batch, {{Kind: wire.OperationPut, Key: []byte("oversized"), Value: oversized}}} {
 		leader, _ := c.FindRoles(0)
-		responses, err := c.callReplica(leader, &rootdiffv1.Requests{Writes: []*rootdiffv1.ShardWrite{{
+		responses, err := c.CallReplica(leader, &rootdiffv1.Requests{Writes: []*rootdiffv1.ShardWrite{{
 			Session: NewValue(16), Sequence: 1, Transactions: wire.AppendTransaction(nil, 0, operations),
 		}}})
 		require.NoError(t, err)

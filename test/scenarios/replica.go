@@ -19,8 +19,8 @@ func (c *Cluster) AddClusterID(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, wire.ClusterIDHeader, c.clusterID)
 }
 
-// callReplica sends one request to one node, with no retry elsewhere.
-func (c *Cluster) callReplica(index int, requests *rootdiffv1.Requests) (*rootdiffv1.Responses, error) {
+// CallReplica sends one request to one node, with no retry elsewhere.
+func (c *Cluster) CallReplica(index int, requests *rootdiffv1.Requests) (*rootdiffv1.Responses, error) {
 	ctx, cancel := context.WithTimeout(c.AddClusterID(c.t.Context()), Timeout)
 	defer cancel()
 	stream, err := rootdiffv1.NewReplicaClient(c.GetConnection(index)).Exchange(ctx)
@@ -40,7 +40,7 @@ func (c *Cluster) callReplica(index int, requests *rootdiffv1.Requests) (*rootdi
 
 // ReadReplicaRoot asks one replica for its current root.
 func (c *Cluster) ReadReplicaRoot(index int, shard uint32) (wire.Root, error) {
-	responses, err := c.callReplica(index, &rootdiffv1.Requests{Roots: []*rootdiffv1.RootRead{{Id: 1, Shard: shard}}})
+	responses, err := c.CallReplica(index, &rootdiffv1.Requests{Roots: []*rootdiffv1.RootRead{{Id: 1, Shard: shard}}})
 	if err != nil {
 		return wire.Root{}, err
 	} else if refusal := responses.Roots[0].Error; refusal != nil {
@@ -61,7 +61,7 @@ func (c *Cluster) DiffOnReplica(index int, shard uint32, from, to *wire.Root, co
 		request.To = to.ToProto()
 	}
 	for {
-		responses, err := c.callReplica(index, &rootdiffv1.Requests{Pages: []*rootdiffv1.PageRead{request}})
+		responses, err := c.CallReplica(index, &rootdiffv1.Requests{Pages: []*rootdiffv1.PageRead{request}})
 		if err != nil {
 			return err
 		}
