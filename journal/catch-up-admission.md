@@ -19,8 +19,8 @@ share one read and one packed encoding. `BenchmarkLivePage` times `Submit` to `R
 | All 60 changes, read | 29, 28, 23 |
 | All 60 changes, shared | 1.1, 0.7, 1.1 |
 
-The cache keeps a page for one second. That bounds how long a page outlives its root without any link to expiry, and
-makes one FIFO enough for both expiry and eviction. Consumers share a page only if they have the same two roots.
+The cache keeps a live page for one second. That bounds how long a page outlives its root without any link to expiry, and
+makes a FIFO enough for both expiry and eviction. Consumers share a page only if they have the same two roots.
 
 ## Telling live from bulk
 
@@ -38,7 +38,40 @@ is skipped for a first page within 8 entries, the usual live case.
 **These miss the targets of 9 s and 50 ms, and they do not show whether the change helped.** Other jobs oversubscribed the
 machine (load average 59 after the second run, 119 after the third, in which the benchmark got under 10 cores). The writers also share a
 process with the 300 consumers, which used 10 cores, so their latency includes that process's run queue. Repeat this on an
-idle machine. The same profile put the server's cost of sending at about 2 ns per byte, which is now `sendCostPerByte`.
+idle machine. The same profile put the server's cost of sending at about 2 ns per byte, before pages were sent without copying.
+
+## 300 consumers at once
+
+`bench catch-up`, one run per row unless two are listed, on a machine that other jobs kept busy. Times follow that load as much as the
+code, so the counts of entries read are the better evidence. One consumer reads 0.7 to 1.6 million entries.
+
+| Cumulative change | Load average | Seconds | Write p99, ms | Entries read | Node CPU, s | Generator CPU, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 85–129 | 73.7 | 4,653 | 76M | 541 | 304 |
+| Writers in their own process; pages sent without copying; batched throttle sleeps; targets shared for 1 s | 100 | 40.1 | 170 | 65M | 318 | 185 |
+| Cheaper checks, and history over several checkpoints (benchmark only) | 32–62 | 32.3 | 137 | 60M | 283 | 169 |
+| `GOGC=50` (benchmark only) | 62–79 | 22.9 | 201 | 63M | 263 | 139 |
+| Long diffs and their targets cached for 10 s | 40–45 | 12.7, 15.3 | 49, 96 | 7.6M, 10.1M | 145, 157 | 109, 110 |
+| Not kept: the client's monitor yields before it judges silence | 43–64 | 9.7, 24.3 | 48, 118 | 5.6M, 15.7M | 127, 175 | 93, 133 |
+
+- **Consumers at the same root shared almost nothing.** Each asked for the current root, and a shard's root changed four times a second.
+  A `Follow` that starts from a cursor now accepts the target of an identical long diff, and then continues to the current root.
+- **Sharing for 1 s gained nothing.** Consumers drift seconds apart, so each second began a new target with new pages. At 10 s the reads
+  fell sevenfold. A bulk request checks that its root is retained, so expiry stays exact; that check is about 3% of the nodes' CPU.
+- **Sending without a copy, and batching the throttle's sleeps, have no measured gain of their own.** Runs at 1/16 scale varied twofold with
+  the machine's load. The first removes a cleared buffer and a copy per page. The second replaces a sleep per page, which timers can stretch to 1 ms.
+  `sendCostPerByte` went from 2 ns to 1 ns by estimate.
+- **Open: connections are reset during the catch-up.** Runs had 320 to 1,034 resubscriptions, and the bytes sent rose with them, from 20.7 to 25.3 GB.
+  The likely cause, not confirmed: each of 1,500 connections gets about 1 MB/s, so a heartbeat waits behind megabytes of pages for longer
+  than the silence limits. Counting any byte received on a connection as a sign of life should cure it.
+
+## Reconnection storms
+
+In a `storm` that got 7 of 32 cores, the consumers had not caught up after 19 s, and 37% of the generator's CPU went to opening connections. A
+busy process let its 400 ms dial timeout expire on connections that the kernel may have completed, and hedged its first topology request to
+every node. The dialer now asks the kernel before giving up, and the first request is hedged after 1 s. The next run, with about 17 cores,
+had first doorbells after 2.2 s, every consumer current after 3.5 s, and a write p99 of 442 ms (244 ms before the restart). The runs
+differ in load too, so they do not isolate the gain.
 
 ## Bulk work
 

@@ -1,0 +1,41 @@
+# The etcd comparison
+
+## Problem
+
+A claim of twice etcd's capacity is worth something only if etcd runs the same load, under the same checks, and is tuned as well
+as rootdiff is. An earlier prototype reached 272,600 writes/s with 20 clusters, batches of 100 and 89 µs of CPU per write, from an
+empty store and without checking the watchers' copies.
+
+## Decisions
+
+| Question | Rejected, not built | Chosen |
+|---|---|---|
+| Two puts of one key in a batch, which etcd refuses | A new transaction: with Zipf 0.99, half of the hottest cluster's writes go to one key, so its batches would hold a few writes | The later put replaces the earlier. This spares etcd and its watchers work that rootdiff does |
+| Order of a key's writes | One transaction at a time per cluster | Lanes of disjoint keys, each with one transaction in flight |
+| Doorbells | 3,000 watchers of every key: the prototype sustained 2,520 writes/s | None, in etcd's favour |
+| Memory | A limit per member alone: 60 members of 8 GiB exceed the machine | Also a limit on the sum |
+
+## Tuning
+
+`peak --clusters 2 --scale 0.1 --records 200000 --rate 27000 --duration 5s`, one run each, on a machine with a load average of 40 to 75.
+CPU times there are inflated and vary by about a third, so only the batch size shows a clear effect.
+
+| Change | Transactions/s | Server µs per write | Generator µs per write | Apply p99, ms | Largest RSS, MiB |
+|---|--:|--:|--:|--:|--:|
+| Defaults (128 keys, 4 lanes) | 159 | 146 | 60 | 68 | 362 |
+| 2 writers, 2 lanes | 154 | 151 | 57 | 48 | 342 |
+| 2 writers, 1 lane, 1,024 keys | 39 | 95 | 37 | 79 | 354 |
+| 2 writers, 1 lane, 4,096 keys, linger 150 ms | 14 | 62 | 23 | 459 | 345 |
+| `GOGC=400` | 157 | 107 | 35 | 238 | 504 |
+| `GOMAXPROCS=4` instead of 16 | 158 | 133 | 55 | 128 | 341 |
+| `GOMAXPROCS=2` | 152 | 95 | 37 | 1,688 | 361 |
+
+The default stays at etcd's own limit of 128 operations. **etcd's best capacity needs `--batch-size 4096 --linger 150ms` to be tried
+too.** Part of that gain is that more puts of hot keys are merged on the client. `GOGC` stays at 200, since 60 members share the memory.
+
+## What went wrong
+
+- A handler call per watch response left `hot-shard`'s write-back consumers ever further behind, since each call waits for a write.
+  A call now takes all queued responses.
+- `failover` reported a gap of 58 ms for the kill and 1,488 ms for the steady phase before it: the first delayed write belonged to that
+  phase. The same could happen with rootdiff. A fault now starts 500 ms into its phase.
