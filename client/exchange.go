@@ -5,16 +5,15 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -33,28 +32,12 @@ const (
 )
 
 // The field numbers of rootdiffv1.Requests.
-const (
-	writesField protowire.Number = iota + 1
-	readsField
-	rootsField
-	pagesField
+var (
+	writesField = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "writes")
+	readsField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "reads")
+	rootsField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "roots")
+	pagesField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "pages")
 )
-
-type requestMessage interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
-// appendRequest appends one element of an encoded rootdiffv1.Requests.
-func appendRequest(buffer []byte, field protowire.Number, request requestMessage) []byte {
-	size := request.SizeVT()
-	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(size))
-	end := len(buffer) + size
-	buffer = slices.Grow(buffer, size)[:end]
-	// The generated code fails only for nested messages of other packages, which requests do not have.
-	_, _ = request.MarshalToSizedBufferVT(buffer[end-size:])
-	return buffer
-}
 
 // pendingRequest is a read, or an attempt of a write batch, that was sent and is not answered.
 type pendingRequest struct {
@@ -73,8 +56,8 @@ type exchange struct {
 	cancel     context.CancelFunc
 	wake       chan struct{}
 
-	mutex sync.Mutex
-	err   *Error // Set once, when the stream fails.
+	mutex sync.Mutex // Guards the fields below.
+	err   *Error     // Set once, when the stream fails.
 	// Writers hand over their batches only when a message is built, so batches grow until then.
 	queuedWriters            []*shardWriter
 	queuedReads              []*readCall
@@ -102,7 +85,7 @@ func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
 	}
 	e.mutex.Unlock()
 	if err == nil && wasEmpty {
-		signal(e.wake)
+		wait.Notify(e.wake)
 		e.node.cluster.armMonitor()
 	}
 	return err
@@ -159,7 +142,7 @@ func (e *exchange) runSender(ctx context.Context) {
 		for _, read := range reads {
 			if err := e.register(read.id, pendingRequest{read: read}); err != nil {
 				read.handleFailure(err)
-			} else if buffer = appendRequest(buffer, read.field, read.request); len(buffer) >= messageBytes {
+			} else if buffer = rpc.AppendField(buffer, read.field, read.request); len(buffer) >= messageBytes {
 				send()
 			}
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -167,7 +168,7 @@ func (n *fakeNode) admit(ctx context.Context, isStream bool) error {
 	defer f.mutex.Unlock()
 	for n.isSilent && ctx.Err() == nil {
 		f.mutex.Unlock()
-		sleep(ctx, 5*time.Millisecond)
+		wait.Sleep(ctx, 5*time.Millisecond)
 		f.mutex.Lock()
 	}
 	if f.token != "" && !slices.Contains(metadata.ValueFromIncomingContext(ctx, "authorization"), "Bearer "+f.token) {
@@ -421,7 +422,7 @@ func (n *fakeNode) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream gr
 		if err := stream.Send(frame); err != nil {
 			return err
 		}
-		sleep(stream.Context(), 5*time.Millisecond)
+		wait.Sleep(stream.Context(), 5*time.Millisecond)
 	}
 }
 

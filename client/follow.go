@@ -12,6 +12,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const consumerReportInterval = 5 * time.Second
@@ -152,7 +153,7 @@ func (f *follower) run(ctx context.Context, selection *diffSelection, cursors ma
 // runReporter reports the consumer's lag, also while its handlers are blocked. A lost report is replaced
 // by the next.
 func (f *follower) runReporter() {
-	for delay := addJitter(time.Second); sleep(f.ctx, delay); delay = consumerReportInterval {
+	for delay := wait.AddJitter(time.Second); wait.Sleep(f.ctx, delay); delay = consumerReportInterval {
 		report := f.buildReport()
 		addresses := f.cluster.sampleAddresses()
 		if len(addresses) == 0 {
@@ -176,7 +177,7 @@ func (f *follower) buildReport() *rootdiffv1.ConsumerReport {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.collectDoorbells()
-	signal(f.subscription.wake)
+	wait.Notify(f.subscription.wake)
 	now := getMonotonicTime()
 	for index := range f.shards {
 		if shard := &f.shards[index]; shard.isBehind {

@@ -10,6 +10,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -152,7 +153,7 @@ func (f *follower) runLater(delay time.Duration, action func()) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		action()
-		signal(f.subscription.wake)
+		wait.Notify(f.subscription.wake)
 	})
 }
 
@@ -208,7 +209,7 @@ func (f *follower) handleCallDone(shard *followedShard, call *readCall) {
 	f.reserveBytes(shard, len(page.GetChanges()))
 	shard.isCallDone = true
 	f.enqueueShard(shard)
-	signal(f.subscription.wake)
+	wait.Notify(f.subscription.wake)
 }
 
 // worker holds the buffers of one goroutine that runs jobs.
@@ -234,7 +235,7 @@ func (f *follower) runWorker() {
 // runUnlocked calls user code. It passes the wake-up on, since other jobs may be waiting.
 func (f *follower) runUnlocked(action func()) {
 	if f.options.Concurrency > 1 {
-		signal(f.subscription.wake)
+		wait.Notify(f.subscription.wake)
 	}
 	f.mutex.Unlock()
 	defer f.mutex.Lock()
@@ -396,7 +397,7 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 func (f *follower) retryRead(shard *followedShard) {
 	shard.isBackingOff = true
 	shard.readFailureCount++
-	f.runLater(getBackoff(shard.readFailureCount, 20*time.Millisecond, 250*time.Millisecond), func() {
+	f.runLater(wait.GetBackoff(shard.readFailureCount, 20*time.Millisecond, 250*time.Millisecond), func() {
 		shard.isBackingOff = false
 		f.enqueueShard(shard)
 	})
@@ -416,7 +417,7 @@ func (f *follower) scheduleReload(err error, subject string, failureCount int) {
 	f.errors = append(f.errors, fmt.Errorf("%s: %w", subject, err))
 	if !f.isReloadScheduled {
 		f.isReloadScheduled = true
-		f.runLater(getBackoff(failureCount, initialReloadDelay, maxReloadDelay), func() { f.isReloadDue = true })
+		f.runLater(wait.GetBackoff(failureCount, initialReloadDelay, maxReloadDelay), func() { f.isReloadDue = true })
 	}
 }
 

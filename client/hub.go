@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -142,7 +143,7 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, doorbells []byte, staleShards 
 			s.confirmMarks()
 		}
 		if s.isHeartbeatDue = s.isHeartbeatDue || isStalenessChanged && s.hasHeartbeats; s.isDirty || s.isHeartbeatDue {
-			signal(s.wake)
+			wait.Notify(s.wake)
 		}
 	}
 }
@@ -192,7 +193,7 @@ func (h *doorbellHub) handleTick(isLate bool) bool {
 		for _, s := range h.subscriptions {
 			if s.hasHeartbeats {
 				s.isHeartbeatDue = true
-				signal(s.wake)
+				wait.Notify(s.wake)
 			}
 		}
 	}

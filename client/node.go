@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -134,5 +135,5 @@ func (n *node) runProbe() {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.downError, n.isProbing, n.nextProbe = err, false, getMonotonicTime()+addJitter(probeInterval)
+	n.downError, n.isProbing, n.nextProbe = err, false, getMonotonicTime()+wait.AddJitter(probeInterval)
 }

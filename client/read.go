@@ -11,6 +11,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -42,7 +43,7 @@ type readCall struct {
 	id      uint64
 	shard   uint32
 	field   protowire.Number
-	request requestMessage
+	request rpc.Encodable
 	// isSinglePass makes the call fail once every replica has failed it.
 	isSinglePass bool
 	// onDone runs once, after result or err is set, never inside start. It must not block. If it is
@@ -62,7 +63,7 @@ func (c *cluster) newRead(ctx context.Context, shard uint32, field protowire.Num
 	return &readCall{cluster: c, ctx: ctx, id: c.lastRequestID.Add(1), shard: shard, field: field}
 }
 
-func (r *readCall) start(request requestMessage) *readCall {
+func (r *readCall) start(request rpc.Encodable) *readCall {
 	r.request = request
 	if r.onDone == nil {
 		r.done = make(chan struct{})

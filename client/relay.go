@@ -11,6 +11,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -26,9 +27,9 @@ const (
 )
 
 // The field numbers of rootdiffv1.Frame.
-const (
-	doorbellsField protowire.Number = iota + 1
-	staleShardsField
+var (
+	doorbellsField   = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "doorbells")
+	staleShardsField = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "stale_shards")
 )
 
 var (
@@ -122,7 +123,7 @@ func (f *relayFeed) run(ctx context.Context) {
 		}
 		cluster.client.refreshTopology()
 		failureCount++
-		sleep(ctx, getBackoff(failureCount, 10*time.Millisecond, 100*time.Millisecond))
+		wait.Sleep(ctx, wait.GetBackoff(failureCount, 10*time.Millisecond, 100*time.Millisecond))
 	}
 }
 
@@ -173,7 +174,7 @@ func (f *relayFeed) readRelay(parent context.Context, address string) (wasHealth
 			f.staleSwitchCount = 0
 		}
 		f.lastStaleCount = len(staleShards)
-		if deadline := now + getBackoff(f.staleSwitchCount+1, staleTimeout, maxStaleTimeout); leaveAt == 0 || f.staleSwitchCount == 0 && leaveAt > now+staleTimeout {
+		if deadline := now + wait.GetBackoff(f.staleSwitchCount+1, staleTimeout, maxStaleTimeout); leaveAt == 0 || f.staleSwitchCount == 0 && leaveAt > now+staleTimeout {
 			leaveAt = deadline
 		} else if now >= leaveAt {
 			f.staleSwitchCount++

@@ -1,12 +1,11 @@
 package client
 
 import (
-	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 var processStart = time.Now()
@@ -14,40 +13,13 @@ var processStart = time.Now()
 // getMonotonicTime returns the time since the process started. It costs half of time.Now.
 func getMonotonicTime() time.Duration { return time.Since(processStart) }
 
-// addJitter returns a random duration between half of delay and delay.
-func addJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(delay/2+1) }
-
-// getBackoff doubles initial for each failure after the first, up to limit, and adds jitter.
-func getBackoff(failureCount int, initial, limit time.Duration) time.Duration {
-	return addJitter(min(initial<<min(max(failureCount-1, 0), 16), limit))
-}
-
 // getRetryDelay returns the delay before a request's next attempt. It stays short for the duration of
 // an election, because it adds to the write gap, and is longer in an outage that outlasts one.
 func getRetryDelay(failureCount int) time.Duration {
 	if failureCount > 40 {
-		return addJitter(250 * time.Millisecond)
+		return wait.AddJitter(250 * time.Millisecond)
 	}
-	return getBackoff(failureCount, 2*time.Millisecond, 50*time.Millisecond)
-}
-
-// sleep waits for delay and reports whether ctx is still active.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	timer := time.NewTimer(delay)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// signal wakes the receiver of a channel of capacity 1 without blocking.
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
+	return wait.GetBackoff(failureCount, 2*time.Millisecond, 50*time.Millisecond)
 }
 
 func isCredentialError(code Code) bool {

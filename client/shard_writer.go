@@ -7,6 +7,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -172,7 +173,7 @@ func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *roo
 		request.Id, request.Shard, request.Session, request.KnownIndex = id, w.shard, w.session, w.sessionKnownIndex
 		request.Sequence, request.AcknowledgedSequence = batch.sequence, w.getAcknowledgedSequence()
 		request.Transactions, request.IdempotencyKey, request.MayBeApplied = batch.data, batch.idempotencyKey, batch.mayApply
-		buffer = appendRequest(buffer, writesField, request)
+		buffer = rpc.AppendField(buffer, writesField, request)
 	}
 	w.advance()
 	return buffer

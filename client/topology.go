@@ -9,6 +9,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (c *Client) GetTopology(ctx context.Context) (*rootdiffv1.Topology, error) 
 		if ctx.Err() == nil {
 			lastError = err
 		}
-		if !sleep(ctx, addJitter(firstContactInterval)) {
+		if !wait.Sleep(ctx, wait.AddJitter(firstContactInterval)) {
 			return nil, newTimeoutError("topology request", lastError, ctx.Err())
 		}
 	}
@@ -135,7 +136,7 @@ func (c *Client) runRefresh(delay time.Duration) {
 		// A failure reaches every client at the same moment; the jitter spreads their requests.
 		interval, knownVersion, delay = refreshInterval, current.routing.Load().version, max(delay, rand.N(firstContactInterval))
 	}
-	sleep(c.lifetime, delay)
+	wait.Sleep(c.lifetime, delay)
 	topology, err := c.fetchTopology(c.lifetime, knownVersion)
 	if err == nil {
 		c.installTopology(topology)
@@ -143,7 +144,7 @@ func (c *Client) runRefresh(delay time.Duration) {
 	c.refreshMutex.Lock()
 	defer c.refreshMutex.Unlock()
 	close(c.refreshDone)
-	c.refreshDone, c.refreshError, c.nextRefresh = nil, err, getMonotonicTime()+addJitter(interval)
+	c.refreshDone, c.refreshError, c.nextRefresh = nil, err, getMonotonicTime()+wait.AddJitter(interval)
 }
 
 // installTopology adopts topology unless it is older than the current one.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -179,7 +180,7 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 		}
 		cause := context.DeadlineExceeded
 		if getMonotonicTime() < pending.deadline {
-			if sleep(ctx, getBackoff(attempt, time.Millisecond, 20*time.Millisecond)) {
+			if wait.Sleep(ctx, wait.GetBackoff(attempt, time.Millisecond, 20*time.Millisecond)) {
 				continue
 			}
 			cause = ctx.Err()

@@ -17,6 +17,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -300,7 +301,7 @@ func TestShedWriteBackDoesNotBlockOutsideWrites(t *testing.T) {
 	shed := make(chan struct{}, 1)
 	fake.setWriteFault(func(_ *fakeNode, request *shardWrite, apply func() *writeAnswer) *writeAnswer {
 		if depth := request.Transactions[0]; depth > 0 {
-			signal(shed)
+			wait.Notify(shed)
 			return newRefusal(apierror.Overloaded)
 		}
 		return apply()
@@ -380,7 +381,7 @@ func TestCloseEndsPendingCalls(t *testing.T) {
 	client := fake.newClient(t, Config{Timeout: time.Second})
 	sent := make(chan struct{}, 1)
 	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
-		signal(sent)
+		wait.Notify(sent)
 		return nil
 	})
 	watch, _ := runInBackground(t, func(ctx context.Context) error {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -28,7 +30,7 @@ func (s *store) findLeader(ctx context.Context, cluster int) (int, error) {
 	leaders := make(chan int, replicaCount)
 	for index, m := range s.clusters[cluster] {
 		go func() {
-			for isPolling := true; isPolling; isPolling = sleepFor(ctx, pollInterval) == nil {
+			for isPolling := true; isPolling; isPolling = wait.Sleep(ctx, pollInterval) {
 				if status, err := m.readStatus(ctx); err == nil && status.Leader == status.Header.MemberId {
 					leaders <- index
 					return
@@ -108,7 +110,7 @@ func (s *store) ListDataDirectories() (directories []string) {
 // retry calls attempt until it succeeds or ctx ends, and returns its last error.
 func retry(ctx context.Context, attempt func(context.Context) error) error {
 	for {
-		if err := attempt(ctx); err == nil || sleepFor(ctx, pollInterval) != nil {
+		if err := attempt(ctx); err == nil || !wait.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

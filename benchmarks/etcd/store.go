@@ -18,6 +18,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -191,7 +192,7 @@ func (s *store) getProcess(m *member) *localcluster.Process {
 
 // enforceMemoryLimits applies --max-node-memory to each member and --max-total-memory to all, until ctx ends.
 func (s *store) enforceMemoryLimits(ctx context.Context) {
-	for sleepFor(ctx, memoryCheckInterval) == nil {
+	for wait.Sleep(ctx, memoryCheckInterval) {
 		usage, totalBytes := s.sumUsage()
 		limitBytes := int64(s.config.MaxNodeMemory)
 		if totalBytes > int64(s.config.maxTotalMemory) {
@@ -278,13 +279,4 @@ func listEndpoints(members []*member) (endpoints []string) {
 		endpoints = append(endpoints, m.endpoint)
 	}
 	return endpoints
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

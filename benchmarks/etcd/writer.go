@@ -11,6 +11,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -47,13 +48,6 @@ type lane struct {
 	queue []*transaction
 }
 
-func (l *lane) wakeSender() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
-
 func (c *connection) PutAsync(ctx context.Context, key, value []byte, done func(client.WriteResult, error), _ ...client.WriteOption) error {
 	return c.addWrite(ctx, key, clientv3.OpPut(string(key), string(value)), done)
 }
@@ -77,7 +71,7 @@ func (c *connection) addWrite(ctx context.Context, key []byte, operation clientv
 	cluster := int(keyspace.LocateKey(key, uint32(len(c.store.clusters))))
 	l := &c.lanes[cluster*settings.laneCount+int(maphash.Bytes(laneSeed, key)%uint64(settings.laneCount))]
 	for l.pendingCount.Load() >= maxQueuedTransactions {
-		if err := sleepFor(ctx, time.Millisecond); err != nil {
+		if err := wait.SleepOrError(ctx, time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -90,7 +84,7 @@ func (c *connection) addWrite(ctx context.Context, key []byte, operation clientv
 	next.addOperation(operation, done, settings.batchSize)
 	l.queue = append(l.queue, next)
 	l.pendingCount.Add(1)
-	l.wakeSender()
+	wait.Notify(l.wake)
 	return nil
 }
 
@@ -173,11 +167,11 @@ func (c *connection) Flush(ctx context.Context) error {
 	for index := range c.lanes {
 		c.lanes[index].isFlushing.Store(true)
 		defer c.lanes[index].isFlushing.Store(false)
-		c.lanes[index].wakeSender()
+		wait.Notify(c.lanes[index].wake)
 	}
 	for index := range c.lanes {
 		for c.lanes[index].pendingCount.Load() > 0 {
-			if err := sleepFor(ctx, time.Millisecond); err != nil {
+			if err := wait.SleepOrError(ctx, time.Millisecond); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/bench/dataset"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 type consumerClass uint8
@@ -219,7 +220,7 @@ func (r *run) waitForConsumers(ctx context.Context, consumers []*consumer, gener
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%s still lacks an acknowledged write to shard %d (at generation %d) after %s", c.name, shard, generations[shard], r.options.ConvergenceTimeout)
 			}
-			if err := sleepFor(ctx, convergencePollInterval); err != nil {
+			if err := wait.SleepOrError(ctx, convergencePollInterval); err != nil {
 				return err
 			}
 		}

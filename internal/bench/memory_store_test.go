@@ -12,6 +12,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -124,7 +125,7 @@ func composeChanges(history []client.Change, prefixes [][]byte) (changes []clien
 
 func (s *memoryStore) Follow(ctx context.Context, options client.FollowOptions, handler func(context.Context, *client.Batch) error) error {
 	cursors, err := options.LoadCursors(ctx)
-	for ; err == nil; err = sleepFor(ctx, memoryPollInterval) {
+	for ; err == nil; err = wait.SleepOrError(ctx, memoryPollInterval) {
 		for _, shard := range options.Shards {
 			history := s.getHistory(shard)
 			batch := client.Batch{Shard: shard, PreviousCursor: cursors[shard], Cursor: client.Cursor(strconv.Itoa(len(history))), Done: true}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench/histogram"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 // profileDuration is how much of the main phase, from its start, the CPU profiles cover.
@@ -105,7 +106,7 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 
 // runTimedPhase sends the scheduled load for duration.
 func (r *run) runTimedPhase(ctx context.Context, spec phaseSpec, duration time.Duration) error {
-	return r.runPhase(ctx, spec, func() error { return sleepFor(ctx, duration) })
+	return r.runPhase(ctx, spec, func() error { return wait.SleepOrError(ctx, duration) })
 }
 
 // warmUp sends unmeasured load.
@@ -113,7 +114,7 @@ func (r *run) warmUp(ctx context.Context) error {
 	r.setStage("warming up")
 	_, stopLoad := r.startLoad(ctx, 0)
 	defer func() { stopLoad(r.recorder.getTimeUs()) }()
-	return sleepFor(ctx, r.options.WarmUp)
+	return wait.SleepOrError(ctx, r.options.WarmUp)
 }
 
 func (r *run) captureProfiles(ctx context.Context) error {

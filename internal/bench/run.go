@@ -11,6 +11,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench/dataset"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 // run is one execution of a workload. The workload's goroutine owns the fields that are neither
@@ -212,17 +213,8 @@ func (r *run) completeMeasurement(definition *workload, runErr error) {
 	}
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 func repeatUntilDone(ctx context.Context, interval time.Duration, action func()) {
-	for sleepFor(ctx, interval) == nil {
+	for wait.Sleep(ctx, interval) {
 		action()
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -82,7 +84,7 @@ func (r *run) writeHistory(ctx context.Context, prefix string, count int) error 
 	return r.recordCounters(ctx, prefix, func() error {
 		start := time.Now()
 		for burst := range historyBurstCount {
-			if err := sleepFor(ctx, r.options.Duration*time.Duration(burst)/(historyBurstCount-1)-time.Since(start)); err != nil {
+			if err := wait.SleepOrError(ctx, r.options.Duration*time.Duration(burst)/(historyBurstCount-1)-time.Since(start)); err != nil {
 				return err
 			}
 			if err := r.writeBacklog(ctx, count*(burst+1)/historyBurstCount-count*burst/historyBurstCount); err != nil {
@@ -107,7 +109,7 @@ func (r *run) measureCatchUp(ctx context.Context, spec phaseSpec, prefix string,
 				return err
 			}
 			r.recordSeconds(prefix+catchUpDetail, start)
-			return sleepFor(ctx, minCatchUpPhase-time.Since(start))
+			return wait.SleepOrError(ctx, minCatchUpPhase-time.Since(start))
 		})
 	}); err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -122,7 +124,7 @@ func (r *run) runStormPhases(ctx context.Context) error {
 	if err := r.runPhase(ctx, phaseSpec{Name: "dropping out"}, func() error {
 		start := time.Now()
 		for index, c := range consumers {
-			if err := sleepFor(ctx, r.options.Duration*time.Duration(index+1)/time.Duration(len(consumers))-time.Since(start)); err != nil {
+			if err := wait.SleepOrError(ctx, r.options.Duration*time.Duration(index+1)/time.Duration(len(consumers))-time.Since(start)); err != nil {
 				return err
 			}
 			c.disconnect()
@@ -151,7 +153,7 @@ func (r *run) runStormPhases(ctx context.Context) error {
 				return err
 			}
 			r.recordSeconds(catchUpDetail, start)
-			return sleepFor(ctx, minCatchUpPhase-time.Since(start))
+			return wait.SleepOrError(ctx, minCatchUpPhase-time.Since(start))
 		})
 	})
 }
@@ -162,11 +164,11 @@ func (r *run) runStormPhases(ctx context.Context) error {
 func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error) error {
 	return r.ignoreDisconnects(func() error {
 		return r.runPhase(ctx, phaseSpec{Name: name, HasFault: true}, func() error {
-			if err := sleepFor(ctx, faultDelay); err != nil {
+			if err := wait.SleepOrError(ctx, faultDelay); err != nil {
 				return err
 			}
 			// A write gap counts in the phase of the write that ends it, so no earlier phase may have one in flight.
-			if err := sleepFor(ctx, min(time.Second, r.options.Duration/12)); err != nil {
+			if err := wait.SleepOrError(ctx, min(time.Second, r.options.Duration/12)); err != nil {
 				return err
 			}
 			if err := fault(); err != nil {
@@ -210,7 +212,7 @@ func (r *run) runFailoverPhases(ctx context.Context) error {
 			if err := inject(); err != nil {
 				return fmt.Errorf("%s node %d: %w", name, node, err)
 			}
-			if err := sleepFor(ctx, period); err != nil {
+			if err := wait.SleepOrError(ctx, period); err != nil {
 				return err
 			}
 			return heal()

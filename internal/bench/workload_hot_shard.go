@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -84,7 +86,7 @@ func (r *run) stallAtRandom(ctx context.Context, consumers []*consumer) {
 	for index, c := range consumers {
 		random := rand.New(rand.NewPCG(r.options.Seed, uint64(index)))
 		stalls.Go(func() {
-			for sleepFor(ctx, time.Duration(random.Float64()*float64(time.Second))) == nil {
+			for wait.Sleep(ctx, time.Duration(random.Float64()*float64(time.Second))) {
 				stallContext, endStall := context.WithTimeout(ctx, time.Duration((2+28*random.Float64())*float64(time.Second)))
 				c.gate.stallUntil(stallContext)
 				endStall()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench/dataset"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -124,7 +125,7 @@ func (r *run) runPeakTraffic(ctx context.Context, runPhases func() error) error 
 	}
 	endStalls()
 	if r.options.WorkerCount > 1 {
-		if err := sleepFor(ctx, workerGracePeriod); err != nil {
+		if err := wait.SleepOrError(ctx, workerGracePeriod); err != nil {
 			return err
 		}
 	}
@@ -140,7 +141,7 @@ func (r *run) waitForStartTime(ctx context.Context) error {
 		return fmt.Errorf("the records and consumers were ready %s after --start-time", -remaining.Round(time.Millisecond))
 	}
 	r.setStage("waiting for the start time")
-	return sleepFor(ctx, remaining)
+	return wait.SleepOrError(ctx, remaining)
 }
 
 func (r *run) runSteadyPhase(ctx context.Context) error {
@@ -172,7 +173,7 @@ func (r *run) runQuiet(ctx context.Context) error {
 func (r *run) measureIdleUsage(ctx context.Context) error {
 	r.setStage("idle")
 	before, start := r.readUsage(ctx), time.Now()
-	if err := sleepFor(ctx, min(r.options.Duration/3, 10*time.Second)); err != nil {
+	if err := wait.SleepOrError(ctx, min(r.options.Duration/3, 10*time.Second)); err != nil {
 		return err
 	}
 	if after := r.readUsage(ctx); after.CPUTime > 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ func (r *Relay) getTickInterval() time.Duration {
 // schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.
 func (r *Relay) schedulePlan() {
 	r.plannedAt = time.Time{}
-	r.wake.notify()
+	wait.Notify(r.wake)
 }
 
 // runDispatcher ticks until the relay closes. Without subscribers and feeds it has no timer.

@@ -9,6 +9,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -68,7 +69,7 @@ func (r *Relay) planFeeds(now time.Time) {
 		}
 		if !slices.Equal(feed.shards, feed.plannedShards) || feed.intervals != r.intervals {
 			feed.shards, feed.intervals = slices.Clone(feed.plannedShards), r.intervals
-			feed.requestDue.notify()
+			wait.Notify(feed.requestDue)
 		}
 		feed.plannedShards = feed.plannedShards[:0]
 	}
@@ -136,7 +137,7 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 			r.forgetLeader(&r.table.entries[shard], f.nodeID)
 		}
 		r.mutex.Unlock()
-		sleep(ctx, feedRetryDelay)
+		wait.Sleep(ctx, feedRetryDelay)
 	}
 }
 
@@ -242,12 +243,12 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		return err
 	}
 	if r.table.version != previousVersion {
-		r.wake.notify()
+		wait.Notify(r.wake)
 	}
 	now := time.Now()
 	delay := max(0, now.Sub(r.clockOrigin)-time.Duration(frame.RelayClockUs)*time.Microsecond)
 	if age := now.Sub(f.requestedAt); age > maxClockSyncInterval || age > minClockSyncInterval && delay > maxFrameDelay {
-		f.requestDue.notify()
+		wait.Notify(f.requestDue)
 	}
 	for _, state := range frame.States {
 		if int(state.Shard) >= len(r.table.entries) {
@@ -263,7 +264,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		// The table's root is at or past the source's, so it was not superseded before confirmedAt.
 		if state.Confirmed && entry.isRequested && confirmedAt.After(entry.confirmedAt) {
 			if !r.table.isDeliverable(entry, now) {
-				r.wake.notify()
+				wait.Notify(r.wake)
 			}
 			entry.confirmedAt = confirmedAt
 		}

@@ -3,6 +3,8 @@ package doorbell
 import (
 	"context"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 // pacer is a token bucket whose tokens are time. Work that follows an idle period is not delayed.
@@ -15,21 +17,11 @@ func (p *pacer) spend(ctx context.Context, cost, burst time.Duration) {
 		p.readyAt = earliest
 	}
 	p.readyAt = p.readyAt.Add(cost)
-	sleep(ctx, p.readyAt.Sub(now))
+	wait.Sleep(ctx, p.readyAt.Sub(now))
 }
 
 // getGridDelay returns the time until the wall clock's next multiple of interval. Timers on that
 // grid share a wake-up with each other and with Raft's heartbeats.
 func getGridDelay(interval time.Duration) time.Duration {
 	return interval - time.Duration(time.Now().UnixNano())%interval
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	if duration <= 0 {
-		return
-	}
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

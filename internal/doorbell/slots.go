@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -34,13 +35,6 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // NewSlots returns empty slots. wire.MaxShardCount is a valid shardCount before the topology is known.
 func NewSlots(shardCount uint32) *Slots { return &Slots{slots: make([]slot, shardCount)} }
 
@@ -56,7 +50,7 @@ func (s *Slots) Publish(shard uint32, root wire.Root, minimumDepth uint8) {
 	slot.value.Store(&slotValue{root, slot.lastVersion, depths.addMark(slot.lastVersion, minimumDepth)})
 	if listeners := slot.listeners.Load(); listeners != nil {
 		for _, listener := range *listeners {
-			listener.notify()
+			wait.Notify(listener)
 		}
 	}
 }

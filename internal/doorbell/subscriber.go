@@ -11,6 +11,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -115,7 +116,7 @@ func (s *subscriber) sendFrames(stream grpc.ServerStream, wakeDispatcher signal)
 			return err
 		}
 		if s.unservedVisits.Swap(0) > 1 {
-			wakeDispatcher.notify()
+			wait.Notify(wakeDispatcher)
 		}
 	}
 	return nil
@@ -151,7 +152,7 @@ func (r *Relay) addSubscriber(s *subscriber, shards []uint32, topology *rootdiff
 	s.cohort = r.cohorts[index]
 	s.cohort.subscribers = append(s.cohort.subscribers, s)
 	r.stats.SubscriberCount++
-	r.wake.notify()
+	wait.Notify(r.wake)
 }
 
 func (r *Relay) removeSubscriber(s *subscriber) {

@@ -19,6 +19,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -178,7 +179,7 @@ func (s *testSubscriber) Context() context.Context { return s.ctx }
 
 func (s *testSubscriber) SendMsg(message any) error {
 	stall := time.Duration(s.stall.Swap(0))
-	sleep(s.ctx, stall)
+	wait.Sleep(s.ctx, stall)
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
 	"github.com/fourwinds-freight/rootdiff/internal/transport"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -268,10 +269,8 @@ func (h *Host) TransferLeaderships(ctx context.Context) error {
 		if transferringCount.Load() == 0 {
 			return fmt.Errorf("%d groups have no voter that can take over leadership", remainingCount.Load())
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, drainPollInterval) {
 			return fmt.Errorf("still the leader of %d groups: %w", remainingCount.Load(), ctx.Err())
-		case <-time.After(drainPollInterval):
 		}
 	}
 }
