@@ -37,15 +37,19 @@ Default settings, real processes. The machine was shared, so each run has its lo
 
 | Figure | Target | Before | After |
 |---|--:|--:|---|
-| `offline-hour`, warm | 2 s | 6.0 s | 1.31 s (14), 1.54 s (27–46) |
+| `offline-hour`, warm | 2 s | 6.0 s | 1.31 s (14), 1.54 s (27–46), 0.99 s (36–64) |
 | Tree nodes read; changes merged, the tree diff's 530,000 included | | 0; 1.13M | 504,000–511,000; 805,000–809,000 |
 | Largest node RSS | 512 MiB | | 432–439 MiB |
-| Restart, cold page cache | 3 s | 3.6 s | 1.8 s (14), **8.3 s** (27–46) |
+| Restart, cold page cache | 3 s | 3.6 s | 1.8 s (14), **8.3 s** (27–46), **3.7 s** (36–64) |
 | `catch-up`, one consumer | 0.2 s | | 0.19 s (46–66), **0.33 s** (114) |
 | Ten times the writes, relative | 1.2 | | 0.62, 0.85 |
 | 300 consumers | 9 s | | **13.4 s** (46–66), **21.4 s** (114) |
 
-The slow restart was not explained. The store alone, with 121,000 changes since its checkpoint and a cold page cache, opens in 1.3–1.7 s; the log's replay comes on top.
+Two more runs, of a build with an experiment that was then rejected, gave 1.07 and 1.06 s. The first restarted in 3.4 s. In the second, **a node exceeded the
+limit with 540 MiB** after the warm phase. The cause was not found. The store's live heap peaks near 220 MB; one suspect is the 416 MiB allocation
+at start-up that requests huge pages, if the runtime zeroes it.
+
+The slow restarts were not explained. In the 3.7 s run the node's live heap was still under 50 MB after 4 s, so it had little tree to restore. The store alone, with 121,000 changes since its checkpoint and a cold page cache, opens in 1.3–1.7 s; the log's replay comes on top.
 
 ## Open
 
