@@ -43,13 +43,13 @@ type cluster struct {
 
 	mutex sync.RWMutex
 	nodes map[uint32]*node
-	// detours names, per shard, the replica that answered after the usual one had failed.
-	detours map[detourKey]detour
+	// fallbackReplicas names, per shard, the replica that answered after the usual one had failed.
+	fallbackReplicas map[fallbackKey]fallbackReplica
 }
 
 func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
 	c := &cluster{client: client, id: ClusterID(topology.ClusterId), shardCount: topology.ShardCount,
-		nodes: map[uint32]*node{}, detours: map[detourKey]detour{}}
+		nodes: map[uint32]*node{}, fallbackReplicas: map[fallbackKey]fallbackReplica{}}
 	c.routing.Store(newRoutingTable(topology))
 	c.lifetime, c.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(client.lifetime, wire.ClusterIDHeader, c.id.String()))
 	c.hub.cluster = c
@@ -84,19 +84,6 @@ func (c *cluster) bindContext(parent context.Context) (context.Context, context.
 		stop()
 		cancel(cause)
 	}
-}
-
-// selectShards validates shards and returns them sorted and distinct. Empty means all.
-func (c *cluster) selectShards(shards []uint32) ([]uint32, error) {
-	if len(shards) == 0 {
-		all := make([]uint32, c.shardCount)
-		for shard := range all {
-			all[shard] = uint32(shard)
-		}
-		return all, nil
-	}
-	shards = slices.Compact(slices.Sorted(slices.Values(shards)))
-	return shards, wire.ValidateShard(shards[len(shards)-1], c.shardCount)
 }
 
 // getNode returns nil, and refreshes the topology, if that does not name nodeID.

@@ -13,6 +13,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
 const consumerReportInterval = 5 * time.Second
@@ -110,9 +111,9 @@ func (o *FollowOptions) validate() error {
 
 func (f *follower) selectShards(selection *diffSelection) ([]uint32, error) {
 	if len(f.options.Shards) > 0 {
-		return f.cluster.selectShards(f.options.Shards)
+		return wire.SelectShards(f.options.Shards, f.cluster.shardCount)
 	}
-	shards, err := f.cluster.selectShards(f.cluster.locatePrefixes(selection.prefixes))
+	shards, err := wire.SelectShards(f.cluster.locatePrefixes(selection.prefixes), f.cluster.shardCount)
 	if partition := f.options.Partition; partition.Count > 0 {
 		shards = slices.DeleteFunc(shards, func(shard uint32) bool { return shard%partition.Count != partition.Index })
 	}

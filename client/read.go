@@ -16,15 +16,15 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// detourLifetime is how long reads of a shard avoid a replica that failed one.
-const detourLifetime = 5 * time.Second
+// fallbackLifetime is how long reads of a shard avoid a replica that failed one.
+const fallbackLifetime = 5 * time.Second
 
-type detourKey struct {
+type fallbackKey struct {
 	shard uint32
 	lane  lane
 }
 
-type detour struct {
+type fallbackReplica struct {
 	nodeID    uint32
 	expiresAt time.Duration
 }
@@ -93,8 +93,8 @@ func (r *readCall) sendAttempt() {
 			startIndex = 1
 		}
 		cluster.mutex.RLock()
-		if detour, found := cluster.detours[detourKey{r.shard, lane}]; found && getMonotonicTime() < detour.expiresAt {
-			preferredID = detour.nodeID
+		if fallback, found := cluster.fallbackReplicas[fallbackKey{r.shard, lane}]; found && getMonotonicTime() < fallback.expiresAt {
+			preferredID = fallback.nodeID
 		}
 		cluster.mutex.RUnlock()
 	}
@@ -116,7 +116,7 @@ func (r *readCall) handleResult(result readResult) {
 	// Consumers that all left an overloaded replica for seconds would overload the next.
 	if r.failureCount > 0 && r.lastError.Load().Code != apierror.Overloaded {
 		r.cluster.mutex.Lock()
-		r.cluster.detours[detourKey{r.shard, r.getLane()}] = detour{r.nodeID, getMonotonicTime() + detourLifetime}
+		r.cluster.fallbackReplicas[fallbackKey{r.shard, r.getLane()}] = fallbackReplica{r.nodeID, getMonotonicTime() + fallbackLifetime}
 		r.cluster.mutex.Unlock()
 	}
 	r.finish(result, nil)
@@ -238,7 +238,7 @@ func (c *Client) ListShards(ctx context.Context, shards ...uint32) ([]ShardRoot,
 	if err != nil {
 		return nil, err
 	}
-	if shards, err = cluster.selectShards(shards); err != nil {
+	if shards, err = wire.SelectShards(shards, cluster.shardCount); err != nil {
 		return nil, err
 	}
 	calls := make([]*readCall, len(shards))

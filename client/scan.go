@@ -38,7 +38,7 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 	if err != nil {
 		return err
 	}
-	shards, err := cluster.selectShards(cluster.locatePrefixes(selection.prefixes))
+	shards, err := wire.SelectShards(cluster.locatePrefixes(selection.prefixes), cluster.shardCount)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type shardWriter struct {
 	cluster *cluster
 	shard   uint32
 
-	mutex       sync.Mutex
+	mutex       sync.Mutex // Guards the fields below.
 	queue       []*writeBatch
 	nextOrdinal uint64
 	barriers    []flushBarrier

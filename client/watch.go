@@ -42,7 +42,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, handler func(c
 	if err != nil {
 		return err
 	}
-	shards, err := cluster.selectShards(options.Shards)
+	shards, err := wire.SelectShards(options.Shards, cluster.shardCount)
 	if err != nil {
 		return err
 	}

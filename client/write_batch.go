@@ -147,7 +147,7 @@ type completion struct {
 // while there are any, so that a slow callback never delays a stream. The write buffer bounds the
 // batches in it.
 type completionQueue struct {
-	mutex           sync.Mutex
+	mutex           sync.Mutex // Guards the fields below.
 	queue, spare    []completion
 	isRunning       bool
 	unreportedError error

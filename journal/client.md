@@ -65,7 +65,7 @@ Behind a proxy a kill takes as long as a pause. The likely cause is that the pro
 ## Doorbells
 
 One stream per client feeds a table of the latest roots. A subscription is one byte per shard: clean, or the minimum undelivered depth. The client sends
-no known doorbells when it reconnects, because they are as large as the first frame that they would save.
+no known doorbells when it reconnects, because they are as large as the first frame that they would save. The relay therefore takes none, and the client drops the roots that it already has.
 
 Applying a frame of 512 doorbells and collecting them for one `Watch` allocates nothing and takes 9.7–16.5 µs (`BenchmarkFrame`, same machine), against
 a goal of a few. A guess that whole-struct copies stalled store forwarding was not confirmed: copying by field took 16.0, 16.3 and 9.1 µs, alternating with

@@ -51,11 +51,6 @@ func (r *Relay) getFrame(s *subscriber, now time.Time) *frame {
 
 // needsOwnFrame reports whether an exception of s makes its frame differ from the shared one.
 func (r *Relay) needsOwnFrame(s *subscriber, now time.Time) bool {
-	for shard := range s.knownPositions {
-		if r.table.entries[shard].version > s.version {
-			return true
-		}
-	}
 	for shard := range s.withheldVersions {
 		if r.table.isDeliverable(&r.table.entries[shard], now) {
 			return true
@@ -92,7 +87,7 @@ func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subs
 		}
 		sentVersion := fromVersion
 		if owner != nil {
-			sentVersion = owner.getSentVersion(shard, entry)
+			sentVersion = owner.getSentVersion(shard)
 		}
 		if entry.version <= sentVersion {
 			continue
@@ -109,9 +104,6 @@ func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subs
 		}
 		doorbell := wire.Doorbell{Shard: shard, Depth: entry.depths.getMinimumAfter(sentVersion), Root: entry.root}
 		message.Doorbells = wire.AppendDoorbell(message.Doorbells, &doorbell)
-	}
-	if owner != nil && len(owner.knownPositions) == 0 {
-		owner.knownPositions = nil // An emptied map keeps its buckets.
 	}
 	r.doorbellBuffer = message.Doorbells
 	result.hasDoorbells, result.expiresAt = len(message.Doorbells) > 0, oldestConfirmedAt.Add(r.table.retentionMargin)

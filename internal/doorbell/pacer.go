@@ -10,7 +10,7 @@ import (
 // pacer is a token bucket whose tokens are time. Work that follows an idle period is not delayed.
 type pacer struct{ readyAt time.Time }
 
-// spend charges cost and sleeps off any debt. At most burst of idle time counts as credit.
+// spend takes cost from the bucket and sleeps while it is negative. At most burst of idle time counts as credit.
 func (p *pacer) spend(ctx context.Context, cost, burst time.Duration) {
 	now := time.Now()
 	if earliest := now.Add(-burst); p.readyAt.Before(earliest) {

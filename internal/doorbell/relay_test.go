@@ -21,7 +21,7 @@ func TestRelayDialsOnlyLeadersOfSubscribedShards(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(t, c.dials.Load())
 
-		s := c.subscribe(1, nil, 0, 2, 2)
+		s := c.subscribe(1, 0, 2, 2)
 		s.requireGenerations(5*time.Second, map[uint32]uint64{0: 1, 2: 1})
 		require.EqualValues(t, 1, c.dials.Load())
 		require.Equal(t, 1, c.nodes[2].relay.Stats().OutboundFeedCount)
@@ -34,14 +34,14 @@ func TestRelayDialsOnlyLeadersOfSubscribedShards(t *testing.T) {
 		}
 
 		c.publish(2, 7, 0)
-		actual := c.subscribe(1, nil, 2).observeAfter(settleTime)
+		actual := c.subscribe(1, 2).observeAfter(settleTime)
 		require.Equal(t, observation{generations: map[uint32]uint64{2: 7}, doorbellCount: 1}, actual, "the root from before the idle period is not delivered")
 	})
 }
 
 func TestQuietRelayAddsNoDelay(t *testing.T) {
 	runCluster(t, 4, 4, func(t *testing.T, c *testCluster) {
-		s := c.subscribe(1, nil, 1)
+		s := c.subscribe(1, 1)
 		time.Sleep(time.Second)
 		for generation := uint64(2); generation < 50; generation++ {
 			c.publish(1, generation, 0)
@@ -51,45 +51,15 @@ func TestQuietRelayAddsNoDelay(t *testing.T) {
 	})
 }
 
-func TestInvalidWatchRequestsAreRefused(t *testing.T) {
+func TestUnknownShardIsRefused(t *testing.T) {
 	runCluster(t, 1, 4, func(t *testing.T, c *testCluster) {
-		for _, request := range []*rootdiffv1.WatchFramesRequest{
-			{Shards: []uint32{4}},
-			{KnownDoorbells: make([]byte, wire.DoorbellBytes-1)},
-			{KnownDoorbells: wire.AppendDoorbell(nil, &wire.Doorbell{Shard: 4})},
-		} {
-			require.ErrorIs(t, c.nodes[0].relay.ServeWatch(request, nil), apierror.InvalidArgument)
-		}
-	})
-}
-
-func TestScenarioResumeDuplicate(t *testing.T) {
-	runCluster(t, 3, 2, func(t *testing.T, c *testCluster) {
-		c.publish(0, 5, 0)
-		first := c.subscribe(1, nil)
-		known := first.observeAfter(time.Millisecond).generations
-		require.Equal(t, map[uint32]uint64{0: 5, 1: 1}, known)
-		first.cancel()
-
-		second := c.subscribe(2, known)
-		require.Zero(t, second.observeAfter(time.Second).doorbellCount)
-		second.cancel()
-
-		// The subscriber is ahead of the relay, as after it used a faster one.
-		third := c.subscribe(3, map[uint32]uint64{0: 8, 1: 1})
-		for generation := uint64(6); generation <= 8; generation++ {
-			c.publish(0, generation, 0)
-			require.Zero(t, third.observeAfter(settleTime).doorbellCount)
-		}
-		c.publish(0, 9, 0)
-		c.publish(1, 1000, 0)
-		third.requireGenerations(settleTime, map[uint32]uint64{0: 9, 1: 1000})
+		require.ErrorIs(t, c.nodes[0].relay.ServeWatch(&rootdiffv1.WatchFramesRequest{Shards: []uint32{4}}, nil), apierror.InvalidArgument)
 	})
 }
 
 func TestRelayAsksFollowersWhenLeaderIsSilent(t *testing.T) {
 	runCluster(t, 4, 4, func(t *testing.T, c *testCluster) {
-		s := c.subscribe(4, nil, 0)
+		s := c.subscribe(4, 0)
 		s.requireGenerations(time.Second, map[uint32]uint64{0: 1})
 		c.nodes[0].isCutOff.Store(true)
 		c.publish(0, 2, 0)
@@ -106,7 +76,7 @@ func TestRelayAsksFollowersWhenLeaderIsSilent(t *testing.T) {
 func TestLatestRootArrivesAfterHealing(t *testing.T) {
 	for outage := 10 * time.Second; outage < 11200*time.Millisecond; outage += 170 * time.Millisecond {
 		runCluster(t, 4, 4, func(t *testing.T, c *testCluster) {
-			s := c.subscribe(4, nil, 0)
+			s := c.subscribe(4, 0)
 			time.Sleep(time.Second)
 			for _, node := range c.nodes[:3] {
 				node.isCutOff.Store(true)
@@ -124,11 +94,11 @@ func TestLatestRootArrivesAfterHealing(t *testing.T) {
 
 func TestRootWithOldConfirmationIsWithheld(t *testing.T) {
 	runCluster(t, 1, 2, func(t *testing.T, c *testCluster) {
-		early := c.subscribe(1, nil)
+		early := c.subscribe(1)
 		time.Sleep(time.Second)
 		c.nodes[0].freeze()
 		time.Sleep(2 * time.Second)
-		late := c.subscribe(1, nil)
+		late := c.subscribe(1)
 		require.Equal(t, observation{generations: map[uint32]uint64{}, staleShards: []uint32{0, 1}}, late.observeAfter(time.Second))
 
 		c.nodes[0].frozenAt.Store(nil)
@@ -140,7 +110,7 @@ func TestRootWithOldConfirmationIsWithheld(t *testing.T) {
 func TestDelayedFrameDoesNotRenewConfirmation(t *testing.T) {
 	runCluster(t, 1, 1, func(t *testing.T, c *testCluster) {
 		c.addNode(2)
-		s := c.subscribe(2, nil)
+		s := c.subscribe(2)
 		time.Sleep(time.Second)
 		// The frame is 1 s old when it is sent and 1.9 s old when it is read, as by a paused relay.
 		c.nodes[0].freeze()
@@ -155,7 +125,7 @@ func TestDelayedFrameDoesNotRenewConfirmation(t *testing.T) {
 
 func TestDepthIsMinimumOverSkippedRoots(t *testing.T) {
 	runCluster(t, 1, 1, func(t *testing.T, c *testCluster) {
-		fast, slow := c.subscribe(1, nil), c.subscribe(1, nil)
+		fast, slow := c.subscribe(1), c.subscribe(1)
 		time.Sleep(time.Second)
 		slow.stall.Store(int64(2 * time.Second))
 		time.Sleep(heartbeatInterval) // The stall begins with a heartbeat.
@@ -187,7 +157,7 @@ func TestScenarioNeverReadingSubscriber(t *testing.T) {
 		require.NoError(t, err)
 		stream, err := rootdiffv1.NewReplicaClient(connection).WatchFrames(t.Context(), &rootdiffv1.WatchFramesRequest{})
 		require.NoError(t, err)
-		healthy, relay := c.subscribe(1, nil, 3), c.nodes[0].relay
+		healthy, relay := c.subscribe(1, 3), c.nodes[0].relay
 		for generation := uint64(2); generation < 62; generation++ {
 			for shard := range uint32(shardCount) {
 				c.publish(shard, generation, 0)
@@ -215,7 +185,7 @@ func TestScenarioHotFanOut(t *testing.T) {
 		random := rand.New(rand.NewPCG(3, 4))
 		subscribers := make([]*testSubscriber, subscriberCount)
 		for index := range subscribers {
-			subscribers[index] = c.subscribe(1, nil, 0, 1)
+			subscribers[index] = c.subscribe(1, 0, 1)
 			if index < stalledCount {
 				subscribers[index].stall.Store(int64(2 * time.Second))
 			}
@@ -230,7 +200,7 @@ func TestScenarioHotFanOut(t *testing.T) {
 			if actual := subscribers[index].observeAfter(time.Millisecond); elapsed > 250 && actual.doorbellCount > 0 {
 				require.Greater(t, actual.generations[0], generation-150*commitsPerMillisecond, "subscriber %d is more than 150 ms behind", index)
 				subscribers[index].cancel()
-				subscribers[index] = c.subscribe(1, actual.generations, 0, 1)
+				subscribers[index] = c.subscribe(1, 0, 1)
 			}
 		}
 		require.Equal(t, 1500*time.Millisecond, time.Since(start), "publishing never waits")

@@ -34,26 +34,14 @@ type subscriber struct {
 	cohort    *cohort
 	// version is the table version of the last frame. The subscriber has every root up to it, except:
 	version uint64
-	// knownPositions are resume positions that the table has not reached yet.
-	knownPositions map[uint32]wire.Position
 	// withheldVersions are the versions at which shards were first withheld for lack of a confirmation.
 	withheldVersions map[uint32]uint64
 	sentAt           time.Time
 	blockedDuration  time.Duration
 }
 
-// getSentVersion returns the table version up to which s has shard, and drops a resume position
-// that entry has reached.
-func (s *subscriber) getSentVersion(shard uint32, entry *tableEntry) uint64 {
-	if known, found := s.knownPositions[shard]; found && entry.version > 0 {
-		order := entry.root.Compare(known)
-		if order >= 0 {
-			delete(s.knownPositions, shard)
-		}
-		if order <= 0 {
-			return entry.version
-		}
-	}
+// getSentVersion returns the table version up to which s has shard.
+func (s *subscriber) getSentVersion(shard uint32) uint64 {
 	if version, found := s.withheldVersions[shard]; found {
 		return version
 	}
@@ -67,13 +55,13 @@ func (r *Relay) ServeWatch(request *rootdiffv1.WatchFramesRequest, stream grpc.S
 	if topology == nil {
 		return apierror.New(apierror.Unavailable, "node %d has no shard map yet", r.config.NodeID)
 	}
-	shards, knownPositions, err := parseWatchRequest(request, topology.ShardCount)
+	shards, err := wire.SelectShards(request.Shards, topology.ShardCount)
 	if err != nil {
 		return err
 	}
 	ctx, disconnect := context.WithCancelCause(stream.Context())
 	defer disconnect(nil)
-	s := &subscriber{frames: make(chan *frame, 1), disconnect: disconnect, knownPositions: knownPositions}
+	s := &subscriber{frames: make(chan *frame, 1), disconnect: disconnect}
 	r.addSubscriber(s, shards, topology)
 	defer r.removeSubscriber(s)
 	go func() { disconnect(s.sendFrames(stream, r.wake)) }()
@@ -83,27 +71,6 @@ func (r *Relay) ServeWatch(request *rootdiffv1.WatchFramesRequest, stream grpc.S
 	case <-r.ctx.Done():
 		return errClosed
 	}
-}
-
-func parseWatchRequest(request *rootdiffv1.WatchFramesRequest, shardCount uint32) ([]uint32, map[uint32]wire.Position, error) {
-	shards := slices.Compact(slices.Sorted(slices.Values(request.Shards)))
-	if len(shards) == 0 {
-		shards = make([]uint32, shardCount)
-		for shard := range shardCount {
-			shards[shard] = shard
-		}
-	}
-	if err := wire.ValidateShard(shards[len(shards)-1], shardCount); err != nil {
-		return nil, nil, err
-	}
-	knownPositions := map[uint32]wire.Position{}
-	err := decodeDoorbells(request.KnownDoorbells, int(shardCount), func(doorbell *wire.Doorbell) {
-		_, isSubscribed := slices.BinarySearch(shards, doorbell.Shard)
-		if isSubscribed && doorbell.Root.Compare(knownPositions[doorbell.Shard]) >= 0 {
-			knownPositions[doorbell.Shard] = doorbell.Root.Position
-		}
-	})
-	return shards, knownPositions, err
 }
 
 func (s *subscriber) sendFrames(stream grpc.ServerStream, wakeDispatcher signal) error {

@@ -160,14 +160,10 @@ type testSubscriber struct {
 	receivedAt    time.Time
 }
 
-func (c *testCluster) subscribe(nodeID uint32, known map[uint32]uint64, shards ...uint32) *testSubscriber {
+func (c *testCluster) subscribe(nodeID uint32, shards ...uint32) *testSubscriber {
 	s := &testSubscriber{t: c.t, ended: make(chan error, 1), generations: map[uint32]uint64{}, receivedAt: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(c.t.Context())
 	request := &rootdiffv1.WatchFramesRequest{Shards: shards}
-	for shard, generation := range known {
-		s.generations[shard] = generation
-		request.KnownDoorbells = wire.AppendDoorbell(request.KnownDoorbells, &wire.Doorbell{Shard: shard, Root: makeRoot(shard, generation)})
-	}
 	go func() {
 		s.ended <- c.nodes[nodeID-1].relay.ServeWatch(request, s)
 		s.cancel()

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
@@ -53,6 +54,19 @@ func ValidatePrefixes(prefixes [][]byte) error {
 		}
 	}
 	return CheckSize("prefix count", len(prefixes), MaxPrefixCount)
+}
+
+// SelectShards validates shards and returns them sorted and distinct. Empty means all.
+func SelectShards(shards []uint32, shardCount uint32) ([]uint32, error) {
+	if len(shards) == 0 {
+		all := make([]uint32, shardCount)
+		for shard := range shardCount {
+			all[shard] = shard
+		}
+		return all, nil
+	}
+	shards = slices.Compact(slices.Sorted(slices.Values(shards)))
+	return shards, ValidateShard(shards[len(shards)-1], shardCount)
 }
 
 // ValidateShard refuses a shard that the cluster does not have.

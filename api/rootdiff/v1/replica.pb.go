@@ -1308,14 +1308,13 @@ func (x *PageReadResult) GetIsToEarlier() bool {
 	return false
 }
 
+// WatchFramesRequest starts at the current roots. A subscriber that resumes drops those that it has.
 type WatchFramesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means all shards.
-	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// Packed doorbells that the subscriber already has; none at or below them is sent.
-	KnownDoorbells []byte `protobuf:"bytes,2,opt,name=known_doorbells,json=knownDoorbells,proto3" json:"known_doorbells,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Shards        []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchFramesRequest) Reset() {
@@ -1351,13 +1350,6 @@ func (*WatchFramesRequest) Descriptor() ([]byte, []int) {
 func (x *WatchFramesRequest) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
-	}
-	return nil
-}
-
-func (x *WatchFramesRequest) GetKnownDoorbells() []byte {
-	if x != nil {
-		return x.KnownDoorbells
 	}
 	return nil
 }
@@ -1652,10 +1644,9 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x04done\x18\b \x01(\bR\x04done\x12\x1e\n" +
 	"\vfrom_age_ms\x18\t \x01(\x04R\tfromAgeMs\x12\"\n" +
 	"\ris_to_earlier\x18\n" +
-	" \x01(\bR\visToEarlier\"U\n" +
+	" \x01(\bR\visToEarlier\",\n" +
 	"\x12WatchFramesRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\x12'\n" +
-	"\x0fknown_doorbells\x18\x02 \x01(\fR\x0eknownDoorbells\"H\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"H\n" +
 	"\x05Frame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x12!\n" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\"\xa6\x01\n" +
