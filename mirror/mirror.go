@@ -31,7 +31,7 @@ type State struct {
 }
 
 type shardCopy struct {
-	mutex  sync.RWMutex
+	mutex  sync.RWMutex // Guards the fields below.
 	state  State
 	values map[string][]byte
 	hashes *tree.Tree

@@ -157,8 +157,8 @@ func (s *Service) scheduleReadahead(query pageQuery) {
 }
 
 func (s *Service) runWorker(p *pool) {
-	// sendDebt is the send cost that a throttled worker has yet to sleep off.
-	var sendDebt time.Duration
+	// sendDelay is the send cost that a throttled worker has yet to sleep off.
+	var sendDelay time.Duration
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for !s.isClosed {
@@ -179,7 +179,7 @@ func (s *Service) runWorker(p *pool) {
 			sendCost := time.Duration(s.runTask(t)) * sendCostPerByte
 			cost := time.Since(start) + sendCost
 			if isThrottled {
-				sendDebt = sleepOffDebt(sendDebt + sendCost)
+				sendDelay = sleepIfDue(sendDelay + sendCost)
 			}
 			s.mutex.Lock()
 			queue.lastCost = cost

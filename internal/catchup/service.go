@@ -63,7 +63,7 @@ type Service struct {
 	config  Config
 	workers sync.WaitGroup
 
-	mutex    sync.Mutex
+	mutex    sync.Mutex // Guards the fields below.
 	isClosed bool
 	pools    [classCount]pool
 	// inlineCount is the number of live pages that are being read on their callers' goroutines.

@@ -13,15 +13,15 @@ const (
 	minThrottleSleep = 2 * time.Millisecond
 )
 
-// sleepOffDebt sleeps for debt if that is long enough, and returns the remainder. Oversleeping earns
-// a credit of at most minThrottleSleep.
-func sleepOffDebt(debt time.Duration) time.Duration {
-	if debt < minThrottleSleep {
-		return debt
+// sleepIfDue sleeps for pendingDelay if that is long enough, and returns the remainder. After
+// oversleeping it is negative, by at most minThrottleSleep.
+func sleepIfDue(pendingDelay time.Duration) time.Duration {
+	if pendingDelay < minThrottleSleep {
+		return pendingDelay
 	}
 	start := time.Now()
-	time.Sleep(debt)
-	return max(debt-time.Since(start), -minThrottleSleep)
+	time.Sleep(pendingDelay)
+	return max(pendingDelay-time.Since(start), -minThrottleSleep)
 }
 
 // throttle sets the bulk worker limit by additive increase and multiplicative decrease. The baseline

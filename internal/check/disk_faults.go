@@ -18,8 +18,8 @@ const (
 	damagedFileCount = 4
 )
 
-// drawDiskVictim returns the node whose data may be destroyed.
-func (f *injection) drawDiskVictim() int {
+// drawDiskTarget returns the node whose data may be destroyed.
+func (f *injection) drawDiskTarget() int {
 	if f.damagedNode < 0 {
 		return f.drawNodes(1)[0]
 	}
@@ -49,7 +49,7 @@ func (f *injection) restoreDisk(index int) error {
 }
 
 func (f *injection) restoreOldDisk() error {
-	index := f.drawDiskVictim()
+	index := f.drawDiskTarget()
 	if err := f.copyDisk(index); err != nil {
 		return err
 	}
@@ -62,12 +62,12 @@ func (f *injection) restoreOldDisk() error {
 // electFromOldDisk commits writes on a bare majority of one shard's replicas. It then leaves only the
 // replicas that missed them running, together with one of the majority on an older disk.
 func (f *injection) electFromOldDisk() error {
-	victim := f.drawDiskVictim()
+	target := f.drawDiskTarget()
 	var peers []int
 	for _, shard := range f.random.Perm(len(f.status.Shards)) {
-		if ids := f.status.Shards[shard].NodeIds; peers == nil && slices.Contains(ids, f.getNodeID(victim)) {
+		if ids := f.status.Shards[shard].NodeIds; peers == nil && slices.Contains(ids, f.getNodeID(target)) {
 			for _, id := range ids {
-				if index := f.findIndex(f.status, id); index != victim {
+				if index := f.findIndex(f.status, id); index != target {
 					peers = append(peers, index)
 					f.addDetail("peer node%d", index+1)
 				}
@@ -78,20 +78,20 @@ func (f *injection) electFromOldDisk() error {
 	for _, index := range lagging {
 		f.Kill(index)
 	}
-	if err := f.copyDisk(victim); err != nil {
+	if err := f.copyDisk(target); err != nil {
 		return err
 	}
-	for _, index := range slices.Concat(current, []int{victim}) {
+	for _, index := range slices.Concat(current, []int{target}) {
 		f.Kill(index)
 	}
-	err := errors.Join(f.restoreDisk(victim), f.startNodes(victim), f.startNodes(lagging...))
+	err := errors.Join(f.restoreDisk(target), f.startNodes(target), f.startNodes(lagging...))
 	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
 	f.holdFault()
 	return errors.Join(err, f.startNodes(current...))
 }
 
 func (f *injection) eraseDisk() error {
-	index := f.drawDiskVictim()
+	index := f.drawDiskTarget()
 	f.Kill(index)
 	f.damagedNode = -1
 	err := errors.Join(os.RemoveAll(f.Nodes()[index].DataDirectory), f.startNodes(index))
@@ -101,7 +101,7 @@ func (f *injection) eraseDisk() error {
 
 // damageFiles flips one bit in each of a few files of a stopped node, and starts it.
 func (f *injection) damageFiles(subdirectory string) error {
-	index := f.drawDiskVictim()
+	index := f.drawDiskTarget()
 	f.Kill(index)
 	f.damagedNode, f.everDamagedNodes = index, append(f.everDamagedNodes, index)
 	var paths []string

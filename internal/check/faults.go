@@ -268,7 +268,7 @@ func (f *injection) drainNode() error {
 
 // removeNode retires a live or dead node. It adds one first if the node is dead or the cluster would shrink.
 func (f *injection) removeNode(isDead bool) error {
-	index := f.drawDiskVictim()
+	index := f.drawDiskTarget()
 	id := f.getNodeID(index)
 	f.mutex.Lock()
 	f.retired[index] = true

@@ -108,7 +108,7 @@ type run struct {
 	delivered    [][]deliveredRoot
 }
 
-// Run records a history and validates it. An error means that the run could not take place.
+// Run records a history and validates it. An error means that the run could not be completed.
 func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	if err := options.validate(); err != nil {
 		return nil, err

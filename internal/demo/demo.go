@@ -90,10 +90,10 @@ func (d *Demo) RunScenario(ctx context.Context) (summary Summary, err error) {
 	if err := errors.Join(offline.disconnect(), d.runPhase(ctx, "Took %s offline.", offline.name)); err != nil {
 		return summary, err
 	}
-	victim := d.Cluster.Nodes()[0]
+	target := d.Cluster.Nodes()[0]
 	kill := time.AfterFunc(phaseDuration/5, func() { d.Cluster.Kill(0) })
 	defer kill.Stop()
-	if err := d.runPhase(ctx, "Killing node %d under load.", victim.ID); err != nil {
+	if err := d.runPhase(ctx, "Killing node %d under load.", target.ID); err != nil {
 		return summary, err
 	}
 	roots, err := d.traffic.client.ListShards(ctx)
@@ -110,7 +110,7 @@ func (d *Demo) RunScenario(ctx context.Context) (summary Summary, err error) {
 	}
 	writeCount := d.traffic.acknowledgedCount.Load()
 	summary = Summary{
-		NodeCount: nodeCount, ShardCount: shardCount, WriteCount: writeCount, RecordCount: len(d.traffic.expected), KilledNode: victim.ID,
+		NodeCount: nodeCount, ShardCount: shardCount, WriteCount: writeCount, RecordCount: len(d.traffic.expected), KilledNode: target.ID,
 		MissedWriteCount: writeCount - writeCountBeforeOutage, CatchUpSeconds: time.Since(reconnectedAt).Seconds(),
 	}
 	fmt.Fprintf(d.progress, "%s caught up on %d missed writes in %.0f ms by diffing its old roots.\n", offline.name, summary.MissedWriteCount, summary.CatchUpSeconds*1000)

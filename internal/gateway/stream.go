@@ -43,7 +43,7 @@ type outbox struct {
 	limitBytes        int
 	hasOutput, isFree chan struct{}
 
-	mutex        sync.Mutex
+	mutex        sync.Mutex // Guards the fields below.
 	data         []byte
 	staleShards  []uint32
 	heartbeatAt  time.Time

@@ -57,7 +57,7 @@ type Environment struct {
 	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
 	flushCount, checkpointCount, compactionCount atomic.Uint64
 
-	mutex       sync.Mutex
+	mutex       sync.Mutex          // Guards the fields below.
 	stores      map[*Store]struct{} // nil after Close
 	lastStoreID uint64
 }

@@ -33,7 +33,7 @@ type Config struct {
 	Retention    time.Duration // Applies to a new cluster only. 0 is the server's default.
 	// BasePort gives node i the ports BasePort+2i (gRPC) and BasePort+2i+1 (HTTP). 0 picks free ports.
 	BasePort int
-	// DefaultBasePort takes the place of a BasePort of 0 in a new cluster.
+	// DefaultBasePort replaces a BasePort of 0 in a new cluster.
 	DefaultBasePort int
 	// Zones are assigned to the nodes in rotation.
 	Zones []string

@@ -42,7 +42,7 @@ var (
 	ErrClosed = errors.New("replica is closed")
 )
 
-// Proposal is one log entry that a StateMachine wants to append.
+// Proposal is one log entry that a StateMachine proposes.
 type Proposal struct {
 	// Data is the entry's payload; empty means that there is nothing to
 	// propose. It is retained and must not be modified afterwards.

@@ -16,7 +16,7 @@ import (
 type machineQueue struct {
 	scheduler scheduler
 
-	mutex       sync.Mutex
+	mutex       sync.Mutex // Guards the fields below.
 	tasks       []func()
 	hasLongTask bool
 	isScheduled bool

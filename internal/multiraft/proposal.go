@@ -17,7 +17,7 @@ const (
 	// proposalRoundCost stands for a round's packets, fsyncs and thread wake-ups,
 	// which cost much more than a further proposal in the same round.
 	proposalRoundCost = time.Millisecond
-	// proposalBurst is the debt that causes no delay. Go timers are not finer.
+	// proposalBurst is the accumulated cost that causes no delay. Go timers are not finer.
 	proposalBurst = time.Millisecond
 	// Longer delays end on a grid of this or the governor's interval, so that workers and
 	// nodes share fsyncs and packets.

@@ -135,22 +135,22 @@ func (f *faultSchedule) injectFault() {
 func (f *faultSchedule) injectMinorityRollback(group GroupID) {
 	nodes := slices.Clone(f.desired[group])
 	f.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	victim, lagging, holders := nodes[0], nodes[1:1+len(nodes)/2], nodes[1+len(nodes)/2:]
-	disk := f.copyDisk(victim)
+	target, lagging, holders := nodes[0], nodes[1:1+len(nodes)/2], nodes[1+len(nodes)/2:]
+	disk := f.copyDisk(target)
 	for _, id := range lagging {
 		f.isolate(id)
 	}
 	f.runFor(f.drawDuration(1500 * time.Millisecond))
-	f.replaceDisk(victim, disk)
-	f.start(victim)
+	f.replaceDisk(target, disk)
+	f.start(target)
 	f.heal()
 	f.runFor(f.drawDuration(100 * time.Millisecond))
 	for _, id := range holders {
 		f.kill(id)
 	}
 	if f.random.IntN(2) == 0 {
-		f.kill(victim)
-		f.start(victim)
+		f.kill(target)
+		f.start(target)
 	}
 	f.runFor(f.drawDuration(2 * time.Second))
 	for _, id := range holders {

@@ -63,7 +63,7 @@ type worker struct {
 	wakeSignal  chan struct{}
 	batchWindow atomic.Int64
 
-	inboxMutex sync.Mutex
+	inboxMutex sync.Mutex // Guards inbox and proposers.
 	inbox      []event
 	proposers  []*replica
 

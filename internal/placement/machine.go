@@ -72,7 +72,7 @@ type machine struct {
 	durableIndex atomic.Uint64
 	leader       atomic.Pointer[leader]
 
-	mutex        sync.Mutex
+	mutex        sync.Mutex // Guards the fields below.
 	appliedIndex uint64
 	state        *peerpb.ClusterState // nil before the first entry.
 	consumers    consumerTable

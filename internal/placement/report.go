@@ -34,7 +34,7 @@ type shardRate struct {
 // rateTracker turns write counts into rates. It runs on each replica, so rates survive a change of
 // shard leader or metadata leader.
 type rateTracker struct {
-	mutex                sync.Mutex
+	mutex                sync.Mutex // Guards the fields below.
 	load                 Load
 	updatedAt, sampledAt time.Time
 	shards               map[uint32]shardRate

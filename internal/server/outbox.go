@@ -40,7 +40,7 @@ type outbox struct {
 
 	sendMutex sync.Mutex // Serializes SendMsg. Taken before mutex.
 
-	mutex            sync.Mutex
+	mutex            sync.Mutex // Guards the fields below.
 	messages         []*rootdiffv1.Responses
 	lastMessageBytes int
 	unansweredCount  int

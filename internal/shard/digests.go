@@ -14,7 +14,7 @@ type indexedDigest struct {
 
 // digestRing remembers the roots of the last publish points for the cross-check between replicas.
 type digestRing struct {
-	mutex   sync.Mutex
+	mutex   sync.Mutex // Guards the fields below.
 	entries [128]indexedDigest
 	latest  int
 }

@@ -53,7 +53,7 @@ type session struct {
 	lastProbeTime time.Time
 	unprobedBytes int
 
-	mutex sync.Mutex
+	mutex sync.Mutex // Guards the fields below.
 	// probeSizes holds, for each outstanding probe, the bytes since the one before.
 	probeSizes []int
 	// overdueTimer fires if some probe has been outstanding for a whole tick.

@@ -100,24 +100,24 @@ func TestScenarioCrashMidApply(t *testing.T) {
 			c := startParallel(t, localcluster.Config{ShardCount: 1})
 			c.PutKeys("parcel/", 1000, 64)
 			c.VerifyReplicas()
-			victim, followers := c.FindRoles(0)
+			target, followers := c.FindRoles(0)
 			// The change of leader adds an entry without writes, whose index injectMismatch uses.
-			require.NoError(t, c.Terminate(victim))
+			require.NoError(t, c.Terminate(target))
 			if role == "follower" {
-				c.StartNodes(victim)
+				c.StartNodes(target)
 				c.VerifyReplicas()
-				victim = followers[0]
-				require.NoError(t, c.Terminate(victim))
+				target = followers[0]
+				require.NoError(t, c.Terminate(target))
 			}
-			injectMismatch(t, filepath.Join(c.Nodes()[victim].DataDirectory, "shards", "0000"))
+			injectMismatch(t, filepath.Join(c.Nodes()[target].DataDirectory, "shards", "0000"))
 			load := c.StartLoad("live/", 64)
 			load.WaitForWrites(10)
-			c.StartNodes(victim)
-			c.WaitForMetric(victim, "rootdiff_diverged_replicas_total", 1)
+			c.StartNodes(target)
+			c.WaitForMetric(target, "rootdiff_diverged_replicas_total", 1)
 			load.WaitForWrites(100)
 			load.Stop()
 			c.VerifyReplicas()
-			for _, index := range c.ListOtherNodes(victim) {
+			for _, index := range c.ListOtherNodes(target) {
 				assert.Zero(t, c.ReadMetric(index, "rootdiff_diverged_replicas_total"))
 			}
 		})
@@ -194,28 +194,28 @@ func verifyStaleVoter(t *testing.T, prepare func(c *Cluster, dataDirectory strin
 	c.PutKeys("parcel/", 500, 64)
 	c.VerifyReplicas()
 	leader, followers := c.FindRoles(0)
-	victim, lagging := followers[0], followers[1]
-	c.Kill(victim)
-	loseData := prepare(c, c.Nodes()[victim].DataDirectory)
-	c.StartNodes(victim)
+	target, lagging := followers[0], followers[1]
+	c.Kill(target)
+	loseData := prepare(c, c.Nodes()[target].DataDirectory)
+	c.StartNodes(target)
 	c.VerifyReplicas()
 
 	c.Kill(lagging)
 	c.Put("acknowledged", NewValue(16))
 	subscriber.WaitForModel()
-	c.Kill(victim)
+	c.Kill(target)
 	c.Kill(leader)
 	loseData()
-	c.StartNodes(victim, lagging)
+	c.StartNodes(target, lagging)
 	verifyUnavailable(c, "acknowledged")
 
 	c.StartNodes(leader)
 	c.VerifyReplicas()
-	c.VerifyHistory(victim, 0, subscriber.ListRoots(0))
+	c.VerifyHistory(target, 0, subscriber.ListRoots(0))
 	// The recovered replica is a voter again.
 	c.WaitUntilHealthy()
 	WaitUntil(t, Timeout, func() error {
-		if output, err := c.RunCommand(victim, "node", "safe-to-stop", fmt.Sprint(c.Nodes()[leader].ID)); err != nil {
+		if output, err := c.RunCommand(target, "node", "safe-to-stop", fmt.Sprint(c.Nodes()[leader].ID)); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}
 		return nil
