@@ -1,0 +1,74 @@
+// Package layering tests the direction of the imports between this module's packages.
+package layering
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const modulePrefix = "github.com/fourwinds-freight/rootdiff/"
+
+// sharedPackages may be linked into a consumer. They import only each other.
+var sharedPackages = []string{
+	"api/rootdiff/v1", "client", "mirror", "tree",
+	"internal/apierror", "internal/batchhash", "internal/keyspace", "internal/rpc", "internal/wait", "internal/wire",
+}
+
+// nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.
+var nodeLayers = [][]string{
+	{"internal/server"},
+	{"internal/gateway"},
+	{"internal/placement", "internal/catchup", "internal/doorbell"},
+	{"internal/shard"},
+	{"internal/multiraft"},
+	{"internal/raftlog", "internal/history", "internal/transport", "internal/auth"},
+	{"internal/segment"},
+	{"internal/certificate", "internal/fsync", "internal/jsonform", "internal/pacing", "internal/peerpb", "internal/placement/planner"},
+}
+
+// listDependencies returns the transitive dependencies of a package, with "." as the path of this module.
+func listDependencies(t *testing.T, path string) []string {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{join .Deps " "}}`, modulePrefix+path).Output()
+	require.NoError(t, err, path)
+	return strings.Fields(strings.ReplaceAll(string(output), modulePrefix, "./"))
+}
+
+func assertOnlyImports(t *testing.T, path string, allowed []string) {
+	for _, dependency := range listDependencies(t, path) {
+		if relativePath, isInModule := strings.CutPrefix(dependency, "./"); isInModule {
+			assert.Contains(t, allowed, relativePath, "%s depends on %s", path, relativePath)
+		}
+	}
+}
+
+func TestNodePackagesImportOnlyLowerLayers(t *testing.T) {
+	for index, layer := range nodeLayers {
+		for _, path := range layer {
+			assertOnlyImports(t, path, slices.Concat(slices.Concat(nodeLayers[index+1:]...), sharedPackages))
+		}
+	}
+}
+
+func TestClientHasNoServerDependency(t *testing.T) {
+	libraryPrefixes := []string{"google.golang.org/", "golang.org/x/", "github.com/cespare/xxhash/", "github.com/planetscale/vtprotobuf/"}
+	for _, path := range sharedPackages {
+		assertOnlyImports(t, path, sharedPackages)
+		for _, dependency := range listDependencies(t, path) {
+			// The first element of a path in the standard library has no dot.
+			if host, _, _ := strings.Cut(dependency, "/"); host != "." && strings.Contains(host, ".") {
+				assert.True(t, slices.ContainsFunc(libraryPrefixes, func(prefix string) bool { return strings.HasPrefix(dependency, prefix) }),
+					"%s depends on the library %s", path, dependency)
+			}
+		}
+	}
+}
+
+func TestTreeIsIndependent(t *testing.T) {
+	assertOnlyImports(t, "tree", []string{"internal/batchhash"})
+	assert.NotContains(t, listDependencies(t, "tree"), "net")
+}
