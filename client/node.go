@@ -31,7 +31,7 @@ type node struct {
 	id      uint32
 	address string
 	// silenceCount is the number of streams that fell silent since the last response. Each doubles the
-	// silence limit, so a node that is slow, or behind a slow link, is not abandoned for ever.
+	// silence limit, so a node that is slow, or behind a slow link, is not abandoned indefinitely.
 	silenceCount atomic.Int32
 
 	// mutex guards the fields below.

@@ -67,7 +67,7 @@ func newWatchCommand(global *globalFlags) *cobra.Command {
 			for _, cursor := range cursors {
 				options.Cursors = append(options.Cursors, client.Cursor(cursor))
 			}
-			// Watch retries for ever, which would hide a wrong --endpoints.
+			// Watch retries indefinitely, which would hide a wrong --endpoints.
 			if _, err := command.client.GetShardCount(ctx); err != nil {
 				return err
 			}

@@ -45,7 +45,7 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 				cursors[info.Shard] = client.Cursor(text)
 			}
 			options.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil }
-			// Follow retries for ever, which would hide a wrong --endpoints.
+			// Follow retries indefinitely, which would hide a wrong --endpoints.
 			if _, err := command.client.GetShardCount(ctx); err != nil {
 				return err
 			}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,52 +13,6 @@ import (
 )
 
 func init() { addCommand(newImportCommand) }
-
-// choiceFlag is a flag with a fixed set of values.
-type choiceFlag[Value ~string] struct {
-	value   *Value
-	choices []string
-}
-
-func (f choiceFlag[Value]) String() string { return string(*f.value) }
-func (f choiceFlag[Value]) Type() string   { return "string" }
-
-func (f choiceFlag[Value]) Set(text string) error {
-	if !slices.Contains(f.choices, text) {
-		return fmt.Errorf("expected one of %q", f.choices)
-	}
-	*f.value = Value(text)
-	return nil
-}
-
-func addChoiceFlag[Value ~string](command *cobra.Command, value *Value, name, usage string, choices ...string) {
-	command.Flags().Var(choiceFlag[Value]{value, choices}, name, usage)
-	_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp))
-}
-
-func addInputFlags(command *cobra.Command, options *recordfile.Options) {
-	options.Spaces = recordfile.SpacesAuto
-	addChoiceFlag(command, &options.Format, "format", "jsonl or csv (default: by the first character)", "jsonl", "csv")
-	addChoiceFlag(command, &options.Spaces, "spaces", "spaces around an unquoted CSV field: keep, trim, or auto (trim if the header has them, else refuse)", "auto", "keep", "trim")
-}
-
-// openInput opens path, or standard input for "-".
-func openInput(path string) (*os.File, error) {
-	if path == "-" {
-		if isTerminal(os.Stdin) {
-			return nil, newUsageError("expected a FILE argument, or a pipe on standard input")
-		}
-		return os.Stdin, nil
-	}
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return nil, newUsageError("%s is a directory, expected a file", path)
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, newUsageError("%v", err)
-	}
-	return file, nil
-}
 
 type importFlags struct {
 	transfer.ImportOptions
@@ -167,12 +119,4 @@ func runImport(ctx context.Context, command *dataCommand, path string, options i
 		return result, fmt.Errorf("%w; the lines before %d are imported, run the command again to continue", err, result.NextLine)
 	}
 	return result, fmt.Errorf("%w; %d records are imported, continue with --start-line %d", err, result.RecordCount, result.NextLine)
-}
-
-// computeFraction returns -1 if total is unknown.
-func computeFraction(count, total int64) float64 {
-	if total <= 0 {
-		return -1
-	}
-	return float64(count) / float64(total)
 }

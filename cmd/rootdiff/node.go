@@ -119,8 +119,8 @@ func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
 		Use:   "remove ID",
-		Short: "Drain a node, live or dead, and then remove it for good",
-		Long: "Drain a node, live or dead, and then remove it for good.\n\n" +
+		Short: "Drain a node, live or dead, and then remove it permanently",
+		Long: "Drain a node, live or dead, and then remove it permanently.\n\n" +
 			"Once its replicas are elsewhere, the node's process exits and its data directory is refused.",
 		Example: "  rootdiff node remove 4 --wait 1h --force",
 		Args:    cobra.ExactArgs(1),

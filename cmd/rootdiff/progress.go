@@ -59,3 +59,11 @@ func (p *progressBar) addRecords(stage string, recordCount int64, fraction float
 }
 
 func (p *progressBar) clear() { fmt.Fprint(p.output, "\r\x1b[K") }
+
+// computeFraction returns -1 if total is unknown.
+func computeFraction(count, total int64) float64 {
+	if total <= 0 {
+		return -1
+	}
+	return float64(count) / float64(total)
+}

@@ -44,7 +44,7 @@ type testNode struct {
 	listener *bufconn.Listener
 	// frozenAt is the last confirmation of the node's replicas; nil means that they are current.
 	frozenAt atomic.Pointer[time.Time]
-	// isCutOff makes connections to the node silent for good. feedDelay delays what it sends.
+	// isCutOff makes connections to the node silent permanently. feedDelay delays what it sends.
 	isCutOff  atomic.Bool
 	feedDelay atomic.Int64
 }

@@ -349,7 +349,7 @@ func (h *Host) stop(cause error) {
 	}
 }
 
-// fail stops the host for good, unless it has stopped already.
+// fail stops the host permanently, unless it has stopped already.
 func (h *Host) fail(err error) {
 	h.failOnce.Do(func() {
 		h.stop(err)

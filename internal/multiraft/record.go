@@ -45,7 +45,7 @@ type replicaRecord struct {
 // nodeRecord is the durable state of a host.
 type nodeRecord struct {
 	hasBootstrappedMetadata, hasBootstrappedShards bool
-	// wasPossiblyOld is set for good once the disk could have been rolled back. A
+	// wasPossiblyOld is set permanently once the disk could have been rolled back. A
 	// later bootstrap may then repeat an earlier one, so its replicas start unproven.
 	wasPossiblyOld bool
 }

@@ -30,7 +30,7 @@ type fakeNetwork struct {
 	mutex      sync.Mutex
 	listeners  map[string]*bufconn.Listener
 	conditions networkConditions
-	// partitionCount silences older connections for ever, as TCP's retransmission
+	// partitionCount silences older connections indefinitely, as TCP's retransmission
 	// backoff nearly does.
 	partitionCount int
 	dialCount      int

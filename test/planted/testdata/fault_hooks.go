@@ -109,7 +109,7 @@ func (d *volatileDisk) cutPower() {
 	mustSucceed(os.Rename(d.directory+".tmp", d.directory+".power-lost"))
 }
 
-// awaitPower blocks for ever once the disk hangs.
+// awaitPower blocks indefinitely once the disk hangs.
 func (d *volatileDisk) awaitPower() {
 	if d.isHanging.Load() {
 		select {}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/internal/recordfile"
+)
+
+// choiceFlag is a flag with a fixed set of values.
+type choiceFlag[Value ~string] struct {
+	value   *Value
+	choices []string
+}
+
+func (f choiceFlag[Value]) String() string { return string(*f.value) }
+func (f choiceFlag[Value]) Type() string   { return "string" }
+
+func (f choiceFlag[Value]) Set(text string) error {
+	if !slices.Contains(f.choices, text) {
+		return fmt.Errorf("expected one of %q", f.choices)
+	}
+	*f.value = Value(text)
+	return nil
+}
+
+func addChoiceFlag[Value ~string](command *cobra.Command, value *Value, name, usage string, choices ...string) {
+	command.Flags().Var(choiceFlag[Value]{value, choices}, name, usage)
+	_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp))
+}
+
+func addInputFlags(command *cobra.Command, options *recordfile.Options) {
+	options.Spaces = recordfile.SpacesAuto
+	addChoiceFlag(command, &options.Format, "format", "jsonl or csv (default: by the first character)", "jsonl", "csv")
+	addChoiceFlag(command, &options.Spaces, "spaces", "spaces around an unquoted CSV field: keep, trim, or auto (trim if the header has them, else refuse)", "auto", "keep", "trim")
+}
+
+// openInput opens path, or standard input for "-".
+func openInput(path string) (*os.File, error) {
+	if path == "-" {
+		if isTerminal(os.Stdin) {
+			return nil, newUsageError("expected a FILE argument, or a pipe on standard input")
+		}
+		return os.Stdin, nil
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil, newUsageError("%s is a directory, expected a file", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, newUsageError("%v", err)
+	}
+	return file, nil
+}
