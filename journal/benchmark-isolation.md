@@ -22,4 +22,7 @@ At 900 writes/s the longest write gap after isolation was 678 ms, and the latest
 
 The first run at scale 1 completed with every copy exact, and latest roots after 1.27, 1.27 and 0.50 s. Other work held the load
 average near 100, and the write gap was already 1.7 s without a fault, so its gaps (11 s, 7.5 s, 0.3 s) are no measurement of failover.
-Both long ones came after the node had returned, when nearly all writes stopped for 2–3 s. I did not find the cause.
+Both long ones came after the node had returned, when nearly all writes stopped for 2–3 s. [backlog-pacing.md](backlog-pacing.md) has the cause.
+
+A gap of 0.3 s is also shorter than the election timeout. The write that ends a gap was in flight when the fault began, so the gap was
+counted in the phase before. A fault phase now runs for 1 s before its fault.

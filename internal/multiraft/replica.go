@@ -42,6 +42,9 @@ type replica struct {
 	isDirty        bool
 	isClosed       bool
 	isServing      bool
+	// isAnsweringHeartbeat is true while Raft steps a MsgHeartbeatResp, for each of which it reads
+	// a probe's entries again. A node that was paused sends seconds of those at once.
+	isAnsweringHeartbeat bool
 
 	// These follow Raft as of the latest Ready, so they cover every message sent.
 	term, vote, commitIndex uint64
@@ -94,6 +97,9 @@ func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
+	if s.replica.isAnsweringHeartbeat {
+		maxBytes = 0 // One entry.
+	}
 	entries, err := s.Group.Entries(low, high, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		panic(logReadFailure{fmt.Errorf("group %d: read entries [%d, %d): %w", s.replica.slot.id, low, high, err)})
@@ -332,5 +338,7 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 			return
 		}
 	}
+	r.isAnsweringHeartbeat = m.GetType() == pb.MsgHeartbeatResp
 	r.step(m)
+	r.isAnsweringHeartbeat = false
 }
