@@ -12,6 +12,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -78,12 +79,7 @@ func (c *cluster) getError() *Error {
 // bindContext returns a context that also ends, with the cluster's error as its cause, when the
 // cluster is closed.
 func (c *cluster) bindContext(parent context.Context) (context.Context, context.CancelCauseFunc) {
-	ctx, cancel := context.WithCancelCause(parent)
-	stop := context.AfterFunc(c.lifetime, func() { cancel(c.getError()) })
-	return ctx, func(cause error) {
-		stop()
-		cancel(cause)
-	}
+	return wait.BindContext(parent, c.lifetime, func() error { return c.getError() })
 }
 
 // getNode returns nil, and refreshes the topology, if that does not name nodeID.

@@ -6,10 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 )
 
 // WriteJSON durably replaces path with value.
@@ -37,5 +33,11 @@ func Commit(file *os.File, path string) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return fsync.SyncDirectory(vfs.Default, filepath.Dir(path))
+	// Package fsync is not used, because it would add Pebble to the modules that import this package.
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Group is the handle of one local replica. It is safe for concurrent use. A
-// replica that is removed or rebuilt leaves its handle not serving permanently.
+// replica that is removed or rebuilt leaves its handle permanently not serving.
 type Group struct {
 	id     GroupID
 	worker *worker

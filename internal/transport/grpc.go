@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const protocolVersion = 1
@@ -136,12 +137,7 @@ func (t *GRPC) beginTask() bool {
 
 // deriveContext returns a context that ends with parent or with the transport.
 func (t *GRPC) deriveContext(parent context.Context) (context.Context, context.CancelCauseFunc) {
-	ctx, cancel := context.WithCancelCause(parent)
-	stop := context.AfterFunc(t.lifetime, func() { cancel(ErrClosed) })
-	return ctx, func(cause error) {
-		stop()
-		cancel(cause)
-	}
+	return wait.BindContext(parent, t.lifetime, func() error { return ErrClosed })
 }
 
 func (t *GRPC) getPeer(id NodeID) *peer {

@@ -1,4 +1,4 @@
-// Package wait provides cancellable sleeps, retry backoff and coalescing wake-ups.
+// Package wait provides cancellable sleeps, bound contexts, retry backoff and coalescing wake-ups.
 package wait
 
 import (
@@ -22,6 +22,16 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 func SleepOrError(ctx context.Context, duration time.Duration) error {
 	Sleep(ctx, duration)
 	return context.Cause(ctx)
+}
+
+// BindContext returns a context that ends with parent, or with the result of getCause once lifetime ends.
+func BindContext(parent, lifetime context.Context, getCause func() error) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(lifetime, func() { cancel(getCause()) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
+	}
 }
 
 // Notify wakes the receiver of signal, which has capacity 1. It never blocks, and notifications that
