@@ -25,6 +25,10 @@ const (
 	// the 2 s within which a subscriber gets the latest root after a partition heals.
 	feedSilenceTimeout = time.Second
 	feedRetryDelay     = 100 * time.Millisecond
+	// A relay that lags finds all leaders late at once. Above manyFeedCount feeds, a plan opens at most
+	// maxFollowerFeedsPerPlan to followers, so that dialling does not make it lag further.
+	manyFeedCount           = 128
+	maxFollowerFeedsPerPlan = 16
 	// idleTimeout keeps unneeded shards and feeds, so that short subscriptions do not redial.
 	idleTimeout = 2 * time.Second
 	// A request resynchronizes the source's estimate of the relay's clock. One is sent after
@@ -52,12 +56,13 @@ type feedIntervals struct{ frame, heartbeat time.Duration }
 func (r *Relay) planFeeds(now time.Time) {
 	topology := r.config.GetTopology()
 	r.table.setRetention(topology)
+	feedLimit := max(len(r.feeds)+maxFollowerFeedsPerPlan, manyFeedCount)
 	for shard := range r.table.entries {
-		r.planShard(uint32(shard), topology.GetShards(), now)
+		r.planShard(uint32(shard), topology.GetShards(), feedLimit, now)
 	}
 	feedCount := time.Duration(len(r.feeds))
 	r.intervals = feedIntervals{
-		frame:     min(max(minFeedFrameInterval, r.getTickInterval()/5, feedCount*200*time.Microsecond), maxFeedFrameInterval).Round(minFeedFrameInterval),
+		frame:     min(max(minFeedFrameInterval, r.getTickInterval()/5, feedCount*250*time.Microsecond), maxFeedFrameInterval).Round(minFeedFrameInterval),
 		heartbeat: min(max(minFeedHeartbeatInterval, feedCount*time.Millisecond), maxFeedHeartbeatInterval).Round(minFeedHeartbeatInterval),
 	}
 	for nodeID, feed := range r.feeds {
@@ -75,7 +80,7 @@ func (r *Relay) planFeeds(now time.Time) {
 	}
 }
 
-func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement, now time.Time) {
+func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement, feedLimit int, now time.Time) {
 	entry := &r.table.entries[shard]
 	var placement *rootdiffv1.ShardPlacement
 	if int(shard) < len(placements) {
@@ -104,7 +109,9 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 		return
 	}
 	for _, nodeID := range slices.Concat(placement.GetNodeIds(), placement.GetLeavingNodeIds()) {
-		r.planRequest(nodeID, shard)
+		if len(r.feeds) < feedLimit || r.feeds[nodeID] != nil {
+			r.planRequest(nodeID, shard)
+		}
 	}
 }
 
@@ -136,8 +143,9 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 		for _, shard := range f.shards {
 			r.forgetLeader(&r.table.entries[shard], f.nodeID)
 		}
+		delay := max(feedRetryDelay, 3*r.intervals.frame)
 		r.mutex.Unlock()
-		wait.Sleep(ctx, feedRetryDelay)
+		wait.Sleep(ctx, delay)
 	}
 }
 
@@ -201,7 +209,7 @@ func (r *Relay) receiveLocalFrames(ctx context.Context, f *feed) error {
 	})
 }
 
-func (r *Relay) receiveRemoteFrames(ctx context.Context, f *feed) error {
+func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 	nodes := r.config.GetTopology().GetNodes()
 	index := slices.IndexFunc(nodes, func(node *rootdiffv1.Node) bool { return node.Id == f.nodeID })
 	if index < 0 {
@@ -212,8 +220,14 @@ func (r *Relay) receiveRemoteFrames(ctx context.Context, f *feed) error {
 	if err != nil {
 		return err
 	}
-	defer r.config.Pool.Reset(address, connection)
-	ctx, cancel := context.WithCancel(ctx)
+	isHealthy := false
+	defer func() {
+		// A feed that is merely unneeded leaves its connection to the next one.
+		if parent.Err() == nil || !isHealthy {
+			r.config.Pool.Reset(address, connection)
+		}
+	}()
+	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	silence := time.AfterFunc(feedSilenceTimeout, cancel)
 	defer silence.Stop()
@@ -231,6 +245,7 @@ func (r *Relay) receiveRemoteFrames(ctx context.Context, f *feed) error {
 			if err != nil {
 				return err
 			}
+			isHealthy = true
 		}
 	})
 }
@@ -247,7 +262,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 	}
 	now := time.Now()
 	delay := max(0, now.Sub(r.clockOrigin)-time.Duration(frame.RelayClockUs)*time.Microsecond)
-	if age := now.Sub(f.requestedAt); age > maxClockSyncInterval || age > minClockSyncInterval && delay > maxFrameDelay {
+	if age := now.Sub(f.requestedAt); age > maxClockSyncInterval || age > max(minClockSyncInterval, 8*r.intervals.frame) && delay > maxFrameDelay {
 		wait.Notify(f.requestDue)
 	}
 	for _, state := range frame.States {

@@ -96,17 +96,25 @@ func (p *plan) dropMetadataVoter() []uint32 {
 }
 
 const (
-	minimumRelayCount   = 8
-	subscribersPerRelay = 400
+	minimumRelayCount      = 8
+	subscribersPerRelay    = 400
+	separateRolesNodeCount = 100
 )
 
-// planRelays keeps the relays that work and fills up with lightly loaded nodes, spread over zones.
+// planRelays keeps the relays that work and fills up with lightly loaded nodes, spread over zones. It is the
+// last step of a plan, and may shorten p.receivers.
 func (p *plan) planRelays() {
 	relayCount := max(minimumRelayCount, (p.SubscriberCount+subscribersPerRelay-1)/subscribersPerRelay)
 	var relays []uint32
 	hasUnknown := slices.ContainsFunc(p.Nodes, func(n Node) bool { return n.Health == Unknown })
+	// Relaying and leading the metadata group each cost in proportion to the cluster, so a large one keeps them apart.
+	var excluded []uint32
+	if len(p.receivers) >= separateRolesNodeCount {
+		excluded = p.Metadata.Nodes
+		p.receivers = slices.DeleteFunc(slices.Clone(p.receivers), func(n *nodeLoad) bool { return slices.Contains(excluded, n.ID) })
+	}
 	for _, id := range p.Relays {
-		if node := p.nodesByID[id]; node != nil && !node.IsDraining && (node.Health == Live || node.Health == Unknown) {
+		if node := p.nodesByID[id]; node != nil && !node.IsDraining && !slices.Contains(excluded, id) && (node.Health == Live || node.Health == Unknown) {
 			relays = append(relays, id)
 		}
 	}
