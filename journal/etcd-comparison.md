@@ -39,3 +39,8 @@ too.** Part of that gain is that more puts of hot keys are merged on the client.
   A call now takes all queued responses.
 - `failover` reported a gap of 58 ms for the kill and 1,488 ms for the steady phase before it: the first delayed write belonged to that
   phase. The same could happen with rootdiff. A fault now starts 500 ms into its phase.
+
+## First full-scale run
+
+`peak --rate 250000 --batch-size 4096 --lanes 2 --linger 150ms --duration 12s` got 18 of 32 cores on a busy machine. It kept up with 243,000 writes/s at 60 µs in the members
+and 14 µs in the generator per write, with exact copies, but failed with an apply p99 of 1.8 s. That cost suggests up to 430,000 writes/s on 32 free cores; this was not measured.
