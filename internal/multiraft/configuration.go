@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -124,13 +123,6 @@ func parseChangeEntry(entry *pb.Entry) (*configuration, error) {
 	return next, nil
 }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 // readCount reads the length of a list whose elements take at least one byte each.
 func readCount(decoder *wire.Decoder) int {
 	count := decoder.ReadUvarint()
@@ -142,9 +134,9 @@ func readCount(decoder *wire.Decoder) int {
 }
 
 func appendIDs[ID ReplicaID | NodeID](buffer []byte, ids []ID) []byte {
-	buffer = appendUvarints(buffer, uint64(len(ids)))
+	buffer = wire.AppendUvarints(buffer, uint64(len(ids)))
 	for _, id := range ids {
-		buffer = appendUvarints(buffer, uint64(id))
+		buffer = wire.AppendUvarints(buffer, uint64(id))
 	}
 	return buffer
 }
@@ -162,9 +154,9 @@ func readEntryID(decoder *wire.Decoder) entryID {
 }
 
 func appendConfiguration(buffer []byte, c *configuration) []byte {
-	buffer = appendUvarints(buffer, c.entry.term, c.entry.index)
+	buffer = wire.AppendUvarints(buffer, c.entry.term, c.entry.index)
 	buffer = appendIDs(appendIDs(buffer, c.voters), c.learners)
-	return appendIDs(appendUvarints(buffer, c.desired.version), c.desired.nodes)
+	return appendIDs(wire.AppendUvarints(buffer, c.desired.version), c.desired.nodes)
 }
 
 func readConfiguration(decoder *wire.Decoder) *configuration {
@@ -177,7 +169,7 @@ func readConfiguration(decoder *wire.Decoder) *configuration {
 }
 
 func appendConfigurations(buffer []byte, list []*configuration) []byte {
-	buffer = appendUvarints(buffer, uint64(len(list)))
+	buffer = wire.AppendUvarints(buffer, uint64(len(list)))
 	for _, c := range list {
 		buffer = appendConfiguration(buffer, c)
 	}

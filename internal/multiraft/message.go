@@ -128,12 +128,12 @@ func (*createRequest) getKind() messageKind  { return kindCreate }
 func (*createReply) getKind() messageKind    { return kindCreateReply }
 
 func (m raftMessage) appendTo(buffer []byte) []byte {
-	buffer = appendUvarints(buffer, uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
+	buffer = wire.AppendUvarints(buffer, uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
 		encodeBool(m.GetReject()), m.GetRejectHint())
 	buffer = wire.AppendBytes(buffer, m.GetContext())
-	buffer = appendUvarints(buffer, uint64(len(m.GetEntries())))
+	buffer = wire.AppendUvarints(buffer, uint64(len(m.GetEntries())))
 	for _, entry := range m.GetEntries() {
-		buffer = appendUvarints(buffer, entry.GetTerm(), uint64(entry.GetType()))
+		buffer = wire.AppendUvarints(buffer, entry.GetTerm(), uint64(entry.GetType()))
 		buffer = wire.AppendBytes(buffer, entry.GetData())
 	}
 	return buffer
@@ -205,7 +205,7 @@ func isValidPeerMessage(m *pb.Message) bool {
 }
 
 func appendDigest(buffer []byte, d indexedDigest) []byte {
-	buffer = appendUvarints(buffer, d.index)
+	buffer = wire.AppendUvarints(buffer, d.index)
 	if d.index == 0 {
 		return buffer
 	}
@@ -221,22 +221,22 @@ func readDigest(decoder *wire.Decoder) indexedDigest {
 }
 
 func (m *heartbeat) appendTo(buffer []byte) []byte {
-	buffer = appendUvarints(buffer, m.term, uint64(m.sentAt), m.commitIndex, uint64(m.confirmedAt),
+	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.sentAt), m.commitIndex, uint64(m.confirmedAt),
 		m.matchedIndex, m.pinnedIndex, m.auditIndex)
 	return appendDigest(buffer, m.majorityDigest)
 }
 
 func (m *heartbeatReply) appendTo(buffer []byte) []byte {
-	buffer = appendUvarints(buffer, m.term, uint64(m.heartbeatSentAt), uint64(m.sentAt), uint64(m.flags), m.configurationIndex)
+	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.heartbeatSentAt), uint64(m.sentAt), uint64(m.flags), m.configurationIndex)
 	return appendDigest(buffer, m.digest)
 }
 
 func (absent) appendTo(buffer []byte) []byte { return buffer }
 
-func (m *poll) appendTo(buffer []byte) []byte { return appendUvarints(buffer, m.nonce) }
+func (m *poll) appendTo(buffer []byte) []byte { return wire.AppendUvarints(buffer, m.nonce) }
 
 func (m *pollReply) appendTo(buffer []byte) []byte {
-	buffer = appendUvarints(buffer, m.nonce, encodeBool(m.isAddressee), m.term, m.lastEntry.term, m.lastEntry.index)
+	buffer = wire.AppendUvarints(buffer, m.nonce, encodeBool(m.isAddressee), m.term, m.lastEntry.term, m.lastEntry.index)
 	return appendConfigurations(appendConfiguration(buffer, m.configuration), m.pendingConfigurations)
 }
 
@@ -245,7 +245,7 @@ func (m *createRequest) appendTo(buffer []byte) []byte {
 }
 
 func (m *createReply) appendTo(buffer []byte) []byte {
-	return appendUvarints(buffer, m.configurationIndex)
+	return wire.AppendUvarints(buffer, m.configurationIndex)
 }
 
 // appendMessage appends m to a packet, which it starts if packet is empty.
@@ -253,7 +253,7 @@ func appendMessage(packet []byte, m message) []byte {
 	if len(packet) == 0 {
 		packet = append(packet, packetVersion)
 	}
-	packet = appendUvarints(packet, uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to))
+	packet = wire.AppendUvarints(packet, uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to))
 	return m.body.appendTo(packet)
 }
 

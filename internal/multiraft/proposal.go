@@ -34,9 +34,9 @@ const noDeadline = timestamp(math.MaxInt64)
 
 // proposalState is the part of a worker that paces proposals.
 type proposalState struct {
-	// debtUntil is the time up to which the budget is spent.
-	debtUntil      timestamp
-	nextProposalAt timestamp
+	// budgetSpentUntil is the time up to which the budget is spent.
+	budgetSpentUntil timestamp
+	nextProposalAt   timestamp
 	// batchingUntil is in the future while proposal rounds run on a grid.
 	batchingUntil timestamp
 	// earliestWakeAt is at most the earliest leadership.wakeAt; 0 means none.
@@ -131,15 +131,15 @@ func (w *worker) delayNextProposals(proposalCount, sizeBytes int) {
 		w.batchWindow.Store(int64(largeClusterWindow))
 		return
 	case cost < shortBatchWindow*7/10:
-		w.debtUntil = max(w.debtUntil, w.now) + timestamp(cost)
-		w.nextProposalAt = w.debtUntil - timestamp(proposalBurst)
+		w.budgetSpentUntil = max(w.budgetSpentUntil, w.now) + timestamp(cost)
+		w.nextProposalAt = w.budgetSpentUntil - timestamp(proposalBurst)
 		w.batchWindow.Store(int64(max(0, w.nextProposalAt-w.now)))
 		return
 	case cost < 2*shortBatchWindow*7/10:
 		window = shortBatchWindow
 	}
 	w.nextProposalAt = getNextMultiple(w.now, window)
-	w.debtUntil, w.batchingUntil = w.nextProposalAt, w.nextProposalAt+timestamp(window)
+	w.budgetSpentUntil, w.batchingUntil = w.nextProposalAt, w.nextProposalAt+timestamp(window)
 	w.batchWindow.Store(int64(window))
 }
 

@@ -60,13 +60,13 @@ func encodeBool(value bool) uint64 {
 func readBool(decoder *wire.Decoder) bool { return decoder.ReadUvarint() != 0 }
 
 func (r *replicaRecord) encode() []byte {
-	buffer := appendUvarints(nil, recordVersion, uint64(r.id), encodeBool(r.isRemoved), encodeBool(r.isDiverged),
+	buffer := wire.AppendUvarints(nil, recordVersion, uint64(r.id), encodeBool(r.isRemoved), encodeBool(r.isDiverged),
 		encodeBool(r.hasBegunRestore), uint64(r.proof), r.requiredEntry.term, r.requiredEntry.index)
 	return appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations)
 }
 
 func (r nodeRecord) encode() []byte {
-	return appendUvarints(nil, recordVersion,
+	return wire.AppendUvarints(nil, recordVersion,
 		encodeBool(r.hasBootstrappedMetadata), encodeBool(r.hasBootstrappedShards), encodeBool(r.wasPossiblyOld))
 }
 

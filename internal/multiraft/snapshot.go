@@ -39,7 +39,7 @@ type snapshotTrailer struct {
 }
 
 func (t snapshotTrailer) appendTo(buffer []byte) []byte {
-	return appendConfiguration(appendUvarints(buffer, t.entry.term, t.entry.index), t.configuration)
+	return appendConfiguration(wire.AppendUvarints(buffer, t.entry.term, t.entry.index), t.configuration)
 }
 
 func readSnapshotTrailer(decoder *wire.Decoder) snapshotTrailer {
@@ -47,7 +47,7 @@ func readSnapshotTrailer(decoder *wire.Decoder) snapshotTrailer {
 }
 
 func (h snapshotHeader) encode() []byte {
-	return appendUvarints(nil, packetVersion, uint64(h.group), uint64(h.from), uint64(h.to), h.term, h.minimumIndex)
+	return wire.AppendUvarints(nil, packetVersion, uint64(h.group), uint64(h.from), uint64(h.to), h.term, h.minimumIndex)
 }
 
 func decodeSnapshotHeader(data []byte) (snapshotHeader, error) {

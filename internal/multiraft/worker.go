@@ -14,7 +14,7 @@ import (
 )
 
 // Timeouts are counted in ticks that the worker really ran, so a starved or
-// paused process does not blame its peers for the time that it lost.
+// paused process does not count the time that it lost against its peers.
 const (
 	tickInterval   = 50 * time.Millisecond
 	ticksPerSecond = int64(time.Second / tickInterval)

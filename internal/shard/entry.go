@@ -71,19 +71,12 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 		*pooled = commands
 	}
 	data := append(make([]byte, 0, maxHeaderBytes+len(commands)), entryVersion, flags)
-	return append(appendUvarints(data, header.clockMs, header.horizonMs), commands...)
+	return append(wire.AppendUvarints(data, header.clockMs, header.horizonMs), commands...)
 }
 
 func appendCommand(buffer []byte, command *Command) []byte {
-	buffer = appendUvarints(append(buffer, command.Session[:]...), command.Sequence, command.AcknowledgedSequence, command.KnownIndex)
+	buffer = wire.AppendUvarints(append(buffer, command.Session[:]...), command.Sequence, command.AcknowledgedSequence, command.KnownIndex)
 	return wire.AppendBytes(wire.AppendBytes(buffer, command.IdempotencyKey), command.Transactions)
-}
-
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
 }
 
 // decodeEntry appends the commands of an entry to commands. They alias data or *buffer.

@@ -25,7 +25,7 @@ type state struct {
 }
 
 func appendResult(buffer []byte, result Result) []byte {
-	return wire.AppendBytes(appendUvarints(buffer, result.Position.Epoch, result.Position.Generation), result.Outcomes)
+	return wire.AppendBytes(wire.AppendUvarints(buffer, result.Position.Epoch, result.Position.Generation), result.Outcomes)
 }
 
 func readPosition(decoder *wire.Decoder) wire.Position {
@@ -42,18 +42,18 @@ func readID(decoder *wire.Decoder) (id [16]byte) {
 }
 
 func (s *state) encode() []byte {
-	buffer := appendUvarints([]byte{stateVersion}, s.appliedIndex, s.position.Epoch, s.position.Generation,
+	buffer := wire.AppendUvarints([]byte{stateVersion}, s.appliedIndex, s.position.Epoch, s.position.Generation,
 		s.clockMs, s.horizonMs, s.expiredOpenIndex, uint64(len(s.sessions)))
 	for id, session := range s.sessions {
-		buffer = appendUvarints(append(buffer, id[:]...), session.openIndex, session.usedClockMs, session.lastSequence, uint64(len(session.results)))
+		buffer = wire.AppendUvarints(append(buffer, id[:]...), session.openIndex, session.usedClockMs, session.lastSequence, uint64(len(session.results)))
 		for _, result := range session.results {
 			buffer = appendResult(buffer, result)
 		}
 	}
-	buffer = appendUvarints(buffer, uint64(len(s.idempotentWrites)))
+	buffer = wire.AppendUvarints(buffer, uint64(len(s.idempotentWrites)))
 	for key, write := range s.idempotentWrites {
 		buffer = append(append(buffer, key[:]...), write.transaction[:]...)
-		buffer = appendResult(appendUvarints(buffer, write.clockMs), write.result)
+		buffer = appendResult(wire.AppendUvarints(buffer, write.clockMs), write.result)
 	}
 	return buffer
 }

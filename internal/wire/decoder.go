@@ -14,6 +14,14 @@ func AppendBytes(buffer, data []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
 }
 
+// AppendUvarints appends each value as a varint.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
 // Decoder reads packed fields. After the first failure every read returns a zero value, so callers
 // check Err once at the end.
 type Decoder struct {
