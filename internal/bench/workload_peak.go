@@ -108,6 +108,10 @@ func (r *run) runPeakTraffic(ctx context.Context, runPhases func() error) error 
 		return err
 	}
 	stallContext, endStalls := context.WithCancel(ctx)
+	if r.info.Retention > 0 {
+		// A longer stall would rightly end with resnapshot.
+		defer time.AfterFunc(r.info.Retention/2, endStalls).Stop()
+	}
 	var stalls sync.WaitGroup
 	defer stalls.Wait()
 	defer endStalls()

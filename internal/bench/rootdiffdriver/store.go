@@ -95,6 +95,7 @@ func (s *store) loadTopology(ctx context.Context) error {
 		return err
 	}
 	s.info.NodeCount, s.info.ShardCount, s.info.ReplicaCount = len(topology.Nodes), int(topology.ShardCount), int(topology.ReplicaCount)
+	s.info.Retention = time.Duration(topology.RetentionMs) * time.Millisecond
 	for _, node := range topology.Nodes {
 		s.httpAddresses = append(s.httpAddresses, node.HttpAddress)
 	}
