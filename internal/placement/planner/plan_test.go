@@ -376,6 +376,15 @@ func TestRelaysFollowSubscriberCount(t *testing.T) {
 	}
 }
 
+func TestLargeClusterKeepsRelaysOffMetadataVoters(t *testing.T) {
+	s := newSimulation(t, 200, 10, 64, 3)
+	s.converge()
+	s.Relays = slices.Clone(s.Metadata.Nodes)
+	s.converge()
+	require.Len(t, subtract(s.Relays, s.Metadata.Nodes), minimumRelayCount)
+	require.Len(t, s.Relays, minimumRelayCount)
+}
+
 func TestRandomEventsConverge(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
