@@ -1,0 +1,50 @@
+# Design review
+
+The findings are model-labelled: a language model that had not written the code reviewed it, and no person has checked its judgement.
+
+## Method
+
+Tools ran over the whole module: the import graph, `deadcode` with and without tests, a search for repeated lines, and lists of function names,
+mutexes and fields that are used once. `internal/{rpc,wire,transport,shard,server,backup,transfer}` and about half of `client` and of the CLI were
+read in full. Of `history` and `multiraft` only the declarations and comments were read. The other packages were checked by the tools alone.
+
+## A fault: the client never learnt a node's new address
+
+The compatibility test starts a stored cluster on other ports. 6 of 9 runs hung before the first request. The nodes had found each other, but the
+client embedded in each gateway kept the first address that it saw for a node ID, also after a newer topology. Any Go client that outlived a node's move
+had the same fault. The placement tests restart nodes at new addresses, but have no client.
+
+A new topology now drops such a node and fails its streams, so that their requests are retried. Only replacing the entry would have left those streams
+without a silence check. 18 of 18 runs passed afterwards. `TestLeaderIsReachedAtItsNewAddress` hangs without the fix.
+
+## Changes that keep behaviour
+
+| Finding | Change |
+|---|---|
+| Nothing enforced the direction of imports, which was right | `test/layering`, which also lists the libraries that `client` may link |
+| Directory sync in four packages | `internal/fsync`. The two versions of directory creation differed, and the one that also syncs the deepest existing ancestor was kept: one more fsync per new replica |
+| Six cancellable sleeps, eight non-blocking sends, two bound contexts | `internal/wait` |
+| Three encoders of protobuf fields, with twelve field numbers copied from the schema | `rpc.AppendField`; the numbers come from the descriptors |
+| Shard selection and varint lists, each twice | `wire.SelectShards`, `wire.AppendUvarints` |
+| `known_doorbells` was never sent, and gave the relay a map and a separate frame per subscriber | Removed with its unit test. The client drops the roots that it has, which `TestScenarioResumeDuplicate` covers in `client` and `test/scenarios` |
+| The `import` command's file held the input flags of three commands | `cmd/rootdiff/input.go` |
+| Metaphors in names: detour, debt, victim | fallback replica, pending delay, target |
+| Mutexes that did not say what they guard | Comments |
+
+No hand-written file has more than 600 lines, and `deadcode -test` reports nothing.
+
+## Left as it is
+
+| Finding | Reason |
+|---|---|
+| `atomicfile` syncs a directory itself | Calling `internal/fsync` was tried. It added Pebble and its dependencies to the modules of the billing example and the etcd benchmark |
+| `tree` has its own decoder beside `wire.Decoder` | `tree` is public and must not depend on gRPC |
+| `history.Store.Put` and `Delete`, and `wire.AppendChange`, are called only by tests | The tests of several packages share them |
+| `bench/histogram` instead of HdrHistogram | It is about 60 lines, and merges as JSON across load processes |
+| `jsonform` writes JSON by hand, and `history` has its own merge heap and key table | They run once per change |
+| `catchup` has its own page cache, although `history` uses otter | It is two FIFO queues under the service's mutex |
+
+## Continuous integration
+
+`.ci/run` has three stages, so that no suite with a time bound runs beside one that saturates the CPU. On 16 or more cores the steps of the first stage run
+concurrently, and so do those of the last, which mostly wait. Fuzzing is bounded by executions, not by time.
