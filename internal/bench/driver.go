@@ -51,7 +51,7 @@ type Store interface {
 // StoreInfo describes a Store.
 type StoreInfo struct {
 	// Retention is how long a consumer may fall behind, or 0 if that is unknown.
-	Retention time.Duration
+	Retention                           time.Duration
 	Name                                string
 	NodeCount, ShardCount, ReplicaCount int
 	Endpoints                           []string
