@@ -40,7 +40,7 @@ No hand-written file has more than 600 lines, and `deadcode -test` reports nothi
 | `atomicfile` syncs a directory itself | Calling `internal/fsync` was tried. It added Pebble and its dependencies to the modules of the billing example and the etcd benchmark |
 | `tree` has its own decoder beside `wire.Decoder` | `tree` is public and must not depend on gRPC |
 | `history.Store.Put` and `Delete`, and `wire.AppendChange`, are called only by tests | The tests of several packages share them |
-| `bench/histogram` instead of HdrHistogram | It is about 60 lines, and merges as JSON across load processes |
+| `bench/histogram` instead of HdrHistogram | It has 72 lines, and merges as JSON across load processes |
 | `jsonform` writes JSON by hand, and `history` has its own merge heap and key table | They run once per change |
 | `catchup` has its own page cache, although `history` uses otter | It is two FIFO queues under the service's mutex |
 
