@@ -1,0 +1,50 @@
+# Checking the promises on separate machines
+
+## Problem
+
+On one machine a power loss is simulated by hooks, a partition by proxies, and a clock jump inside one process. A wrong
+assumption about fsync, TCP or the kernel's clock would be built into both the product and its simulation.
+
+## Method
+
+Five virtual machines of 3 cores ran the nodes, and a sixth ran `rootdiff check --endpoints`. The faults came from outside the machines' programs. A power loss
+killed the processes without closing their connections and dropped the disk's unsynced writes. Partitions dropped packets.
+Clocks were set with `date -s`. A reboot also deleted the sync marker.
+
+Four independent clusters of 5 nodes shared the machines, each with its own checker and seed, so one schedule of faults gives four histories. Two ran the
+release binary and two the one with `-small-limits`; one of those had 5 replicas.
+
+```sh
+rootdiff cluster init --endpoints a:7400 --nodes 5 --shards 8 --retention 8s
+rootdiff check --endpoints a:7400,b:7400,c:7400,d:7400,e:7400 --shards 8 --rate 1000 --seed 20 \
+    --duration 115s --faults-from 28s --faults-until 110s
+```
+
+The checker measures convergence only at the end of the window, so the schedules end with different faults.
+
+| Schedule | Faults |
+|---|---|
+| A | Power loss of one machine, and twice of all; a 2:3 partition; a one-way partition; a pause; a clock 30 days ahead; 300 ms of delay with 5% loss. Last, 14 s with no quorum anywhere and the clients cut off |
+| B | Power loss behind a partition; one-way partitions between nodes, and toward the clients; a clock 2 hours behind while all machines pause; loss, reordering and duplication everywhere; a power loss of all, and another 1 s into the recovery; an emptied disk. Last, a power loss of all |
+| C | 21 random faults in 111 s, 3 s apart on average: 5 power losses of one machine and 3 of all, 9 partitions, 4 pauses |
+
+## Runs
+
+| Commit | Schedule | Seeds | Acknowledged changes | Result |
+|---|---|---|--:|---|
+| 875cff5 | An earlier A, at 2,000 writes/s | 10–13 | 781,000 | All failed, through two errors in the test; see below |
+| 0c7b422 | A | 20–23 | 465,000 | Passed. Latest root within 0.29 s of the window's end |
+| 0c7b422 | B | 30–33 | 473,000 | **Seed 30 missed `convergence`: 4.1 s.** The others took 1.05–1.58 s |
+| 68f53bb | C | 40–43 | 850,000 | Passed |
+
+No run lost an acknowledged write or returned a wrong answer.
+
+## Failures
+
+- **Seeds 10–13, `diffs_exact`.** The client had just begun to refuse another shard's cursor as `invalid_argument`, and the checker counted
+  that as a failed diff. The checker was corrected in 129057a.
+- **Seeds 10–13, `cluster_recovers`.** The fault window opened at 20 s, before the checker's phase with stalled subscribers had ended. It now opens at 28 s.
+- **Seed 30, `convergence`.** The window ended as the processes were started after a power loss of all machines. One node took about 2.6 s
+  to start; the other 19 took at most 1.3 s. The slow starts were those with about 190 MB of log to read from a cold disk, beside three other nodes on 3 cores.
+  After a reboot a replica waits for *all* other voters (see [restart-recovery.md](restart-recovery.md)), so the slowest node delays each of its shards. The first roots followed 0.2 s after it
+  was up, and the last 1.5 s after. This is not fixed: after a power loss of the whole cluster, the 2 s hold only from the moment the last node has read its log.
