@@ -28,15 +28,18 @@ type fixture struct {
 	manager   *Manager
 	replica   *Replica
 	now       time.Time
+	lag       time.Duration
 	index     uint64
 	published []wire.Root
 }
 
-func (f *fixture) Wake()                       {}
-func (f *fixture) ReadIndex(done func(error))  { done(nil) }
-func (f *fixture) GetStatus() multiraft.Status { return multiraft.Status{Leader: 2} }
-func (f *fixture) ReportDamage(err error)      { f.Error(err) }
-func (f *fixture) Clear(uint32)                {}
+func (f *fixture) Wake()                      {}
+func (f *fixture) ReadIndex(done func(error)) { done(nil) }
+func (f *fixture) GetStatus() multiraft.Status {
+	return multiraft.Status{Leader: 2, ConfirmedAt: time.Now().Add(-f.lag)}
+}
+func (f *fixture) ReportDamage(err error) { f.Error(err) }
+func (f *fixture) Clear(uint32)           {}
 
 func (f *fixture) Publish(_ uint32, root wire.Root, _ uint8) { f.published = append(f.published, root) }
 
@@ -195,6 +198,21 @@ func TestBusyShardPublishesOnceWritesStop(t *testing.T) {
 	f.commitAfter(wakeAfter)
 	require.Equal(t, second.Position, current.Position)
 	require.Equal(t, current, f.published[1])
+}
+
+func TestFollowerThatIsFarBehindHoldsNoRequest(t *testing.T) {
+	f := newFixture(t)
+	position := f.execute(newCommand(1, 1, newPut("k", "1"))).Position
+	f.lag = 2 * maxFollowerLag
+	var results []error
+	record := func(err error) { results = append(results, err) }
+	f.replica.AwaitPosition(position, record)
+	f.replica.AwaitPosition(wire.Position{Epoch: 1, Generation: position.Generation + 1}, record)
+	f.replica.AwaitCurrent(record)
+	require.Len(t, results, 3)
+	require.NoError(t, results[0])
+	require.ErrorIs(t, results[1], apierror.Unavailable)
+	require.ErrorIs(t, results[2], apierror.Unavailable)
 }
 
 func TestLostLeadershipReportsWhichWritesMayApply(t *testing.T) {

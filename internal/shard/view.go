@@ -13,6 +13,9 @@ import (
 // positionTimeout is how long a replica that is behind holds a request before the client tries another.
 const positionTimeout = 400 * time.Millisecond
 
+// maxFollowerLag is the age of its last confirmation beyond which a follower holds no request.
+const maxFollowerLag = time.Second
+
 type positionWaiter struct {
 	position wire.Position
 	timer    *time.Timer
@@ -63,14 +66,28 @@ func (r *Replica) GetClockMs() uint64 {
 	return r.view.clockMs + uint64(time.Since(r.view.clockTime).Milliseconds())
 }
 
+// checkLag returns unavailable on a follower that is far behind a known leader, as after a restart.
+// Catching up can take seconds, and the client gets its answer sooner from another replica.
+func (r *Replica) checkLag() error {
+	if status := r.group.GetStatus(); !status.IsLeader && status.Leader != 0 && time.Since(status.ConfirmedAt) > maxFollowerLag {
+		return apierror.New(apierror.Unavailable, "shard %d: this replica is more than %s behind its leader, node %d", r.shard, maxFollowerLag, status.Leader)
+	}
+	return nil
+}
+
 // AwaitPosition calls done once the published root is at or past position, or with unavailable after
 // positionTimeout. done must not block.
 func (r *Replica) AwaitPosition(position wire.Position, done func(error)) {
-	v := &r.view
+	v, lagErr := &r.view, r.checkLag()
 	v.mutex.Lock()
 	if position.Compare(v.published.Position) <= 0 {
 		v.mutex.Unlock()
 		done(nil)
+		return
+	}
+	if lagErr != nil {
+		v.mutex.Unlock()
+		done(lagErr)
 		return
 	}
 	defer v.mutex.Unlock()
@@ -92,6 +109,10 @@ func (r *Replica) AwaitPosition(position wire.Position, done func(error)) {
 // AwaitCurrent calls done once the replica has applied every write that was acknowledged before the
 // call, or with unavailable. done must not block.
 func (r *Replica) AwaitCurrent(done func(error)) {
+	if err := r.checkLag(); err != nil {
+		done(err)
+		return
+	}
 	r.group.ReadIndex(func(err error) {
 		// After a snapshot the group confirms reads for this Replica's successor.
 		if err == nil && r.manager.GetReplica(r.shard) != r {
