@@ -160,8 +160,10 @@ func (s *Store) throttleWriter() {
 	if s.runningFlushCount.Load() == 0 {
 		return
 	}
-	unflushed := s.environment.getUnflushedBudget()
-	if unflushed.usedBytes > 3*unflushed.limitBytes || s.active.getMemoryBytes() > 2*s.environment.policy.maxMemtableBytes {
+	// Dirty tree nodes can be dropped only after a checkpoint, so they also accumulate behind a slow flush.
+	unflushed, trees := s.environment.getUnflushedBudget(), s.environment.getTreeBudget()
+	if unflushed.usedBytes > 3*unflushed.limitBytes || s.active.getMemoryBytes() > 2*s.environment.policy.maxMemtableBytes ||
+		trees.usedBytes > 3*trees.limitBytes && int64(s.tree.DirtyBytes()) > trees.shareBytes {
 		<-s.lastFlush.written
 	}
 }

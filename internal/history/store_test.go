@@ -326,7 +326,21 @@ func TestMaintenanceReleasesMemoryAndDisk(t *testing.T) {
 
 func TestMemoryStaysNearBudgets(t *testing.T) {
 	t.Parallel()
-	config := Config{FS: vfs.NewMem(), TreeBytes: 256 << 10, UnflushedBytes: 256 << 10, CacheBytes: 64 << 10, MaxOpenFiles: 5}
+	checkMemoryBudgets(t, vfs.NewMem())
+}
+
+func TestMemoryStaysNearBudgetsOnSlowDisk(t *testing.T) {
+	t.Parallel()
+	checkMemoryBudgets(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync {
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
+	})))
+}
+
+func checkMemoryBudgets(t *testing.T, filesystem vfs.FS) {
+	config := Config{FS: filesystem, TreeBytes: 256 << 10, UnflushedBytes: 256 << 10, CacheBytes: 64 << 10, MaxOpenFiles: 5}
 	environment := newTestEnvironment(t, config, defaultPolicy)
 	var workloads []*workload
 	for index := range 4 {
