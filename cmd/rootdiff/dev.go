@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -53,13 +55,15 @@ func newDevCommand(global *globalFlags) *cobra.Command {
 
 func runDev(command *cobra.Command, global *globalFlags, config localcluster.Config) error {
 	config.OnExit = func(index int, err error) {
-		command.PrintErrf("A node exited and is not restarted; see node%d.log: %v\n", index+1, err)
+		command.PrintErrf("A node exited (%v); see node%d.log. To start it again, run nodes[%d].argv from cluster.json.\n", err, index+1, index)
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), devStartTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, config)
 	if command.Context().Err() != nil && err != nil {
 		return nil // A signal ended the start, and Start has stopped the nodes.
+	} else if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%w\nStop the process that listens there, or give a new cluster another --base-port", err)
 	} else if err != nil {
 		return err
 	}

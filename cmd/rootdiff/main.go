@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
@@ -31,11 +32,28 @@ func getExitCode(err error) int {
 	return max(exitCodesByError[code], 1)
 }
 
+// getConnectionHint returns the remedy for a wrong --endpoints value, or "". gRPC reports the cause
+// of a failed connection only as text.
+func getConnectionHint(err error) string {
+	switch {
+	case !errors.Is(err, apierror.Unavailable):
+		return ""
+	case strings.Contains(err.Error(), "connection refused"):
+		return `No node listens at that address. Check that the nodes run and that --endpoints names them; "rootdiff dev" starts a local cluster.`
+	case strings.Contains(err.Error(), "HTTP/1.1 header"):
+		return "That is an HTTP port. --endpoints takes a node's gRPC address, which is its --listen flag."
+	}
+	return ""
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "rootdiff:", err)
+		if hint := getConnectionHint(err); hint != "" {
+			fmt.Fprintln(os.Stderr, hint)
+		}
 		os.Exit(getExitCode(err))
 	}
 }
