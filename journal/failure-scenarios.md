@@ -62,7 +62,14 @@ Limits:
 | In one run of four, a diff page of 100 changes read 50,479 change entries | When a root lies inside a segment, the segment's index also holds changes outside the diff. The search for the next relevant one was unbounded, and every page repeated it | After 64 skipped entries the source yields a placeholder, and continues only when the merge reaches it. A deterministic case fell from 5,010 entries to under 256 |
 | With a rebooted and a dead node, `status` said whom the shards waited for, but not what to do | No message named the override | `status` names `node confirm-disk` |
 | A cluster failed to start with "address already in use", once in about 30 parallel starts | Probably a process that was forked during the port probe and held the listener until its `exec`; not reproduced | The probe shuts its socket down before closing it |
+| `TestMemoryStaysNearBudgets` failed on two busy cores: the trees reached five times their budget | Dirty nodes are dropped only after a checkpoint, and a write waited for a slow flush only if *unflushed* data was over its budget | It also waits if the trees exceed three times theirs. A variant with 20 ms per fsync failed before the change and passes after it, in one run each |
 | Another shard's *cursor* got `invalid_argument` where the test expected `resnapshot` | The test was wrong: that is the documented answer. Another shard's *root* gets `resnapshot` | The test asserts both |
+
+**Independent check of the changed cursor assertion (Claude, a model that did not write it): as strict as the promise.** The promise is an
+explicit refusal, and never a silent start from the current root. The test requires one exact code for each input through the Go client,
+gRPC and HTTP, and another shard's root still requires `resnapshot`. `invalid_argument` is the safer answer to another shard's cursor:
+`resnapshot` would make a consumer that allows it discard a correct copy and hide its own bug. `Follow` was not tested with such a cursor;
+it is now, and refuses it before any batch.
 
 No test found a lost write, a wrong diff, or a position that went back. The fault scenarios also pass with nodes built by `GOFLAGS=-race`.
 

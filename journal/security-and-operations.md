@@ -42,6 +42,16 @@ With 24 shards on four cores of a shared machine, one run each, no write failed 
 | Growth from 3 to 6 nodes | 7.7 s | 499 ms |
 | Add, drain and remove | 4.5 s | 85 ms |
 
+**Independent check of the replacement (Claude, a model that did not write it): the old assertion was wrong, but the new one was weaker than
+the promise, and has been strengthened.** The promise is that Go clients see no failed write. The separate writers sent one unconditional
+write at a time, so they never had several in flight during a handover, and an overwrite would have hidden a loss. Now every second writer
+pipelines 16 writes, and each write requires its predecessor's value. The table above predates that change.
+
+With the new writers, on two cores shared with compilers and another checker, no write failed in any of the three procedures (one run each;
+the slowest write or group of 16 took 0.40, 2.2 and 0.41 s). **That run did not pass as a whole.** In the restart and the removal, the checker's subscriber stall,
+which waits for a number of doorbells, ended at 23 s, after the fault window had opened at 20 s, and `cluster_recovers` reports that overlap. No other
+verdict was violated. The growth test was stopped before its verdicts.
+
 ## How the manual was run
 
 The commands of `docs/operations.md` ran in a private network namespace, with `127.0.x.y` for `10.0.x.y`, 512 shards, and a 1 GiB tmpfs per node. systemd was not

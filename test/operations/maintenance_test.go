@@ -26,6 +26,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/check"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
 const (
@@ -34,11 +35,14 @@ const (
 	checkedShardCount = 12
 	// procedureWindow is the time for which the checker's load surrounds a procedure.
 	procedureWindow = 40 * time.Second
+	// pipelineDepth is the number of writes that a pipelining writer issues before it waits.
+	pipelineDepth = 16
 )
 
 // startWriters starts one writer per unchecked shard, with the default timeout, and returns a function that stops them.
 // Any failed write fails the test. The checker's write counts cannot show that, because it gives
-// some writes a timeout of under 2 ms.
+// some writes a timeout of under 2 ms. Every second writer pipelines its writes. Each write requires
+// the value of the one before it, so a lost, repeated or reordered write fails too.
 func (c *cluster) startWriters() (stop func()) {
 	const writerCount = shardCount - checkedShardCount
 	var writers sync.WaitGroup
@@ -50,11 +54,22 @@ func (c *cluster) startWriters() (stop func()) {
 			for suffix := 0; key == nil || int(keyspace.LocateKey(key, shardCount)) != checkedShardCount+writerIndex; suffix++ {
 				key = fmt.Appendf(nil, "parcel/%d", suffix)
 			}
-			for count := &writeCounts[writerIndex]; !isStopping.Load(); *count++ {
+			condition := client.IfAbsent()
+			results := make(chan error, 1+writerIndex%2*(pipelineDepth-1))
+			for !isStopping.Load() {
 				startTime := time.Now()
-				_, err := store.Put(context.Background(), key, fmt.Append(nil, *count))
-				if !assert.NoError(c.t, err) {
-					return
+				for range cap(results) {
+					value := fmt.Append(nil, writeCounts[writerIndex])
+					if err := store.PutAsync(context.Background(), key, value, func(_ client.WriteResult, err error) { results <- err }, condition); err != nil {
+						results <- err
+					}
+					condition = client.IfValueHash(tree.HashValue(value))
+					writeCounts[writerIndex]++
+				}
+				for range cap(results) {
+					if !assert.NoError(c.t, <-results, "key %s", key) {
+						return
+					}
 				}
 				latencies[writerIndex] = max(latencies[writerIndex], time.Since(startTime))
 			}

@@ -220,13 +220,15 @@ func TestScenarioBadCursor(t *testing.T) {
 		_, err = c.Nodes()[2].Fetch(c.newContext(), "/v1/shards/0/diff?from="+url.QueryEscape(string(test.cursor)))
 		assert.ErrorContains(t, err, `"`+string(test.expected)+`"`, name)
 	}
-	for _, cursor := range []client.Cursor{expired.Cursor, foreign.Cursor} {
+	for cursor, expected := range map[client.Cursor]apierror.Code{
+		expired.Cursor: apierror.Resnapshot, foreign.Cursor: apierror.Resnapshot, current[1].Cursor: apierror.InvalidArgument,
+	} {
 		options := client.FollowOptions{Shards: []uint32{0}, LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) {
 			return map[uint32]client.Cursor{0: cursor}, nil
 		}}
 		assert.ErrorIs(t, c.Client.Follow(c.newContext(), options, func(context.Context, *client.Batch) error {
 			return client.StopFollow(errors.New("a batch was delivered"))
-		}), client.ErrResnapshotRequired)
+		}), expected, "cursor %s", cursor)
 	}
 
 	// Cursors are checksummed, so only the routed protocol can name an invented position.
