@@ -75,7 +75,7 @@ func (r *run) runDiffReader(ctx context.Context, index int) {
 
 // drawDiff returns nil if the chosen shard has no delivered root yet.
 func (r *run) drawDiff(random *rand.Rand) (*Diff, client.DiffOptions) {
-	diff := &Diff{Shard: uint32(random.IntN(len(r.shards))), Filter: r.drawFilter(random)}
+	diff := &Diff{Shard: uint32(random.IntN(len(r.shards))), Filter: r.drawFilter(random), UsesHTTP: random.IntN(5) == 0}
 	options := client.DiffOptions{Shard: diff.Shard, Prefixes: convertPrefixes(diff.Filter.Prefixes), KeysOnly: diff.Filter.KeysOnly, OldValues: diff.Filter.OldValues}
 	r.mutex.Lock()
 	roots, otherRoots := r.delivered[diff.Shard], r.delivered[(int(diff.Shard)+1)%len(r.shards)]
@@ -125,7 +125,13 @@ func (r *run) readDiff(ctx context.Context, random *rand.Rand, diff *Diff, optio
 			diff.ResumeCount++
 		}
 		callContext, cancel := context.WithTimeout(ctx, diffTimeout)
-		err := r.clients[random.IntN(clientCount)].Diff(callContext, options, func(page client.Page) error {
+		readPages := r.clients[random.IntN(clientCount)].Diff
+		if diff.UsesHTTP {
+			readPages = func(ctx context.Context, options client.DiffOptions, handler func(client.Page) error) error {
+				return r.diffThroughHTTP(ctx, r.drawHTTPAddress(random), options, handler)
+			}
+		}
+		err := readPages(callContext, options, func(page client.Page) error {
 			if len(diff.Targets) == 0 {
 				firstPageAt = r.getTime()
 			}

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const historyVersion = 1
+const historyVersion = 2
 
 // Hash is a root or a value hash. The zero value stands for an absent value.
 type Hash [32]byte
@@ -109,6 +109,43 @@ type Read struct {
 	Call, Return time.Duration
 }
 
+// Repeat is the answer to a later write with the idempotency key of the write WriteID.
+type Repeat struct {
+	WriteID int
+	// IsDifferent marks a repeat with another value.
+	IsDifferent, UsesHTTP bool `json:",omitzero"`
+	Outcome               Outcome
+	Position              Position
+	At                    time.Duration
+}
+
+// NoOpWrite is an acknowledged write that cannot change a key, with the shard's roots before and after it.
+type NoOpWrite struct {
+	Shard         uint32
+	Before, After Root
+	Position      Position
+	IsChanged     bool
+}
+
+// WriteBackChain is a loop of a consumer that ended with write_loop, or that exceeded the depth limit.
+type WriteBackChain struct {
+	Shard uint32
+	// Length counts the acknowledged write-backs.
+	Length     int
+	Start, End time.Duration
+}
+
+// ProofRead is a read of a pipelined writer's key with a proof.
+type ProofRead struct {
+	Shard        uint32
+	Key          string
+	Value        Hash
+	Root         Root
+	Proof        []byte
+	Error        string `json:",omitzero"`
+	Call, Return time.Duration
+}
+
 // RootRead is a root that must cover every write acknowledged before Call.
 type RootRead struct {
 	Shard        uint32
@@ -147,6 +184,7 @@ type Diff struct {
 	From *Root
 	// IsFromInvalid marks a From that the shard never had.
 	IsFromInvalid bool `json:",omitzero"`
+	UsesHTTP      bool `json:",omitzero"`
 	// To is the requested target, or nil for the current root.
 	To *Root
 	// Targets lists the distinct targets that the pages named.
@@ -227,16 +265,20 @@ type History struct {
 	IsExternal bool
 
 	// Initial and Final are indexed by shard. Final is empty if it could not be read.
-	Initial, Final []Snapshot
-	Writes         []*Write
-	Reads          []Read
-	RootReads      []RootRead
-	Doorbells      []Doorbell
-	Diffs          []*Diff
-	Followers      []*Follower
-	Faults         []Fault
-	Pauses         []Pause
-	Stall          Stall
+	Initial, Final  []Snapshot
+	Writes          []*Write
+	Reads           []Read
+	Repeats         []Repeat
+	NoOpWrites      []NoOpWrite
+	WriteBackChains []WriteBackChain
+	ProofReads      []ProofRead
+	RootReads       []RootRead
+	Doorbells       []Doorbell
+	Diffs           []*Diff
+	Followers       []*Follower
+	Faults          []Fault
+	Pauses          []Pause
+	Stall           Stall
 	// Failures lists node crashes, recoveries that timed out, and errors that ended a client.
 	Failures []string
 }

@@ -63,6 +63,9 @@ var validators = []struct {
 	{"writes_durable", validateDurability},
 	{"writes_apply_once", validateSingleApplication},
 	{"issue_order", validateIssueOrder},
+	{"repeats_idempotent", validateIdempotency},
+	{"no_op_keeps_position", validateNoOpWrites},
+	{"proofs_valid", validateProofs},
 	{"doorbell_order", validateDoorbellOrder},
 	{"roots_committed", validateRoots},
 	{"convergence", validateConvergence},
@@ -73,6 +76,7 @@ var validators = []struct {
 	{"follow_exactly_once", validateFollowers},
 	{"commits_unaffected", validateCommitLatency},
 	{"stalled_disconnected", validateDisconnects},
+	{"write_loops_end", validateWriteBacks},
 	{"cluster_recovers", validateRecovery},
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -89,8 +90,11 @@ type run struct {
 	// cluster is nil if the cluster is external.
 	cluster *faultyCluster
 	// clients serve readers and writers. Watchers and followers have their own.
-	clients []*client.Client
-	shards  []uint32
+	clients    []*client.Client
+	shards     []uint32
+	httpClient *http.Client
+	// httpAddresses lists the nodes of an external cluster.
+	httpAddresses []string
 	// keyPrefix starts every key of the run, and tags holds a hash tag per shard.
 	keyPrefix string
 	tags      []string
@@ -114,6 +118,8 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 		return nil, err
 	}
 	r := &run{Options: options, startTime: time.Now()}
+	r.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: r.Client.TLS}}
+	defer r.httpClient.CloseIdleConnections()
 	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount, IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
 	r.logProgress("seed %d", r.Seed)
 	if !r.history.IsExternal {
@@ -210,6 +216,7 @@ func (r *run) recordHistory(parent context.Context) error {
 	r.logProgress("load starts on %d shards, retention %s", len(r.shards), r.history.Retention)
 	for _, shard := range r.shards {
 		actors.Go(func() { r.runPipelinedWriter(ctx, shard) })
+		actors.Go(func() { r.runIdempotentWriter(ctx, shard) })
 		for index := range clientCount {
 			actors.Go(func() { r.runRegisterClient(ctx, shard, index) })
 		}
@@ -223,6 +230,8 @@ func (r *run) recordHistory(parent context.Context) error {
 	for index := range diffReaderCount {
 		actors.Go(func() { r.runDiffReader(ctx, index) })
 	}
+	actors.Go(func() { r.runProofReader(ctx) })
+	actors.Go(func() { r.runWriteBackLoop(ctx) })
 	if err := r.runPhases(ctx); err != nil {
 		r.recordFailure("the run was aborted: %v", err)
 		// The final contents, if they can be read, tell whether writes were lost as well.
@@ -251,6 +260,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	topology, err := r.clients[0].GetTopology(ctx)
 	if err != nil {
 		return err
+	}
+	for _, node := range topology.Nodes {
+		r.httpAddresses = append(r.httpAddresses, node.HttpAddress)
 	}
 	count := min(r.ShardCount, int(topology.ShardCount))
 	r.history.ShardCount, r.history.Retention = count, time.Duration(topology.RetentionMs)*time.Millisecond
@@ -382,11 +394,15 @@ func (r *run) awaitConvergence(ctx context.Context, cause string, healedAt time.
 	}
 	r.awaitWatchers(ctx, r.acknowledged)
 	// Reading the roots comes second, because it could make the cluster publish them.
-	return retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
+	err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
 		positions, err := r.readRoots(ctx, r.clients[0])
 		r.awaitWatchers(ctx, positions)
 		return err
 	})
+	if err == nil && !r.IsShared {
+		r.sendNoOpWrites(ctx)
+	}
+	return err
 }
 
 // saveFailure writes the history, the report and the node logs.

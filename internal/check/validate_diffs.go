@@ -35,7 +35,7 @@ func (d *Diff) String() string {
 }
 
 func validateDiffs(m *model, verdict *Verdict) {
-	changeCount, resumedCount := 0, 0
+	changeCount, resumedCount, httpCount := 0, 0, 0
 	for _, diff := range m.Diffs {
 		// A cursor names its shard, so another shard's cursor is refused as an invalid argument.
 		isRefused := diff.IsFromInvalid && strings.HasPrefix(diff.Error, "invalid_argument")
@@ -65,11 +65,14 @@ func validateDiffs(m *model, verdict *Verdict) {
 				verdict.CheckedCount++
 				changeCount += len(expected)
 				resumedCount += min(diff.ResumeCount, 1)
+				if diff.UsesHTTP {
+					httpCount++
+				}
 			}
 		}
 	}
-	verdict.Summary = fmt.Sprintf("%d diffs with %d changes; %d resumed in the middle", verdict.CheckedCount, changeCount, resumedCount)
-	if resumedCount == 0 {
+	verdict.Summary = fmt.Sprintf("%d diffs with %d changes; %d resumed in the middle, %d through HTTP", verdict.CheckedCount, changeCount, resumedCount, httpCount)
+	if resumedCount == 0 || httpCount == 0 {
 		verdict.Status = StatusUnchecked
 	}
 }

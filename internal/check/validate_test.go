@@ -61,13 +61,21 @@ func newSample() *sample {
 		{0, "x", x1, 350 * millisecond, 351 * millisecond}, {0, "x", x3, 500 * millisecond, 501 * millisecond}}
 	s.Initial, s.Final = []Snapshot{{s.roots[0], s.contents[0]}}, []Snapshot{{s.roots[4], maps.Clone(s.contents[4])}}
 	s.RootReads = []RootRead{{0, s.roots[3], 120 * millisecond, 121 * millisecond}}
+	s.Repeats = []Repeat{
+		{WriteID: 5, UsesHTTP: true, Outcome: OutcomeChanged, Position: s.roots[3].Position, At: time.Second},
+		{WriteID: 5, IsDifferent: true, Outcome: OutcomeRefused, At: time.Second},
+	}
+	s.NoOpWrites = []NoOpWrite{{Before: s.roots[4], After: s.roots[4], Position: s.roots[4].Position}}
+	s.WriteBackChains = []WriteBackChain{{Length: 32}}
+	proof := slices.Concat([]byte("\x01\x00\x02\x00\x03p/a\x00\x03p/b"), a1[:], b1[:])
+	s.ProofReads = []ProofRead{{Key: "p/b", Value: b1, Root: s.roots[1], Proof: proof}, {Key: "p/aa", Root: s.roots[1], Proof: proof}}
 	var prior Hash
 	for generation, atMs := range []time.Duration{1, 16, 20, 110, 450} {
 		s.Doorbells = append(s.Doorbells, Doorbell{0, 0, prior, s.roots[generation], atMs * millisecond})
 		prior = s.roots[generation].Hash
 	}
 	s.Diffs = []*Diff{
-		{From: &s.roots[1], Targets: s.roots[3:4], Filter: Filter{Prefixes: []string{"p/"}, OldValues: true}, IsDone: true, ResumeCount: 1,
+		{From: &s.roots[1], Targets: s.roots[3:4], Filter: Filter{Prefixes: []string{"p/"}, OldValues: true}, IsDone: true, ResumeCount: 1, UsesHTTP: true,
 			Changes: []Change{{"update", "p/a", a2, a1}, {"delete", "p/b", Hash{}, b1}}, Call: time.Second, Return: time.Second},
 		{From: &s.roots[1], IsRefused: true, Call: 30 * time.Second, Return: 30 * time.Second},
 		{From: &Root{Hash: hashText("invented")}, IsFromInvalid: true, IsRefused: true},
@@ -142,6 +150,29 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"reordered": func(s *sample) {
 			s.Writes[0].Position, s.Writes[1].Position = s.Writes[1].Position, s.Writes[0].Position
 		},
+	},
+	"repeats_idempotent": {
+		"applied again":           func(s *sample) { s.Repeats[0].Position = s.roots[4].Position },
+		"evaluated again":         func(s *sample) { s.Repeats[0].Outcome = OutcomeUnchanged },
+		"different write applied": func(s *sample) { s.Repeats[1].Outcome = OutcomeChanged },
+		"own retry refused":       func(s *sample) { s.Repeats[1].WriteID = 2 },
+	},
+	"no_op_keeps_position": {
+		"position advanced":    func(s *sample) { s.NoOpWrites[0].After.Position.Generation++ },
+		"other position":       func(s *sample) { s.NoOpWrites[0].Position.Generation++ },
+		"reported as a change": func(s *sample) { s.NoOpWrites[0].IsChanged = true },
+	},
+	"proofs_valid": {
+		"other root":            func(s *sample) { s.ProofReads[0].Root = s.roots[2] },
+		"false absence":         func(s *sample) { s.ProofReads[0].Value = Hash{} },
+		"truncated":             func(s *sample) { s.ProofReads[0].Proof = s.ProofReads[0].Proof[:20] },
+		"trailing byte":         func(s *sample) { s.ProofReads[0].Proof = slices.Concat(s.ProofReads[0].Proof, []byte{0}) },
+		"old contents":          func(s *sample) { s.ProofReads[0].Root.Position = s.roots[3].Position },
+		"error without a fault": func(s *sample) { s.ProofReads[0].Error = "internal" },
+	},
+	"write_loops_end": {
+		"not refused":   func(s *sample) { s.WriteBackChains[0].Length = 33 },
+		"refused early": func(s *sample) { s.WriteBackChains[0].Length = 31 },
 	},
 	"doorbell_order": {
 		"duplicate": func(s *sample) {
@@ -237,7 +268,7 @@ func TestFaultsDoNotCountTowardExpiry(t *testing.T) {
 	require.Equal(t, StatusUnchecked, getStatus(Validate(s.History), "roots_expire"))
 }
 
-func TestSharedClusterSkipsOnlyRoots(t *testing.T) {
+func TestSharedClusterStillChecksDiffs(t *testing.T) {
 	s := newSample()
 	s.IsShared, s.IsExternal = true, true
 	s.Doorbells[2].Root.Hash = hashText("a root that covers other clients' keys")
@@ -260,7 +291,7 @@ func TestSavedHistoryKeepsItsVerdicts(t *testing.T) {
 	s.Version++
 	require.NoError(t, s.Save(path))
 	_, err = LoadHistory(path)
-	require.ErrorContains(t, err, "expected history version 1, actual 2")
+	require.ErrorContains(t, err, "expected history version 2, actual 3")
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {

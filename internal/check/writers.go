@@ -29,6 +29,10 @@ const (
 // getPipelinedPrefix returns the prefix of the pipelined writers' keys.
 func (r *run) getPipelinedPrefix() string { return r.keyPrefix + "p/" }
 
+func (r *run) formatPipelinedKey(shard uint32, class string, index int) string {
+	return fmt.Sprintf("%s%s/%03d%s", r.getPipelinedPrefix(), class, index, r.tags[shard])
+}
+
 // request is a Write under construction, with its form for the client.
 type request struct {
 	*Write
@@ -118,7 +122,7 @@ type pipelinedWriter struct {
 }
 
 func (w *pipelinedWriter) formatKey(class string, index int) string {
-	return fmt.Sprintf("%s%s/%03d%s", w.getPipelinedPrefix(), class, index, w.tags[w.shard])
+	return w.formatPipelinedKey(w.shard, class, index)
 }
 
 // addSmallOperation writes a unique value, one of a few that recur, or a delete.
@@ -240,26 +244,30 @@ func (c *registerClient) addRandomOperation(q *request, index int, mayOnlyCheck 
 	q.addOperation(operation, value)
 }
 
-// send issues the write, a single operation through Put or Delete. It returns false during a pause.
+// sendOperation issues a single operation through Put or Delete.
+func sendOperation(ctx context.Context, store *client.Client, operation client.Operation, options ...client.WriteOption) (client.WriteResult, error) {
+	options = append(options, map[client.ConditionKind]client.WriteOption{
+		client.ConditionAbsent: client.IfAbsent(), client.ConditionPresent: client.IfPresent(), client.ConditionValueHash: client.IfValueHash(operation.ValueHash),
+	}[operation.Condition])
+	if operation.Kind == client.OperationPut {
+		return store.Put(ctx, operation.Key, operation.Value, options...)
+	}
+	return store.Delete(ctx, operation.Key, options...)
+}
+
+// send issues the write. It returns false during a pause.
 func (c *registerClient) send(ctx context.Context, q *request, timeout time.Duration) bool {
 	if !c.beginWrite(q.Write) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	operation := q.operations[0]
-	option := map[client.ConditionKind]client.WriteOption{
-		client.ConditionAbsent: client.IfAbsent(), client.ConditionPresent: client.IfPresent(), client.ConditionValueHash: client.IfValueHash(operation.ValueHash),
-	}[operation.Condition]
 	var result client.WriteResult
 	var err error
-	switch {
-	case len(q.operations) > 1:
+	if len(q.operations) > 1 {
 		result, err = c.store.Batch(ctx, q.operations)
-	case operation.Kind == client.OperationPut:
-		result, err = c.store.Put(ctx, operation.Key, operation.Value, option)
-	default:
-		result, err = c.store.Delete(ctx, operation.Key, option)
+	} else {
+		result, err = sendOperation(ctx, c.store, q.operations[0])
 	}
 	c.endWrite(q.Write, result, err)
 	if err == nil {
