@@ -179,7 +179,8 @@ func (r *run) getEndpoints() []string {
 
 func (r *run) newClient() (*client.Client, error) {
 	config := r.Client
-	config.Endpoints, config.Timeout = r.getEndpoints(), writeTimeout
+	// Every call has the deadline of recordHistory, so Timeout bounds only the flush in Close.
+	config.Endpoints, config.Timeout = r.getEndpoints(), readTimeout
 	return client.New(config)
 }
 
@@ -200,7 +201,7 @@ func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(
 }
 
 func (r *run) recordHistory(parent context.Context) error {
-	ctx, cancel := context.WithCancel(parent)
+	ctx, cancel := context.WithTimeout(parent, r.Duration+writeTimeout)
 	var actors sync.WaitGroup
 	stopActors := sync.OnceFunc(func() {
 		cancel()
