@@ -63,7 +63,28 @@ with `--shared` beside `bench peak --scale 0.02`. All nine planted bugs were fou
 In each of the 20 runs the slowest doorbell followed the restart of a majority, where the 2 s include the nodes' start-up. Three were within 0.2 s of the limit.
 A larger log takes longer to replay, so there the limit is a property of this workload and not of the design.
 
+## Second check, after the last fixes
+
+Another reader listed the promises again. These had no validator:
+
+| Promise | How it is checked |
+|---|---|
+| Idempotency keys | All attempts of a write, through any client or HTTP, are one write in the history. A second application then shows as an unexplained root, and a repeat must return the first position |
+| A no-op keeps the position | Under load each position has real changes too, which would hide an advance. The no-ops are therefore sent in the pauses, between two reads of the root |
+| `write_loop` | A follower that rewrites its own key must get exactly 32 write-backs, also during faults |
+| Proofs | A second verifier, written from the format's document, and the model's value at the proof's root |
+| Diffs through HTTP | One diff in five, with the same validators |
+| `CaughtUp` with a shared target | No two followers ever had the same cursor, so the shared target was never used. Three now return together. `CaughtUp` must cover the writes acknowledged before the call |
+
+### Runs
+
+| Run | Result |
+|---|---|
+| Seed 200, with 4 nodes and the checker on 2 shared cores | Failed `repeats_idempotent`: the checker recorded the position of a failed condition for a repeat but not for the first attempt. It now records neither. Failed `convergence`, 2.6 s after `cluster_restart`: the first node took 2.0 s to start, and another was still starting after 3.2 s |
+| Seed 201, the same 2 cores, `kill` and `partition` only | Passed |
+
 ## Not covered
 
-Separate machines, real power loss, packet loss, partitions longer than 6 s, independent faults that overlap, full disks, failed syncs, TLS, the HTTP API, idempotency keys and write-back
-depth. The Go client drops doorbells that do not advance, so `doorbell_order` tests what a consumer sees and not the relay's own filter.
+Independent faults that overlap on one machine, full disks, failed syncs, TLS, scans, HTTP batches, watches and follows, and idempotency keys older than a run.
+The Go client drops doorbells that do not advance, so `doorbell_order` tests what a consumer sees and not the relay's own filter. The new validators have
+invalid histories as tests, but no planted bugs.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -14,7 +15,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-const followerCount = 3
+const (
+	followerCount          = 3
+	returningFollowerCount = 3
+	// maxOfflineDuration is long enough for a diff of several pages.
+	maxOfflineDuration = 6 * time.Second
+)
 
 var errInjected = errors.New("injected consumer failure")
 
@@ -116,12 +122,7 @@ func (r *run) runFollower(ctx context.Context, index int) {
 		r.record(func(h *History) { h.Followers = append(h.Followers, follower) })
 		cursors := map[uint32]client.Cursor{}
 		for ctx.Err() == nil && (index == 0 || r.getTime() < endTime || r.isEnding.Load()) {
-			if err := r.followUntilCrash(ctx, random, follower, cursors); ctx.Err() == nil && !errors.Is(err, errInjected) {
-				r.record(func(*History) {
-					follower.Errors = append(follower.Errors, fmt.Sprint(err))
-				})
-				wait.Sleep(ctx, time.Second)
-			}
+			r.followUntilCrash(ctx, random, follower, cursors)
 			if random.IntN(6) == 0 && !r.isEnding.Load() {
 				wait.Sleep(ctx, drawDuration(random, 0, 4*time.Second))
 			}
@@ -130,14 +131,63 @@ func (r *run) runFollower(ctx context.Context, index int) {
 	}
 }
 
+// runReturningFollowers repeatedly starts several followers from the same old cursors, a moment apart, so
+// that the nodes may end their first diffs at a shared, earlier root.
+func (r *run) runReturningFollowers(ctx context.Context) {
+	random := r.newRandom("returning followers", 0)
+	for wait.Sleep(ctx, drawDuration(random, 2*time.Second, 6*time.Second)) {
+		var initial []StoredCursor
+		offlineAt := r.getTime() - min(maxOfflineDuration, r.history.Retention*3/4)
+		r.record(func(*History) {
+			for _, roots := range r.delivered {
+				if index := slices.IndexFunc(roots, func(root deliveredRoot) bool { return root.at >= offlineAt }); index >= 0 {
+					initial = append(initial, StoredCursor{string(roots[index].cursor), roots[index].Root})
+				}
+			}
+		})
+		if len(initial) < len(r.shards) || r.isPaused.Load() {
+			continue
+		}
+		var followers sync.WaitGroup
+		for range returningFollowerCount {
+			follower, cursors := &Follower{Initial: initial}, map[uint32]client.Cursor{}
+			if r.IsShared {
+				follower.Filter.Prefixes = []string{r.getPipelinedPrefix()}
+			}
+			for shard, stored := range initial {
+				cursors[uint32(shard)] = client.Cursor(stored.Cursor)
+			}
+			r.record(func(h *History) { h.Followers = append(h.Followers, follower) })
+			followerRandom := r.newRandom("returning follower", random.Int())
+			followers.Go(func() {
+				ctx, cancel := context.WithCancel(ctx)
+				defer cancel()
+				time.AfterFunc(time.Second, cancel)
+				for ctx.Err() == nil {
+					r.followUntilCrash(ctx, followerRandom, follower, cursors)
+				}
+			})
+			wait.Sleep(ctx, drawDuration(random, 0, 200*time.Millisecond))
+		}
+		followers.Wait()
+	}
+}
+
 // followUntilCrash is one run of a consumer process. cursors is its durable storage, under r.mutex.
-func (r *run) followUntilCrash(ctx context.Context, random *rand.Rand, follower *Follower, cursors map[uint32]client.Cursor) error {
+func (r *run) followUntilCrash(ctx context.Context, random *rand.Rand, follower *Follower, cursors map[uint32]client.Cursor) {
+	if err := r.followUntilError(ctx, random, follower, cursors); ctx.Err() == nil && !errors.Is(err, errInjected) {
+		r.record(func(*History) { follower.Errors = append(follower.Errors, fmt.Sprint(err)) })
+		wait.Sleep(ctx, time.Second)
+	}
+}
+
+func (r *run) followUntilError(ctx context.Context, random *rand.Rand, follower *Follower, cursors map[uint32]client.Cursor) error {
 	store, err := r.newClient()
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	hasCrashed, hasBatch := false, map[uint32]bool{}
+	hasCrashed, hasBatch, call := false, map[uint32]bool{}, r.getTime()
 	return store.Follow(ctx, client.FollowOptions{
 		Shards: r.shards, Prefixes: convertPrefixes(follower.Filter.Prefixes), KeysOnly: follower.Filter.KeysOnly, OldValues: follower.Filter.OldValues,
 		AllowResnapshot: true, Concurrency: 1 + random.IntN(4), OnError: func(error) {},
@@ -158,7 +208,7 @@ func (r *run) followUntilCrash(ctx context.Context, random *rand.Rand, follower 
 		if !hasCrashed && (!fails || random.IntN(2) == 0) {
 			follower.Batches = append(follower.Batches, Batch{
 				Shard: batch.Shard, PreviousCursor: string(batch.PreviousCursor), Cursor: string(batch.Cursor),
-				SnapshotBegin: batch.SnapshotBegin, SnapshotEnd: batch.SnapshotEnd, IsDone: batch.Done,
+				SnapshotBegin: batch.SnapshotBegin, SnapshotEnd: batch.SnapshotEnd, IsDone: batch.Done, IsCaughtUp: batch.CaughtUp, FollowCall: call,
 				Target: convertRoot(batch.Position, batch.Root), Changes: changes, IsAfterCrash: !hasBatch[batch.Shard], At: r.getTime(),
 			})
 			cursors[batch.Shard], hasBatch[batch.Shard] = batch.Cursor, true

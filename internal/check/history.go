@@ -205,13 +205,24 @@ type Batch struct {
 	SnapshotBegin, SnapshotEnd, IsDone bool `json:",omitzero"`
 	Target                             Root
 	Changes                            []Change
+	// A batch with IsCaughtUp must cover every write acknowledged before FollowCall.
+	IsCaughtUp bool `json:",omitzero"`
+	FollowCall time.Duration
 	// IsAfterCrash marks the shard's first batch since the follower crashed.
 	IsAfterCrash bool `json:",omitzero"`
 	At           time.Duration
 }
 
-// Follower is the life of one consumer's storage, from empty, across crashes.
+// StoredCursor is a cursor and the root that it names.
+type StoredCursor struct {
+	Cursor string
+	Root   Root
+}
+
+// Follower is the life of one consumer's storage across crashes.
 type Follower struct {
+	// Initial is indexed by shard. It is nil if the storage starts empty.
+	Initial []StoredCursor `json:",omitzero"`
 	Filter  Filter
 	Batches []Batch
 	// IsFinal marks a follower that ran until the end.

@@ -231,6 +231,7 @@ func (r *run) recordHistory(parent context.Context) error {
 	for index := range diffReaderCount {
 		actors.Go(func() { r.runDiffReader(ctx, index) })
 	}
+	actors.Go(func() { r.runReturningFollowers(ctx) })
 	actors.Go(func() { r.runProofReader(ctx) })
 	actors.Go(func() { r.runWriteBackLoop(ctx) })
 	if err := r.runPhases(ctx); err != nil {

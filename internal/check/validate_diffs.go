@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -216,18 +217,45 @@ func (f *followedShard) applyBatch(s *shardModel, filter Filter, batch *Batch) (
 	return violation
 }
 
+// countSharedTargets counts the first diffs of returning followers that have the roots of another one.
+func countSharedTargets(followers []*Follower) (count int) {
+	isSeen := map[[2]Root]bool{}
+	for _, follower := range followers {
+		for shard, initial := range follower.Initial {
+			if index := slices.IndexFunc(follower.Batches, func(batch Batch) bool { return int(batch.Shard) == shard }); index >= 0 {
+				roots := [2]Root{initial.Root, follower.Batches[index].Target}
+				if isSeen[roots] {
+					count++
+				}
+				isSeen[roots] = true
+			}
+		}
+	}
+	return count
+}
+
 func validateFollowers(m *model, verdict *Verdict) {
 	resumedCount := 0
+	var getAcknowledged []func(time.Duration) Position
+	for _, s := range m.shards {
+		getAcknowledged = append(getAcknowledged, s.indexAcknowledgements())
+	}
 	for index, follower := range m.Followers {
 		for _, message := range follower.Errors {
 			verdict.addViolation("follower %d: Follow failed: %s", index, message)
 		}
 		shards := make([]followedShard, m.ShardCount)
+		for shard, initial := range follower.Initial {
+			shards[shard] = followedShard{cursor: initial.Cursor, root: &initial.Root}
+		}
 		for _, batch := range follower.Batches {
 			followed := &shards[batch.Shard]
 			verdict.CheckedCount++
 			if batch.IsAfterCrash && followed.target != nil && !batch.SnapshotBegin {
 				resumedCount++
+			}
+			if expected := getAcknowledged[batch.Shard](batch.FollowCall); batch.IsCaughtUp && batch.Target.Position.compare(expected) < 0 {
+				verdict.addViolation("follower %d, shard %d, at %s: caught up at %s, but %s was acknowledged before Follow was called", index, batch.Shard, batch.At, batch.Target, expected)
 			}
 			if violation := followed.applyBatch(m.shards[batch.Shard], follower.Filter, &batch); violation != "" {
 				verdict.addViolation("follower %d, shard %d, at %s: %s", index, batch.Shard, batch.At, violation)
@@ -239,7 +267,7 @@ func validateFollowers(m *model, verdict *Verdict) {
 			}
 		}
 	}
-	verdict.Summary = fmt.Sprintf("%d batches; %d diffs resumed after a crash in the middle", verdict.CheckedCount, resumedCount)
+	verdict.Summary = fmt.Sprintf("%d batches; %d diffs resumed after a crash in the middle; %d shared a target", verdict.CheckedCount, resumedCount, countSharedTargets(m.Followers))
 	if resumedCount == 0 {
 		verdict.Status = StatusUnchecked
 	}

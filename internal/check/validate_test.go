@@ -86,6 +86,7 @@ func newSample() *sample {
 		{PreviousCursor: "1", Cursor: "2", SnapshotEnd: true, IsDone: true, IsAfterCrash: true, Target: s.roots[1], Changes: []Change{{Kind: "add", Key: "p/b", Value: b1}}, At: time.Second},
 		{PreviousCursor: "2", Cursor: "3", IsDone: true, Target: s.roots[4], Changes: []Change{{Kind: "update", Key: "p/a", Value: a2}, {Kind: "delete", Key: "p/b"}}, At: 2 * time.Second},
 	}}}
+	s.Followers = append(s.Followers, &Follower{Initial: []StoredCursor{{"2", s.roots[1]}}, Filter: s.Followers[0].Filter, Batches: slices.Clone(s.Followers[0].Batches[2:])})
 	s.Faults = []Fault{{Kind: "kill", Start: 250 * millisecond, End: 400 * millisecond, RecoveredAt: time.Second}}
 	s.Pauses = []Pause{{"kill", 400 * millisecond, 10 * time.Second}}
 	s.Stall = Stall{0, 50 * millisecond, 200 * millisecond, []StalledSubscriber{{"node1", "slow_subscriber"}}}
@@ -227,12 +228,17 @@ var invalidHistories = map[string]map[string]func(*sample){
 			batches := s.Followers[0].Batches
 			batches[1].Changes = slices.Concat(batches[0].Changes, batches[1].Changes)
 		},
-		"lost after a crash":    func(s *sample) { s.Followers[0].Batches[1].Changes = nil },
-		"wrong previous cursor": func(s *sample) { s.Followers[0].Batches[2].PreviousCursor = "1" },
-		"no snapshot end":       func(s *sample) { s.Followers[0].Batches[1].SnapshotEnd = false },
-		"target changed":        func(s *sample) { s.Followers[0].Batches[1].Target = s.roots[2] },
-		"never caught up":       func(s *sample) { s.Followers[0].Batches = s.Followers[0].Batches[:2] },
-		"failed":                func(s *sample) { s.Followers[0].Errors = []string{"internal"} },
+		"lost after a crash":     func(s *sample) { s.Followers[0].Batches[1].Changes = nil },
+		"wrong previous cursor":  func(s *sample) { s.Followers[0].Batches[2].PreviousCursor = "1" },
+		"no snapshot end":        func(s *sample) { s.Followers[0].Batches[1].SnapshotEnd = false },
+		"target changed":         func(s *sample) { s.Followers[0].Batches[1].Target = s.roots[2] },
+		"diff from another root": func(s *sample) { s.Followers[1].Initial[0].Root = s.roots[2] },
+		"diff to another root":   func(s *sample) { s.Followers[1].Batches[0].Target = s.roots[2] },
+		"caught up at an old root": func(s *sample) {
+			s.Followers[0].Batches[1].IsCaughtUp, s.Followers[0].Batches[1].FollowCall = true, 500*millisecond
+		},
+		"never caught up": func(s *sample) { s.Followers[0].Batches = s.Followers[0].Batches[:2] },
+		"failed":          func(s *sample) { s.Followers[0].Errors = []string{"internal"} },
 	},
 	"commits_unaffected": {
 		"slow":   func(s *sample) { s.Writes[3].Return += 100 * millisecond },
