@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -30,10 +32,28 @@ func (m *httpMessage) getPosition() client.Position {
 	return client.Position{Epoch: m.Epoch, Generation: m.Generation}
 }
 
+// refreshTopology follows added and removed nodes. It has its own client, so that it corrects no other's routes.
+func (r *run) refreshTopology(ctx context.Context) {
+	store, err := r.newClient()
+	if err != nil {
+		r.recordFailure("topology client: %v", err)
+		return
+	}
+	defer store.Close()
+	for wait.Sleep(ctx, time.Second) {
+		readContext, cancel := context.WithTimeout(ctx, readTimeout)
+		if topology, err := store.GetTopology(readContext); err == nil {
+			r.topology.Store(topology)
+		}
+		cancel()
+	}
+}
+
 // drawHTTPAddress returns the address of a member, which may be down.
 func (r *run) drawHTTPAddress(random *rand.Rand) string {
 	if r.cluster == nil {
-		return r.httpAddresses[random.IntN(len(r.httpAddresses))]
+		nodes := r.topology.Load().Nodes
+		return nodes[random.IntN(len(nodes))].HttpAddress
 	}
 	members := r.cluster.listMembers()
 	return r.cluster.Nodes()[members[random.IntN(len(members))]].HTTPAddress

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
@@ -93,8 +94,8 @@ type run struct {
 	clients    []*client.Client
 	shards     []uint32
 	httpClient *http.Client
-	// httpAddresses lists the nodes of an external cluster.
-	httpAddresses []string
+	// topology has the HTTP addresses of an external cluster.
+	topology atomic.Pointer[rootdiffv1.Topology]
 	// keyPrefix starts every key of the run, and tags holds a hash tag per shard.
 	keyPrefix string
 	tags      []string
@@ -232,6 +233,9 @@ func (r *run) recordHistory(parent context.Context) error {
 		actors.Go(func() { r.runDiffReader(ctx, index) })
 	}
 	actors.Go(func() { r.runReturningFollowers(ctx) })
+	if r.cluster == nil {
+		actors.Go(func() { r.refreshTopology(ctx) })
+	}
 	actors.Go(func() { r.runProofReader(ctx) })
 	actors.Go(func() { r.runWriteBackLoop(ctx) })
 	if err := r.runPhases(ctx); err != nil {
@@ -263,9 +267,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, node := range topology.Nodes {
-		r.httpAddresses = append(r.httpAddresses, node.HttpAddress)
-	}
+	r.topology.Store(topology)
 	count := min(r.ShardCount, int(topology.ShardCount))
 	r.history.ShardCount, r.history.Retention = count, time.Duration(topology.RetentionMs)*time.Millisecond
 	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
