@@ -69,6 +69,11 @@ transfers took 30–400 ms, and the worst shard was not among them. Two other ca
 - **Packet loss.** Three clusters were run at once to save time. The 6-machine one then failed at 360,000 writes/s, with 180–1,000 TCP retransmission timeouts per machine. Alone, on other machines, it passed at 500,000. Those concurrent runs were discarded.
 - **The hottest shard.** Zipf 0.99 puts about 8% of all writes on one shard, at any cluster size. At 1,500,000 writes/s on 24 machines, the load process that owned it saw a write p99 of 1,327 ms, and the other 15 saw 105–430 ms.
 
+Neither explains every failure. In a run at 1,000,000 writes/s on 24 machines, one load process saw a write gap of 2.9 s, while no machine showed a slow fsync, dropped packets or a stalled peer stream. That is open.
+
+A profile of 6 nodes at 700,000 writes/s shows no CPU limit: 3.4 of 8 cores per node, of which 37% applied entries, 16% served requests, 9% ran Raft and 12% were in system calls. Each machine sent 450 MB/s through its tunnel.
+Total node CPU hardly depends on the rate (24 nodes: 61 cores at 1,000,000 writes/s, 67 at 1,500,000), because the pacing trades it for latency.
+
 ## The benchmark's own faults
 
 - Every load process scraped every node once a second, which would be 8,000 requests a second. Now one does, at most 100 a second.
