@@ -82,7 +82,7 @@ func (s *simulation) runRound(isFinished func() bool) (isChanged bool) {
 		require.Empty(s.t, subtract(s.voters[index], slices.Concat(group.Nodes, group.Leaving)), "group %d has unlisted members", index)
 		added := subtract(group.Nodes, old.Nodes)
 		for _, id := range added {
-			require.True(s.t, s.getNode(id).canReceive(), "group %d moves to unfit node %d", index, id)
+			require.True(s.t, s.getNode(id).canReceive() || index == len(s.Shards) && slices.Contains(s.voters[index], id), "group %d moves to unfit node %d", index, id)
 		}
 		if index < len(s.Shards) {
 			require.Len(s.t, group.Nodes, len(old.Nodes))
@@ -306,6 +306,31 @@ func TestDeadNodeDoesNotBlockDrainOfMetadataVoter(t *testing.T) {
 	s.getNode(3).Health = Dead
 	s.converge()
 	require.Len(t, s.Metadata.Nodes, 3)
+}
+
+func TestMetadataGroupAbandonsChangeToDeadNode(t *testing.T) {
+	for name, nodeCount := range map[string]int{"growth": 4, "replacement": 5} {
+		for _, isRemoved := range []bool{false, true} {
+			s := newSimulation(t, nodeCount, 1, 8, 3)
+			s.converge()
+			s.addNodes(1, 1)
+			s.getNode(2).IsDraining = name == "replacement"
+			s.runRound(func() bool { return false })
+			id := uint32(nodeCount + 1)
+			require.Contains(t, s.Metadata.Nodes, id, name)
+			if isRemoved {
+				s.getNode(id).Health, s.getNode(id).IsDraining = Down, true
+			} else {
+				s.getNode(id).Health = Dead
+			}
+			for range 10 { // A shard that moves to a node that is down waits for the repair grace.
+				s.runRound(func() bool { return true })
+			}
+			require.NotContains(t, s.Metadata.Nodes, id, name)
+			require.Empty(t, s.Metadata.Leaving, name)
+			require.Len(t, s.voters[len(s.Shards)], 3, name)
+		}
+	}
 }
 
 func TestFullDiskLosesLeadersAndGainsNoReplicas(t *testing.T) {

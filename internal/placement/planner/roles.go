@@ -52,8 +52,13 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 	if len(group.Nodes) > voterCount && group.isSettled() {
 		return p.dropMetadataVoter()
 	}
-	if source, target := p.findEviction(group, func(n *nodeLoad) bool { return n.Health == Dead || n.IsDraining }); target != nil {
+	mustEvict := func(n *nodeLoad) bool { return n.Health == Dead || n.IsDraining }
+	if source, target := p.findEviction(group, mustEvict); target != nil {
 		return append(without(group.Nodes, source), target.ID)
+	}
+	// A change that waits for such a node may never finish. Returning to the present voters keeps the quorum.
+	if slices.ContainsFunc(subtract(group.Nodes, group.Report.Voters), func(id uint32) bool { return mustEvict(p.nodesByID[id]) }) {
+		return slices.DeleteFunc(slices.Clone(group.Report.Voters), func(id uint32) bool { return p.nodesByID[id] == nil })
 	}
 	if !group.isSettled() {
 		return group.Nodes
