@@ -10,10 +10,10 @@ import (
 )
 
 // Free ports are taken from below the ephemeral range, so that no outgoing connection takes the
-// port of a node that is down.
+// port of a node that is down. The range starts at 32768 by default on Linux, and at 16384 on some systems.
 const (
 	firstFreePort = 10000
-	freePortCount = 22000
+	freePortCount = 16384 - firstFreePort
 )
 
 // FormatAddress returns the loopback address with port.
