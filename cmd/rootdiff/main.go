@@ -39,9 +39,9 @@ func getConnectionHint(err error) string {
 	case !errors.Is(err, apierror.Unavailable):
 		return ""
 	case strings.Contains(err.Error(), "connection refused"):
-		return `No node listens at that address. Check that the nodes run and that --endpoints names them; "rootdiff dev" starts a local cluster.`
+		return `A node refused the connection. Check that the nodes run and that --endpoints names them; "rootdiff dev" starts a local cluster.`
 	case strings.Contains(err.Error(), "HTTP/1.1 header"):
-		return "That is an HTTP port. --endpoints takes a node's gRPC address, which is its --listen flag."
+		return "An endpoint is an HTTP port. --endpoints takes a node's gRPC address, which is its --listen flag."
 	}
 	return ""
 }
@@ -50,10 +50,11 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "rootdiff:", err)
 		if hint := getConnectionHint(err); hint != "" {
 			fmt.Fprintln(os.Stderr, hint)
 		}
+		// The error comes last, since it may end with how to resume.
+		fmt.Fprintln(os.Stderr, "rootdiff:", err)
 		os.Exit(getExitCode(err))
 	}
 }
