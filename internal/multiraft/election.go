@@ -107,6 +107,16 @@ func (r *replica) restartElectionTimer(previousTerm uint64, previousLeader Repli
 	}
 }
 
+// adoptTermOfRejection steps a rejected pre-vote that has a higher term. That term need not have a
+// candidate, since a recovering replica takes one for itself, so the vote timeout does not apply.
+func (r *replica) adoptTermOfRejection(m *pb.Message) {
+	r.step(m)
+	r.handleReady()
+	if r.node != nil && r.leader == 0 {
+		r.setElectionTimer(1)
+	}
+}
+
 func (r *replica) tickElection() {
 	w := r.worker
 	// An election cannot finish before this replica's vote is durable.

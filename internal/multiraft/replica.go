@@ -317,6 +317,10 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 		if r.hasConceded && !m.GetReject() {
 			return
 		}
+		if m.GetReject() && m.GetTerm() > r.term {
+			r.adoptTermOfRejection(m)
+			return
+		}
 	case pb.MsgVoteResp:
 		// Raft would lead before its own term is durable. After a crash it could then
 		// win the same term again, with a different log.
