@@ -40,3 +40,20 @@ Longer intervals lower it, so the feedback is negative. Each interval is capped 
 
 A first version had a minimum tick of 140 ms. `TestScenarioHotFanOut` failed, since it allows a subscriber to be 150 ms behind. The
 minimum went back to 100 ms, and the test stayed as it was.
+
+## Where the capacity ends
+
+With pacing, runs of 12 s passed at 800,000/s, but runs of 30 s did not, and 700,000/s passed three times of three. The short runs
+were misleading: about 20 s into the load, one node's commits jump to a second, and it needs about 5 s to recover.
+
+A build that logged slow steps showed Raft worker rounds of 200–550 ms on that node alone, with no slow fsync and no writer waiting
+for a flush. **Wrong guess:** a lock held while the log copies entries forward. Stack dumps taken in such rounds showed the workers
+running, compressing and appending large entries, so the long rounds are the backlog and not its cause. In three of the four failed runs the
+node's RSS had reached the memory limit, where the collector makes allocating goroutines assist. That is the next thing to test; the
+dumps themselves paused the nodes too much to settle it.
+
+## A returning follower
+
+In `failover`, the worst shard's apply p99 was 5.4 s while the killed node came back. Diff requests go to a shard's first follower, which
+held them while it caught up. A follower whose last confirmation is over a second old now answers `unavailable` at once, and the client asks
+another replica. The next run had 2.7 s (one run each).
