@@ -82,6 +82,30 @@ Another reader listed the promises again. These had no validator:
 |---|---|
 | Seed 200, with 4 nodes and the checker on 2 shared cores | Failed `repeats_idempotent`: the checker recorded the position of a failed condition for a repeat but not for the first attempt. It now records neither. Failed `convergence`, 2.6 s after `cluster_restart`: the first node took 2.0 s to start, and another was still starting after 3.2 s |
 | Seed 201, the same 2 cores, `kill` and `partition` only | Passed |
+| Seed 202, the same 2 cores, five kinds of fault | Passed |
+| `c4f1f7b`, seeds 301–320 with `-small-limits`, three per 8-core machine at about 90% CPU | **16 passed.** See below for 304, 307, 313 and 318 |
+| `c4f1f7b`, seeds 321–324, release binary | Passed |
+| `c4f1f7b`, seeds 400–403 and 410–413, separate machines, close to [schedules A and B](separate-machines.md) without clock changes | Passed. Latest root within 0.94 s of the window's end (410's figure was not kept) |
+| `c4f1f7b`, seed 500, `--shared` beside `bench peak`, no faults | Passed. The benchmark had no violation but **failed** its limit of 1 s: the worst shard's apply p99 was 1.25 s |
+| `c2c2e2f`, seed 501, the same with a power loss and a partition | Passed. The benchmark had no violation and **failed** the same limit, with 2.16 s |
+| `c2c2e2f`, seeds 307 and 313, after their fixes | Passed |
+| `6c35d63`, seeds 331–350 with `-small-limits`; 351 and 352 with the release binary; 304 and 318 again | Passed |
+| `6c35d63`, seeds 420–423, separate machines, ending with a power loss of all | Passed. Latest root within 1.00 s |
+| `6c35d63`, seed 502, as 501 but with other load machines | Passed, and so did the benchmark, with 0.93 s |
+
+In 500 and 501 the same one of four load machines failed, and in 500 its writes were twice as slow as the others'. The worst shard was one that the checker also loads.
+The two possible causes were not separated.
+
+### Failures
+
+No run lost a write or returned a wrong answer. A seed does not fix the timing, so a repeat that passes proves little; the two product fixes have tests that fail without them.
+
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 307 | `cluster_recovers`: removing a dead node did not finish in 60 s | Product. A node joined just after another was killed. The metadata group began to grow from 3 voters to all 5 nodes, and could not finish without the dead one. It shrinks only when no change is in progress, and there was no substitute | The planner returns to the present voters, and shrinks from there. A *shard* that is moving to a node that dies still waits for the repair grace |
+| 318 | `convergence`: 2.22 s after `old_disk_election` | Product. A recovering replica takes a term without campaigning in it. The only electable replica can learn that term from a rejected pre-vote, and then waited a whole vote timeout. This was deduced from the skipped epoch and reproduced in the simulator; the full 2.22 s was not | It campaigns again after its rank's delay. Longest simulated gap: 890 ms before, 390 ms after. Slowest doorbell in four runs of that fault alone: 1.42–1.57 s before (with debug logging requested), 1.10–1.23 s after. 6,000 simulated schedules passed |
+| 313 | `cluster_recovers`: a killed node never served again | Local cluster. Its proxy never listened again. That port, 20480, was in the machine's ephemeral range (16384–32767), so an outgoing connection had most likely taken it | Ports are picked below 16384 |
+| 304 | `proofs_valid`: a read timed out after 2 s, 1 s into the run | Overload. Three checks wrote their initial 24 MiB each at once, writes took up to 2.15 s, and the replica that was asked lagged | None. The validator still rejects this, although no read latency is promised |
 
 ## Not covered
 
