@@ -31,7 +31,7 @@ The last three rows are within noise. The row without pooling allocates a new st
   previous leaf's last key. So most edits can prove that no boundary moves without reading a neighbor. The others take the general path.
 - **Pooled staging.** A store holds its staging area for one publish interval only. Idle stores hold none, so nothing needs to shrink.
 - **16-lane SHA-256.** Values, keys hashes and the nodes of a level are independent messages. With AVX-512, 128 values take 108–161 ns each
-  instead of 330; 16 values take 147–180; 4 take 464, so batches under 7 use the standard library. The package lists had no maintained library for it.
+  instead of 330; 16 values take 147–180; 4 take 464, so batches under 7 use the standard library. No maintained library for it was found.
 - **Sorting by integer prefixes** replaces key comparisons at publish and flush.
 - **Remembered paths.** An update reuses the entry indexes of its lookup instead of searching again.
 
