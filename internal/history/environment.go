@@ -38,6 +38,9 @@ type Config struct {
 	CacheBytes, TreeBytes, UnflushedBytes int64
 	// MaxOpenFiles bounds the segment files that are open for reading. Default: 8,192.
 	MaxOpenFiles int
+	// JitterSeed determines the random factors of the flush thresholds. Nodes use different seeds, so
+	// that the replicas of a shard do not flush together.
+	JitterSeed uint64
 	// Logger receives background failures. Default: discard.
 	Logger *slog.Logger
 }

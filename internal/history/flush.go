@@ -82,7 +82,7 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 func (s *Store) startMemtable(previous boundary) {
 	s.active = memtable{boundary: previous}
 	s.active.Number, s.active.IsCheckpoint, s.active.RootLocator = previous.Number+1, false, 0
-	s.flushJitter = 0.5 + rand.Float64()/2
+	s.flushJitter = 0.5 + rand.New(rand.NewPCG(s.environment.config.JitterSeed+s.id, uint64(s.active.Number))).Float64()/2
 }
 
 // writeSealedMemtables writes every memtable up to lastNumber that is not yet durable.

@@ -259,7 +259,11 @@ func TestScanAndLiveDiffReadLittle(t *testing.T) {
 	require.Less(t, page.ChangeEntriesRead, 100)
 	require.Less(t, page.NodesRead, 10)
 
-	// A live diff across a flush still comes from memory.
+	// A live diff across one flush still comes from memory. The 40 roots span less than half of
+	// minMemtableAgeMs, so the workload starts no flush of its own among them.
+	w.flush()
+	w.write(40 * writesPerRoot)
+	require.Len(t, w.store.active.sets, 40)
 	from := w.getRoot(20)
 	done := make(chan error)
 	w.store.Flush(nil, func(err error) { done <- err })

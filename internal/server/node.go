@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -207,7 +208,7 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 }
 
 func (n *node) startDataPath() (err error) {
-	n.history = history.NewEnvironment(history.Config{FS: n.fs, MemoryBytes: n.config.getHistoryBytes(), Logger: n.logger})
+	n.history = history.NewEnvironment(history.Config{FS: n.fs, MemoryBytes: n.config.getHistoryBytes(), JitterSeed: rand.Uint64(), Logger: n.logger})
 	n.addCloser(n.history)
 	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
 	slots := doorbell.NewSlots(wire.MaxShardCount)
