@@ -22,6 +22,8 @@ var Bugs = map[string]Bug{
 			{"internal/shard/apply.go", "\tr.term, r.appliedIndex = entry.Term, entry.Index\n",
 				"\tif entry.Term != r.term {\n\t\tr.termStartIndex = entry.Index - 1\n\t}\n\tr.term, r.appliedIndex = entry.Term, entry.Index\n"},
 			{"internal/shard/apply.go", "wire.Position{Epoch: r.term, Generation: r.appliedIndex}", "wire.Position{Epoch: 1, Generation: r.appliedIndex - r.termStartIndex}"},
+			// The store refuses a position that descends, which would stop the node before clients see it.
+			{"internal/history/publish.go", "position.Compare(active.Root.Position) <= 0", "position == active.Root.Position"},
 		},
 		Faults: []string{"pause"}, Promises: []string{"issue_order", "writes_durable"},
 	},

@@ -37,9 +37,11 @@ func TestPromisesHold(t *testing.T) {
 	require.True(t, runCheck(t, os.TempDir(), 50*time.Second, faults, SmallLimits...).Passed)
 }
 
+// TestCheckFindsPlantedBugs needs about 2 cores per bug. The flag -parallel bounds the concurrent bugs.
 func TestCheckFindsPlantedBugs(t *testing.T) {
 	for name, bug := range Bugs {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			report := runCheck(t, t.TempDir(), 35*time.Second, bug.Faults, bug.Patches...)
 			assert.False(t, report.Passed)
 			for _, promise := range bug.Promises {
