@@ -153,7 +153,7 @@ func (c *csvChunk) fillEntry(entry *Entry, row []string) (err error) {
 func (c *csvChunk) decodeColumn(row []string, column int) ([]byte, error) {
 	var text, encoded string
 	if index := c.fieldIndexes[column]; index >= 0 {
-		text = row[index]
+		text = c.restoreLineBreaks(row[index], index)
 		if trimmed := strings.Trim(text, padding); trimmed != text && c.spaces != SpacesKeep && !c.isQuoted(index) {
 			if c.spaces != SpacesTrim {
 				return nil, fmt.Errorf("%s %.40q has spaces around it; pass --spaces trim or --spaces keep", columnNames[column], text)
@@ -179,11 +179,33 @@ func (c *csvChunk) decodeColumn(row []string, column int) ([]byte, error) {
 	return decoded, nil
 }
 
-// isQuoted reports whether a non-empty field of the current row is enclosed in quotes.
-func (c *csvChunk) isQuoted(index int) bool {
+// locateField returns the lines from the one on which a field of the current row starts, and its offset in that line.
+func (c *csvChunk) locateField(index int) (lines [][]byte, offset int) {
 	if c.lines == nil {
 		c.lines = bytes.Split(c.data, []byte("\n"))
 	}
 	line, column := c.reader.FieldPos(index)
-	return c.lines[line-1][column-1] == '"'
+	return c.lines[line-1:], column - 1
+}
+
+// isQuoted reports whether a non-empty field of the current row is enclosed in quotes.
+func (c *csvChunk) isQuoted(index int) bool {
+	lines, offset := c.locateField(index)
+	return lines[0][offset] == '"'
+}
+
+// restoreLineBreaks returns a field of the current row with the line breaks that the file has.
+// encoding/csv turns each CRLF into LF, also between quotes.
+func (c *csvChunk) restoreLineBreaks(field string, index int) string {
+	if !strings.Contains(field, "\n") {
+		return field
+	}
+	lines, _ := c.locateField(index)
+	parts := strings.Split(field, "\n")
+	for partIndex := range len(parts) - 1 {
+		if bytes.HasSuffix(lines[partIndex], []byte("\r")) {
+			parts[partIndex] += "\r"
+		}
+	}
+	return strings.Join(parts, "\n")
 }

@@ -76,6 +76,21 @@ func TestSpacesAroundFields(t *testing.T) {
 	require.Equal(t, []record{{"a", "b"}, {"c", " d"}}, readRecords(t, "key,value\na , b\nc, \" d\"\n", Options{Spaces: SpacesTrim}))
 }
 
+func TestQuotedCSVFieldsKeepEveryByte(t *testing.T) {
+	fragments := []string{"a", `"`, ",", " ", "\r", "\n", "\r\n"}
+	rapid.Check(t, func(t *rapid.T) {
+		drawField := func() string { return strings.Join(rapid.SliceOfN(rapid.SampledFrom(fragments), 0, 5).Draw(t, "field"), "") }
+		quoteField := func(field string) string { return `"` + strings.ReplaceAll(field, `"`, `""`) + `"` }
+		lineBreak := rapid.SampledFrom([]string{"\n", "\r\n"}).Draw(t, "lineBreak")
+		text, expected := "key,value"+lineBreak, make([]record, 10)
+		for index := range expected {
+			expected[index] = record{drawField() + "k", drawField()}
+			text += quoteField(expected[index].key) + "," + quoteField(expected[index].value) + lineBreak
+		}
+		require.Equal(t, expected, readRecords(t, text, Options{}))
+	})
+}
+
 func TestErrorsNameLineAndCause(t *testing.T) {
 	const first = `{"key":"a","value":"b"}` + "\n"
 	for _, test := range []struct{ text, expected string }{
