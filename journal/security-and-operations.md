@@ -2,13 +2,19 @@
 
 ## Should a node that is cut off honour tokens?
 
-Each node checks tokens against its own copy, so one that cannot reach the metadata leader misses revocations. No alternative below was built.
+Each node checks tokens against its own copy, so one that cannot reach the metadata leader misses revocations.
 
 | Option | Verdict |
 |---|---|
 | Ask the leader on every request | Puts the metadata group on the data path |
 | Refuse all tokens after a lease | Losing three metadata voters would stop every client of a 1,000-node cluster whose shards all have quorums |
-| **Honour the copy, and alert** | Chosen. The exposure needs a leaked token and a node that is cut off at the same time, and `node list` names that node |
+| Refuse tokens without contact with a majority of the nodes | The same, for the loss of three nodes of five. Not built |
+| Honour the copy, and alert | The first choice. A node that reached its shard peers but no voter served a revoked token until its search for a leader happened on one of them: one random member per cycle of up to eight timeouts. A node that was alone served it indefinitely |
+| Send the token version with every Raft message and forwarded request | No delay, but it touches every hot path for a rare case. Not built |
+| **Fetch the state from any member, and refuse tokens when alone** | Chosen. Every state is committed and versioned, so the source does not matter. It costs nothing while there is a leader or no token, and otherwise four short connections per node and second |
+
+What remains is a partition whose one side has not heard of the revocation. That side sees exactly what it would see if the other side were dead, so
+it cannot stop honouring tokens in one case and continue in the other. `token revoke` now names the nodes that did not confirm.
 
 The opposite error was a bug. A node that was starting, or had been down while a token was created, answered `unauthenticated`. Clients take that as
 final, so one such node failed a valid client. It now answers `unavailable` for an unknown token unless the leader answered its last call. The cost is

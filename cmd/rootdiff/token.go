@@ -85,7 +85,12 @@ func newTokenRevokeCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResponse(command, global, response, func(output io.Writer) { fmt.Fprintf(output, "Token %q is revoked.\n", name) })
+			return printResponse(command, global, response, func(output io.Writer) {
+				fmt.Fprintf(output, "Token %q is revoked.\n", name)
+				if len(response.UnconfirmedNodeIds) > 0 {
+					fmt.Fprintf(output, "Nodes %v have not confirmed it. Each applies it once it reaches a node that has.\n", response.UnconfirmedNodeIds)
+				}
+			})
 		},
 	}
 	addForceFlag(command)

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -82,14 +83,11 @@ func (a *Authenticator) interceptStream(service any, stream grpc.ServerStream, i
 	select {
 	case err = <-result:
 	case <-ctx.Done():
-		if !authenticated.isRevoked() {
+		if authenticated.checkToken() == nil {
 			err = <-result
 		}
 	}
-	if authenticated.isRevoked() {
-		return errUnknownToken
-	}
-	return err
+	return cmp.Or(authenticated.checkToken(), err)
 }
 
 // authenticatedStream carries the principal and fails once its token is revoked.
@@ -100,20 +98,25 @@ type authenticatedStream struct {
 
 func (s *authenticatedStream) Context() context.Context { return s.ctx }
 
-func (s *authenticatedStream) isRevoked() bool {
-	return s.ctx.Err() != nil && errors.Is(context.Cause(s.ctx), errUnknownToken)
+// checkToken returns the reason that the stream's token is no longer accepted, or nil.
+func (s *authenticatedStream) checkToken() error {
+	if s.ctx.Err() == nil {
+		return nil
+	}
+	if cause := context.Cause(s.ctx); errors.Is(cause, errUnknownToken) || errors.Is(cause, errIsolated) {
+		return cause
+	}
+	return nil
 }
 
 func (s *authenticatedStream) SendMsg(message any) error {
-	if s.isRevoked() {
-		return errUnknownToken
+	if err := s.checkToken(); err != nil {
+		return err
 	}
 	return s.ServerStream.SendMsg(message)
 }
 
 func (s *authenticatedStream) RecvMsg(message any) error {
-	if err := s.ServerStream.RecvMsg(message); !s.isRevoked() {
-		return err
-	}
-	return errUnknownToken
+	err := s.ServerStream.RecvMsg(message)
+	return cmp.Or(s.checkToken(), err)
 }

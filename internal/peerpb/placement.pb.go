@@ -1140,6 +1140,121 @@ func (x *SyncResponse) GetAddressHints() []*AddressHint {
 	return nil
 }
 
+type FetchStateRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The caller.
+	NodeId        uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	KnownVersion  uint64 `protobuf:"varint,3,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchStateRequest) Reset() {
+	*x = FetchStateRequest{}
+	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchStateRequest) ProtoMessage() {}
+
+func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
+func (*FetchStateRequest) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FetchStateRequest) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *FetchStateRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *FetchStateRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
+type FetchStateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The records that changed after known_version; unset if there are none.
+	Delta *ClusterState `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	// True if the metadata leader answered the member's last heartbeat.
+	HasLeader     bool `protobuf:"varint,2,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchStateResponse) Reset() {
+	*x = FetchStateResponse{}
+	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchStateResponse) ProtoMessage() {}
+
+func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
+func (*FetchStateResponse) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FetchStateResponse) GetDelta() *ClusterState {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
+func (x *FetchStateResponse) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
 // AddressHint overrides a node's registered address until its record changes, so that the metadata
 // group can elect a leader after its voters restarted with new addresses.
 type AddressHint struct {
@@ -1153,7 +1268,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1280,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1293,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{17}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -1218,7 +1333,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1345,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1358,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{18}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -1314,7 +1429,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1441,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1454,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{19}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1500,6 +1615,15 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12B\n" +
 	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.AddressHintR\faddressHints\"p\n" +
+	"\x11FetchStateRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12#\n" +
+	"\rknown_version\x18\x03 \x01(\x04R\fknownVersion\"i\n" +
+	"\x12FetchStateResponse\x124\n" +
+	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\x02 \x01(\bR\thasLeader\"p\n" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
@@ -1524,11 +1648,13 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"\x14sustained_write_rate\x18\x06 \x01(\x02R\x12sustainedWriteRate\x12\x16\n" +
 	"\x06voters\x18\a \x03(\rR\x06voters\x12\x1a\n" +
 	"\blearners\x18\b \x03(\rR\blearners\x12\x1b\n" +
-	"\tcaught_up\x18\t \x03(\rR\bcaughtUp2\x84\x03\n" +
+	"\tcaught_up\x18\t \x03(\rR\bcaughtUp2\xdd\x03\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +
-	"\x04Sync\x12\x1d.rootdiff.peer.v1.SyncRequest\x1a\x1e.rootdiff.peer.v1.SyncResponse\x12G\n" +
+	"\x04Sync\x12\x1d.rootdiff.peer.v1.SyncRequest\x1a\x1e.rootdiff.peer.v1.SyncResponse\x12W\n" +
+	"\n" +
+	"FetchState\x12#.rootdiff.peer.v1.FetchStateRequest\x1a$.rootdiff.peer.v1.FetchStateResponse\x12G\n" +
 	"\tGetReport\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a\x1c.rootdiff.peer.v1.NodeReport\x12M\n" +
 	"\vConfirmDisk\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponseB7Z5github.com/fourwinds-freight/rootdiff/internal/peerpbb\x06proto3"
 
@@ -1544,7 +1670,7 @@ func file_internal_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_peerpb_placement_proto_goTypes = []any{
 	(*ClusterState)(nil),           // 0: rootdiff.peer.v1.ClusterState
 	(*NodeRecord)(nil),             // 1: rootdiff.peer.v1.NodeRecord
@@ -1563,59 +1689,64 @@ var file_internal_peerpb_placement_proto_goTypes = []any{
 	(*SyncRequest)(nil),            // 14: rootdiff.peer.v1.SyncRequest
 	(*AgedConsumerReport)(nil),     // 15: rootdiff.peer.v1.AgedConsumerReport
 	(*SyncResponse)(nil),           // 16: rootdiff.peer.v1.SyncResponse
-	(*AddressHint)(nil),            // 17: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),             // 18: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),          // 19: rootdiff.peer.v1.ReplicaReport
-	(*v1.ClusterConfig)(nil),       // 20: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                // 21: rootdiff.v1.Node
-	(v1.NodeState)(0),              // 22: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),      // 23: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),               // 24: rootdiff.v1.Token
-	(*v1.ConsumerReport)(nil),      // 25: rootdiff.v1.ConsumerReport
-	(*v1.ConfirmDiskResponse)(nil), // 26: rootdiff.v1.ConfirmDiskResponse
+	(*FetchStateRequest)(nil),      // 17: rootdiff.peer.v1.FetchStateRequest
+	(*FetchStateResponse)(nil),     // 18: rootdiff.peer.v1.FetchStateResponse
+	(*AddressHint)(nil),            // 19: rootdiff.peer.v1.AddressHint
+	(*NodeReport)(nil),             // 20: rootdiff.peer.v1.NodeReport
+	(*ReplicaReport)(nil),          // 21: rootdiff.peer.v1.ReplicaReport
+	(*v1.ClusterConfig)(nil),       // 22: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                // 23: rootdiff.v1.Node
+	(v1.NodeState)(0),              // 24: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),      // 25: rootdiff.v1.ShardPlacement
+	(*v1.Token)(nil),               // 26: rootdiff.v1.Token
+	(*v1.ConsumerReport)(nil),      // 27: rootdiff.v1.ConsumerReport
+	(*v1.ConfirmDiskResponse)(nil), // 28: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_peerpb_placement_proto_depIdxs = []int32{
-	20, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	22, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
 	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
 	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
 	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
-	21, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	22, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	23, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
+	24, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 7: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	23, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	25, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
 	4,  // 9: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	24, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
-	25, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	26, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
+	27, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
 	0,  // 12: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
 	5,  // 13: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
 	0,  // 14: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
 	5,  // 15: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
 	0,  // 16: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	21, // 17: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	23, // 17: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
 	0,  // 18: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	21, // 19: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	18, // 20: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	23, // 19: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	20, // 20: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
 	15, // 21: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	25, // 22: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	27, // 22: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
 	0,  // 23: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	17, // 24: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	19, // 25: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	10, // 26: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	12, // 27: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	14, // 28: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	9,  // 29: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	9,  // 30: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	11, // 31: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	13, // 32: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	16, // 33: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	18, // 34: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	26, // 35: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	31, // [31:36] is the sub-list for method output_type
-	26, // [26:31] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 24: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	0,  // 25: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	21, // 26: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	10, // 27: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	12, // 28: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	14, // 29: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	17, // 30: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	9,  // 31: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	9,  // 32: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	11, // 33: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	13, // 34: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	16, // 35: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	18, // 36: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	20, // 37: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	28, // 38: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	33, // [33:39] is the sub-list for method output_type
+	27, // [27:33] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_placement_proto_init() }
@@ -1629,7 +1760,7 @@ func file_internal_peerpb_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_placement_proto_rawDesc), len(file_internal_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

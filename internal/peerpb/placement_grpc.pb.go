@@ -23,6 +23,7 @@ const (
 	Placement_Identify_FullMethodName    = "/rootdiff.peer.v1.Placement/Identify"
 	Placement_Join_FullMethodName        = "/rootdiff.peer.v1.Placement/Join"
 	Placement_Sync_FullMethodName        = "/rootdiff.peer.v1.Placement/Sync"
+	Placement_FetchState_FullMethodName  = "/rootdiff.peer.v1.Placement/FetchState"
 	Placement_GetReport_FullMethodName   = "/rootdiff.peer.v1.Placement/GetReport"
 	Placement_ConfirmDisk_FullMethodName = "/rootdiff.peer.v1.Placement/ConfirmDisk"
 )
@@ -40,6 +41,9 @@ type PlacementClient interface {
 	// Sync is a node's heartbeat. The metadata leader holds the call until the state changes or the
 	// heartbeat interval has passed. Other members answer at once with what they know.
 	Sync(ctx context.Context, in *SyncRequest, opts ...grpc.CallOption) (*SyncResponse, error)
+	// FetchState is answered by any member, at once. A node that reaches no metadata leader uses it to
+	// learn of revoked tokens.
+	FetchState(ctx context.Context, in *FetchStateRequest, opts ...grpc.CallOption) (*FetchStateResponse, error)
 	GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error)
 	ConfirmDisk(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*v1.ConfirmDiskResponse, error)
 }
@@ -82,6 +86,16 @@ func (c *placementClient) Sync(ctx context.Context, in *SyncRequest, opts ...grp
 	return out, nil
 }
 
+func (c *placementClient) FetchState(ctx context.Context, in *FetchStateRequest, opts ...grpc.CallOption) (*FetchStateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FetchStateResponse)
+	err := c.cc.Invoke(ctx, Placement_FetchState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *placementClient) GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeReport)
@@ -115,6 +129,9 @@ type PlacementServer interface {
 	// Sync is a node's heartbeat. The metadata leader holds the call until the state changes or the
 	// heartbeat interval has passed. Other members answer at once with what they know.
 	Sync(context.Context, *SyncRequest) (*SyncResponse, error)
+	// FetchState is answered by any member, at once. A node that reaches no metadata leader uses it to
+	// learn of revoked tokens.
+	FetchState(context.Context, *FetchStateRequest) (*FetchStateResponse, error)
 	GetReport(context.Context, *NodeTarget) (*NodeReport, error)
 	ConfirmDisk(context.Context, *NodeTarget) (*v1.ConfirmDiskResponse, error)
 	mustEmbedUnimplementedPlacementServer()
@@ -135,6 +152,9 @@ func (UnimplementedPlacementServer) Join(context.Context, *JoinRequest) (*JoinRe
 }
 func (UnimplementedPlacementServer) Sync(context.Context, *SyncRequest) (*SyncResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Sync not implemented")
+}
+func (UnimplementedPlacementServer) FetchState(context.Context, *FetchStateRequest) (*FetchStateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchState not implemented")
 }
 func (UnimplementedPlacementServer) GetReport(context.Context, *NodeTarget) (*NodeReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReport not implemented")
@@ -217,6 +237,24 @@ func _Placement_Sync_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_FetchState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FetchStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).FetchState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_FetchState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).FetchState(ctx, req.(*FetchStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Placement_GetReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NodeTarget)
 	if err := dec(in); err != nil {
@@ -271,6 +309,10 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Sync",
 			Handler:    _Placement_Sync_Handler,
+		},
+		{
+			MethodName: "FetchState",
+			Handler:    _Placement_FetchState_Handler,
 		},
 		{
 			MethodName: "GetReport",

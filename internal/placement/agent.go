@@ -53,6 +53,8 @@ type Agent struct {
 	hostVersion    atomic.Uint64 // The last state version that was handed to the host.
 	isBootstrapped atomic.Bool
 	rates          rateTracker
+	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
+	lastContactAt atomic.Pointer[time.Time]
 
 	// mutex guards the fields below, the publication of views, and additions to workers.
 	mutex           sync.Mutex
@@ -104,6 +106,7 @@ func (a *Agent) Start(host *multiraft.Host) error {
 	a.host.Store(host)
 	a.startWorker(a.runApplyLoop)
 	a.startWorker(a.runSyncLoop)
+	a.startWorker(a.runGossipLoop)
 	return nil
 }
 

@@ -48,6 +48,8 @@ type testNode struct {
 	zone          string
 	seeds         []string
 	fs            *vfs.MemFS
+	// reachableAddresses, unless nil, lists the only addresses that the next start can dial.
+	reachableAddresses []string
 
 	agent *Agent
 	host  atomic.Pointer[multiraft.Host]
@@ -231,7 +233,15 @@ func (n *testNode) start() *testNode {
 	}
 	failures := make(chan error, 4)
 	onFatal := func(err error) { failures <- err }
-	dialOptions := []grpc.DialOption{grpc.WithContextDialer(c.dial)}
+	reachableAddresses := n.reachableAddresses
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if reachableAddresses != nil && !slices.Contains(reachableAddresses, address) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return c.dial(ctx, address)
+	}
+	dialOptions := []grpc.DialOption{grpc.WithContextDialer(dial)}
 	agent, err := NewAgent(Config{
 		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Zone: n.zone, JoinAddresses: n.seeds,
 		DialOptions: dialOptions, GetLoad: func() Load { return Load{} }, OnFatal: onFatal, Logger: logger,
@@ -268,7 +278,7 @@ func (n *testNode) start() *testNode {
 		defer log.Close()
 		network := transport.NewGRPC(transport.Config{
 			NodeID: identity.NodeID, ClusterID: hex.EncodeToString(identity.ClusterID[:]), Resolve: agent.ResolveAddress,
-			DialOptions: dialOptions, Dial: c.dial, Logger: logger,
+			DialOptions: dialOptions, Dial: dial, Logger: logger,
 		})
 		defer network.Close()
 		network.Register(registrar)

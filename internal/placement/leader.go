@@ -89,8 +89,8 @@ func (l *leader) mutate(ctx context.Context, edit func(*draft) error) error {
 
 // awaitDistribution waits until every node that is not known to be down has the current state, so that a
 // change is in force everywhere when its request returns. It gives up in time for the caller to get the
-// result, since the change is committed either way.
-func (l *leader) awaitDistribution(ctx context.Context) {
+// result, since the change is committed either way. It returns the members that have not confirmed it.
+func (l *leader) awaitDistribution(ctx context.Context) (unconfirmedIDs []uint32) {
 	ctx, cancel := shortenDeadline(ctx, distributionTimeout)
 	defer cancel()
 	state := l.agent.getState()
@@ -103,6 +103,14 @@ func (l *leader) awaitDistribution(ctx context.Context) {
 	}
 	for slices.ContainsFunc(members, isPending) && l.ctx.Err() == nil && wait.Sleep(ctx, 5*time.Millisecond) {
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, record := range members {
+		if l.heartbeats[record.Node.Id].knownVersion < state.Version {
+			unconfirmedIDs = append(unconfirmedIDs, record.Node.Id)
+		}
+	}
+	return unconfirmedIDs
 }
 
 func (l *leader) runMutations() {

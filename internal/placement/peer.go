@@ -36,6 +36,13 @@ func (s peerService) Sync(ctx context.Context, request *peerpb.SyncRequest) (*pe
 	return s.agent.answerSync(ctx, request)
 }
 
+func (s peerService) FetchState(_ context.Context, request *peerpb.FetchStateRequest) (*peerpb.FetchStateResponse, error) {
+	if err := s.checkCluster(request.ClusterId); err != nil {
+		return nil, err
+	}
+	return s.agent.answerFetchState(request)
+}
+
 func (s peerService) GetReport(_ context.Context, target *peerpb.NodeTarget) (*peerpb.NodeReport, error) {
 	if err := s.checkTarget(target); err != nil {
 		return nil, err

@@ -122,6 +122,5 @@ func (l *leader) revokeToken(ctx context.Context, request *rootdiffv1.RevokeToke
 	if err != nil {
 		return nil, err
 	}
-	l.awaitDistribution(ctx)
-	return &rootdiffv1.RevokeTokenResponse{}, nil
+	return &rootdiffv1.RevokeTokenResponse{UnconfirmedNodeIds: l.awaitDistribution(ctx)}, nil
 }

@@ -62,7 +62,9 @@ func startListeners(n *node) (_ *listeners, err error) {
 		return nil, err
 	}
 	publicAPI := gateway.New(gateway.Config{Client: l.client, Logger: n.logger})
-	authenticator := &auth.Authenticator{IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens}
+	authenticator := &auth.Authenticator{
+		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, IsIsolated: n.isIsolated,
+	}
 
 	options := append(append(rpc.NewServerOptions(), authenticator.NewServerOptions()...), n.newStartupInterceptors()...)
 	if n.certificates != nil {
@@ -162,7 +164,10 @@ func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.
 	})
 	operations.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	operations.HandleFunc("GET /readyz", n.serveReadiness)
-	operations.Handle("GET /metrics", authenticator.Authenticate(anyRight, n.metrics.newHandler()))
+	// Metrics hold no key or value, and the alert for an isolated node needs them.
+	metricsAuthenticator := *authenticator
+	metricsAuthenticator.IsIsolated = nil
+	operations.Handle("GET /metrics", metricsAuthenticator.Authenticate(anyRight, n.metrics.newHandler()))
 	operations.Handle("/debug/pprof/", authenticator.Authenticate(auth.Admin, profiles))
 	publicAPI = authenticator.Authenticate(anyRight, publicAPI)
 

@@ -26,6 +26,18 @@ func (n *node) checkReadiness() error {
 	return nil
 }
 
+// isIsolated reports whether the node is in contact with no member and has no working replica.
+func (n *node) isIsolated() bool {
+	if n.agent.HasMemberContact() {
+		return false
+	}
+	if !n.isStarted.Load() {
+		return true
+	}
+	_, workingCount := n.countReplicas()
+	return workingCount == 0
+}
+
 func (n *node) countReplicas() (replicaCount, workingCount int) {
 	for _, replica := range n.shards.ListReplicas() {
 		replicaCount++

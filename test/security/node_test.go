@@ -178,12 +178,14 @@ func TestTokensWithoutMetadataLeader(t *testing.T) {
 		assert.NoError(collect, err)
 	})
 	missedCreation := c.createToken(t, "missed-creation", "read")
-	c.runAsAdmin(t, "token", "revoke", "missed-revocation", "--force")
+	assert.Contains(t, c.runAsAdmin(t, "token", "revoke", "missed-revocation", "--force"), "have not confirmed")
 	c.nodes[0].process.Kill()
 	c.nodes[1].process.Kill()
 	isolated.start(t, c.anonymous)
-	waitForCode(known, "")
-	waitForCode(missedRevocation, "")
+	for _, sender := range []credential{known, missedRevocation} {
+		assert.Equal(t, [2]apierror.Code{apierror.Unavailable, ""}, readCodes(isolated, sender), "only metrics are served")
+	}
+	assert.Equal(t, [2]apierror.Code{}, readCodes(isolated, c.admin))
 	assert.Equal(t, unavailable, readCodes(isolated, missedCreation))
 	assert.Equal(t, unavailable, readCodes(isolated, revoked))
 
@@ -191,4 +193,22 @@ func TestTokensWithoutMetadataLeader(t *testing.T) {
 	c.nodes[1].start(t, c.anonymous)
 	waitForCode(missedCreation, "")
 	waitForCode(missedRevocation, apierror.Unauthenticated)
+}
+
+func TestIsolatedNodeEndsStreamsOfTokens(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	reader := c.createToken(t, "reader", "read")
+	stream, err := v1.NewStoreClient(c.nodes[2].dial(t, reader)).Watch(newContext(t), &v1.WatchRequest{})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	c.nodes[0].process.Kill()
+	c.nodes[1].process.Kill()
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	assert.Equal(t, apierror.Unavailable, getCode(err))
+	assert.ErrorContains(t, err, "reaches no other node")
+	assert.ErrorContains(t, c.nodes[2].callHTTP(t, reader, "GET", "/v1/shards/0/diff", ""), "reaches no other node")
 }

@@ -1682,9 +1682,11 @@ func (x *RevokeTokenRequest) GetName() string {
 }
 
 type RevokeTokenResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The members that did not confirm the revocation in time. Each applies it once it reaches a node that has it.
+	UnconfirmedNodeIds []uint32 `protobuf:"varint,1,rep,packed,name=unconfirmed_node_ids,json=unconfirmedNodeIds,proto3" json:"unconfirmed_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevokeTokenResponse) Reset() {
@@ -1715,6 +1717,13 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
 	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
+	if x != nil {
+		return x.UnconfirmedNodeIds
+	}
+	return nil
 }
 
 var File_api_rootdiff_v1_admin_proto protoreflect.FileDescriptor
@@ -1839,8 +1848,9 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.rootdiff.v1.TokenR\x06tokens\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x15\n" +
-	"\x13RevokeTokenResponse*\x88\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"G\n" +
+	"\x13RevokeTokenResponse\x120\n" +
+	"\x14unconfirmed_node_ids\x18\x01 \x03(\rR\x12unconfirmedNodeIds*\x88\x01\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x01\x12\x17\n" +
