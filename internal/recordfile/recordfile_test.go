@@ -79,7 +79,9 @@ func TestSpacesAroundFields(t *testing.T) {
 func TestQuotedCSVFieldsKeepEveryByte(t *testing.T) {
 	fragments := []string{"a", `"`, ",", " ", "\r", "\n", "\r\n"}
 	rapid.Check(t, func(t *rapid.T) {
-		drawField := func() string { return strings.Join(rapid.SliceOfN(rapid.SampledFrom(fragments), 0, 5).Draw(t, "field"), "") }
+		drawField := func() string {
+			return strings.Join(rapid.SliceOfN(rapid.SampledFrom(fragments), 0, 5).Draw(t, "field"), "")
+		}
 		quoteField := func(field string) string { return `"` + strings.ReplaceAll(field, `"`, `""`) + `"` }
 		lineBreak := rapid.SampledFrom([]string{"\n", "\r\n"}).Draw(t, "lineBreak")
 		text, expected := "key,value"+lineBreak, make([]record, 10)
