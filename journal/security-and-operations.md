@@ -20,6 +20,26 @@ The opposite error was a bug. A node that was starting, or had been down while a
 final, so one such node failed a valid client. It now answers `unavailable` for an unknown token unless the leader answered its last call. The cost is
 that a wrong token gets a less precise error during a metadata outage.
 
+## Revoking certificates
+
+A leaked certificate used to need a new CA and a rolling restart.
+
+| Option | Verdict |
+|---|---|
+| A deny list in the metadata group | One command reaches every node, but it needs a leader, a leaked node certificate can write to that group, and clients cannot see the list. Not built |
+| A revocation list in a file of its own | Another flag, which nobody sets before the leak. Not built |
+| **A revocation list inside the CA file** | Chosen. Nodes already reload that file, and the command line reads it too |
+
+Each reload also checks the chains of the open connections. The first draft applied the list together with the rest of a reload, so a node whose own key
+file was unusable would have ignored it. Revocations now apply whenever the CA file parses, and a process never forgets one.
+
+## Limits of the listeners
+
+gRPC's defaults allow any number of streams and 16 MiB of headers on each. The Go client multiplexes its requests over three streams, so a limit of 1,024
+does not touch it. A limit of 256 would bound memory better, but would cap a plain gRPC connection at 3,000 writes/s when a write takes 86 ms.
+`netutil.LimitListener` was not used: it hides the socket from gRPC, which then sets no `TCP_USER_TIMEOUT`, and it leaves excess connections waiting.
+A request that is still arriving is bounded only by the 16 MiB message limit, times the streams.
+
 ## Other faults
 
 | Fault | Found by | Change |

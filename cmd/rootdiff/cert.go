@@ -15,7 +15,7 @@ func init() { addCommand(newCertCommand) }
 func newCertCommand(global *globalFlags) *cobra.Command {
 	const year = 365 * 24 * time.Hour
 	var directory string
-	group := &cobra.Command{Use: "cert", Short: "Create TLS certificates"}
+	group := &cobra.Command{Use: "cert", Short: "Create and revoke TLS certificates"}
 	group.PersistentFlags().StringVar(&directory, "dir", "certs", "directory of the CA and of the new files")
 
 	addSubcommand := func(command *cobra.Command, lifetime time.Duration, create func(name string, hosts []string, lifetime time.Duration) error) {
@@ -58,5 +58,31 @@ func newCertCommand(global *globalFlags) *cobra.Command {
 	}, year, func(name string, _ []string, lifetime time.Duration) error {
 		return certificate.Create(directory, name, certificate.RoleAdmin, nil, lifetime)
 	})
+	group.AddCommand(newCertRevokeCommand(global, &directory))
 	return group
+}
+
+func newCertRevokeCommand(global *globalFlags, directory *string) *cobra.Command {
+	command := &cobra.Command{
+		Use: "revoke FILE", Short: "Add a certificate to the revocation list in the CA file", Args: cobra.ExactArgs(1),
+		Long: "Add a certificate to the revocation list in ca.crt. It takes effect on each node within a second\n" +
+			"of copying that file there, also for open connections.",
+		Example: "  rootdiff cert revoke certs/operator.crt --force",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := confirmAction(command, "Every node or administrator that uses %s will lose access.", arguments[0]); err != nil {
+				return err
+			}
+			if err := certificate.Revoke(*directory, arguments[0]); err != nil {
+				return newUsageError("%v", err)
+			}
+			authorityPath, _ := certificate.GetPaths(*directory, certificate.AuthorityName)
+			if global.isJSON() {
+				return writeJSON(command.OutOrStdout(), map[string]string{"ca_file": authorityPath})
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "wrote %s; copy it to every node and administrator to apply the revocation\n", authorityPath)
+			return err
+		},
+	}
+	addForceFlag(command)
+	return command
 }

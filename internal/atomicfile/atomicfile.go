@@ -14,12 +14,17 @@ func WriteJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return Write(path, append(data, '\n'), 0o600)
+}
+
+// Write durably replaces path with data.
+func Write(path string, data []byte, mode os.FileMode) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if _, err := file.Write(append(data, '\n')); err != nil {
+	if _, err := file.Write(data); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return Commit(file, path)

@@ -1,4 +1,4 @@
-// Package certificate creates a cluster's certificates and keeps loaded ones up to date.
+// Package certificate creates and revokes a cluster's certificates and keeps loaded ones up to date.
 //
 // The organizational unit of a certificate signed by the cluster's CA states its role.
 package certificate
@@ -51,7 +51,7 @@ func CreateAuthority(directory string, lifetime time.Duration) error {
 	}
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: "rootdiff CA " + rand.Text()[:8]},
-		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
 	return writeCertificate(directory, AuthorityName, template, lifetime, nil)
 }
@@ -102,7 +102,7 @@ func writeCertificate(directory, name string, template *x509.Certificate, lifeti
 		return err
 	}
 	certificatePath, keyPath := GetPaths(directory, name)
-	if err := writeNewPEM(certificatePath, 0o644, "CERTIFICATE", certificateBytes); err != nil {
+	if err := writeNewPEM(certificatePath, 0o644, certificateBlockType, certificateBytes); err != nil {
 		return err
 	}
 	if err := writeNewPEM(keyPath, 0o600, "PRIVATE KEY", keyBytes); err != nil {

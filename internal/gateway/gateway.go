@@ -29,6 +29,8 @@ type Gateway struct {
 	logger *slog.Logger
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
+	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
+	pendingWriteBytes atomic.Int64
 }
 
 // New returns a Gateway.

@@ -10,6 +10,9 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
+// maxPendingWriteBytes bounds the requests that wait for room in the client's write buffer, or for their commit.
+const maxPendingWriteBytes = 256 << 20
+
 func newInvalidArgument(format string, arguments ...any) error {
 	return apierror.New(apierror.InvalidArgument, format, arguments...)
 }
@@ -17,6 +20,14 @@ func newInvalidArgument(format string, arguments ...any) error {
 func (g *Gateway) writeOperations(ctx context.Context, operations []client.Operation, options *rootdiffv1.WriteOptions) (client.WriteResult, error) {
 	if err := auth.GetPrincipal(ctx).CheckOperations(operations); err != nil {
 		return client.WriteResult{}, err
+	}
+	var byteCount int64
+	for index := range operations {
+		byteCount += int64(len(operations[index].Key) + len(operations[index].Value))
+	}
+	defer g.pendingWriteBytes.Add(-byteCount)
+	if pendingBytes := g.pendingWriteBytes.Add(byteCount); pendingBytes > maxPendingWriteBytes {
+		return client.WriteResult{}, apierror.New(apierror.Overloaded, "this node's unanswered writes would hold %d bytes, limit is %d", pendingBytes, maxPendingWriteBytes)
 	}
 	writeOptions := []client.WriteOption{client.WithDepth(options.GetDepth())}
 	if key := options.GetIdempotencyKey(); key != "" {

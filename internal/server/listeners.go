@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 	"time"
 
@@ -66,7 +67,8 @@ func startListeners(n *node) (_ *listeners, err error) {
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, IsIsolated: n.isIsolated,
 	}
 
-	options := append(append(rpc.NewServerOptions(), authenticator.NewServerOptions()...), n.newStartupInterceptors()...)
+	grpcListener, httpListener = limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)
+	options := slices.Concat(rpc.NewServerOptions(), newLimitOptions(), authenticator.NewServerOptions(), n.newStartupInterceptors())
 	if n.certificates != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
 		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())
@@ -84,7 +86,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 
 	l.http = &http.Server{
 		Handler: n.newHTTPHandler(authenticator, publicAPI.Handler()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount}, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
 	go func() { n.fail(fmt.Errorf("gRPC server stopped: %w", l.grpc.Serve(grpcListener))) }()
 	go func() { n.fail(fmt.Errorf("HTTP server stopped: %w", l.http.Serve(httpListener))) }()

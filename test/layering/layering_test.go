@@ -29,6 +29,7 @@ var nodeLayers = [][]string{
 	{"internal/raftlog", "internal/history", "internal/transport", "internal/auth"},
 	{"internal/segment"},
 	{"internal/certificate", "internal/fsync", "internal/jsonform", "internal/pacing", "internal/peerpb", "internal/placement/planner"},
+	{"internal/atomicfile"},
 }
 
 // listDependencies returns the transitive dependencies of a package, with "." as the path of this module.

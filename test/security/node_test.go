@@ -132,18 +132,23 @@ func TestCertificatesAndAuthorityReload(t *testing.T) {
 		assert.NoError(t, n.callHTTP(t, previousAdmin, "GET", "/v1/shards", ""))
 		assert.WithinDuration(t, time.Now().Add(100*time.Hour), n.readExpiry(t, nextAdmin), time.Hour)
 	}
+	previousWatch := c.nodes[0].openWatch(t, previousAdmin)
 	replaceFile(t, installed.Authority, nextNode.Authority)
+	assert.Equal(t, apierror.Unavailable, getCode(readUntilError(previousWatch)))
 	for _, n := range c.nodes {
 		waitUntil(t, func(collect *assert.CollectT) {
 			assert.Error(collect, n.callHTTP(t, previousAdmin, "GET", "/v1/shards", ""))
 		})
 	}
 
+	_, err := c.nodes[0].newClient(t, nextAdmin).Put(newContext(t), []byte("a"), []byte("a"))
+	require.NoError(t, err)
+
 	// A restarted node knows only the new CA. Without the third node, it is part of every quorum.
 	c.nodes[2].process.Kill()
 	c.nodes[1].process.Kill()
 	c.nodes[1].start(t, nextAdmin)
-	_, err := c.nodes[1].newClient(t, nextAdmin).Put(newContext(t), []byte("a"), []byte("b"))
+	_, err = c.nodes[1].newClient(t, nextAdmin).Put(newContext(t), []byte("a"), []byte("b"))
 	require.NoError(t, err)
 }
 
@@ -199,16 +204,28 @@ func TestIsolatedNodeEndsStreamsOfTokens(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	reader := c.createToken(t, "reader", "read")
-	stream, err := v1.NewStoreClient(c.nodes[2].dial(t, reader)).Watch(newContext(t), &v1.WatchRequest{})
-	require.NoError(t, err)
-	_, err = stream.Recv()
-	require.NoError(t, err)
+	stream := c.nodes[2].openWatch(t, reader)
 	c.nodes[0].process.Kill()
 	c.nodes[1].process.Kill()
-	for err == nil {
-		_, err = stream.Recv()
-	}
+	err := readUntilError(stream)
 	assert.Equal(t, apierror.Unavailable, getCode(err))
 	assert.ErrorContains(t, err, "reaches no other node")
 	assert.ErrorContains(t, c.nodes[2].callHTTP(t, reader, "GET", "/v1/shards/0/diff", ""), "reaches no other node")
+}
+
+// openWatch returns a stream on a new connection, once it has delivered a message.
+func (n *node) openWatch(t *testing.T, sender credential) v1.Store_WatchClient {
+	stream, err := v1.NewStoreClient(n.dial(t, sender)).Watch(t.Context(), &v1.WatchRequest{})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	return stream
+}
+
+// readUntilError returns nil if the stream is still open after waitTimeout.
+func readUntilError(stream v1.Store_WatchClient) (err error) {
+	for deadline := time.Now().Add(waitTimeout); err == nil && time.Now().Before(deadline); {
+		_, err = stream.Recv()
+	}
+	return err
 }

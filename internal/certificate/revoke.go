@@ -1,0 +1,64 @@
+package certificate
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/atomicfile"
+)
+
+// Revoke adds the certificate in certificatePath to the revocation list in the CA file of directory.
+// Repeating it changes nothing.
+func Revoke(directory, certificatePath string) error {
+	authorityPath, keyPath := GetPaths(directory, AuthorityName)
+	authority, err := tls.LoadX509KeyPair(authorityPath, keyPath)
+	if err != nil {
+		return fmt.Errorf("load the CA: %w", err)
+	}
+	current, err := loadTrust(authorityPath)
+	if err != nil {
+		return err
+	}
+	target, err := loadTrust(certificatePath)
+	if err != nil {
+		return err
+	}
+	leaf := target.authorities[0]
+	if leaf.IsCA {
+		return fmt.Errorf("%s is a CA, which must be replaced instead", certificatePath)
+	}
+	if err := leaf.CheckSignatureFrom(authority.Leaf); err != nil {
+		return fmt.Errorf("%s is not signed by %s: %w", certificatePath, authorityPath, err)
+	}
+	if current.revoked[getSerialID(leaf)] {
+		return nil
+	}
+
+	var content []byte
+	for _, kept := range current.authorities {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: kept.Raw})...)
+	}
+	entries := []x509.RevocationListEntry{{SerialNumber: leaf.SerialNumber, RevocationTime: time.Now()}}
+	for _, list := range current.revocationLists {
+		if bytes.Equal(list.RawIssuer, leaf.RawIssuer) {
+			entries = append(entries, list.RevokedCertificateEntries...)
+		} else {
+			content = append(content, pem.EncodeToMemory(&pem.Block{Type: revocationListBlockType, Bytes: list.Raw})...)
+		}
+	}
+	list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		RevokedCertificateEntries: entries, Number: big.NewInt(int64(len(entries))), ThisUpdate: time.Now(), NextUpdate: authority.Leaf.NotAfter,
+	}, authority.Leaf, authority.PrivateKey.(crypto.Signer))
+	if err != nil {
+		return err
+	}
+	content = append(content, pem.EncodeToMemory(&pem.Block{Type: revocationListBlockType, Bytes: list})...)
+	return atomicfile.Write(authorityPath, content, 0o644)
+}

@@ -1,0 +1,118 @@
+package security
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+)
+
+func (a authority) revokeCertificate(t *testing.T, name string) {
+	requireCommand(t, "cert", "revoke", a.getFiles(name).Certificate, "--dir", string(a), "--force")
+}
+
+func TestRevokedAdministratorLosesAccess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	keptWatch := c.nodes[0].openWatch(t, c.admin)
+	var revoked []credential
+	for _, name := range []string{"first", "second"} {
+		requireCommand(t, "cert", "create-admin", name, "--dir", string(c.authority))
+		sender := credential{files: c.getFiles(name)}
+		watch := c.nodes[0].openWatch(t, sender)
+		c.revokeCertificate(t, name)
+		assert.Equal(t, apierror.Unavailable, getCode(readUntilError(watch)))
+		revoked = append(revoked, sender)
+		// A node whose own files are unusable still applies the next revocation.
+
+		replaceFile(t, c.getFiles(nodeHost).Key, c.admin.files.Key)
+	}
+	for _, n := range c.nodes {
+		for _, sender := range revoked {
+			waitUntil(t, func(collect *assert.CollectT) { assert.Error(collect, n.callHTTP(t, sender, "GET", "/v1/shards", "")) })
+		}
+		assert.NoError(t, n.callHTTP(t, c.admin, "PUT", "/v1/kv/a", "b"))
+	}
+	for {
+		response, err := keptWatch.Recv()
+		require.NoError(t, err)
+		if len(response.Doorbells) > 0 && response.Doorbells[0].Generation > 0 {
+			break
+		}
+	}
+}
+
+func TestRevokedNodeIsCutOffUntilRenewed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	// The node gets a certificate of its own, and a copy of the CA file that stays without the revocation.
+	requireCommand(t, "cert", "create-node", "leaked", nodeHost, "--dir", string(c.authority))
+	leaked, files, staleAdmin := c.nodes[2], c.getFiles("leaked"), c.admin
+	files.Authority = filepath.Join(t.TempDir(), "ca.crt")
+	replaceFile(t, files.Authority, c.admin.files.Authority)
+	staleAdmin.files.Authority = files.Authority
+	leaked.process.Kill()
+	leaked.Argv = append(leaked.Argv, formatFlags(files)...)
+	leaked.start(t, c.anonymous)
+	waitForLiveness := func(expected bool) {
+		t.Helper()
+		admin := v1.NewAdminClient(c.nodes[0].dial(t, c.admin))
+		waitUntil(t, func(collect *assert.CollectT) {
+			status, err := admin.Status(newContext(t), &v1.StatusRequest{})
+			require.NoError(collect, err)
+			for _, node := range status.Nodes {
+				assert.Equal(collect, expected || node.GrpcAddress != leaked.GRPCAddress, node.IsLive)
+			}
+		})
+	}
+	leaked.waitForPath(t, c.admin, "/v1/shards")
+
+	c.revokeCertificate(t, "leaked")
+	waitForLiveness(false)
+	c.runAsAdmin(t, "put", "a", "written after the revocation")
+	assert.ErrorContains(t, leaked.callHTTP(t, c.admin, "GET", "/livez", ""), `certificate "leaked" with serial number`)
+	assert.NoError(t, leaked.callHTTP(t, staleAdmin, "GET", "/livez", ""))
+	waitUntil(t, func(collect *assert.CollectT) {
+		assert.Equal(collect, apierror.Unavailable, getCode(leaked.callHTTP(t, staleAdmin, "GET", "/readyz", "")))
+	})
+	output, exitCode := runCommand(t, newNode(t, formatFlags(c.getFiles("leaked"))...).Argv[1:]...)
+	assert.Equal(t, 2, exitCode)
+	assert.Contains(t, output, "is revoked")
+
+	replaceFile(t, files.Certificate, c.getFiles(nodeHost).Certificate)
+	replaceFile(t, files.Key, c.getFiles(nodeHost).Key)
+	waitForLiveness(true)
+	leaked.waitForPath(t, c.admin, "/v1/kv/a")
+}
+
+func TestBadRevocationChangesNothing(t *testing.T) {
+	t.Parallel()
+	own, other := createAuthority(t), createAuthority(t)
+	own.revokeCertificate(t, "operator")
+	authorityPath := own.getFiles("").Authority
+	expected, err := os.ReadFile(authorityPath)
+	require.NoError(t, err)
+	own.revokeCertificate(t, "operator")
+	for path, expectedMessage := range map[string]string{
+		authorityPath:                          "is a CA",
+		other.getFiles("operator").Certificate: "is not signed by",
+		own.getFiles("operator").Key:           "holds no PEM certificate",
+		own.getFiles("absent").Certificate:     "no such file",
+	} {
+		output, exitCode := runCommand(t, "cert", "revoke", path, "--dir", string(own), "--force")
+		assert.Equal(t, 2, exitCode)
+		assert.Contains(t, output, expectedMessage)
+	}
+	actual, err := os.ReadFile(authorityPath)
+	require.NoError(t, err)
+	assert.Equal(t, expected, actual)
+
+	require.NoError(t, os.WriteFile(authorityPath, expected[:len(expected)-40], 0o600))
+	_, err = own.getFiles("").Load()
+	assert.ErrorContains(t, err, "only 0 of 1 revocation lists")
+}
