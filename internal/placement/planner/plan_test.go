@@ -266,16 +266,30 @@ func TestShardWithoutQuorumOrSpareNodeStays(t *testing.T) {
 	require.Equal(t, []int{32, 32, 0}, leaders)
 }
 
-func TestMoveToDeadTargetIsRedirected(t *testing.T) {
+func TestMoveToFailedTargetIsRedirected(t *testing.T) {
+	for _, source := range []Node{{Health: Live, IsDraining: true}, {Health: Dead}} {
+		for _, targetHealth := range []Health{Down, Dead} {
+			s := newSimulation(t, 3, 1, 1, 3)
+			s.addNodes(2, 1)
+			s.getNode(3).Health, s.getNode(3).IsDraining = source.Health, source.IsDraining
+			s.runRound(func() bool { return false })
+			target := s.Shards[0].Nodes[2]
+			s.getNode(target).Health = targetHealth
+			s.runRound(func() bool { return true })
+			s.runRound(func() bool { return true })
+			require.ElementsMatch(t, without([]uint32{1, 2, 4, 5}, target), s.voters[0], "source %+v, target health %d", source, targetHealth)
+		}
+	}
+}
+
+func TestMoveKeepsVoterThatIsDown(t *testing.T) {
 	s := newSimulation(t, 3, 1, 1, 3)
 	s.addNodes(2, 1)
-	s.getNode(1).IsDraining = true
+	s.getNode(3).IsDraining = true
 	s.runRound(func() bool { return false })
-	target := s.Shards[0].Nodes[2]
-	s.getNode(target).Health = Dead
-	s.converge()
-	require.ElementsMatch(t, subtract([]uint32{2, 3, 4, 5}, []uint32{target}), s.voters[0])
-	require.Empty(t, s.Shards[0].Leaving)
+	s.getNode(2).Health = Down
+	s.runRound(func() bool { return false })
+	require.Contains(t, s.Shards[0].Nodes, uint32(2))
 }
 
 func TestDrainEmptiesNodeAndShrinksMetadataGroup(t *testing.T) {
@@ -323,9 +337,7 @@ func TestMetadataGroupAbandonsChangeToDeadNode(t *testing.T) {
 			} else {
 				s.getNode(id).Health = Dead
 			}
-			for range 10 { // A shard that moves to a node that is down waits for the repair grace.
-				s.runRound(func() bool { return true })
-			}
+			s.converge()
 			require.NotContains(t, s.Metadata.Nodes, id, name)
 			require.Empty(t, s.Metadata.Leaving, name)
 			require.Len(t, s.voters[len(s.Shards)], 3, name)

@@ -49,13 +49,17 @@ func (p *plan) moveReplica(shard int, source uint32, target *nodeLoad) {
 }
 
 // findEviction returns a desired node of group that mustEvict selects, and its replacement. During a
-// move only a dead node is replaced, since it may be the target that the move waits for.
+// move it selects only a dead node, or a target that is down: that holds no vote yet, so the repair
+// grace would save no replica and only delay the move.
 func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (source uint32, target *nodeLoad) {
 	if !group.canChange() {
 		return 0, nil
 	}
+	isMoving := len(group.Leaving) > 0
 	for _, id := range group.Nodes {
-		if node := p.nodesByID[id]; mustEvict(node) && (node.Health == Dead || len(group.Leaving) == 0) {
+		node := p.nodesByID[id]
+		isFailedTarget := isMoving && node.Health == Down && !slices.Contains(group.Report.Voters, id)
+		if isFailedTarget || mustEvict(node) && (node.Health == Dead || !isMoving) {
 			return id, p.findReceiver(without(group.Nodes, id))
 		}
 	}
