@@ -53,7 +53,7 @@ Limits:
   the space must come from outside: grow the filesystem, or empty the directory and let it rebuild.
 - If a quorum goes from enough space to none between two checks, the writes in flight wait, and end as `outcome_unknown`
   if their deadline comes first.
-- With one node dead and another full, the full one uses up its reserve, and writes then time out instead of getting `disk_full`.
+- A voter that is down counts against the quorum too, after 2 s of silence; see [library-review.md](library-review.md).
 
 ## Other failures
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/transport"
 )
@@ -37,6 +38,12 @@ func (h *Host) getLastHeard(node NodeID) timestamp {
 		return timestamp(lastHeard.(*atomic.Int64).Load())
 	}
 	return 0
+}
+
+// GetPeerSilence returns the time since the latest packet from node, or since the host started.
+// A node is heard regularly only by the leaders and followers of its replicas, and by candidates.
+func (h *Host) GetPeerSilence(node NodeID) time.Duration {
+	return time.Duration(h.getTimestamp() - max(h.getLastHeard(node), timestamp(h.startTime.UnixNano())))
 }
 
 func (h peerHandler) HandleCall(context.Context, NodeID, []byte) ([]byte, error) {

@@ -187,6 +187,34 @@ func TestScenarioEndlessRebuild(t *testing.T) {
 	require.EqualValues(t, 1, s.getStats(4).SnapshotsReceived)
 }
 
+func TestRetainedEntriesDoNotFillTheDisk(t *testing.T) {
+	for name, startFault := range map[string]func(*simulator){
+		"rebuild":        func(s *simulator) { s.setDesiredNodes(0, 1, 2, 4) },
+		"absent_replica": func(s *simulator) { s.kill(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSmallLogSimulator(t)
+			s.snapshotDuration = 8 * time.Second
+			stopLoad := s.startLoad(2 * time.Millisecond)
+			s.runFor(2 * time.Second)
+			for _, node := range s.nodes {
+				node.logSpaceBytes = s.maxLogBytes / 4
+			}
+			startFault(s)
+			for range 40 {
+				s.runFor(200 * time.Millisecond)
+				for _, node := range []NodeID{1, 2} {
+					require.Less(t, s.getNode(node).process.log.Stats().RetainedBytes, s.maxLogBytes*3/4, "node %d", node)
+				}
+			}
+			stopLoad()
+			s.snapshotDuration = 20 * time.Millisecond
+			s.start(3)
+			s.verifyConvergence()
+		})
+	}
+}
+
 func TestSnapshotsInFlightAreBounded(t *testing.T) {
 	s, groups := newSimulator(t, 1, 3), map[GroupID][]NodeID{}
 	for id := range GroupID(20) {

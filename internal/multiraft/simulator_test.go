@@ -82,6 +82,8 @@ type simulatedNode struct {
 	process                       *simulatedProcess
 	pausedUntil, diskStalledUntil time.Duration
 	syncDuration                  time.Duration
+	// logSpaceBytes, unless 0, is the log size beyond which the disk is low on space.
+	logSpaceBytes int64
 	// clockOffset differs between nodes and between restarts.
 	clockOffset time.Duration
 }
@@ -180,6 +182,7 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 	node.process, node.clockOffset = p, node.clockOffset+s.drawDuration(time.Hour)
 	config := Config{
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes,
+		IsDiskLow:      func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
 		TrustSoleVoter: len(s.nodes) == 1,
 		OnFatal:        func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
 	}

@@ -40,7 +40,7 @@ func (r *replica) updateRetention() {
 
 // truncateLogs discards what all members have and the machine has made durable.
 // Groups that hold the log's old files are asked to flush. Lagging members lose
-// their entries only beyond Config.MaxLogBytes.
+// their entries only beyond Config.MaxLogBytes, or while Config.IsDiskLow.
 func (w *worker) truncateLogs() {
 	if len(w.replicas) == 0 {
 		return
@@ -50,7 +50,8 @@ func (w *worker) truncateLogs() {
 	for _, pinning := range config.Log.ListPinningGroups() {
 		oldIndexes[pinning.Group] = pinning.Index
 	}
-	retainedBytes := config.Log.Stats().RetainedBytes
+	retainedBytes, isDiskLow := config.Log.Stats().RetainedBytes, config.IsDiskLow != nil && config.IsDiskLow()
+	arePinsIgnored := isDiskLow || retainedBytes/maxPinnedLogFactor > config.MaxLogBytes
 	w.visitReplicas(func(r *replica) {
 		if r.node == nil {
 			return
@@ -60,8 +61,11 @@ func (w *worker) truncateLogs() {
 			r.requestFlush()
 		}
 		index := r.matchedIndex
-		if retainedBytes > config.MaxLogBytes {
-			index = max(index, min(oldIndex, r.getPinLimit(retainedBytes)))
+		if retainedBytes > config.MaxLogBytes || isDiskLow {
+			if !arePinsIgnored {
+				oldIndex = min(oldIndex, r.getPinLimit())
+			}
+			index = max(index, oldIndex)
 			if r.machineState == machineDamaged {
 				durableIndex = r.appliedIndex // No flush will ever release its entries.
 			}
@@ -75,9 +79,8 @@ func (w *worker) truncateLogs() {
 
 // getPinLimit returns the highest index that no rebuild needs. A receiver that falls
 // a whole log behind is slower than the writes, and would pin entries without end.
-func (r *replica) getPinLimit(retainedBytes int64) uint64 {
-	maxLogBytes := r.worker.host.config.MaxLogBytes
-	if r.pinnedIndex == 0 || r.log.GetSizeBytes() > maxLogBytes || retainedBytes/maxPinnedLogFactor > maxLogBytes {
+func (r *replica) getPinLimit() uint64 {
+	if r.pinnedIndex == 0 || r.log.GetSizeBytes() > r.worker.host.config.MaxLogBytes {
 		return math.MaxUint64
 	}
 	return r.pinnedIndex - 1

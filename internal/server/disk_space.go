@@ -21,9 +21,18 @@ const (
 	fullDiskLifetime = 3 * maintenanceInterval
 	// reportTimeout keeps an unreachable peer from delaying the next report.
 	reportTimeout = maintenanceInterval / 2
+	// peerDownTimeout is the silence after which a voter counts as down. It outlasts an election.
+	peerDownTimeout = 2 * time.Second
 )
 
 func getReserveBytes(usage *vfs.DiskUsage) uint64 { return min(usage.TotalBytes/20, maxReserveBytes) }
+
+// isDiskLow reports whether less than twice the reserve is free. The margin lets the log release
+// entries that only other replicas need before writes are refused.
+func (n *node) isDiskLow() bool {
+	usage := n.diskUsage.Load()
+	return usage.AvailBytes < 2*getReserveBytes(usage)
+}
 
 // fullDisks records which of this node and its shard peers are short of space. A shard refuses writes
 // only if its other replicas are no quorum, so one full disk costs no availability.
@@ -55,7 +64,7 @@ func (f *fullDisks) ReportFullDisk(_ context.Context, report *peerpb.FullDiskRep
 	return &peerpb.FullDiskResponse{}, nil
 }
 
-// checkQuorumSpace returns disk_full unless a majority of the shard's nodes has space, which
+// checkQuorumSpace returns disk_full if the shard's quorum needs a node without space. Space
 // includes the reserve if mayUseReserve.
 func (n *node) checkQuorumSpace(shardIndex uint32, mayUseReserve bool) error {
 	disks := n.fullDisks.byNode.Load()
@@ -69,10 +78,43 @@ func (n *node) checkQuorumSpace(shardIndex uint32, mayUseReserve bool) error {
 			fullNodeIDs = append(fullNodeIDs, id)
 		}
 	}
-	if 2*len(fullNodeIDs) < len(nodeIDs) {
+	if len(fullNodeIDs) == 0 {
 		return nil
 	}
-	return apierror.New(apierror.DiskFull, "shard %d is on nodes %v, and the free disk space of nodes %v is below the reserve", shardIndex, nodeIDs, fullNodeIDs)
+	if 2*len(fullNodeIDs) >= len(nodeIDs) {
+		return apierror.New(apierror.DiskFull, "shard %d is on nodes %v, and the free disk space of nodes %v is below the reserve", shardIndex, nodeIDs, fullNodeIDs)
+	}
+	return n.checkLiveQuorumSpace(shardIndex, fullNodeIDs)
+}
+
+// checkLiveQuorumSpace returns disk_full if the voters that are live and have space are no quorum, and
+// would be one with fullNodeIDs. Only a leader or a candidate knows which voters are live. A full node
+// does not decide, because the others may have formed a quorum without it.
+func (n *node) checkLiveQuorumSpace(shardIndex uint32, fullNodeIDs []uint32) error {
+	ownID, group := n.identity.NodeID, n.host.GetGroup(shardIndex)
+	if group == nil || slices.Contains(fullNodeIDs, ownID) {
+		return nil
+	}
+	if status := group.GetStatus(); !status.Serving || !status.IsLeader && status.Leader != 0 {
+		return nil
+	}
+	voters := group.GetMembers().Voters
+	var downNodeIDs []uint32
+	usableCount := 0
+	for _, id := range voters {
+		switch {
+		case slices.Contains(fullNodeIDs, id):
+		case id != ownID && n.host.GetPeerSilence(id) > peerDownTimeout:
+			downNodeIDs = append(downNodeIDs, id)
+		default:
+			usableCount++
+		}
+	}
+	if 2*usableCount > len(voters) || 2*len(downNodeIDs) >= len(voters) {
+		return nil
+	}
+	return apierror.New(apierror.DiskFull, "shard %d has voters %v; nodes %v are down, and the free disk space of nodes %v is below the reserve",
+		shardIndex, voters, downNodeIDs, fullNodeIDs)
 }
 
 // measureDiskSpace updates diskUsage and isDiskFull.

@@ -231,7 +231,7 @@ func (n *node) startDataPath() (err error) {
 	n.addCleanup(n.transport.Close)
 	n.host, err = multiraft.NewHost(multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
-		Governor: &n.governor, Logger: n.logger, OnFatal: n.fail, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
+		Governor: &n.governor, Logger: n.logger, OnFatal: n.fail, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
 	})
 	if err != nil {
 		return err

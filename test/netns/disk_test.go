@@ -150,6 +150,27 @@ func TestScenarioDiskFull(t *testing.T) {
 			c.VerifyReplicas()
 			c.VerifyHistory(full, 0, subscriber.ListRoots(0))
 		})
+		// The node with space and the full one are a quorum only until the reserve is used up.
+		for _, fullRole := range []string{"leader", "follower"} {
+			t.Run("dead_node_and_"+fullRole+"_"+level, func(t *testing.T) {
+				t.Parallel()
+				c, disks := startOnDisks(t, localcluster.Config{ShardCount: 3})
+				c.PutKeys("parcel/", 1000, 1024)
+				full, followers := c.FindRoles(0)
+				if fullRole == "follower" {
+					full = followers[1]
+				}
+				c.Kill(followers[0])
+				c.WriteEveryShard()
+				disks[full].fill(t, freeBytes)
+				uncertain := writeUntilRefused(t, c)
+				disks[full].free(t)
+				waitUntilWritable(t, c)
+				recordOutcomes(t, c, uncertain)
+				c.StartNodes(followers[0])
+				c.VerifyReplicas()
+			})
+		}
 		for _, scope := range []string{"followers", "all_nodes"} {
 			t.Run(scope+"_"+level, func(t *testing.T) {
 				t.Parallel()
