@@ -16,7 +16,9 @@ func (g *globalFlags) loadClientConfig() (config client.Config, err error) {
 		if err != nil {
 			return config, newUsageError("--token-file: %v", err)
 		}
-		config.Token = string(data)
+		if config.Token = string(data); strings.TrimSpace(config.Token) == "" {
+			return config, newUsageError("--token-file %s is empty", g.tokenPath)
+		}
 	}
 	config.Token = strings.TrimSpace(config.Token)
 	if !g.tlsFiles.IsEmpty() {

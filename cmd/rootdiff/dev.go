@@ -20,7 +20,7 @@ const devStartTimeout = 5 * time.Minute
 func init() { addCommand(newDevCommand) }
 
 func newDevCommand(global *globalFlags) *cobra.Command {
-	config := localcluster.Config{DefaultBasePort: 7400}
+	config := localcluster.Config{DefaultBasePort: 7400, JoinInOrder: true}
 	command := &cobra.Command{
 		Use:   "dev [-- SERVE_FLAG...]",
 		Short: "Run a cluster on this machine, one process per node",

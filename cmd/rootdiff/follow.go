@@ -42,6 +42,9 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 				if err != nil {
 					return err
 				}
+				if _, found := cursors[info.Shard]; found {
+					return newUsageError("more than one --cursor is for shard %d", info.Shard)
+				}
 				cursors[info.Shard] = client.Cursor(text)
 			}
 			options.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil }

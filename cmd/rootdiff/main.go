@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
+
+	"github.com/spf13/pflag"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 )
@@ -46,15 +49,43 @@ func getConnectionHint(err error) string {
 	return ""
 }
 
+// isJSONRequested parses --output by itself, since a command's parser stops at the first bad flag.
+func isJSONRequested(arguments []string) bool {
+	var global globalFlags
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags, flags.Usage = true, func() {}
+	global.addOutputFlag(flags)
+	_, _ = flags.Parse(arguments), applyEnvironment(flags) // The command has reported any error.
+	return global.isJSON()
+}
+
+func printError(output io.Writer, err error, isJSON bool) {
+	hint := getConnectionHint(err)
+	if isJSON {
+		// The whole chain is the message, since a wrapper may say how to resume.
+		code, message := apierror.Code("failed"), err.Error()
+		if found, ok := errors.AsType[apierror.Code](err); ok {
+			code, message = found, strings.Replace(message, string(found)+": ", "", 1)
+		}
+		_ = writeJSON(output, struct {
+			Code    apierror.Code `json:"code"`
+			Message string        `json:"message"`
+			Hint    string        `json:"hint,omitempty"`
+		}{code, message, hint})
+		return
+	}
+	if hint != "" {
+		fmt.Fprintln(output, hint)
+	}
+	// The error comes last, since it may end with how to resume.
+	fmt.Fprintln(output, "rootdiff:", err)
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		if hint := getConnectionHint(err); hint != "" {
-			fmt.Fprintln(os.Stderr, hint)
-		}
-		// The error comes last, since it may end with how to resume.
-		fmt.Fprintln(os.Stderr, "rootdiff:", err)
+		printError(os.Stderr, err, isJSONRequested(os.Args[1:]))
 		os.Exit(getExitCode(err))
 	}
 }

@@ -54,7 +54,7 @@ func newRootCommand() *cobra.Command {
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&global.endpoints, "endpoints", []string{"127.0.0.1:7400"}, "gRPC addresses of nodes")
 	flags.DurationVar(&global.timeout, "timeout", 5*time.Second, "timeout of one request")
-	flags.StringVarP(&global.output, "output", "o", "text", "output format: text or json")
+	global.addOutputFlag(flags)
 	flags.StringVar(&global.tlsFiles.Authority, "cacert", "", "CA certificate file; enables TLS")
 	flags.StringVar(&global.tlsFiles.Certificate, "cert", "", "certificate file of this node or administrator")
 	flags.StringVar(&global.tlsFiles.Key, "key", "", "private key file for --cert")
@@ -107,6 +107,10 @@ func applyEnvironment(flags *pflag.FlagSet) (err error) {
 
 func newUsageError(format string, arguments ...any) error {
 	return apierror.New(apierror.InvalidArgument, format, arguments...)
+}
+
+func (g *globalFlags) addOutputFlag(flags *pflag.FlagSet) {
+	flags.StringVarP(&g.output, "output", "o", "text", "output format: text or json")
 }
 
 func (g *globalFlags) isJSON() bool { return g.output == "json" }

@@ -92,6 +92,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.layout, nodeCount, err = loadLayout(c.config); err != nil {
 		return err
 	}
+	firstOrderedIndex := nodeCount
+	if c.config.JoinInOrder {
+		firstOrderedIndex = min(len(c.layout.Nodes), nodeCount)
+	}
 	if c.config.BasePort == 0 && c.config.DefaultBasePort != 0 {
 		c.config.BasePort = c.config.DefaultBasePort
 		if len(c.layout.Nodes) > 0 {
@@ -128,15 +132,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.saveLayout(); err != nil {
 		return err
 	}
-	for index := range nodeCount {
-		if err := errors.Join(ctx.Err(), c.startNode(index)); err != nil {
-			return err
-		}
-	}
-	if !c.layout.Initialized {
-		if err := c.initialize(ctx); err != nil {
-			return err
-		}
+	if err := c.startNodes(ctx, firstOrderedIndex); err != nil {
+		return err
 	}
 	return c.WaitUntilReady(ctx)
 }
@@ -182,11 +179,11 @@ func (c *Cluster) addMember() (index int, err error) {
 }
 
 // buildArgv needs c.mutex.
-func (c *Cluster) buildArgv(index int) []string {
+func (c *Cluster) buildArgv(index int, hasSeeds bool) []string {
 	node := c.members[index]
 	argv := []string{c.config.Binary, "serve", "--data-dir", node.DataDirectory, "--listen", node.ListenAddress, "--http-listen", node.HTTPAddress}
 	for _, seed := range c.members[:min(len(c.members), joinAddressCount)] {
-		if seed != node {
+		if hasSeeds && seed != node {
 			argv = append(argv, "--join", seed.GRPCAddress)
 		}
 	}
@@ -202,18 +199,21 @@ func (c *Cluster) buildArgv(index int) []string {
 	return append(argv, c.config.ExtraArguments...)
 }
 
-func (c *Cluster) startNode(index int) error {
+func (c *Cluster) startNode(index int) error { return c.startProcess(index, true) }
+
+// startProcess runs the node's Argv, without its --join flags unless hasSeeds.
+func (c *Cluster) startProcess(index int, hasSeeds bool) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node := c.members[index]
-	node.Argv = c.buildArgv(index)
+	node.Argv = c.buildArgv(index, true)
 	// The nodes share the machine, and each would otherwise size its runtime for all of the cores.
 	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
 	if len(c.members) > 8*runtime.NumCPU() {
 		coreCount = 1 // A second thread would only spin for work; see journal/idle-cost.md.
 	}
 	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount)}, c.config.Environment...)
-	started, err := StartProcess(node.Argv, environment, node.LogPath, func(cause error) { c.recordExit(index, cause) })
+	started, err := StartProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
 		return fmt.Errorf("starting the node at %s: %w", node.GRPCAddress, err)
 	}

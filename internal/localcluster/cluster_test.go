@@ -5,6 +5,7 @@ package localcluster_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -113,4 +114,19 @@ func TestNodeOverItsMemoryLimitIsKilled(t *testing.T) {
 		err = cluster.Err()
 	}
 	require.ErrorContains(t, err, "limit 1 MiB")
+}
+
+func TestDevNodeIDsMatchDirectories(t *testing.T) {
+	directory, markerDirectory := t.TempDir(), t.TempDir()
+	for _, nodeCount := range []int{6, 9} {
+		cluster := clustertest.Start(t, localcluster.Config{
+			Directory: directory, NodeCount: nodeCount, ShardCount: 4, JoinInOrder: true, ExtraArguments: []string{"--marker-dir", markerDirectory},
+		})
+		require.Len(t, cluster.Nodes(), nodeCount)
+		for _, node := range cluster.Nodes() {
+			require.Equal(t, fmt.Sprint("node", node.ID), filepath.Base(node.DataDirectory))
+			require.Contains(t, node.Argv, "--join")
+		}
+		require.NoError(t, cluster.Stop())
+	}
 }

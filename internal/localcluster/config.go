@@ -35,6 +35,10 @@ type Config struct {
 	BasePort int
 	// DefaultBasePort replaces a BasePort of 0 in a new cluster.
 	DefaultBasePort int
+	// JoinInOrder starts new nodes one at a time, so that node N of the directory gets the ID N. It is off
+	// by default because it delays the start by one join per node. Turn it on where people read the IDs.
+	// See journal/interfaces.md.
+	JoinInOrder bool
 	// Zones are assigned to the nodes in rotation.
 	Zones []string
 

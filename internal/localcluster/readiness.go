@@ -86,10 +86,10 @@ func (c *Cluster) waitForPath(ctx context.Context, node Node, path string) error
 	})
 }
 
-// initialize runs "rootdiff cluster init" once every node listens.
-func (c *Cluster) initialize(ctx context.Context) error {
+// initialize runs "rootdiff cluster init" once every started node listens.
+func (c *Cluster) initialize(ctx context.Context, startedNodes []Node) error {
 	nodes := c.Nodes()
-	for _, node := range nodes {
+	for _, node := range startedNodes {
 		if err := c.waitForPath(ctx, node, "/livez"); err != nil {
 			return err
 		}

@@ -64,7 +64,7 @@ func TestWatchDiffFollow(t *testing.T) {
 
 func TestBadInputChangesNothing(t *testing.T) {
 	s := newShell(t)
-	expected := s.listRoots()
+	expected, cursor := s.listRoots(), string(s.listShards()[0].Cursor)
 	s.writeFile("bad.csv", "key,value\n"+strings.Repeat("good,line\n", 100_000)+"bad\n")
 	s.writeFile("existing.jsonl", "kept")
 	for _, test := range []struct {
@@ -82,6 +82,10 @@ func TestBadInputChangesNothing(t *testing.T) {
 		{"4097, limit is 4096", []string{"put", strings.Repeat("k", 4097), "a"}},
 		{"not hexadecimal", []string{"put", "--hex", "zz", "00"}},
 		{"at most one", []string{"put", "a", "b", "--if-absent", "--if-present"}},
+		{"64 hexadecimal digits", []string{"put", "a", "b", "--if-value-hash", ""}},
+		{"--idempotency-key is empty", []string{"del", "a", "--idempotency-key", ""}},
+		{"is empty", []string{"put", "a", "b", "--token-file", s.writeFile("empty.token", "\n")}},
+		{"more than one --cursor", []string{"follow", "--cursor", cursor, "--cursor", cursor}},
 		{"does not exist", []string{"diff", "4"}},
 		{"checksum", []string{"diff", "0", "--from", "r1-AAAAAAAA"}},
 		{"INDEX/COUNT", []string{"follow", "--partition", "half"}},
@@ -102,9 +106,40 @@ func TestBadInputChangesNothing(t *testing.T) {
 	} {
 		s.expectError(exitUsage, test.message, test.arguments...)
 	}
-	s.withStdin(strings.Repeat("v", 1<<20+1)).expectError(exitUsage, "limit is 1048576", "put", "a")
+	s.withStdin(strings.Repeat("v", 3_000_000)).expectError(exitUsage, "3000000, limit is 1048576", "put", "a")
+	require.NoError(t, os.Truncate(s.getPath(s.writeFile("sparse", "")), 1<<40))
+	for path, message := range map[string]string{s.getPath("sparse"): "1099511627776, limit is 1048576", "/dev/zero": "did not end within 1s"} {
+		input, err := os.Open(path)
+		require.NoError(t, err)
+		command := s.newCommand("put", "a")
+		command.Stdin = input
+		output, _ := command.CombinedOutput()
+		require.Contains(t, string(output), message)
+		require.NoError(t, input.Close())
+	}
 	require.Equal(t, expected, s.listRoots())
 	require.Equal(t, "kept", s.readFile("existing.jsonl"))
+}
+
+func TestErrorsAreJSONWhenRequested(t *testing.T) {
+	s := newShell(t)
+	for _, test := range []struct {
+		exitCode      int
+		code, message string
+		arguments     []string
+	}{
+		{exitNotFound, "not_found", `^key "absent"`, []string{"get", "absent", "-o", "json"}},
+		{exitUsage, "invalid_argument", "^unknown flag", []string{"get", "a", "--rwa", "--output=json"}},
+		{exitUsage, "invalid_argument", "^unknown command", []string{"puts", "-ojson"}},
+		{exitUsage, "invalid_argument", "^line 2: .*nothing was written$", []string{"-o", "json", "import", s.writeFile("bad.csv", "key,value\nbad\n")}},
+		{exitFailure, "failed", "load the CA", []string{"cert", "create-admin", "operator", "-o", "json"}},
+	} {
+		stdout, stderr := s.expectExitCode(test.exitCode, test.arguments...)
+		require.Empty(t, stdout)
+		object := s.parseObject(stderr)
+		require.Equal(t, test.code, object["code"])
+		require.Regexp(t, test.message, object["message"])
+	}
 }
 
 func TestUnreachableCluster(t *testing.T) {

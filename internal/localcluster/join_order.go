@@ -1,0 +1,60 @@
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+)
+
+// startNodes starts every node, and initializes a new cluster. From firstOrderedIndex on, each node
+// starts only after its predecessor has an ID.
+func (c *Cluster) startNodes(ctx context.Context, firstOrderedIndex int) error {
+	nodes := c.Nodes()
+	for index := range firstOrderedIndex {
+		if err := errors.Join(ctx.Err(), c.startNode(index)); err != nil {
+			return err
+		}
+	}
+	steps, ctx := errgroup.WithContext(ctx)
+	if !c.layout.Initialized {
+		// A founder waits for each node in its --join list, so one that starts alone gets none.
+		if firstOrderedIndex == 0 {
+			if err := c.startProcess(0, false); err != nil {
+				return err
+			}
+		}
+		steps.Go(func() error { return c.initialize(ctx, nodes[:cmp.Or(firstOrderedIndex, 1)]) })
+	}
+	steps.Go(func() error {
+		for index := max(firstOrderedIndex, 1); index < len(nodes); index++ {
+			if err := c.waitForIdentity(ctx, nodes[index-1]); err != nil {
+				return err
+			}
+			if err := c.startNode(index); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return steps.Wait()
+}
+
+func (c *Cluster) waitForIdentity(ctx context.Context, node Node) error {
+	return c.pollUntilSuccess(ctx, "the node at "+node.GRPCAddress+" to join", func(ctx context.Context) error {
+		connection, err := node.dialListener()
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		response, err := peerpb.NewPlacementClient(connection).Identify(ctx, &peerpb.IdentifyRequest{})
+		if err == nil && response.NodeId == 0 {
+			return fmt.Errorf("it has no ID; see %s", node.LogPath)
+		}
+		return err
+	})
+}
