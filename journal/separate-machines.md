@@ -47,4 +47,5 @@ No run lost an acknowledged write or returned a wrong answer.
 - **Seed 30, `convergence`.** The window ended as the processes were started after a power loss of all machines. One node took about 2.6 s
   to start; the other 19 took at most 1.3 s. The slow starts were those with about 190 MB of log to read from a cold disk, beside three other nodes on 3 cores.
   After a reboot a replica waits for *all* other voters (see [restart-recovery.md](restart-recovery.md)), so the slowest node delays each of its shards. The first roots followed 0.2 s after it
-  was up, and the last 1.5 s after. This is not fixed: after a power loss of the whole cluster, the 2 s hold only from the moment the last node has read its log.
+  was up, and the last 1.5 s after. Reading the log has since become about twice as fast ([library-review.md](library-review.md)), which was not measured on these machines.
+  After a power loss of the whole cluster, the 2 s still hold only from the moment the last node has read its log.

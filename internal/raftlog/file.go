@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -110,17 +109,6 @@ func (file *logFile) decodeHeader(data []byte) error {
 	}
 	file.lineage, file.salt, file.capacity = getField(data, 2), getField(data, 4), int64(getField(data, 5))
 	return nil
-}
-
-// readContents reads the whole file, reusing buffer.
-func readContents(handle vfs.File, buffer []byte) ([]byte, error) {
-	info, err := handle.Stat()
-	if err != nil || info.Size() == 0 {
-		return buffer[:0], err
-	}
-	buffer = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
-	_, err = handle.ReadAt(buffer, 0)
-	return buffer, err
 }
 
 func readEntryData(files []*logFile, location entryLocation) ([]byte, error) {

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +32,7 @@ func (log *Log) readMarker() (frameIdentity, error) {
 		return frameIdentity{}, err
 	}
 	defer handle.Close()
-	data, err := readContents(handle, nil)
+	data, err := io.ReadAll(handle)
 	if err != nil || len(data) != markerBytes || !hasTrailingChecksum(data) || getField(data, 0) != formatVersion {
 		return frameIdentity{}, err
 	}

@@ -52,7 +52,7 @@ type recovery struct {
 	marker frameIdentity
 	// previousFrame precedes log.lastFrame.
 	previousFrame frameIdentity
-	contents      []byte // of the file being replayed
+	window        fileWindow // of the file being replayed
 }
 
 func (log *Log) recoverState() error {
@@ -134,31 +134,36 @@ func (replay *recovery) replayFile(number uint64) error {
 	reachable := len(log.files) == 0 || (log.lastFrame.header.sealed && log.lastFrame.fileNumber == number-1)
 	file := &logFile{handle: handle, number: number, startPosition: log.pending.position}
 	log.files = append(log.files, file)
-	if replay.contents, err = readContents(handle, replay.contents); err != nil {
+	window := &replay.window
+	if err := window.selectFile(handle); err != nil {
 		return err
 	}
-	if err := file.decodeHeader(replay.contents); err != nil {
+	encodedHeader, err := window.readAt(0, fileHeaderBytes)
+	if err != nil {
+		return err
+	}
+	if err := file.decodeHeader(encodedHeader); err != nil {
 		return err
 	}
 	if expected := log.files[0].lineage; file.lineage != expected {
 		return fmt.Errorf("%w: expected lineage %016x, actual %016x", ErrDamaged, expected, file.lineage)
 	}
 	if !reachable {
-		if containsFrameHeader(replay.contents[fileHeaderBytes:], file.salt) {
+		found, err := window.findFrameHeader(fileHeaderBytes, file.salt)
+		if found {
 			return fmt.Errorf("%w: the file has frames, but the end of file %d is lost", ErrDamaged, number-1)
 		}
-		return nil
+		return err
 	}
 
 	log.activeFrameCount = 0
 	for {
 		offset := file.getOffset(log.pending.position)
-		header, valid := decodeFrameHeader(replay.contents[offset:])
-		var payload []byte
-		if valid = valid && header.salt == file.salt; valid {
-			payload, valid = header.getPayload(replay.contents[offset:])
+		header, payload, isValid, err := window.readFrame(offset, file.salt)
+		if err != nil {
+			return err
 		}
-		if !valid {
+		if !isValid {
 			return replay.checkTail(file, offset)
 		}
 		if err := replay.replayFrame(header, payload); err != nil {
@@ -202,13 +207,18 @@ func (replay *recovery) replayFrame(header frameHeader, payload []byte) error {
 // checkTail decides whether the absence of a valid frame at offset is damage, or
 // the end of the log with possibly a torn write.
 func (replay *recovery) checkTail(file *logFile, offset int64) error {
-	tail := replay.contents[offset:]
-	if len(tail) > 0 && containsFrameHeader(tail[1:], file.salt) {
+	if found, err := replay.window.findFrameHeader(offset+1, file.salt); err != nil {
+		return err
+	} else if found {
 		return fmt.Errorf("%w: the frame at offset %d is invalid, and a later frame proves that it was synced", ErrDamaged, offset)
 	}
 	// An older copy of the directory has no part of the marker's frame. If its
 	// header or its payload is present, the frame was synced here and damaged later.
 	if marker := replay.marker; marker.lineage == file.lineage && marker.fileNumber == file.number && marker.offset == offset {
+		tail, err := replay.window.readAt(offset, frameHeaderBytes+marker.header.length)
+		if err != nil {
+			return err
+		}
 		var expectedHeader [frameHeaderBytes]byte
 		marker.header.encodeTo(expectedHeader[:])
 		if _, hasPayload := marker.header.getPayload(tail); hasPayload || bytes.HasPrefix(tail, expectedHeader[:]) {
