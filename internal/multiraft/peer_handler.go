@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync/atomic"
 	"time"
@@ -46,13 +45,9 @@ func (h *Host) GetPeerSilence(node NodeID) time.Duration {
 	return time.Duration(h.getTimestamp() - max(h.getLastHeard(node), timestamp(h.startTime.UnixNano())))
 }
 
-func (h peerHandler) HandleCall(context.Context, NodeID, []byte) ([]byte, error) {
-	return nil, errors.ErrUnsupported
-}
-
 // HandleSnapshot copies through a pipe, so that a replica can abort a transfer
 // without waiting for the network.
-func (h peerHandler) HandleSnapshot(ctx context.Context, _ NodeID, header []byte, body io.Reader) ([]byte, error) {
+func (h peerHandler) HandleSnapshot(ctx context.Context, _ NodeID, header []byte, body io.Reader) error {
 	reader, writer := io.Pipe()
 	defer context.AfterFunc(h.stopped, func() { _ = reader.Close() })()
 	result := make(chan error, 1)
@@ -64,11 +59,11 @@ func (h peerHandler) HandleSnapshot(ctx context.Context, _ NodeID, header []byte
 	_ = writer.CloseWithError(err)
 	select {
 	case err := <-result:
-		return nil, err
+		return err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	case <-h.stopped.Done():
-		return nil, ErrClosed
+		return ErrClosed
 	}
 }
 

@@ -94,8 +94,7 @@ func (s *liveScheduler) startTask(task func()) { go task() }
 
 func (s *liveScheduler) sendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error, done func(error)) {
 	s.goroutines.Go(func() {
-		_, err := s.transport.SendSnapshot(ctx, to, header, writeBody)
-		done(err)
+		done(s.transport.SendSnapshot(ctx, to, header, writeBody))
 	})
 }
 

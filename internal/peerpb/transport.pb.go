@@ -213,102 +213,6 @@ func (*TransportAcknowledgement) Descriptor() ([]byte, []int) {
 	return file_internal_peerpb_transport_proto_rawDescGZIP(), []int{2}
 }
 
-type TransportCallRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hello         *TransportHello        `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TransportCallRequest) Reset() {
-	*x = TransportCallRequest{}
-	mi := &file_internal_peerpb_transport_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TransportCallRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TransportCallRequest) ProtoMessage() {}
-
-func (x *TransportCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_transport_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TransportCallRequest.ProtoReflect.Descriptor instead.
-func (*TransportCallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_transport_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *TransportCallRequest) GetHello() *TransportHello {
-	if x != nil {
-		return x.Hello
-	}
-	return nil
-}
-
-func (x *TransportCallRequest) GetRequest() []byte {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-type TransportCallResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Response      []byte                 `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TransportCallResponse) Reset() {
-	*x = TransportCallResponse{}
-	mi := &file_internal_peerpb_transport_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TransportCallResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TransportCallResponse) ProtoMessage() {}
-
-func (x *TransportCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_transport_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TransportCallResponse.ProtoReflect.Descriptor instead.
-func (*TransportCallResponse) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_transport_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *TransportCallResponse) GetResponse() []byte {
-	if x != nil {
-		return x.Response
-	}
-	return nil
-}
-
 type TransportSnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hello         *TransportHello        `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
@@ -319,7 +223,7 @@ type TransportSnapshotChunk struct {
 
 func (x *TransportSnapshotChunk) Reset() {
 	*x = TransportSnapshotChunk{}
-	mi := &file_internal_peerpb_transport_proto_msgTypes[5]
+	mi := &file_internal_peerpb_transport_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +235,7 @@ func (x *TransportSnapshotChunk) String() string {
 func (*TransportSnapshotChunk) ProtoMessage() {}
 
 func (x *TransportSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_transport_proto_msgTypes[5]
+	mi := &file_internal_peerpb_transport_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +248,7 @@ func (x *TransportSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransportSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*TransportSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_transport_proto_rawDescGZIP(), []int{5}
+	return file_internal_peerpb_transport_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransportSnapshotChunk) GetHello() *TransportHello {
@@ -365,14 +269,13 @@ func (x *TransportSnapshotChunk) GetData() []byte {
 type TransportSnapshotProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Finished      bool                   `protobuf:"varint,1,opt,name=finished,proto3" json:"finished,omitempty"`
-	Response      []byte                 `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransportSnapshotProgress) Reset() {
 	*x = TransportSnapshotProgress{}
-	mi := &file_internal_peerpb_transport_proto_msgTypes[6]
+	mi := &file_internal_peerpb_transport_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +287,7 @@ func (x *TransportSnapshotProgress) String() string {
 func (*TransportSnapshotProgress) ProtoMessage() {}
 
 func (x *TransportSnapshotProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_transport_proto_msgTypes[6]
+	mi := &file_internal_peerpb_transport_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +300,7 @@ func (x *TransportSnapshotProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransportSnapshotProgress.ProtoReflect.Descriptor instead.
 func (*TransportSnapshotProgress) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_transport_proto_rawDescGZIP(), []int{6}
+	return file_internal_peerpb_transport_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransportSnapshotProgress) GetFinished() bool {
@@ -405,13 +308,6 @@ func (x *TransportSnapshotProgress) GetFinished() bool {
 		return x.Finished
 	}
 	return false
-}
-
-func (x *TransportSnapshotProgress) GetResponse() []byte {
-	if x != nil {
-		return x.Response
-	}
-	return nil
 }
 
 var File_internal_peerpb_transport_proto protoreflect.FileDescriptor
@@ -435,21 +331,14 @@ const file_internal_peerpb_transport_proto_rawDesc = "" +
 	"\rstream_number\x18\x04 \x01(\x04R\fstreamNumber\x12\x1a\n" +
 	"\bmessages\x18\x05 \x03(\fR\bmessages\x12;\n" +
 	"\x19acknowledgement_requested\x18\x06 \x01(\bR\x18acknowledgementRequested\"\x1a\n" +
-	"\x18TransportAcknowledgement\"h\n" +
-	"\x14TransportCallRequest\x126\n" +
-	"\x05hello\x18\x01 \x01(\v2 .rootdiff.peer.v1.TransportHelloR\x05hello\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"3\n" +
-	"\x15TransportCallResponse\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse\"d\n" +
+	"\x18TransportAcknowledgement\"d\n" +
 	"\x16TransportSnapshotChunk\x126\n" +
 	"\x05hello\x18\x01 \x01(\v2 .rootdiff.peer.v1.TransportHelloR\x05hello\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"S\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"7\n" +
 	"\x19TransportSnapshotProgress\x12\x1a\n" +
-	"\bfinished\x18\x01 \x01(\bR\bfinished\x12\x1a\n" +
-	"\bresponse\x18\x02 \x01(\fR\bresponse2\xb5\x02\n" +
+	"\bfinished\x18\x01 \x01(\bR\bfinished2\xdc\x01\n" +
 	"\tTransport\x12b\n" +
-	"\x0eStreamMessages\x12 .rootdiff.peer.v1.TransportBatch\x1a*.rootdiff.peer.v1.TransportAcknowledgement(\x010\x01\x12W\n" +
-	"\x04Call\x12&.rootdiff.peer.v1.TransportCallRequest\x1a'.rootdiff.peer.v1.TransportCallResponse\x12k\n" +
+	"\x0eStreamMessages\x12 .rootdiff.peer.v1.TransportBatch\x1a*.rootdiff.peer.v1.TransportAcknowledgement(\x010\x01\x12k\n" +
 	"\x0eStreamSnapshot\x12(.rootdiff.peer.v1.TransportSnapshotChunk\x1a+.rootdiff.peer.v1.TransportSnapshotProgress(\x010\x01B7Z5github.com/fourwinds-freight/rootdiff/internal/peerpbb\x06proto3"
 
 var (
@@ -464,31 +353,26 @@ func file_internal_peerpb_transport_proto_rawDescGZIP() []byte {
 	return file_internal_peerpb_transport_proto_rawDescData
 }
 
-var file_internal_peerpb_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_peerpb_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_peerpb_transport_proto_goTypes = []any{
 	(*TransportHello)(nil),            // 0: rootdiff.peer.v1.TransportHello
 	(*TransportBatch)(nil),            // 1: rootdiff.peer.v1.TransportBatch
 	(*TransportAcknowledgement)(nil),  // 2: rootdiff.peer.v1.TransportAcknowledgement
-	(*TransportCallRequest)(nil),      // 3: rootdiff.peer.v1.TransportCallRequest
-	(*TransportCallResponse)(nil),     // 4: rootdiff.peer.v1.TransportCallResponse
-	(*TransportSnapshotChunk)(nil),    // 5: rootdiff.peer.v1.TransportSnapshotChunk
-	(*TransportSnapshotProgress)(nil), // 6: rootdiff.peer.v1.TransportSnapshotProgress
+	(*TransportSnapshotChunk)(nil),    // 3: rootdiff.peer.v1.TransportSnapshotChunk
+	(*TransportSnapshotProgress)(nil), // 4: rootdiff.peer.v1.TransportSnapshotProgress
 }
 var file_internal_peerpb_transport_proto_depIdxs = []int32{
 	0, // 0: rootdiff.peer.v1.TransportBatch.hello:type_name -> rootdiff.peer.v1.TransportHello
-	0, // 1: rootdiff.peer.v1.TransportCallRequest.hello:type_name -> rootdiff.peer.v1.TransportHello
-	0, // 2: rootdiff.peer.v1.TransportSnapshotChunk.hello:type_name -> rootdiff.peer.v1.TransportHello
-	1, // 3: rootdiff.peer.v1.Transport.StreamMessages:input_type -> rootdiff.peer.v1.TransportBatch
-	3, // 4: rootdiff.peer.v1.Transport.Call:input_type -> rootdiff.peer.v1.TransportCallRequest
-	5, // 5: rootdiff.peer.v1.Transport.StreamSnapshot:input_type -> rootdiff.peer.v1.TransportSnapshotChunk
-	2, // 6: rootdiff.peer.v1.Transport.StreamMessages:output_type -> rootdiff.peer.v1.TransportAcknowledgement
-	4, // 7: rootdiff.peer.v1.Transport.Call:output_type -> rootdiff.peer.v1.TransportCallResponse
-	6, // 8: rootdiff.peer.v1.Transport.StreamSnapshot:output_type -> rootdiff.peer.v1.TransportSnapshotProgress
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 1: rootdiff.peer.v1.TransportSnapshotChunk.hello:type_name -> rootdiff.peer.v1.TransportHello
+	1, // 2: rootdiff.peer.v1.Transport.StreamMessages:input_type -> rootdiff.peer.v1.TransportBatch
+	3, // 3: rootdiff.peer.v1.Transport.StreamSnapshot:input_type -> rootdiff.peer.v1.TransportSnapshotChunk
+	2, // 4: rootdiff.peer.v1.Transport.StreamMessages:output_type -> rootdiff.peer.v1.TransportAcknowledgement
+	4, // 5: rootdiff.peer.v1.Transport.StreamSnapshot:output_type -> rootdiff.peer.v1.TransportSnapshotProgress
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_transport_proto_init() }
@@ -502,7 +386,7 @@ func file_internal_peerpb_transport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_transport_proto_rawDesc), len(file_internal_peerpb_transport_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,7 +20,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Transport_StreamMessages_FullMethodName = "/rootdiff.peer.v1.Transport/StreamMessages"
-	Transport_Call_FullMethodName           = "/rootdiff.peer.v1.Transport/Call"
 	Transport_StreamSnapshot_FullMethodName = "/rootdiff.peer.v1.Transport/StreamSnapshot"
 )
 
@@ -33,7 +32,6 @@ type TransportClient interface {
 	// StreamMessages starts with a batch that has only a hello. The receiver acknowledges that
 	// batch, and every later one that requests it.
 	StreamMessages(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransportBatch, TransportAcknowledgement], error)
-	Call(ctx context.Context, in *TransportCallRequest, opts ...grpc.CallOption) (*TransportCallResponse, error)
 	// StreamSnapshot starts with a chunk that has a hello and the snapshot's header as its data.
 	// The sender half-closes the stream only after a complete body.
 	StreamSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransportSnapshotChunk, TransportSnapshotProgress], error)
@@ -60,16 +58,6 @@ func (c *transportClient) StreamMessages(ctx context.Context, opts ...grpc.CallO
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Transport_StreamMessagesClient = grpc.BidiStreamingClient[TransportBatch, TransportAcknowledgement]
 
-func (c *transportClient) Call(ctx context.Context, in *TransportCallRequest, opts ...grpc.CallOption) (*TransportCallResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(TransportCallResponse)
-	err := c.cc.Invoke(ctx, Transport_Call_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *transportClient) StreamSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransportSnapshotChunk, TransportSnapshotProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Transport_ServiceDesc.Streams[1], Transport_StreamSnapshot_FullMethodName, cOpts...)
@@ -92,7 +80,6 @@ type TransportServer interface {
 	// StreamMessages starts with a batch that has only a hello. The receiver acknowledges that
 	// batch, and every later one that requests it.
 	StreamMessages(grpc.BidiStreamingServer[TransportBatch, TransportAcknowledgement]) error
-	Call(context.Context, *TransportCallRequest) (*TransportCallResponse, error)
 	// StreamSnapshot starts with a chunk that has a hello and the snapshot's header as its data.
 	// The sender half-closes the stream only after a complete body.
 	StreamSnapshot(grpc.BidiStreamingServer[TransportSnapshotChunk, TransportSnapshotProgress]) error
@@ -108,9 +95,6 @@ type UnimplementedTransportServer struct{}
 
 func (UnimplementedTransportServer) StreamMessages(grpc.BidiStreamingServer[TransportBatch, TransportAcknowledgement]) error {
 	return status.Error(codes.Unimplemented, "method StreamMessages not implemented")
-}
-func (UnimplementedTransportServer) Call(context.Context, *TransportCallRequest) (*TransportCallResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Call not implemented")
 }
 func (UnimplementedTransportServer) StreamSnapshot(grpc.BidiStreamingServer[TransportSnapshotChunk, TransportSnapshotProgress]) error {
 	return status.Error(codes.Unimplemented, "method StreamSnapshot not implemented")
@@ -143,24 +127,6 @@ func _Transport_StreamMessages_Handler(srv interface{}, stream grpc.ServerStream
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Transport_StreamMessagesServer = grpc.BidiStreamingServer[TransportBatch, TransportAcknowledgement]
 
-func _Transport_Call_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(TransportCallRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(TransportServer).Call(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Transport_Call_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(TransportServer).Call(ctx, req.(*TransportCallRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Transport_StreamSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(TransportServer).StreamSnapshot(&grpc.GenericServerStream[TransportSnapshotChunk, TransportSnapshotProgress]{ServerStream: stream})
 }
@@ -174,12 +140,7 @@ type Transport_StreamSnapshotServer = grpc.BidiStreamingServer[TransportSnapshot
 var Transport_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "rootdiff.peer.v1.Transport",
 	HandlerType: (*TransportServer)(nil),
-	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Call",
-			Handler:    _Transport_Call_Handler,
-		},
-	},
+	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "StreamMessages",

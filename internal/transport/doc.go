@@ -1,4 +1,4 @@
-// Package transport carries opaque messages, calls and snapshots between nodes.
+// Package transport carries opaque messages and snapshots between nodes.
 //
 // [Transport] and [Handler] are the whole contract, so a simulation can replace
 // the gRPC implementation with an in-memory one.

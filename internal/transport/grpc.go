@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -101,11 +100,8 @@ func NewGRPC(config Config) *GRPC {
 
 // Register adds the Transport service to a server that uses rpc.NewServerOptions.
 func (t *GRPC) Register(server grpc.ServiceRegistrar) {
-	peerpb.RegisterTransportServer(server, t.GetService())
+	peerpb.RegisterTransportServer(server, &service{transport: t})
 }
-
-// GetService returns the Transport service, for a server that delegates to it.
-func (t *GRPC) GetService() peerpb.TransportServer { return &service{transport: t} }
 
 // Start implements Transport.
 func (t *GRPC) Start(handler Handler) {
@@ -166,22 +162,6 @@ func (t *GRPC) Send(to NodeID, class Class, parts ...[]byte) bool {
 		t.counters.droppedMessages.Add(1)
 	}
 	return queued
-}
-
-// Call implements Transport. It shares the Control connection.
-func (t *GRPC) Call(ctx context.Context, to NodeID, request []byte) ([]byte, error) {
-	link := &t.getPeer(to).links[Control]
-	link.callCount.Add(1)
-	defer link.callCount.Add(-1)
-	session, err := link.waitForSession(ctx)
-	var response *peerpb.TransportCallResponse
-	if err == nil {
-		response, err = peerpb.NewTransportClient(session.connection).Call(ctx, &peerpb.TransportCallRequest{Hello: t.buildHello(to), Request: request})
-	}
-	if err != nil {
-		return nil, fmt.Errorf("call node %d: %w", to, cmp.Or(ctx.Err(), err))
-	}
-	return response.Response, nil
 }
 
 func (t *GRPC) buildHello(to NodeID) *peerpb.TransportHello {

@@ -3,10 +3,8 @@ package transport
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -56,7 +54,6 @@ type link struct {
 	class     Class
 	// redialSignal requests a connection attempt now, if the link is dialling.
 	redialSignal chan struct{}
-	callCount    atomic.Int32
 
 	// mutex precedes GRPC.mutex, and is never held during I/O or handler calls.
 	mutex sync.Mutex
@@ -70,14 +67,6 @@ type link struct {
 	idleTicks int
 	// session is the only session that may take from the queue; nil if none.
 	session *session
-	// dialResult, if not nil, is completed by the next session or failed attempt.
-	dialResult *dialResult
-}
-
-type dialResult struct {
-	done    chan struct{}
-	session *session
-	err     error
 }
 
 func (l *link) enqueueMessage(parts [][]byte) bool {
@@ -141,63 +130,27 @@ func (l *link) activate() {
 	l.activateLocked()
 }
 
-// waitForSession returns the session, or the result of the next connection attempt.
-func (l *link) waitForSession(ctx context.Context) (*session, error) {
-	l.mutex.Lock()
-	if !l.activateLocked() {
-		l.mutex.Unlock()
-		return nil, ErrClosed
-	}
-	if session := l.session; session != nil {
-		l.mutex.Unlock()
-		// Calls alone must also detect a silent connection.
-		wait.Notify(session.writeSignal)
-		return session, nil
-	}
-	if l.dialResult == nil {
-		l.dialResult = &dialResult{done: make(chan struct{})}
-	}
-	result := l.dialResult
-	l.mutex.Unlock()
-	select {
-	case <-result.done:
-		return result.session, result.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-func (l *link) completeDialLocked(session *session, err error) {
-	if result := l.dialResult; result != nil {
-		result.session, result.err, l.dialResult = session, err, nil
-		close(result.done)
-	}
-}
-
 func (l *link) setSession(session *session) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.session = session
 	if session != nil {
-		l.completeDialLocked(session, nil)
 		wait.Notify(session.writeSignal)
 	}
 }
 
-// discardQueue drops the queued messages, which would be stale on delivery, and
-// fails the waiting calls.
-func (l *link) discardQueue(cause error) {
+// discardQueue drops the queued messages, which would be stale on delivery.
+func (l *link) discardQueue() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.discardQueueLocked(cause)
+	l.discardQueueLocked()
 }
 
-func (l *link) discardQueueLocked(cause error) {
+func (l *link) discardQueueLocked() {
 	for _, queue := range append(l.sealedQueues, l.queue) {
 		l.transport.counters.droppedMessages.Add(uint64(len(queue.endOffsets)))
 	}
 	l.sealedQueues, l.sealedBytes, l.queue = nil, 0, messageQueue{}
-	l.completeDialLocked(nil, cause)
 }
 
 // stopIfIdle counts tickCount ticks. It stops the link if that was unused for timeout,
@@ -205,14 +158,14 @@ func (l *link) discardQueueLocked(cause error) {
 func (l *link) stopIfIdle(tickCount int, timeout time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.idleTicks += tickCount; l.used || l.callCount.Load() > 0 {
+	if l.idleTicks += tickCount; l.used {
 		l.used, l.idleTicks = false, 0
 	}
 	if l.idleTicks <= int(timeout/tickInterval) && l.transport.lifetime.Err() == nil {
 		return false
 	}
 	l.running, l.session = false, nil
-	l.discardQueueLocked(ErrClosed)
+	l.discardQueueLocked()
 	return true
 }
 
@@ -312,7 +265,7 @@ func (s *supervisor) adoptSession(session *session) {
 }
 
 func (s *supervisor) handleDialFailure(err error) {
-	s.discardQueue(fmt.Errorf("%w: %w", ErrUnreachable, err))
+	s.discardQueue()
 	// A stalled stream contradicts a refusal: it would have been reset.
 	if errors.Is(err, syscall.ECONNREFUSED) && s.current == nil {
 		s.reportEvent(PeerGone, err)

@@ -131,7 +131,7 @@ type testNode struct {
 	mutex           sync.Mutex
 	messages        [][]byte
 	events          []PeerEvent
-	receiveSnapshot func(header []byte, body io.Reader) ([]byte, error)
+	receiveSnapshot func(header []byte, body io.Reader) error
 }
 
 func (node *testNode) start(t testing.TB, listener net.Listener, config Config, handler Handler, adjustments ...func(*Config)) {
@@ -157,14 +157,7 @@ func (node *testNode) HandleMessages(_ NodeID, messages [][]byte) {
 	node.messages = append(node.messages, messages...)
 }
 
-func (node *testNode) HandleCall(_ context.Context, from NodeID, request []byte) ([]byte, error) {
-	if len(request) == 0 {
-		return nil, io.ErrUnexpectedEOF
-	}
-	return append([]byte{byte(from)}, request...), nil
-}
-
-func (node *testNode) HandleSnapshot(_ context.Context, _ NodeID, header []byte, body io.Reader) ([]byte, error) {
+func (node *testNode) HandleSnapshot(_ context.Context, _ NodeID, header []byte, body io.Reader) error {
 	node.mutex.Lock()
 	receive := node.receiveSnapshot
 	node.mutex.Unlock()
@@ -177,7 +170,7 @@ func (node *testNode) HandlePeerEvent(_ NodeID, event PeerEvent) {
 	node.events = append(node.events, event)
 }
 
-func (node *testNode) setSnapshotReceiver(receive func(header []byte, body io.Reader) ([]byte, error)) {
+func (node *testNode) setSnapshotReceiver(receive func(header []byte, body io.Reader) error) {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	node.receiveSnapshot = receive

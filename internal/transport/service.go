@@ -129,21 +129,3 @@ func (t *GRPC) deliverMessages(opening *peerpb.TransportBatch, order *inboundOrd
 	t.handler.HandleMessages(opening.Hello.FromNodeId, messages)
 	return true
 }
-
-func (s *service) Call(ctx context.Context, request *peerpb.TransportCallRequest) (*peerpb.TransportCallResponse, error) {
-	t := s.transport
-	if err := t.checkHello(request.Hello); err != nil {
-		return nil, err
-	}
-	if !t.beginTask() {
-		return nil, errNotRunning
-	}
-	defer t.tasks.Done()
-	ctx, cancel := t.deriveContext(ctx)
-	defer cancel(nil)
-	response, err := t.handler.HandleCall(ctx, request.Hello.FromNodeId, request.Request)
-	if err != nil {
-		return nil, status.Error(codes.Unknown, err.Error())
-	}
-	return &peerpb.TransportCallResponse{Response: response}, nil
-}

@@ -27,20 +27,19 @@ const (
 
 // SendSnapshot implements Transport. A stall interrupts the writes of writeBody,
 // and SendSnapshot returns after writeBody does.
-func (t *GRPC) SendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error) ([]byte, error) {
+func (t *GRPC) SendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error) error {
 	ctx, cancel := t.deriveContext(ctx)
 	defer cancel(nil)
-	response, err := t.streamSnapshot(ctx, cancel, to, header, writeBody)
-	if err != nil {
-		return nil, fmt.Errorf("send snapshot to node %d: %w", to, cmp.Or(context.Cause(ctx), err))
+	if err := t.streamSnapshot(ctx, cancel, to, header, writeBody); err != nil {
+		return fmt.Errorf("send snapshot to node %d: %w", to, cmp.Or(context.Cause(ctx), err))
 	}
-	return response, nil
+	return nil
 }
 
-func (t *GRPC) streamSnapshot(ctx context.Context, cancel context.CancelCauseFunc, to NodeID, header []byte, writeBody func(io.Writer) error) ([]byte, error) {
+func (t *GRPC) streamSnapshot(ctx context.Context, cancel context.CancelCauseFunc, to NodeID, header []byte, writeBody func(io.Writer) error) error {
 	connection, err := t.dialPeer(ctx, to)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	defer connection.closeSocket()
 	timeout := t.config.SnapshotStallTimeout
@@ -48,7 +47,7 @@ func (t *GRPC) streamSnapshot(ctx context.Context, cancel context.CancelCauseFun
 	defer stallTimer.Stop()
 	stream, err := peerpb.NewTransportClient(connection).StreamSnapshot(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 
 	var writer sync.WaitGroup
@@ -64,12 +63,12 @@ func (t *GRPC) streamSnapshot(ctx context.Context, cancel context.CancelCauseFun
 		progress, err := stream.Recv()
 		if err != nil {
 			cancel(err)
-			return nil, err
+			return err
 		}
 		if progress.Finished {
 			// This interrupts the writer if the handler did not read the whole body.
 			cancel(nil)
-			return progress.Response, nil
+			return nil
 		}
 		stallTimer.Reset(timeout)
 	}
@@ -154,28 +153,27 @@ func (s *service) StreamSnapshot(stream peerpb.Transport_StreamSnapshotServer) e
 	return t.runUntilDone(ctx, func() error {
 		body := &chunkReader{stream: stream}
 		stopReports := t.startProgressReports(body, cancel)
-		response, err := t.receiveSnapshot(ctx, body)
+		err := t.receiveSnapshot(ctx, body)
 		stopReports()
 		if err != nil {
 			return err
 		}
-		return stream.Send(&peerpb.TransportSnapshotProgress{Finished: true, Response: response})
+		return stream.Send(&peerpb.TransportSnapshotProgress{Finished: true})
 	})
 }
 
-func (t *GRPC) receiveSnapshot(ctx context.Context, body *chunkReader) ([]byte, error) {
+func (t *GRPC) receiveSnapshot(ctx context.Context, body *chunkReader) error {
 	opening, err := body.receiveChunk()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := t.checkHello(opening.Hello); err != nil {
-		return nil, err
+		return err
 	}
-	response, err := t.handler.HandleSnapshot(ctx, opening.Hello.FromNodeId, opening.Data, body)
-	if err != nil {
-		return nil, status.Error(codes.Unknown, err.Error())
+	if err := t.handler.HandleSnapshot(ctx, opening.Hello.FromNodeId, opening.Data, body); err != nil {
+		return status.Error(codes.Unknown, err.Error())
 	}
-	return response, nil
+	return nil
 }
 
 // startProgressReports tells the sender periodically that the transfer is alive,

@@ -27,10 +27,10 @@ func writeUntilError(writer io.Writer) error {
 // discardSnapshots returns a channel with the result of reading each body.
 func discardSnapshots(receiver *testNode) <-chan error {
 	results := make(chan error, 1)
-	receiver.setSnapshotReceiver(func(_ []byte, body io.Reader) ([]byte, error) {
+	receiver.setSnapshotReceiver(func(_ []byte, body io.Reader) error {
 		_, err := io.Copy(io.Discard, body)
 		results <- err
-		return nil, err
+		return err
 	})
 	return results
 }
@@ -40,16 +40,17 @@ func TestSnapshotOverSlowNetwork(t *testing.T) {
 		network.setConditions(networkConditions{bytesPerSecond: 16 << 10})
 		expected := make([]byte, 5<<20+1)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
-		var actual []byte
-		receiver.setSnapshotReceiver(func(header []byte, body io.Reader) (_ []byte, err error) {
+		var actualHeader, actual []byte
+		receiver.setSnapshotReceiver(func(header []byte, body io.Reader) (err error) {
+			actualHeader = header
 			actual, err = io.ReadAll(body)
 			// A slow fsync is not a stall.
 			time.Sleep(time.Minute)
-			return header, err
+			return err
 		})
-		response, err := sender.SendSnapshot(t.Context(), 2, []byte("header"), writeBytes(expected))
+		err := sender.SendSnapshot(t.Context(), 2, []byte("header"), writeBytes(expected))
 		require.NoError(t, err)
-		require.Equal(t, "header", string(response))
+		require.Equal(t, "header", string(actualHeader))
 		require.True(t, bytes.Equal(expected, actual))
 	})
 }
@@ -59,7 +60,7 @@ func TestStalledSnapshotFailsAtBothEnds(t *testing.T) {
 		network.setConditions(networkConditions{bytesPerSecond: 1 << 20})
 		time.AfterFunc(time.Second, func() { network.setConditions(networkConditions{partitioned: true}) })
 		results, start := discardSnapshots(receiver), time.Now()
-		_, err := sender.SendSnapshot(t.Context(), 2, nil, writeUntilError)
+		err := sender.SendSnapshot(t.Context(), 2, nil, writeUntilError)
 		require.ErrorIs(t, err, ErrStalled)
 		require.Error(t, <-results)
 		require.Less(t, time.Since(start), 2*sender.config.SnapshotStallTimeout)
@@ -80,7 +81,7 @@ func TestIncompleteSnapshotIsNeverEOF(t *testing.T) {
 				results := discardSnapshots(receiver)
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
-				_, err := sender.SendSnapshot(ctx, 2, nil, func(writer io.Writer) error {
+				err := sender.SendSnapshot(ctx, 2, nil, func(writer io.Writer) error {
 					_, _ = writer.Write(make([]byte, 1<<20))
 					time.Sleep(time.Second)
 					defer time.Sleep(time.Second)
@@ -95,13 +96,11 @@ func TestIncompleteSnapshotIsNeverEOF(t *testing.T) {
 
 func TestReceiverEndsSnapshotEarly(t *testing.T) {
 	runWithPair(t, func(t *testing.T, _ *fakeNetwork, sender, receiver *testNode) {
-		receiver.setSnapshotReceiver(func([]byte, io.Reader) ([]byte, error) { return nil, errors.New("unknown replica") })
-		_, err := sender.SendSnapshot(t.Context(), 2, nil, writeUntilError)
+		receiver.setSnapshotReceiver(func([]byte, io.Reader) error { return errors.New("unknown replica") })
+		err := sender.SendSnapshot(t.Context(), 2, nil, writeUntilError)
 		require.ErrorContains(t, err, "unknown replica")
 
-		receiver.setSnapshotReceiver(func([]byte, io.Reader) ([]byte, error) { return []byte("declined"), nil })
-		response, err := sender.SendSnapshot(t.Context(), 2, nil, writeUntilError)
-		require.NoError(t, err)
-		require.Equal(t, "declined", string(response))
+		receiver.setSnapshotReceiver(func([]byte, io.Reader) error { return nil })
+		require.NoError(t, sender.SendSnapshot(t.Context(), 2, nil, writeUntilError))
 	})
 }

@@ -9,7 +9,7 @@ import (
 // NodeID identifies a node within a cluster.
 type NodeID = uint32
 
-// MaxMessageBytes is the size limit of one message, call request or response.
+// MaxMessageBytes is the size limit of one message.
 const MaxMessageBytes = 15 << 20
 
 var (
@@ -58,15 +58,11 @@ type Transport interface {
 	// lost, but is never duplicated or reordered within its class.
 	Send(to NodeID, class Class, parts ...[]byte) bool
 
-	// Call sends a small request and returns the response of the peer's
-	// HandleCall. It makes one attempt; ctx should have a deadline. Only the text
-	// of a handler's error reaches the caller.
-	Call(ctx context.Context, to NodeID, request []byte) ([]byte, error)
-
 	// SendSnapshot streams header and the output of writeBody to the peer's
-	// HandleSnapshot on a dedicated connection, and returns that handler's
-	// response. There is no overall timeout: it fails when progress stops.
-	SendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error) ([]byte, error)
+	// HandleSnapshot on a dedicated connection, and returns once that handler has.
+	// Only the text of its error arrives. There is no overall timeout: the transfer
+	// fails when progress stops.
+	SendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error) error
 }
 
 // Handler is the receiving side. Its methods are called concurrently.
@@ -76,12 +72,9 @@ type Handler interface {
 	// bytes, but not the outer slice.
 	HandleMessages(from NodeID, messages [][]byte)
 
-	// HandleCall answers a Call. It must return once ctx is done.
-	HandleCall(ctx context.Context, from NodeID, request []byte) (response []byte, err error)
-
 	// HandleSnapshot receives a snapshot. body returns io.EOF only if the sender's
 	// writeBody succeeded. It must return once ctx is done or body fails.
-	HandleSnapshot(ctx context.Context, from NodeID, header []byte, body io.Reader) (response []byte, err error)
+	HandleSnapshot(ctx context.Context, from NodeID, header []byte, body io.Reader) error
 
 	// HandlePeerEvent must return promptly. It is never called from within Send.
 	HandlePeerEvent(peer NodeID, event PeerEvent)

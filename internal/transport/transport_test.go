@@ -154,8 +154,7 @@ func TestStoppedPeerIsReportedAndRedialled(t *testing.T) {
 		receiver.stopProcess()
 		time.Sleep(firstRetryDelay)
 		require.Equal(t, []PeerEvent{PeerReachable, PeerUnreachable, PeerGone}, sender.getEvents())
-		_, err := sender.Call(t.Context(), 2, []byte("request"))
-		require.ErrorIs(t, err, ErrUnreachable)
+		require.ErrorIs(t, sender.SendSnapshot(t.Context(), 2, nil, writeBytes(nil)), ErrUnreachable)
 
 		sendSequence(sender, Control, &counter, 10*time.Second)
 		require.Less(t, network.getDialCount(), 70)
@@ -195,28 +194,10 @@ func TestIdleLinkClosesAndReopens(t *testing.T) {
 	})
 }
 
-func TestCall(t *testing.T) {
-	runWithPair(t, func(t *testing.T, network *fakeNetwork, sender, _ *testNode) {
-		response, err := sender.Call(t.Context(), 2, []byte("request"))
-		require.NoError(t, err)
-		require.Equal(t, "\x01request", string(response))
-		_, err = sender.Call(t.Context(), 2, nil)
-		require.ErrorContains(t, err, "unexpected EOF")
-		_, err = sender.Call(t.Context(), 0, nil)
-		require.ErrorContains(t, err, "node 0 has no known address")
-
-		// Calls alone replace a silent connection.
-		time.Sleep(time.Second)
-		network.setConditions(networkConditions{partitioned: true})
-		network.setConditions(networkConditions{})
-		_, err = sender.Call(t.Context(), 2, []byte("request"))
-		require.Error(t, err)
-		_, err = sender.Call(t.Context(), 2, []byte("request"))
-		require.NoError(t, err)
-
+func TestUnknownPeerAndClosedTransportAreRefused(t *testing.T) {
+	runWithPair(t, func(t *testing.T, _ *fakeNetwork, sender, _ *testNode) {
+		require.ErrorContains(t, sender.SendSnapshot(t.Context(), 0, nil, writeBytes(nil)), "node 0 has no known address")
 		sender.Close()
-		_, err = sender.Call(t.Context(), 2, []byte("request"))
-		require.ErrorIs(t, err, ErrClosed)
 		require.False(t, sender.Send(2, Control, nil))
 	})
 }
@@ -227,9 +208,9 @@ func TestMismatchedPeerIsRefused(t *testing.T) {
 		misdirected := network.startNode(4, func(config *Config) { config.Resolve = func(NodeID) (string, bool) { return "2", true } })
 		foreign.Send(2, Control, []byte("message"))
 		misdirected.Send(5, Control, []byte("message"))
-		_, err := foreign.Call(t.Context(), 2, []byte("request"))
+		err := foreign.SendSnapshot(t.Context(), 2, nil, writeBytes(nil))
 		require.ErrorContains(t, err, `expected cluster ID "cluster-a", actual "cluster-b"`)
-		_, err = misdirected.SendSnapshot(t.Context(), 5, nil, writeBytes(nil))
+		err = misdirected.SendSnapshot(t.Context(), 5, nil, writeBytes(nil))
 		require.ErrorContains(t, err, "expected destination node 2, actual 5")
 		time.Sleep(time.Second)
 		require.Empty(t, receiver.getMessages())
