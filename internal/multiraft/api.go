@@ -45,7 +45,7 @@ var (
 // Proposal is one log entry that a StateMachine proposes.
 type Proposal struct {
 	// Data is the entry's payload; empty means that there is nothing to
-	// propose. It is retained and must not be modified afterwards.
+	// propose. It must not be modified afterwards.
 	Data []byte
 	// Context is passed back in Entry.Context on the proposing replica.
 	Context any

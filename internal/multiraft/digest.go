@@ -93,7 +93,7 @@ func (r *replica) findMajorityDigest() (indexedDigest, bool) {
 	return indexedDigest{}, false
 }
 
-// checkDigest handles a leader's verdict. It is ignored if the state has been
+// checkDigest handles the digest that a leader found on a majority. It is ignored if the state has been
 // replaced by a snapshot since, which shows in an unknown or equal digest.
 func (r *replica) checkDigest(majority indexedDigest) {
 	if majority.index == 0 || !r.hasOpenMachine() {

@@ -15,6 +15,14 @@
 // a deterministic simulation. For that reason Raft is never ticked on a follower:
 // election.go owns the election timer.
 //
+// # Duties toward Raft
+//
+// Raft runs with AsyncStorageWrites. write.go delivers the responses of a
+// MsgStorageAppend in order, after all earlier writes of the replica. Snapshots
+// travel outside Raft: the receiver replaces its RawNode, and the sender calls
+// ReportSnapshot for every MsgSnap. Configuration changes are applied when they
+// are committed, not when the state machine reaches them.
+//
 // # Invariants
 //
 //   - A message that depends on a log write is sent after that write is durable.

@@ -22,8 +22,8 @@ const (
 	// maxVoteDoublings times, so that an election eventually outlasts a slow fsync.
 	voteTimeoutTicks = 8
 	maxVoteDoublings = 3
-	// reluctanceTicks delays the campaign of a replica that would be a poor leader.
-	reluctanceTicks = ticksPerSecond
+	// extraCampaignDelayTicks delays the campaign of a replica that has no open machine or avoids leadership.
+	extraCampaignDelayTicks = ticksPerSecond
 	// bootstrapTimeoutTicks leaves the first election to the preferred leader.
 	bootstrapTimeoutTicks = 3 * ticksPerSecond
 )
@@ -44,16 +44,6 @@ type electionState struct {
 	// hasConceded means that the current pre-vote is left to another candidate.
 	hasConceded bool
 }
-
-// getPlacement returns the newer of this node's placement and the configuration's.
-func (r *replica) getPlacement() placement {
-	if local, found := r.worker.placements[r.slot.id]; found && local.version >= r.configuration.desired.version {
-		return local
-	}
-	return r.configuration.desired
-}
-
-func (r *replica) getDesiredNodes() []NodeID { return r.getPlacement().nodes }
 
 // listVotersByPreference returns the voters in the order of the desired nodes, then the others.
 func (r *replica) listVotersByPreference() []ReplicaID {
@@ -130,7 +120,7 @@ func (r *replica) tickElection() {
 	r.electionTicks++
 	timeout := r.campaignTicks
 	if r.electionTicks >= timeout && (!r.hasOpenMachine() || w.avoidsLeadership()) {
-		timeout += reluctanceTicks
+		timeout += extraCampaignDelayTicks
 	}
 	if r.electionTicks >= timeout && !r.isLeaderAlive() && !w.isDiskStalled() {
 		r.campaign()
@@ -141,7 +131,7 @@ func (r *replica) isLeaderGone() bool {
 	return r.leader == r.goneLeader && r.worker.tickCount < r.goneUntilTick
 }
 
-// isLeaderAlive reports whether the leader deserves more time: it was heard within
+// isLeaderAlive reports whether no campaign is due yet: the leader was heard within
 // the lease, or its node is heard and the group's own messages are merely late.
 func (r *replica) isLeaderAlive() bool {
 	if r.leader == 0 {

@@ -9,7 +9,7 @@ const (
 	// includes the interval between two heartbeats.
 	maxCurrentLag = 500 * time.Millisecond
 	// A replica without a leader asks its peers at this interval whether it has been removed.
-	orphanPollTicks = ticksPerSecond
+	leaderlessPollTicks = ticksPerSecond
 	// unclaimedTimeoutTicks is how long a fresh replica waits to be added.
 	unclaimedTimeoutTicks = 10 * ticksPerSecond
 )
@@ -76,7 +76,7 @@ func (r *replica) tickFollower() {
 		return
 	case r.proof != proofComplete:
 		r.tickRecovery()
-	case r.silentTicks%orphanPollTicks == 0:
+	case r.silentTicks%leaderlessPollTicks == 0:
 		r.pollPeers(0)
 	}
 	r.tickElection()

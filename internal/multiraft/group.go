@@ -24,7 +24,7 @@ type Group struct {
 	isWoken   atomic.Bool
 	isDamaged atomic.Bool
 
-	readMutex    sync.Mutex
+	readMutex    sync.Mutex // Guards the fields below. Never held during a callback.
 	waitingReads []func(error)
 	isClosed     bool
 }

@@ -17,16 +17,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
 	"github.com/fourwinds-freight/rootdiff/internal/transport"
-	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
 	defaultMaxLogBytes = 4 << 30
 	maxWorkerCount     = 2
 	coresPerWorker     = 8
-	// drainDuration is how long a node avoids leadership after TransferLeaderships.
-	drainDuration     = 30 * time.Second
-	drainPollInterval = 10 * time.Millisecond
 )
 
 // Config holds the dependencies of a Host. Close the Host before its Log and Transport.
@@ -70,7 +66,7 @@ type Host struct {
 	lastHeard  sync.Map
 	drainUntil atomic.Int64
 
-	mutex  sync.Mutex
+	mutex  sync.Mutex // Guards record, and serialises the writers of groups.
 	record nodeRecord
 
 	// stopped is done, with a cause, after Close or a fatal error.
@@ -154,48 +150,6 @@ func (h *Host) loadRecords() (map[GroupID]replicaRecord, error) {
 	return records, err
 }
 
-// BootstrapGroups creates this node's initial replicas, and returns once they are
-// durable and open. Groups that do not list this node are skipped, and the first
-// node listed campaigns at once.
-//
-// It takes effect at most once per disk and kind: a map that contains
-// MetadataGroup is of the metadata kind, and any other, even an empty one, of the
-// shard kind. Until the call for shards, the node does not declare shard replicas
-// lost. A node that may have lost its disk must pass an empty map, because a
-// second bootstrap would reuse replica IDs.
-func (h *Host) BootstrapGroups(groups map[GroupID][]NodeID) error {
-	for id, nodes := range groups {
-		if err := validateNodes(nodes); err != nil {
-			return fmt.Errorf("group %d: %w", id, err)
-		}
-	}
-	finished := make(chan struct{})
-	h.bootstrapGroups(groups, func() { close(finished) })
-	return h.waitFor(finished)
-}
-
-func (h *Host) bootstrapGroups(groups map[GroupID][]NodeID, onFinished func()) {
-	_, hasMetadata := groups[MetadataGroup]
-	hasShards := !hasMetadata || len(groups) > 1
-	record := h.getRecord()
-	creating := newCountdown(func() {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.record.hasBootstrappedMetadata = h.record.hasBootstrappedMetadata || hasMetadata
-		h.record.hasBootstrappedShards = h.record.hasBootstrappedShards || hasShards
-		var batch raftlog.Batch
-		batch.SetNodeMetadata(h.record.encode())
-		h.appendToLog(&batch, onFinished)
-	})
-	for _, id := range slices.Sorted(maps.Keys(groups)) {
-		if nodes := slices.Clone(groups[id]); !record.hasBootstrapped(id) && slices.Contains(nodes, h.config.NodeID) {
-			w, done := h.getWorker(id), creating.add()
-			w.post(func() { w.bootstrapGroup(id, nodes, record.wasPossiblyOld, done) })
-		}
-	}
-	creating.finish()
-}
-
 func validateNodes(nodes []NodeID) error {
 	sorted := slices.Sorted(slices.Values(nodes))
 	if len(nodes) == 0 || sorted[0] == 0 || sorted[len(nodes)-1] > MaxNodeID || len(slices.Compact(sorted)) != len(nodes) {
@@ -244,40 +198,6 @@ func (h *Host) ConfirmDisk() {
 	}
 }
 
-// TransferLeaderships hands every leadership to a caught-up voter on another node,
-// and makes this node avoid leadership for 30 s. It returns an error if ctx ends
-// first, or if a group with other voters has none that can take over.
-func (h *Host) TransferLeaderships(ctx context.Context) error {
-	h.drainUntil.Store(int64(h.getTimestamp()) + int64(drainDuration))
-	for {
-		var transferringCount, remainingCount atomic.Int32
-		counted := make(chan struct{})
-		counting := newCountdown(func() { close(counted) })
-		for _, w := range h.workers {
-			done := counting.add()
-			w.post(func() {
-				w.visitReplicas(func(r *replica) {
-					if r.leadership != nil && len(r.configuration.voters) > 1 {
-						remainingCount.Add(1)
-						transferringCount.Add(int32(encodeBool(r.yieldLeadership())))
-					}
-				})
-				done()
-			})
-		}
-		counting.finish()
-		if err := h.waitFor(counted); err != nil || remainingCount.Load() == 0 {
-			return err
-		}
-		if transferringCount.Load() == 0 {
-			return fmt.Errorf("%d groups have no voter that can take over leadership", remainingCount.Load())
-		}
-		if !wait.Sleep(ctx, drainPollInterval) {
-			return fmt.Errorf("still the leader of %d groups: %w", remainingCount.Load(), ctx.Err())
-		}
-	}
-}
-
 // Close stops every replica, and flushes and closes its machine. It returns the
 // fatal error, if there was one.
 func (h *Host) Close() error {
@@ -300,8 +220,12 @@ func (h *Host) Stats() Stats {
 	for _, group := range *h.groups.Load() {
 		status := group.GetStatus()
 		stats.GroupCount++
-		stats.LeaderCount += int(encodeBool(status.IsLeader))
-		stats.StalledCount += int(encodeBool(!status.Serving))
+		if status.IsLeader {
+			stats.LeaderCount++
+		}
+		if !status.Serving {
+			stats.StalledCount++
+		}
 	}
 	for _, w := range h.workers {
 		stats.BatchWindow = max(stats.BatchWindow, time.Duration(w.batchWindow.Load()))
@@ -364,27 +288,4 @@ func (h *Host) fail(err error) {
 			h.scheduler.startTask(func() { h.config.OnFatal(err) })
 		}
 	})
-}
-
-// countdown calls a function after finish and every function returned by add have been called.
-type countdown struct {
-	remaining  atomic.Int32
-	onFinished func()
-}
-
-func newCountdown(onFinished func()) *countdown {
-	c := &countdown{onFinished: onFinished}
-	c.remaining.Store(1)
-	return c
-}
-
-func (c *countdown) add() (done func()) {
-	c.remaining.Add(1)
-	return c.finish
-}
-
-func (c *countdown) finish() {
-	if c.remaining.Add(-1) == 0 {
-		c.onFinished()
-	}
 }

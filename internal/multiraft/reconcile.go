@@ -8,12 +8,9 @@ import (
 
 const (
 	createRetryTicks = ticksPerSecond / 2
-	// transferTimeoutTicks bounds the pause in proposals that a failed transfer causes.
-	transferTimeoutTicks = ticksPerSecond / 2
-	// stableTicks is how long the preferred leader must be caught up before it takes over.
+	// stableTicks is how long the preferred leader must be caught up before it takes over, and how
+	// long an undesired voter must be silent before it is removed ahead of its replacement.
 	stableTicks = 2 * ticksPerSecond
-	// transferRetryTicks separates transfers that are not urgent.
-	transferRetryTicks = 10 * ticksPerSecond
 )
 
 // reconcile takes at most one step from the configuration toward the desired nodes.
@@ -57,7 +54,7 @@ func (r *replica) proposeChange(kind pb.ConfChangeType, id ReplicaID) {
 	r.handleReady()
 }
 
-// repairMembers promotes a learner or removes a useless member, and reports whether it did.
+// repairMembers promotes a learner or removes an absent, damaged or undesired member, and reports whether it did.
 func (r *replica) repairMembers(desired []NodeID) bool {
 	peers := r.leadership.peers
 	isBuilding := slices.ContainsFunc(peers, func(p *peer) bool { return r.configuration.isLearner(p.id) && r.isPeerLive(p) })
@@ -131,9 +128,9 @@ func (r *replica) removeExtraVoter(desired []NodeID) bool {
 		return id != r.id && (!r.configuration.isVoter(id) || !r.findPeer(id).isCaughtUp)
 	})
 	for _, p := range r.leadership.peers {
-		isUseless := r.worker.tickCount-p.replyTick > stableTicks || p.reply.flags&flagDamaged != 0
+		isDownOrDamaged := r.worker.tickCount-p.replyTick > stableTicks || p.reply.flags&flagDamaged != 0
 		if r.configuration.isVoter(p.id) && !slices.Contains(desired, p.id.GetNodeID()) &&
-			(isComplete || isUseless) && r.hasQuorumWithout(p) {
+			(isComplete || isDownOrDamaged) && r.hasQuorumWithout(p) {
 			r.proposeChange(pb.ConfChangeRemoveNode, p.id)
 			return true
 		}
@@ -142,40 +139,12 @@ func (r *replica) removeExtraVoter(desired []NodeID) bool {
 		r.worker.tickCount >= r.leadership.transferRetryTick && r.yieldLeadership()
 }
 
-func (r *replica) canTakeOver(p *peer) bool {
-	return p != nil && p.isCaughtUp && p.reply.flags&flagAvoidsLeadership == 0 && r.configuration.isVoter(p.id) &&
-		p.reply.configurationIndex >= r.configuration.entry.index
+// getPlacement returns the newer of this node's placement and the configuration's.
+func (r *replica) getPlacement() placement {
+	if local, found := r.worker.placements[r.slot.id]; found && local.version >= r.configuration.desired.version {
+		return local
+	}
+	return r.configuration.desired
 }
 
-func (r *replica) transferToPreferred(desired []NodeID) {
-	l, tick := r.leadership, r.worker.tickCount
-	p := r.findPeer(r.configuration.findReplica(desired[0]))
-	if r.canTakeOver(p) && tick-p.caughtUpTick >= stableTicks && tick >= l.transferRetryTick && r.pinnedIndex == 0 {
-		r.transferLeadership(p.id)
-	}
-}
-
-// yieldLeadership starts a transfer to the most preferred voter that can take over,
-// and reports whether one is in progress.
-func (r *replica) yieldLeadership() bool {
-	if r.leadership.transferTarget != 0 {
-		return true
-	}
-	for _, id := range r.listVotersByPreference() {
-		if r.canTakeOver(r.findPeer(id)) {
-			r.transferLeadership(id)
-			return true
-		}
-	}
-	return false
-}
-
-func (r *replica) transferLeadership(to ReplicaID) {
-	l, tick := r.leadership, r.worker.tickCount
-	l.transferTarget, l.transferTimeoutTick, l.transferRetryTick = to, tick+transferTimeoutTicks, tick+transferRetryTicks
-	// On a follower Raft would forward the request, and the role may have changed in this round.
-	if r.handleReady(); r.leadership == l {
-		r.node.TransferLeader(uint64(to))
-		r.markDirty()
-	}
-}
+func (r *replica) getDesiredNodes() []NodeID { return r.getPlacement().nodes }

@@ -83,49 +83,6 @@ func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
 	return r
 }
 
-// raftStorage is a replica's raft.Storage.
-type raftStorage struct {
-	*raftlog.Group
-	replica *replica
-}
-
-// logReadFailure is the panic value that carries a read error out of Raft.
-type logReadFailure struct{ err error }
-
-func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return s.replica.getHardState(), s.replica.configuration.toConfState(), nil
-}
-
-func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
-	if s.replica.isAnsweringHeartbeat {
-		maxBytes = 0 // One entry.
-	}
-	entries, err := s.Group.Entries(low, high, maxBytes)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) {
-		panic(logReadFailure{fmt.Errorf("group %d: read entries [%d, %d): %w", s.replica.slot.id, low, high, err)})
-	}
-	return entries, err
-}
-
-// Snapshot returns only a lower bound on the index; the data travels outside Raft.
-func (s raftStorage) Snapshot() (*pb.Snapshot, error) {
-	return newSnapshotPlaceholder(max(s.replica.getBaseIndex(), s.replica.getTruncatableIndex())), nil
-}
-
-func newSnapshotPlaceholder(index uint64) *pb.Snapshot {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index)}}
-}
-
-func (r *replica) getHardState() *pb.HardState {
-	return &pb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commitIndex)}
-}
-
-// getBaseIndex returns the index before the log's first entry.
-func (r *replica) getBaseIndex() uint64 {
-	firstIndex, _ := r.log.FirstIndex()
-	return firstIndex - 1
-}
-
 // startNodeIfPossible joins Raft. It waits for all writes, because a new RawNode
 // treats everything in the log as durable.
 func (r *replica) startNodeIfPossible() {
@@ -194,83 +151,6 @@ func (r *replica) sendRaftMessage(m *pb.Message) {
 		class = transport.Bulk
 	}
 	r.worker.send(class, message{group: r.slot.id, from: r.id, to: ReplicaID(m.GetTo()), body: raftMessage{m}})
-}
-
-// beginWrite returns this round's write, which is durable together with everything
-// that the replica adds to the worker's batch in this round.
-func (r *replica) beginWrite() *pendingWrite {
-	w := r.worker
-	if write := r.lastWrite; write == nil || write.roundNumber != w.roundNumber {
-		r.lastWrite = &pendingWrite{replica: r, roundNumber: w.roundNumber}
-		w.writes = append(w.writes, r.lastWrite)
-	}
-	return r.lastWrite
-}
-
-func (r *replica) saveHardState() {
-	r.beginWrite()
-	r.worker.batch.SetHardState(r.slot.id, r.getHardState())
-}
-
-func (r *replica) saveRecord() {
-	r.beginWrite()
-	r.worker.batch.SetMetadata(r.slot.id, r.encode())
-	index := r.configuration.entry.index
-	r.runWhenDurable(func() { r.durableConfigurationIndex = index })
-}
-
-// runWhenDurable calls a function once all of the replica's writes so far are
-// durable, even if the replica has been closed by then.
-func (r *replica) runWhenDurable(callback func()) {
-	if r.lastWrite == nil {
-		callback()
-		return
-	}
-	r.lastWrite.callbacks = append(r.lastWrite.callbacks, callback)
-}
-
-// respondWhenDurable steps or sends Raft messages once all writes so far are durable.
-func (r *replica) respondWhenDurable(responses []*pb.Message) {
-	switch write := r.lastWrite; {
-	case write == nil:
-		r.deliverResponses(responses)
-	case write.responses == nil || write.nodeGeneration != r.nodeGeneration:
-		write.responses, write.nodeGeneration = responses, r.nodeGeneration
-	default:
-		write.responses = append(write.responses, responses...)
-	}
-}
-
-func (r *replica) deliverResponses(responses []*pb.Message) {
-	for _, m := range responses {
-		if ReplicaID(m.GetTo()) == r.id {
-			r.step(m)
-		} else {
-			r.sendRaftMessage(m)
-		}
-	}
-}
-
-func (r *replica) finishWrite(write *pendingWrite) {
-	if r.lastWrite == write {
-		r.lastWrite = nil
-	}
-	if r.node != nil && write.nodeGeneration == r.nodeGeneration {
-		r.deliverResponses(write.responses)
-	}
-	for _, callback := range write.callbacks {
-		callback()
-	}
-	r.startNodeIfPossible()
-}
-
-func (r *replica) tick() {
-	if r.leadership != nil {
-		r.tickLeader()
-	} else {
-		r.tickFollower()
-	}
-	r.tickReads()
 }
 
 func (r *replica) handleMessage(m message) {

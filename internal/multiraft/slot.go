@@ -52,25 +52,6 @@ func (w *worker) restartGroup(id GroupID, record replicaRecord, onOpened func())
 	r.openMachine(onOpened)
 }
 
-func (w *worker) bootstrapGroup(id GroupID, nodes []NodeID, isUnproven bool, onOpened func()) {
-	slot := w.getSlot(id)
-	if slot.replica != nil || slot.tombstone != nil || slot.isCreating {
-		onOpened()
-		return
-	}
-	record := replicaRecord{id: ReplicaID(w.host.config.NodeID), configuration: &configuration{desired: placement{nodes: nodes}}}
-	for _, node := range nodes {
-		record.configuration.voters = append(record.configuration.voters, ReplicaID(node))
-	}
-	if isUnproven {
-		record.proof = proofPolling
-	}
-	r := w.addReplica(slot, record)
-	r.isBootstrapping = true
-	r.saveRecord()
-	r.runWhenDurable(func() { r.openMachine(onOpened) })
-}
-
 // handleCreateRequest creates a replica that is not yet a member. The leader can
 // add it only as the next change after the configuration in the request.
 func (w *worker) handleCreateRequest(m message, request *createRequest) {

@@ -5,26 +5,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
 	"github.com/fourwinds-freight/rootdiff/internal/transport"
-)
-
-// Timeouts are counted in ticks that the worker really ran, so a starved or
-// paused process does not count the time that it lost against its peers.
-const (
-	tickInterval   = 50 * time.Millisecond
-	ticksPerSecond = int64(time.Second / tickInterval)
-
-	// A disk is slow, and the node no candidate for a leadership transfer, from a
-	// write that takes slowDiskTicks until slowDiskMemoryTicks later.
-	slowDiskTicks       = ticksPerSecond / 2
-	slowDiskMemoryTicks = 5 * ticksPerSecond
-	// stalledDiskTicks is the age of a write at which leaders yield.
-	stalledDiskTicks = 3 * ticksPerSecond / 2
 )
 
 const (
@@ -38,16 +21,6 @@ const (
 type event struct {
 	message message
 	run     func()
-}
-
-// pendingWrite is what one replica does once a log batch is durable.
-type pendingWrite struct {
-	replica *replica
-	// responses are Raft's, and valid only for nodeGeneration.
-	responses      []*pb.Message
-	nodeGeneration uint64
-	callbacks      []func()
-	roundNumber    uint64
 }
 
 // packet collects one round's messages for one peer and class.
@@ -166,42 +139,6 @@ func (w *worker) runRound() (deadline timestamp) {
 	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline(), w.getBacklogDeadline())
 }
 
-// findTickDeferral returns the time until which ticks would only count, or 0. A leader
-// then wakes only for its heartbeats, and a follower only on receiving them.
-func (w *worker) findTickDeferral() timestamp {
-	if len(w.replicas) == 0 || len(w.writeStartTicks) > 0 || w.now < w.batchingUntil {
-		return 0
-	}
-	until := w.nextTickAt + timestamp(heartbeatInterval)
-	for _, r := range w.replicas {
-		switch l := r.leadership; {
-		case len(r.reads) > 0 || r.proof != proofComplete || r.leader == 0:
-			return 0
-		case l == nil && (r.silentTicks > heartbeatIntervalTicks || r.isLeaderGone()), l != nil && l.hasUnsentCommit:
-			return 0
-		case l != nil:
-			until = getNextMultiple(w.tickedAt, heartbeatInterval)
-		}
-	}
-	return until
-}
-
-// runDeferredTicks precedes the inbox, whose messages end the silence that the ticks count.
-func (w *worker) runDeferredTicks() {
-	if w.deferredUntil == 0 {
-		return
-	}
-	for w.now = w.host.getTimestamp(); w.nextTickAt <= min(w.now, w.deferredUntil); {
-		// The last one stands for all ticks that the process missed.
-		if w.nextTickAt == w.deferredUntil {
-			w.tick(w.now)
-		} else {
-			w.tick(w.nextTickAt)
-		}
-		w.handleDirtyReplicas()
-	}
-}
-
 func (w *worker) handleInbox() {
 	w.inboxMutex.Lock()
 	events := w.inbox
@@ -229,43 +166,12 @@ func (w *worker) handleDirtyReplicas() {
 	w.dirtyReplicas = w.dirtyReplicas[:0]
 }
 
-// getNextMultiple returns the first multiple of interval after t. Timestamps follow
-// the wall clock, so all workers and nodes with synchronised clocks share the grid.
-func getNextMultiple(t timestamp, interval time.Duration) timestamp {
-	return t - t%timestamp(interval) + timestamp(interval)
-}
-
-func (w *worker) tick(at timestamp) {
-	w.tickedAt, w.nextTickAt = at, getNextMultiple(at, tickInterval)
-	w.tickCount++
-	if w.getOldestWriteTicks() >= slowDiskTicks {
-		w.slowDiskUntilTick = w.tickCount + slowDiskMemoryTicks
-	}
-	w.visitReplicas((*replica).tick)
-	if w.tickCount%truncationIntervalTicks == 0 {
-		w.truncateLogs()
-	}
-}
-
 func (w *worker) visitReplicas(visit func(*replica)) {
 	for _, r := range w.replicas {
 		if !r.isClosed {
 			visit(r)
 		}
 	}
-}
-
-func (w *worker) getOldestWriteTicks() int64 {
-	if len(w.writeStartTicks) == 0 {
-		return 0
-	}
-	return w.tickCount - w.writeStartTicks[0]
-}
-
-func (w *worker) isDiskStalled() bool { return w.getOldestWriteTicks() >= stalledDiskTicks }
-func (w *worker) isDraining() bool    { return int64(w.now) < w.host.drainUntil.Load() }
-func (w *worker) avoidsLeadership() bool {
-	return w.isDraining() || w.tickCount < w.slowDiskUntilTick
 }
 
 // send adds a message to this round's packet for its receiver.
@@ -301,23 +207,6 @@ func (w *worker) sendPacket(p *packet) {
 	if p.data = p.data[:0]; cap(p.data) > 2*maxPacketBytes {
 		p.data = nil
 	}
-}
-
-func (w *worker) appendBatch() {
-	if w.batch.IsEmpty() && len(w.writes) == 0 {
-		return
-	}
-	writes := w.writes
-	w.writes = make([]*pendingWrite, 0, len(writes))
-	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
-	w.host.appendToLog(&w.batch, func() {
-		w.post(func() {
-			w.writeStartTicks = w.writeStartTicks[1:]
-			for _, write := range writes {
-				write.replica.finishWrite(write)
-			}
-		})
-	})
 }
 
 // shutDown closes every replica, and reports to the host once the machines are closed.

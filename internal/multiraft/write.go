@@ -1,0 +1,100 @@
+package multiraft
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// pendingWrite is what one replica does once a log batch is durable.
+type pendingWrite struct {
+	replica *replica
+	// responses are Raft's, and valid only for nodeGeneration.
+	responses      []*pb.Message
+	nodeGeneration uint64
+	callbacks      []func()
+	roundNumber    uint64
+}
+
+// beginWrite returns this round's write, which is durable together with everything
+// that the replica adds to the worker's batch in this round.
+func (r *replica) beginWrite() *pendingWrite {
+	w := r.worker
+	if write := r.lastWrite; write == nil || write.roundNumber != w.roundNumber {
+		r.lastWrite = &pendingWrite{replica: r, roundNumber: w.roundNumber}
+		w.writes = append(w.writes, r.lastWrite)
+	}
+	return r.lastWrite
+}
+
+func (r *replica) saveHardState() {
+	r.beginWrite()
+	r.worker.batch.SetHardState(r.slot.id, r.getHardState())
+}
+
+func (r *replica) saveRecord() {
+	r.beginWrite()
+	r.worker.batch.SetMetadata(r.slot.id, r.encode())
+	index := r.configuration.entry.index
+	r.runWhenDurable(func() { r.durableConfigurationIndex = index })
+}
+
+// runWhenDurable calls a function once all of the replica's writes so far are
+// durable, even if the replica has been closed by then.
+func (r *replica) runWhenDurable(callback func()) {
+	if r.lastWrite == nil {
+		callback()
+		return
+	}
+	r.lastWrite.callbacks = append(r.lastWrite.callbacks, callback)
+}
+
+// respondWhenDurable steps or sends Raft messages once all writes so far are durable.
+func (r *replica) respondWhenDurable(responses []*pb.Message) {
+	switch write := r.lastWrite; {
+	case write == nil:
+		r.deliverResponses(responses)
+	case write.responses == nil || write.nodeGeneration != r.nodeGeneration:
+		write.responses, write.nodeGeneration = responses, r.nodeGeneration
+	default:
+		write.responses = append(write.responses, responses...)
+	}
+}
+
+func (r *replica) deliverResponses(responses []*pb.Message) {
+	for _, m := range responses {
+		if ReplicaID(m.GetTo()) == r.id {
+			r.step(m)
+		} else {
+			r.sendRaftMessage(m)
+		}
+	}
+}
+
+func (r *replica) finishWrite(write *pendingWrite) {
+	if r.lastWrite == write {
+		r.lastWrite = nil
+	}
+	if r.node != nil && write.nodeGeneration == r.nodeGeneration {
+		r.deliverResponses(write.responses)
+	}
+	for _, callback := range write.callbacks {
+		callback()
+	}
+	r.startNodeIfPossible()
+}
+
+func (w *worker) appendBatch() {
+	if w.batch.IsEmpty() && len(w.writes) == 0 {
+		return
+	}
+	writes := w.writes
+	w.writes = make([]*pendingWrite, 0, len(writes))
+	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
+	w.host.appendToLog(&w.batch, func() {
+		w.post(func() {
+			w.writeStartTicks = w.writeStartTicks[1:]
+			for _, write := range writes {
+				write.replica.finishWrite(write)
+			}
+		})
+	})
+}
