@@ -161,13 +161,23 @@ func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath
 		e.tree.prefetchNodes(nodes[:len(edits)], purpose)
 		for index, node := range nodes[:len(edits)] {
 			current := &e.paths[index*pathLength+depth]
-			if current.node = node; depth == pathLength-1 {
+			if current.node = node; node.isPendingDelta {
+				parent := e.paths[index*pathLength+depth-1]
+				if current.node, err = e.tree.loadChild(parent.node, parent.index); err != nil {
+					return err
+				}
+			}
+			if depth == pathLength-1 {
 				continue
 			}
 			if hasPath {
 				current.index = edits[index].path.getIndex(node.level)
 			} else {
 				current.index = min(node.searchKey(edits[index].key), node.getLength()-1)
+			}
+			// Testing for a pending delta here would wait for a cache miss.
+			if nodes[index] = current.getChild(); nodes[index] != nil {
+				continue
 			}
 			if nodes[index], err = e.tree.loadChild(node, current.index); err != nil {
 				return err

@@ -37,7 +37,7 @@ func BenchmarkWrite(b *testing.B) {
 		name                         string
 		treeCount, keyCount          int
 		insertPercent, deletePercent int
-		unload                       bool
+		hasBudget                    bool
 	}{
 		{"1x10k/mixed", 1, 10_000, 6, 6, false},
 		{"300x10k/updates", 300, 10_000, 0, 0, false},
@@ -54,10 +54,8 @@ func BenchmarkWrite(b *testing.B) {
 				require.NoError(b, trees[index].Apply(puts))
 			}
 			enforceBudget := func(tree *Tree) {
-				if workload.unload && tree.MemoryBytes() > 32<<20 {
-					_, err := tree.Flush(store)
-					require.NoError(b, err)
-					tree.UnloadLeaves()
+				if workload.hasBudget && tree.MemoryBytes() > 32<<20 {
+					require.NoError(b, tree.Evict(31<<20, store))
 				}
 			}
 			bytesPerKey := float64(trees[0].MemoryBytes()) / float64(workload.keyCount)

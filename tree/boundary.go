@@ -15,7 +15,8 @@ const (
 	maxFanout = 64
 	// maxLevel bounds the level of a decoded node. Each level divides the entry count by at least
 	// boundaryRadius + 1, so no tree reaches it.
-	maxLevel = 23
+	maxLevel    = 23
+	anchorLevel = maxLevel + 1
 )
 
 // computePriority returns the pseudorandom number that decides whether key ends a node at level.

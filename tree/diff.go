@@ -13,12 +13,13 @@ type Diff struct {
 	from, to      Ref
 	keyRange      Range
 	before, after diffCursor
-	// The memory of each cursor's current leaf, and of the last full record.
-	beforeLeaf, afterLeaf, baseLeaf Node
-	change                          Change
-	started                         bool
-	nodesRead                       int
-	err                             error
+	// The memory of each cursor's current leaf.
+	beforeLeaf, afterLeaf Node
+	decoder               nodeDecoder
+	change                Change
+	started               bool
+	nodesRead             int
+	err                   error
 }
 
 // diffCursor is a path whose last step is the first unconsumed entry, at any level. It is empty at
@@ -141,7 +142,7 @@ func (d *Diff) descendCursor(cursor *diffCursor, leaf *Node) {
 
 func (d *Diff) decodeLeaf(leaf *Node, parent step) error {
 	locator := parent.node.getLocator(parent.index)
-	if err := decodeNode(leaf, &d.baseLeaf, d.reader, locator); err != nil {
+	if err := d.decoder.decodeInto(leaf, d.reader, locator); err != nil {
 		return fmt.Errorf("read tree leaf at locator %d: %w", locator, err)
 	}
 	return checkChild(parent.node, parent.index, leaf)

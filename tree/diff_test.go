@@ -139,11 +139,11 @@ func TestNodeAtWrongLocatorIsDetected(t *testing.T) {
 	diff := NewDiff(reader, Ref{}, root, Range{})
 	require.Empty(t, collectChanges(diff))
 	require.ErrorIs(t, diff.Err(), ErrCorruptNode)
-	_, _, err := Open(root, reader).Get(formatKey(0))
+	_, _, err := Open(root, f.store).Get(formatKey(0))
 	require.ErrorIs(t, err, ErrCorruptNode)
 }
 
-func TestDiffSharesNodesWithLiveTree(t *testing.T) {
+func TestDiffRunsConcurrentlyWithLiveTree(t *testing.T) {
 	keys := generateSequentialKeys(2000)
 	f := newFixture(t, keys)
 	root := f.flushTree()
@@ -153,7 +153,7 @@ func TestDiffSharesNodesWithLiveTree(t *testing.T) {
 	var concurrent []Change
 	var group sync.WaitGroup
 	group.Go(func() { concurrent = collectChanges(NewDiff(reader, Ref{}, root, Range{})) })
-	f.tree = Open(root, reader)
+	f.tree = Open(root, f.store)
 	random := newRandom(1)
 	for range 100 {
 		f.applyEdits(generateEdits(random, keys, 100, 0.2))

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// generateRecords returns full records and deltas, of leaves and internal nodes.
+// generateRecords returns full records and deltas, with the same and with other keys, of leaves and internal nodes.
 func generateRecords(t testing.TB) recordList {
 	keys := generateBinaryKeys(80)
 	f := newFixture(t, keys)
@@ -16,6 +16,9 @@ func generateRecords(t testing.TB) recordList {
 	f.applyEdits(generatePuts(newRandom(1), keys[20:22]))
 	f.flushTree()
 	require.Equal(t, []byte{encodingVersion, 1, 0}, f.store.encoded[len(f.store.encoded)-1][:encodingHeaderBytes])
+	f.applyEdits([]Edit{{Key: keys[21], Delete: true}, {Key: append(slices.Clone(keys[40]), 2), Value: Value{Size: 1}}})
+	f.flushTree()
+	require.True(t, slices.ContainsFunc(f.store.encoded, func(record []byte) bool { return record[2] == keysDeltaKind }))
 	return f.store.encoded
 }
 
@@ -36,8 +39,10 @@ func checkDecodedNode(t *testing.T, records recordList, data []byte) {
 	}
 	decoded, err := decodeAfter(nil, node.appendFullRecord(nil))
 	require.NoError(t, err)
-	decoded.setBase(node.getBase())
-	require.Equal(t, node.data, decoded.data)
+	require.Equal(t, node.Hash(), decoded.Hash())
+	for index := range node.getLength() {
+		require.True(t, node.getValue(index) == decoded.getValue(index), "entry %d", index)
+	}
 }
 
 func TestDecodeNodeWithDamagedInput(t *testing.T) {

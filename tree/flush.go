@@ -3,16 +3,18 @@ package tree
 import (
 	"bytes"
 	"fmt"
+	"sync"
 )
 
 // Flush writes the dirty nodes, children before parents, and returns the root. The nodes must be
-// readable through the tree's NodeReader before the next Unload or UnloadLeaves.
+// readable through the tree's RecordSource before the next call of any method.
 func (t *Tree) Flush(writer NodeWriter) (Ref, error) {
 	if t.failure != nil {
 		return Ref{}, t.failure
 	}
 	t.rehashNodes()
-	f := flusher{tree: t, writer: writer}
+	f := newFlusher(t, writer)
+	defer f.release()
 	if err := f.flushSubtree(t.anchor, 0); err != nil {
 		return Ref{}, t.discardContents(err)
 	}
@@ -27,7 +29,8 @@ func (t *Tree) FlushPart(writer NodeWriter, startKey []byte, byteCount int) (nex
 		return nil, t.failure
 	}
 	t.rehashNodes()
-	root, f := t.anchor.children[0], flusher{tree: t, writer: writer}
+	root, f := t.anchor.children[0], newFlusher(t, writer)
+	defer f.release()
 	if root == nil || root.level < 2 {
 		return nil, nil
 	}
@@ -41,6 +44,19 @@ type flusher struct {
 	tree   *Tree
 	writer NodeWriter
 	record []byte
+}
+
+var flusherPool = sync.Pool{New: func() any { return new(flusher) }}
+
+func newFlusher(t *Tree, writer NodeWriter) *flusher {
+	f := flusherPool.Get().(*flusher)
+	f.tree, f.writer = t, writer
+	return f
+}
+
+func (f *flusher) release() {
+	f.tree, f.writer = nil, nil
+	flusherPool.Put(f)
 }
 
 func (f *flusher) flushLowLevels(parent *Node, startKey []byte, targetDirtyBytes int) (nextKey []byte, err error) {
@@ -84,11 +100,16 @@ func (f *flusher) flushSubtree(parent *Node, index int) error {
 	parent.setLocator(index, locator)
 	parent.markChanged(index)
 	node.dirty = false
-	f.tree.dirtyBytes -= node.estimateEncodedSize()
+	if f.tree.dirtyBytes -= node.estimateEncodedSize(); node.isPendingDelta {
+		f.tree.removeChild(step{parent, index})
+	}
 	return nil
 }
 
 func (f *flusher) writeNode(node *Node) (Locator, error) {
+	if node.isPendingDelta {
+		return f.writer.WriteNode(node.data)
+	}
 	if node.count == 0 {
 		return 0, nil
 	}
@@ -98,6 +119,6 @@ func (f *flusher) writeNode(node *Node) (Locator, error) {
 	}
 	f.record = node.appendFullRecord(f.record[:0])
 	locator, err := f.writer.WriteNode(f.record)
-	node.setBase(locator, 0)
+	node.setBase(baseLink{locator: locator})
 	return locator, err
 }

@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -13,8 +15,7 @@ const (
 	nodeStructBytes = int(unsafe.Sizeof(Node{}))
 	pointerBytes    = 8
 
-	metadataBytes    = 13 // locator, size and depth of one entry
-	baseBytes        = 16
+	metadataBytes    = 13           // locator, size and depth of one entry
 	keysHashOffset   = 3            // within the image
 	imageHeaderBytes = 3 + HashSize // domain, level, entry count and keys hash
 	keyLengthBytes   = 2
@@ -30,23 +31,26 @@ type Node struct {
 	//	heads       4n        the 4 key bytes after the common prefix, for search
 	//	offsets     4n + 4    the offset of each length-prefixed key in data, then len(data)
 	//	priorities  4n        valid if hasPriorities
-	//	base        16        the locator of the last full record, or 0, and the mask of the entries changed since
+	//	base        32        a baseLink
 	//	metadata    13n
 	//	image       35 + 32n  the SHA-256 input of the node hash
 	//	keys        the rest  the SHA-256 input of the keys hash
 	//
 	// The last key of a node never changes, and neither does any key of an internal node.
 	data         []byte
-	prefixLength uint16 // length of the prefix that all keys share
+	prefixLength uint8 // length of a prefix that all keys share
 	level        uint8
 	count        uint8
 
 	// The remaining fields are used only in the private copies that a Tree owns.
 	hasKeysHash   bool // the image contains the keys hash
 	hasPriorities bool
-	dirty         bool    // differs from storage; implies that the parent is dirty
-	staleMask     uint64  // bit i: the hash of child i is outdated; implies the same bit for this node in its parent
-	children      []*Node // nil in a leaf; children[i] is nil if it is not loaded, which implies that it is clean
+	dirty         bool // differs from storage; implies that the parent is dirty
+	// isPendingDelta marks an evicted dirty leaf: count is 0, and data is its unwritten delta record.
+	isPendingDelta bool
+	useCount       uint8   // of a leaf: raised by lookups, lowered by Evict
+	staleMask      uint64  // bit i: the hash of child i is outdated; implies the same bit for this node in its parent
+	children       []*Node // nil in a leaf; children[i] is nil if it is not loaded, which implies that it is clean
 }
 
 // entry is the unpacked form of a node entry.
@@ -95,20 +99,6 @@ func (n *Node) setPriorities(priorities []uint32) {
 	}
 	n.hasPriorities = true
 }
-
-func (n *Node) getBase() (locator Locator, changedMask uint64) {
-	base := n.data[n.getBaseOffset():][:baseBytes]
-	return Locator(binary.LittleEndian.Uint64(base)), binary.LittleEndian.Uint64(base[8:])
-}
-
-func (n *Node) setBase(locator Locator, changedMask uint64) {
-	base := n.data[n.getBaseOffset():][:baseBytes]
-	binary.LittleEndian.PutUint64(base, uint64(locator))
-	binary.LittleEndian.PutUint64(base[8:], changedMask)
-}
-
-// markChanged records that entry index differs from the base.
-func (n *Node) markChanged(index int) { n.data[n.getBaseOffset()+8+index/8] |= 1 << (index % 8) }
 
 func (n *Node) getKey(index int) []byte {
 	offsets := binary.LittleEndian.Uint64(n.data[4*(n.getLength()+index):])
@@ -168,6 +158,10 @@ func (n *Node) getLoadedChild(index int) *Node {
 	return n.children[index]
 }
 
+func (n *Node) hasLoadedChild() bool {
+	return slices.ContainsFunc(n.children, func(child *Node) bool { return child != nil })
+}
+
 // Hash computes the hash of the node. It covers the level, the keys and the entry hashes, and not
 // the locators, sizes or depths, which need a checksum in storage.
 func (n *Node) Hash() Hash {
@@ -196,7 +190,7 @@ func (n *Node) resetEntries(level uint8, count, keyBytes int) {
 	}
 	n.data[keysOffset] = keysDomain
 	binary.LittleEndian.PutUint32(n.data[4*count:], uint32(keysOffset+1))
-	n.setBase(0, 0)
+	n.setBase(baseLink{})
 }
 
 // allocateBytes, unlike make, reports the allocator's size class as the capacity. MemorySize counts
@@ -220,7 +214,7 @@ func (n *Node) finishKeys() {
 	if n.count == 0 {
 		return
 	}
-	n.prefixLength = uint16(countCommonPrefix(n.getKey(0), n.getLastKey()))
+	n.prefixLength = uint8(min(countCommonPrefix(n.getKey(0), n.getLastKey()), math.MaxUint8))
 	for index := range n.getLength() {
 		binary.LittleEndian.PutUint32(n.data[4*index:], computeHead(n.getKey(index)[n.prefixLength:]))
 	}

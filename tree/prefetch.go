@@ -24,7 +24,7 @@ func (t *Tree) prefetchNodes(nodes []*Node, purpose prefetchPurpose) {
 	var previous *Node
 	for _, node := range nodes {
 		switch {
-		case node == previous:
+		case node == previous || node.isPendingDelta:
 		case purpose == prefetchForUpdate && node.level == 0:
 			sum += readCacheLines(node.data[node.getBaseOffset():node.getKeysOffset()])
 		case purpose == prefetchForUpdate:
@@ -36,6 +36,17 @@ func (t *Tree) prefetchNodes(nodes []*Node, purpose prefetchPurpose) {
 				countLoadedSamples(node.children)
 		}
 		previous = node
+	}
+	t.prefetchSum += sum
+}
+
+// prefetchHeaders reads the Node of each loaded child.
+func (t *Tree) prefetchHeaders(children []*Node) {
+	var sum byte
+	for _, child := range children {
+		if child != nil {
+			sum += child.count
+		}
 	}
 	t.prefetchSum += sum
 }

@@ -138,6 +138,7 @@ func (e *editor) emitNode(level uint8, sources []step, priorities []uint32) {
 	}
 	node := e.tree.createNode(level, e.entries[:len(sources)])
 	node.setPriorities(priorities)
+	node.setBase(inheritBase(sources))
 	e.created = append(e.created, node)
 }
 

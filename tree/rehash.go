@@ -37,7 +37,7 @@ func (t *Tree) rehashNodes() {
 	for batch := range slices.Chunk(r.stale, maxHashBatch) {
 		for _, parent := range batch {
 			if node := parent.getChild(); !node.hasKeysHash {
-				r.appendMessage(node.data[node.getKeysOffset():], (*Hash)(node.getImage()[keysHashOffset:]))
+				r.messages = append(r.messages, node.getKeysMessage())
 				node.hasKeysHash = true
 			}
 		}
@@ -46,7 +46,7 @@ func (t *Tree) rehashNodes() {
 	for depth := levelCount - 1; depth >= 0; depth-- {
 		for batch := range slices.Chunk(r.stale[levelStarts[depth]:levelStarts[depth+1]], maxHashBatch) {
 			for _, parent := range batch {
-				r.appendMessage(parent.getChild().getImage(), parent.node.getEntryHash(parent.index))
+				r.messages = append(r.messages, makeMessage(parent.getChild().getImage(), parent.node.getEntryHash(parent.index)))
 			}
 			r.hashMessages()
 		}
@@ -62,8 +62,13 @@ func (r *rehasher) appendStaleEntries(node *Node) {
 	}
 }
 
-func (r *rehasher) appendMessage(input []byte, sum *Hash) {
-	r.messages = append(r.messages, batchhash.Message{Domain: input[0], Data: input[1:], Sum: (*[HashSize]byte)(sum)})
+func makeMessage(input []byte, sum *Hash) batchhash.Message {
+	return batchhash.Message{Domain: input[0], Data: input[1:], Sum: (*[HashSize]byte)(sum)}
+}
+
+// getKeysMessage returns the message that stores the keys hash in the image.
+func (n *Node) getKeysMessage() batchhash.Message {
+	return makeMessage(n.data[n.getKeysOffset():], (*Hash)(n.getImage()[keysHashOffset:]))
 }
 
 func (r *rehasher) hashMessages() {

@@ -47,7 +47,7 @@ func (e *editor) spliceLeaf(path []step, index int, edit *levelEdit) bool {
 	leaf = e.rewriteLeaf(leaf, index, edit, e.priorities[:count])
 	parent := ancestors[len(ancestors)-1]
 	parent.node.children[parent.index], path[len(path)-1].node = leaf, leaf
-	e.tree.memoryBytes += leaf.MemorySize()
+	e.tree.countMemory(leaf, +1)
 	leaf.dirty = false
 	e.tree.markModified(path)
 	return true
@@ -56,7 +56,7 @@ func (e *editor) spliceLeaf(path []step, index int, edit *levelEdit) bool {
 // rewriteLeaf applies edit at index. It returns leaf if the result fits in it, and otherwise a new one.
 func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities []uint32) *Node {
 	e.oldData = append(e.oldData[:0], leaf.data...)
-	old := Node{data: e.oldData, count: leaf.count}
+	old := Node{data: e.oldData, count: leaf.count, useCount: leaf.useCount}
 	// The old entries from oldTail on become the new entries from newTail on.
 	oldTail, newTail, keyBytes := index, index+1, keyLengthBytes+len(edit.key)
 	if edit.delete {
@@ -68,7 +68,7 @@ func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities 
 		leaf.data = leaf.data[:size]
 	} else {
 		leaf = allocateLeaf(size)
-		leaf.count = uint8(len(priorities))
+		leaf.count, leaf.useCount = uint8(len(priorities)), old.useCount
 	}
 
 	copySection := func(offset, oldOffset, entryBytes int) {
@@ -92,7 +92,7 @@ func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities 
 		leaf.setValue(index, edit.value)
 	}
 	leaf.setPriorities(priorities)
-	leaf.setBase(0, 0)
+	leaf.setBase(old.getBase().spliceEntry(old.getLength(), index, edit.delete))
 	leaf.finishKeys()
 	return leaf
 }

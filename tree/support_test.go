@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -41,6 +42,16 @@ func (s *memoryStore) ReadRecord(locator Locator) ([]byte, error) {
 		return nil, errInjected
 	}
 	return recordList(s.encoded).ReadRecord(locator)
+}
+
+// ReadRecords uses two ranges, and repeats the first.
+func (s *memoryStore) ReadRecords(nodeCount int, read func(RecordReader, int, int) error) error {
+	if nodeCount > 1 {
+		if err := cmp.Or(read(s, 0, nodeCount/2), read(s, 0, nodeCount/2)); err != nil {
+			return err
+		}
+	}
+	return read(s, nodeCount/2, nodeCount)
 }
 
 // recordList has the locators from 1.
@@ -267,21 +278,27 @@ func (f *fixture) checkContents() {
 	}))
 	require.True(f, maps.Equal(f.expected, actual), "Scan differs from the model")
 	require.Equal(f, f.tree.Root(), builder.Finish())
-	memoryBytes, dirtyBytes := countLoadedBytes(f.tree.anchor.children[0])
-	require.Equal(f, memoryBytes, f.tree.MemoryBytes())
-	require.Equal(f, dirtyBytes, f.tree.DirtyBytes())
+	var expected Tree
+	countLoadedBytes(&expected, f.tree.anchor.children[0])
+	require.Equal(f, [4]int{expected.memoryBytes, expected.internalBytes, expected.pendingDeltaBytes, expected.dirtyBytes},
+		[4]int{f.tree.MemoryBytes(), f.tree.internalBytes, f.tree.pendingDeltaBytes, f.tree.DirtyBytes()})
 }
 
-func countLoadedBytes(node *Node) (memoryBytes, dirtyBytes int) {
+func countLoadedBytes(counts *Tree, node *Node) {
 	if node == nil {
-		return 0, 0
+		return
 	}
-	if memoryBytes = node.MemorySize(); node.dirty {
-		dirtyBytes = node.estimateEncodedSize()
+	if counts.countMemory(node, +1); node.dirty {
+		counts.dirtyBytes += node.estimateEncodedSize()
 	}
 	for _, child := range node.children {
-		childMemory, childDirty := countLoadedBytes(child)
-		memoryBytes, dirtyBytes = memoryBytes+childMemory, dirtyBytes+childDirty
+		countLoadedBytes(counts, child)
 	}
-	return memoryBytes, dirtyBytes
+}
+
+func (f *fixture) evictNodes(targetBytes int, writer NodeWriter) {
+	require.NoError(f, f.tree.Evict(targetBytes, writer))
+	if writer != nil {
+		require.LessOrEqual(f, f.tree.MemoryBytes(), targetBytes)
+	}
 }

@@ -3,31 +3,33 @@ package tree
 // Tree is a sorted map from keys to Values that is modified in place. No method is safe for
 // concurrent use, including Get, which loads nodes.
 //
-// If Apply fails to read a node or Flush fails to write one, the Tree discards its contents: Root
+// If Apply fails to read a node or Flush or Evict fails to write one, the Tree discards its contents: Root
 // returns the zero Hash and the other methods return that error. Open the last flushed Ref to recover.
 type Tree struct {
 	// anchor is a node outside the tree whose only entry is the root, so the root has a parent too.
-	anchor      *Node
-	reader      NodeReader
-	memoryBytes int
-	dirtyBytes  int
-	failure     error
+	anchor *Node
+	source RecordSource
+	// memoryBytes includes internalBytes and pendingDeltaBytes. The rest is leaves.
+	memoryBytes, internalBytes, pendingDeltaBytes int
+	evictionKey                                   []byte // where the next Evict starts
+	dirtyBytes                                    int
+	failure                                       error
 	// keysVersion changes whenever the set of keys may have changed. It is never 0.
 	keysVersion uint64
 	prefetchSum byte // keeps the reads of prefetchNodes from being optimized away
 }
 
-// New returns an empty tree that stays in memory: Unload does nothing. For an empty tree with
-// storage, use Open(Ref{}, reader).
+// New returns an empty tree that stays in memory: Evict does nothing. For an empty tree with
+// storage, use Open(Ref{}, source).
 func New() *Tree { return Open(Ref{}, nil) }
 
-// Open returns the tree stored at root. It reads nodes on demand.
-func Open(root Ref, reader NodeReader) *Tree {
+// Open returns the tree stored at root. It reads nodes on demand, and verifies their hashes.
+func Open(root Ref, source RecordSource) *Tree {
 	if root.IsEmpty() {
 		root = Ref{Hash: emptyRoot}
 	}
-	anchor := buildNode(maxLevel+1, []entry{{value: Value{Hash: root.Hash, Locator: root.Locator}}})
-	return &Tree{anchor: anchor, reader: reader, keysVersion: 1}
+	anchor := buildNode(anchorLevel, []entry{{value: Value{Hash: root.Hash, Locator: root.Locator}}})
+	return &Tree{anchor: anchor, source: source, keysVersion: 1}
 }
 
 // Get returns the value of key, and whether key exists.
@@ -47,77 +49,41 @@ func (t *Tree) Root() Hash {
 	return *t.anchor.getEntryHash(0)
 }
 
-// DirtyBytes estimates the most that Flush would write: the dirty nodes as full records. It takes constant time.
+// DirtyBytes estimates the most that Flush would write: the dirty nodes as full records, and the
+// pending deltas. It takes constant time.
 func (t *Tree) DirtyBytes() int { return t.dirtyBytes }
 
 // MemoryBytes returns the approximate heap size of the loaded nodes. It takes constant time.
 func (t *Tree) MemoryBytes() int { return t.memoryBytes }
 
-// Unload drops all clean nodes from memory.
-func (t *Tree) Unload() { t.unloadChildren(t.anchor, maxLevel) }
-
-// UnloadLeaves drops the clean leaves and keeps the internal nodes, which are about 1/14 of a fully
-// loaded tree. A later Get then reads one node.
-func (t *Tree) UnloadLeaves() { t.unloadChildren(t.anchor, 0) }
-
-func (t *Tree) unloadChildren(parent *Node, highestLevel uint8) {
-	if t.reader == nil {
-		return
-	}
-	for index, child := range parent.children {
-		if child == nil {
-			continue
-		}
-		t.unloadChildren(child, highestLevel)
-		if !child.dirty && child.level <= highestLevel {
-			t.releaseNode(child)
-			parent.children[index] = nil
-		}
-	}
-}
-
-func (t *Tree) loadRoot() (*Node, error) {
-	if t.failure != nil {
-		return nil, t.failure
-	}
-	return t.loadChild(t.anchor, 0)
-}
-
-func (t *Tree) loadChild(parent *Node, index int) (*Node, error) {
-	if child := parent.children[index]; child != nil {
-		return child, nil
-	}
-	var stored *Node
-	var err error
-	switch ref := parent.getRef(index); {
-	case parent != t.anchor:
-		stored, err = readChild(t.reader, parent, index)
-	case ref.IsEmpty():
-		stored = buildNode(0, nil)
-	default:
-		stored, err = readNode(t.reader, ref)
-	}
-	if err != nil {
-		return nil, err
-	}
-	// The reader may share stored with other goroutines, so the tree modifies a copy.
-	child := cloneNode(stored)
-	parent.children[index] = child
-	t.memoryBytes += child.MemorySize()
-	return child, nil
-}
-
 // createNode returns a dirty node that is included in the byte counts.
 func (t *Tree) createNode(level uint8, entries []entry) *Node {
 	node := buildNode(level, entries)
-	t.memoryBytes += node.MemorySize()
+	node.useCount = 1
+	t.countMemory(node, +1)
 	t.markDirty(node)
 	return node
 }
 
+// countMemory adds node to the memory counts if sign is +1, and subtracts it if sign is -1.
+func (t *Tree) countMemory(node *Node, sign int) {
+	size := sign * node.MemorySize()
+	if t.memoryBytes += size; node.level > 0 {
+		t.internalBytes += size
+	} else if node.isPendingDelta {
+		t.pendingDeltaBytes += size
+	}
+}
+
+// removeChild releases a node without loaded children.
+func (t *Tree) removeChild(parent step) {
+	t.releaseNode(parent.getChild())
+	parent.node.children[parent.index] = nil
+}
+
 // releaseNode subtracts node, without its children, from the byte counts.
 func (t *Tree) releaseNode(node *Node) {
-	t.memoryBytes -= node.MemorySize()
+	t.countMemory(node, -1)
 	if node.dirty {
 		t.dirtyBytes -= node.estimateEncodedSize()
 	}

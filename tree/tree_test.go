@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,13 +35,15 @@ func TestScenarioOrderDependentRoot(t *testing.T) {
 					case 1, 2:
 						f.flushTree()
 					case 3:
-						f.tree.Unload()
-					case 4:
-						f.tree.UnloadLeaves()
+						f.evictNodes(0, nil)
+					case 4, 6:
+						f.evictNodes(f.tree.MemoryBytes()>>random.IntN(8), f.store)
+					case 7:
+						f.evictNodes(f.tree.MemoryBytes()/2, nil)
 					case 5:
 						_, err := f.tree.FlushPart(f.store, testCase.keys[random.IntN(len(testCase.keys))], random.IntN(100_000))
 						require.NoError(t, err)
-						f.tree.Unload()
+						f.evictNodes(0, nil)
 					}
 					key := testCase.keys[random.IntN(len(testCase.keys))]
 					value, found, err := f.tree.Get(key)
@@ -186,33 +187,11 @@ func TestReadErrorInQueryKeepsTreeUsable(t *testing.T) {
 		func() error { return f.tree.Scan(Range{}, func([]byte, Value) bool { return true }) },
 		func() error { return Walk(f.store, root, Visitor{}) },
 	} {
-		f.tree.Unload()
+		f.evictNodes(0, nil)
 		f.store.failingRead = f.store.readCount + 2
 		require.ErrorIs(t, query(), errInjected)
 		f.checkContents()
 	}
-}
-
-func TestUnloadReleasesOnlyCleanNodes(t *testing.T) {
-	f := newFixture(t, generateSequentialKeys(5000))
-	loadedBytes := f.tree.MemoryBytes()
-	f.tree.Unload()
-	require.Equal(t, loadedBytes, f.tree.MemoryBytes())
-
-	estimate := f.tree.DirtyBytes()
-	f.flushTree()
-	require.InEpsilon(t, len(bytes.Join(f.store.encoded, nil)), estimate, 0.2)
-	f.tree.UnloadLeaves()
-	require.InDelta(t, 1.0/14, float64(f.tree.MemoryBytes())/float64(loadedBytes), 0.02)
-	f.tree.Unload()
-	require.Zero(t, f.tree.MemoryBytes())
-	f.checkContents()
-
-	f.tree = New()
-	f.applyEdits(generatePuts(newRandom(1), generateSequentialKeys(5000)))
-	f.flushTree()
-	f.tree.Unload()
-	f.checkContents()
 }
 
 func TestScanRange(t *testing.T) {

@@ -49,6 +49,13 @@ type RecordReader interface {
 	ReadRecord(locator Locator) ([]byte, error)
 }
 
+// RecordSource is the storage of a Tree.
+type RecordSource interface {
+	// ReadRecords calls read for ranges that cover the indexes from 0 to nodeCount, and returns an
+	// error of read. It may run the ranges in parallel, each with its own RecordReader, and may repeat one.
+	ReadRecords(nodeCount int, read func(records RecordReader, start, end int) error) error
+}
+
 // DiffReader reads the nodes of a Diff. A Diff reads leaves as records, which it decodes into reused
 // memory and does not compare with their hashes.
 type DiffReader interface {

@@ -58,8 +58,8 @@ func (t *Tree) scanSubtree(node *Node, keyRange Range, visit func([]byte, Value)
 			continue
 		}
 		child := node.getLoadedChild(index)
-		if child == nil {
-			if child, err = readChild(t.reader, node, index); err != nil {
+		if child == nil || child.isPendingDelta {
+			if child, err = t.readChild(node, index); err != nil {
 				return true, err
 			}
 		}

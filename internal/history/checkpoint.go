@@ -18,7 +18,7 @@ type checkpointProgress struct {
 	nextKey               []byte
 }
 
-// nodeWriter appends a checkpoint's nodes to a memtable.
+// nodeWriter appends the nodes of a checkpoint or an eviction to a memtable.
 type nodeWriter struct{ table *memtable }
 
 func (w nodeWriter) WriteNode(encoded []byte) (tree.Locator, error) {
@@ -35,7 +35,7 @@ func (w nodeWriter) WriteNode(encoded []byte) (tree.Locator, error) {
 }
 
 // advanceCheckpoint runs the next step of a checkpoint that is due and large. changeCount is that of
-// the publish. It requires s.mutex, and the caller must update the view before nodes are unloaded.
+// the publish. It requires s.mutex, and the caller must update the view before it uses the tree again.
 func (s *Store) advanceCheckpoint(changeCount int) (err error) {
 	progress, stepBytes := &s.interval.checkpoint, s.environment.policy.checkpointStepBytes
 	if progress.isFinished || !progress.isStarted && (s.tree.DirtyBytes() <= stepBytes || !s.isCheckpointDue()) {

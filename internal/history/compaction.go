@@ -199,7 +199,8 @@ func collectLiveRecords(r *reader, base *segmentFile, firstNumber, lastNumber ui
 		},
 	})
 	slices.SortFunc(collector.records, func(a, b liveRecord) int { return cmp.Compare(a.locator, b.locator) })
-	return collector.records, classifyTreeError(err)
+	// Several deltas may have the same base.
+	return slices.Compact(collector.records), classifyTreeError(err)
 }
 
 // replaceFiles writes records into one file that supersedes inputs. That file also records the new

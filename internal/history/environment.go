@@ -139,6 +139,7 @@ func (e *Environment) runMaintenance() {
 			for store := range e.stores {
 				store.releaseDurableMemtable(now)
 				store.scheduleCompaction(now)
+				store.shrinkTree()
 			}
 			e.mutex.Unlock()
 		}

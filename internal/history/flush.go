@@ -70,12 +70,7 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 	s.environment.unflushedBytes.Add(sealed.getMemoryBytes() - s.active.getMemoryBytes())
 	s.startMemtable(sealed.boundary)
 	s.updateView(func(next *view) { next.sealed, next.active = append(slices.Clip(next.sealed), &sealed), s.active })
-	if sealed.IsCheckpoint {
-		s.unloadedTreeBytes = 0
-		if s.needsCheckpoint.Swap(false) {
-			s.unloadTree(s.environment.getTreeBudget().shareBytes)
-		}
-	}
+	s.reportTreeBytes()
 	return sealed.Number, nil
 }
 

@@ -1,43 +1,58 @@
 package history
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
+// minNodesPerGoroutine is the least part of a batch of nodes that is read in parallel.
+const minNodesPerGoroutine = 24
+
 var errNodeNotLoaded = errors.New("tree node is not loaded")
 
-// nodeLoader is the live tree's tree.NodeReader, guarded by Store.mutex. For the writer it reads the
-// node. For Get, which must not hold the mutex during I/O, it offers only the nodes that Get has
+// nodeLoader is the live tree's tree.RecordSource, guarded by Store.mutex. For the writer it reads the
+// records. For Get, which must not hold the mutex during I/O, it offers only the records that Get has
 // read already, and names the one that is missing.
 type nodeLoader struct {
 	store       *Store
 	nonblocking bool
-	prefetched  map[tree.Ref]*tree.Node
-	missing     tree.Ref
+	prefetched  map[tree.Locator][]byte
+	missing     tree.Locator
 }
 
-func (l *nodeLoader) ReadNode(ref tree.Ref) (node *tree.Node, err error) {
+func (l *nodeLoader) ReadRecords(nodeCount int, read func(records tree.RecordReader, start, end int) error) error {
 	if l.nonblocking {
-		if node = l.prefetched[ref]; node == nil {
-			l.missing = ref
-			return nil, errNodeNotLoaded
-		}
-		return node, nil
+		return read(l, 0, nodeCount)
 	}
-	err = l.store.read(func(r *reader) (err error) {
-		node, err = readVerifiedNode(r, ref)
-		return err
+	partCount := min(nodeCount/minNodesPerGoroutine, maxReadGoroutines)
+	if partCount <= 1 {
+		return l.store.read(func(r *reader) error { return read(r, 0, nodeCount) })
+	}
+	var errs [maxReadGoroutines]error
+	l.store.environment.runInParallel(partCount, func(index int) {
+		errs[index] = l.store.read(func(r *reader) error { return read(r, index*nodeCount/partCount, (index+1)*nodeCount/partCount) })
 	})
-	return node, err
+	return cmp.Or(errs[:]...)
+}
+
+// ReadRecord implements tree.RecordReader for Get.
+func (l *nodeLoader) ReadRecord(locator tree.Locator) ([]byte, error) {
+	record, found := l.prefetched[locator]
+	if !found {
+		l.missing = locator
+		return nil, errNodeNotLoaded
+	}
+	return record, nil
 }
 
 // inspectTree runs inspect under s.mutex, repeatedly while it needs nodes that are not loaded.
 // Afterwards r has a view that contains every value of the tree that inspect saw.
 func (s *Store) inspectTree(r *reader, inspect func() error) error {
-	var prefetched map[tree.Ref]*tree.Node
+	var prefetched map[tree.Locator][]byte
 	for {
 		s.mutex.Lock()
 		r.view = s.view.Load()
@@ -49,18 +64,20 @@ func (s *Store) inspectTree(r *reader, inspect func() error) error {
 		missing := s.loader.missing
 		s.loader = nodeLoader{store: s}
 		if err == nil && prefetched != nil {
-			s.limitTreeMemory()
+			err = s.limitTreeMemory(nil)
 		}
 		s.mutex.Unlock()
 		if !errors.Is(err, errNodeNotLoaded) {
 			return classifyTreeError(err)
 		}
 		if prefetched == nil {
-			prefetched = map[tree.Ref]*tree.Node{}
+			prefetched = map[tree.Locator][]byte{}
 		}
-		if prefetched[missing], err = readVerifiedNode(r, missing); err != nil {
+		record, err := r.ReadRecord(missing)
+		if err != nil {
 			return err
 		}
+		prefetched[missing] = bytes.Clone(record)
 	}
 }
 

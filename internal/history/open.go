@@ -3,13 +3,18 @@ package history
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/fsync"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// replayBatchBytes bounds the keys and values that a restart holds in memory at once.
-const replayBatchBytes = 4 << 20
+const (
+	// replayBatchBytes bounds the keys and values that a restart holds in memory at once.
+	replayBatchBytes = 4 << 20
+	// replayLookupCount bounds the leaves that a restart loads between two checks of the tree budget.
+	replayLookupCount = 2048
+)
 
 // Open opens the store in directory, and creates it if it is absent. The store is exactly at its
 // last durable Flush, whose state Open returns (nil if there was none).
@@ -71,6 +76,7 @@ func (s *Store) restoreTree(r *reader) error {
 	var keys []byte
 	var values valueBatch
 	var edits []tree.Edit
+	var hasher tree.ValueHasher
 	for tail.hasNext() {
 		keys, edits = keys[:0], edits[:0]
 		values.clear()
@@ -89,15 +95,39 @@ func (s *Store) restoreTree(r *reader) error {
 		}
 		for index := range edits {
 			value := &edits[index].Value
-			value.Hash, data = tree.HashValue(data[:value.Size]), data[value.Size:]
+			hasher.Add(data[:value.Size], &value.Hash)
+			data = data[value.Size:]
 		}
-		if err := s.tree.Apply(edits); err != nil {
+		hasher.Finish()
+		if err := s.replayEdits(edits); err != nil {
 			return classifyTreeError(err)
 		}
 	}
 	if expected, actual := s.active.Root, s.tree.Root(); actual != expected.Hash {
 		return fmt.Errorf("%w: expected root %s, actual %s", ErrCorrupt, expected, actual)
 	}
-	s.reportTreeBytes()
+	return nil
+}
+
+// replayEdits looks the keys up first, because a batch of lookups reads its leaves in parallel.
+func (s *Store) replayEdits(edits []tree.Edit) error {
+	lookups := make([]tree.Lookup, min(len(edits), replayLookupCount))
+	for batch := range slices.Chunk(edits, replayLookupCount) {
+		for index := range batch {
+			lookups[index].Key = batch[index].Key
+		}
+		if err := s.tree.GetBatch(lookups[:len(batch)]); err != nil {
+			return err
+		}
+		for index := range batch {
+			batch[index].Path = lookups[index].Path
+		}
+		if err := s.tree.Apply(batch); err != nil {
+			return err
+		}
+		if err := s.limitTreeMemory(nil); err != nil {
+			return err
+		}
+	}
 	return nil
 }

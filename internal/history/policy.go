@@ -87,9 +87,7 @@ func (s *Store) ShouldFlush() bool {
 	if s.runningFlushCount.Load() > 0 {
 		return false
 	}
-	// Only the writer changes DirtyBytes, so it needs no lock.
-	if s.interval.checkpoint.isFinished || s.hasExpiredGarbage() ||
-		s.needsCheckpoint.Load() && s.tree.DirtyBytes() <= s.environment.policy.checkpointStepBytes {
+	if s.interval.checkpoint.isFinished || s.hasExpiredGarbage() {
 		return true
 	}
 	active, limits := &s.active, &s.environment.policy
@@ -119,40 +117,9 @@ func (s *Store) hasExpiredGarbage() bool {
 // isCheckpointDue requires s.mutex.
 func (s *Store) isCheckpointDue() bool {
 	limits := &s.environment.policy
-	return s.needsCheckpoint.Load() || s.hasManyChangesPerKey() ||
+	return s.hasManyChangesPerKey() ||
 		s.interval.changeCount >= limits.maxIntervalChanges || s.interval.segmentCount >= limits.maxIntervalSegments ||
 		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes())
-}
-
-// limitTreeMemory reports the tree's size to the environment. Over budget, it drops clean nodes and
-// requests a checkpoint if too many are dirty. It requires s.mutex.
-func (s *Store) limitTreeMemory() {
-	s.reportTreeBytes()
-	trees := s.environment.getTreeBudget()
-	// An unload visits every loaded node, so it is repeated only after some growth.
-	if !trees.isExceeded() || s.treeBytes <= max(trees.shareBytes, s.unloadedTreeBytes+trees.shareBytes/8) {
-		return
-	}
-	s.unloadTree(trees.shareBytes)
-	if s.treeBytes > trees.shareBytes*7/8 && s.tree.DirtyBytes() > 0 {
-		s.needsCheckpoint.Store(true)
-	}
-}
-
-// unloadTree drops the clean leaves, and the clean internal nodes too if the tree remains large.
-func (s *Store) unloadTree(shareBytes int64) {
-	if s.tree.UnloadLeaves(); int64(s.tree.MemoryBytes()) > shareBytes/2 {
-		s.tree.Unload()
-	}
-	s.reportTreeBytes()
-	s.unloadedTreeBytes = s.treeBytes
-}
-
-func (s *Store) reportTreeBytes() {
-	if treeBytes := int64(s.tree.MemoryBytes()); treeBytes != s.treeBytes {
-		s.environment.treeBytes.Add(treeBytes - s.treeBytes)
-		s.treeBytes = treeBytes
-	}
 }
 
 // throttleWriter waits for this store's running flush while the disk is far behind the writes.
@@ -160,10 +127,8 @@ func (s *Store) throttleWriter() {
 	if s.runningFlushCount.Load() == 0 {
 		return
 	}
-	// Dirty tree nodes can be dropped only after a checkpoint, so they also accumulate behind a slow flush.
-	unflushed, trees := s.environment.getUnflushedBudget(), s.environment.getTreeBudget()
-	if unflushed.usedBytes > 3*unflushed.limitBytes || s.active.getMemoryBytes() > 2*s.environment.policy.maxMemtableBytes ||
-		trees.usedBytes > 3*trees.limitBytes && int64(s.tree.DirtyBytes()) > trees.shareBytes {
+	if unflushed := s.environment.getUnflushedBudget(); unflushed.usedBytes > 3*unflushed.limitBytes ||
+		s.active.getMemoryBytes() > 2*s.environment.policy.maxMemtableBytes {
 		<-s.lastFlush.written
 	}
 }

@@ -23,7 +23,8 @@ func TestEveryDiffEqualsModel(t *testing.T) {
 			t.Parallel()
 			config := Config{FS: vfs.NewCrashableMem()}
 			if seed%2 == 1 {
-				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, 8<<10, 2
+				// Evictions write internal nodes at the first budget, and keep pending deltas at the last.
+				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, []int64{2 << 10, 8 << 10, 20 << 10}[seed/2], 2
 			}
 			limits := smallPolicy
 			if seed%3 == 2 {

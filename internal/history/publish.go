@@ -42,6 +42,9 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 	if err = s.tree.Apply(s.staging.edits); err == nil {
 		err = s.advanceCheckpoint(len(set.entries))
 	}
+	if err == nil {
+		err = s.limitTreeMemory(nodeWriter{active})
+	}
 	s.environment.unflushedBytes.Add(active.getMemoryBytes() - previousBytes)
 	if err != nil {
 		s.err = classifyTreeError(err)
@@ -52,7 +55,6 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 
 	minimumDepth = s.staging.minimumDepth
 	s.releaseStaging()
-	s.limitTreeMemory()
 	return active.Root, minimumDepth, nil
 }
 

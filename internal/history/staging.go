@@ -11,8 +11,6 @@ import (
 const (
 	// maxPooledStagingBytes bounds the keys and values of a staging area that is reused.
 	maxPooledStagingBytes = 4 << 20
-	// maxUnreportedTreeBytes bounds the nodes that lookups load between two checks of the tree budget.
-	maxUnreportedTreeBytes = 256 << 10
 	// maxLockedLookups bounds the lookups for which Prepare holds the mutex at once.
 	maxLockedLookups = 128
 )
@@ -143,7 +141,9 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 	}
 	defer clear(p.lookups)
 	defer clear(p.missing)
-	s.checkTreeGrowth()
+	if err := s.checkTreeGrowth(); err != nil {
+		return err
+	}
 	if err := s.tree.GetBatch(p.lookups); err != nil {
 		return classifyTreeError(err)
 	}
@@ -155,13 +155,6 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 		}
 	}
 	return nil
-}
-
-// checkTreeGrowth requires s.mutex.
-func (s *Store) checkTreeGrowth() {
-	if !s.loader.nonblocking && int64(s.tree.MemoryBytes()) > s.treeBytes+maxUnreportedTreeBytes {
-		s.limitTreeMemory()
-	}
 }
 
 // Stage performs a prepared write and reports whether that changed its key. It retains neither the
@@ -230,7 +223,9 @@ func (s *Store) findLatest(key []byte) (staged *pendingWrite, value tree.Value, 
 			return staged, write.after, !write.isAbsent, nil
 		}
 	}
-	s.checkTreeGrowth()
+	if err := s.checkTreeGrowth(); err != nil {
+		return nil, value, false, err
+	}
 	value, found, err = s.tree.Get(key)
 	return nil, value, found, classifyTreeError(err)
 }

@@ -18,7 +18,6 @@ type Store struct {
 	view              atomic.Pointer[view] // replaced under viewMutex
 	horizonMs         atomic.Uint64
 	closed            atomic.Bool
-	needsCheckpoint   atomic.Bool
 	runningFlushCount atomic.Int32
 
 	// These fields belong to the writer.
@@ -28,13 +27,13 @@ type Store struct {
 	lastFlush   *flush
 
 	// mutex guards what Get shares with the writer.
-	mutex             sync.Mutex
-	staging           *stagingArea // nil if no key is prepared
-	tree              *tree.Tree
-	loader            nodeLoader
-	treeBytes         int64 // as last reported to the environment
-	unloadedTreeBytes int64 // treeBytes after the last unload
-	err               error // once set, the tree is unusable
+	mutex            sync.Mutex
+	staging          *stagingArea // nil if no key is prepared
+	tree             *tree.Tree
+	loader           nodeLoader
+	treeBytes        int64 // as last reported to the environment
+	unevictableBytes int64 // treeBytes after an eviction that missed its target, or 0
+	err              error // once set, the tree is unusable
 
 	// viewMutex is never held during I/O.
 	viewMutex     sync.Mutex

@@ -214,7 +214,7 @@ func TestPagesBuiltInPartsAreExact(t *testing.T) {
 func TestLargeCheckpointsProceedInSteps(t *testing.T) {
 	t.Parallel()
 	limits := smallPolicy
-	limits.checkpointStepBytes = 8 << 10
+	limits.checkpointStepBytes, limits.maxIntervalSegments = 8<<10, 2
 	filesystem := vfs.NewMem()
 	h := newHarness(t, 1, Config{FS: filesystem, TreeBytes: 256 << 10}, limits)
 	h.keyCount = 6000

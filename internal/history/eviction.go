@@ -1,0 +1,58 @@
+package history
+
+import "github.com/fourwinds-freight/rootdiff/tree"
+
+const (
+	// maxUnreportedTreeBytes bounds the nodes that lookups load between two checks of the tree budget.
+	maxUnreportedTreeBytes = 256 << 10
+	// maxEvictionStepBytes bounds what one eviction releases beyond the growth since the previous one.
+	maxEvictionStepBytes = 2 << 20
+)
+
+// limitTreeMemory reports the tree's size to the environment, and evicts nodes if the trees exceed
+// their budget and this one its share. It requires s.mutex. Only the writer may pass a nodeWriter,
+// and must then update the view before it uses the tree again.
+func (s *Store) limitTreeMemory(writer tree.NodeWriter) error {
+	previousBytes := s.treeBytes
+	s.reportTreeBytes()
+	trees := s.environment.getTreeBudget()
+	// An eviction that misses its target visits every loaded node, so it is repeated only after some growth.
+	if !trees.isExceeded() || s.treeBytes <= trees.shareBytes || writer == nil && s.treeBytes <= s.unevictableBytes/8*9 {
+		return nil
+	}
+	// Going a little below the share makes evictions fewer and larger.
+	targetBytes := max(trees.shareBytes-trees.shareBytes/64, min(previousBytes, s.treeBytes)-maxEvictionStepBytes)
+	err := s.tree.Evict(int(targetBytes), writer)
+	s.reportTreeBytes()
+	if s.unevictableBytes = 0; s.treeBytes > targetBytes {
+		s.unevictableBytes = s.treeBytes
+	}
+	return err
+}
+
+// checkTreeGrowth limits the nodes that lookups load without a publish. It requires s.mutex.
+func (s *Store) checkTreeGrowth() error {
+	if s.loader.nonblocking || int64(s.tree.MemoryBytes()) <= s.treeBytes+maxUnreportedTreeBytes {
+		return nil
+	}
+	return s.limitTreeMemory(nil)
+}
+
+// shrinkTree makes a store without reads or writes return the memory that it took beyond its share.
+// It does not wait for a busy store, which evicts by itself.
+func (s *Store) shrinkTree() {
+	if !s.environment.getTreeBudget().isExceeded() || !s.mutex.TryLock() {
+		return
+	}
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		s.err = s.limitTreeMemory(nil)
+	}
+}
+
+func (s *Store) reportTreeBytes() {
+	if treeBytes := int64(s.tree.MemoryBytes()); treeBytes != s.treeBytes {
+		s.environment.treeBytes.Add(treeBytes - s.treeBytes)
+		s.treeBytes = treeBytes
+	}
+}

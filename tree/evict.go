@@ -1,0 +1,106 @@
+package tree
+
+// maxUseCount bounds the passes of Evict that a leaf survives without a lookup.
+const maxUseCount = 3
+
+// Evict releases nodes until MemoryBytes is at most targetBytes. It passes over the keys like a clock
+// hand, continues where the previous call ended, and spares the leaves that lookups use often.
+//
+// A modified leaf shrinks to its delta record, which stays in memory as a pending delta; a leaf with
+// too many changes for a delta is written instead. Pending deltas are written once they take two
+// thirds of what the internal nodes leave, and internal nodes are released once they take three
+// quarters of targetBytes. Written nodes must be readable before the next call of any method.
+//
+// If writer is nil, Evict writes nothing and may miss the target. A write error makes the tree unusable.
+func (t *Tree) Evict(targetBytes int, writer NodeWriter) error {
+	if t.failure != nil || t.source == nil {
+		return t.failure
+	}
+	t.rehashNodes()
+	e := evictor{flusher: newFlusher(t, writer), targetBytes: targetBytes}
+	defer e.release()
+	// The first pass is partial, and one more follows the last leaf's eviction.
+	for range maxUseCount + 3 {
+		if t.memoryBytes <= targetBytes {
+			break
+		}
+		isStopped, err := e.visitChild(step{t.anchor, 0}, t.evictionKey)
+		if err != nil {
+			return t.discardContents(err)
+		}
+		if !isStopped {
+			t.evictionKey = t.evictionKey[:0]
+		}
+	}
+	return nil
+}
+
+type evictor struct {
+	*flusher
+	targetBytes int
+}
+
+// visitChild evicts from the subtree of parent's entry, from startKey on. It reports whether it has
+// reached the target and set evictionKey.
+func (e *evictor) visitChild(parent step, startKey []byte) (isStopped bool, err error) {
+	t, node := e.tree, parent.getChild()
+	switch {
+	case node == nil:
+		return false, nil
+	case node.isPendingDelta:
+		if e.writer != nil && (e.hasExcessInternalNodes() || 3*t.pendingDeltaBytes > 2*(e.targetBytes-t.internalBytes)) {
+			err = e.flushSubtree(parent.node, parent.index)
+		}
+		return false, err
+	case node.level == 0:
+		return false, e.visitLeaf(parent, node)
+	}
+	t.prefetchHeaders(node.children)
+	for index := node.searchKey(startKey); index < node.getLength(); index++ {
+		if node.level == 1 && t.memoryBytes <= e.targetBytes {
+			t.evictionKey = append(t.evictionKey[:0], node.getKey(index)...)
+			return true, nil
+		}
+		if isStopped, err = e.visitChild(step{node, index}, startKey); isStopped || err != nil {
+			return isStopped, err
+		}
+		startKey = nil
+	}
+	if e.hasExcessInternalNodes() && !node.hasLoadedChild() {
+		err = e.dropChild(parent)
+	}
+	return false, err
+}
+
+func (e *evictor) hasExcessInternalNodes() bool { return 4*e.tree.internalBytes > 3*e.targetBytes }
+
+func (e *evictor) visitLeaf(parent step, leaf *Node) error {
+	switch {
+	case leaf.useCount > 0:
+		leaf.useCount--
+	case leaf.dirty && leaf.prefersDelta():
+		e.record = leaf.appendDeltaRecord(e.record[:0])
+		pending := allocateLeaf(len(e.record))
+		copy(pending.data, e.record)
+		pending.isPendingDelta = true
+		e.tree.removeChild(parent)
+		parent.node.children[parent.index] = pending
+		e.tree.countMemory(pending, +1)
+		e.tree.markDirty(pending)
+	default:
+		return e.dropChild(parent)
+	}
+	return nil
+}
+
+// dropChild releases a node without loaded children. It keeps a dirty one if there is no writer.
+func (e *evictor) dropChild(parent step) error {
+	if parent.getChild().dirty && e.writer == nil {
+		return nil
+	}
+	err := e.flushSubtree(parent.node, parent.index)
+	if err == nil {
+		e.tree.removeChild(parent)
+	}
+	return err
+}

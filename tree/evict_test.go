@@ -1,0 +1,109 @@
+package tree
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (s *memoryStore) countWrittenBytes() int { return len(bytes.Join(s.encoded, nil)) }
+
+// The stored trees are compared with the model too, because a wrong delta could change a locator,
+// which no hash covers.
+func TestScatteredEditsUnderEveryBudget(t *testing.T) {
+	keys := generateSequentialKeys(3000)
+	for _, targetBytes := range []int{0, 8 << 10, 32 << 10, 64 << 10, 128 << 10} {
+		random, f := newRandom(uint64(targetBytes)), newFixture(t, nil)
+		f.paths = map[string]Path{}
+		for round := range 600 {
+			var edits []Edit
+			for index := random.IntN(300); index < len(keys); index += 1 + random.IntN(300) {
+				edits = append(edits, Edit{Key: keys[index], Value: generateValue(random), Delete: random.IntN(600) < round})
+			}
+			f.applyEdits(edits)
+			if f.evictNodes(targetBytes, f.store); round%10 == 0 {
+				f.checkContents()
+			}
+			if round%70 == 0 {
+				f.tree, f.paths = Open(f.flushTree(), f.store), map[string]Path{}
+				f.checkContents()
+			}
+		}
+	}
+}
+
+func TestEvictKeepsModifiedLeavesAsPendingDeltas(t *testing.T) {
+	keys := generateSequentialKeys(15000)
+	f := newFixture(t, keys)
+	loadedBytes, estimate := f.tree.MemoryBytes(), f.tree.DirtyBytes()
+	f.evictNodes(0, nil)
+	require.Equal(t, loadedBytes, f.tree.MemoryBytes(), "a new leaf has no delta")
+	f.flushTree()
+	fullBytes := f.store.countWrittenBytes()
+	require.InEpsilon(t, fullBytes, estimate, 0.2)
+
+	for index := 0; index < len(keys); index += 45 {
+		f.applyEdits([]Edit{{Key: keys[index], Delete: true}, {Key: append(slices.Clone(keys[index+7]), 0)}, {Key: keys[index+14]}})
+	}
+	f.evictNodes(loadedBytes/4, f.store)
+	require.NotZero(t, f.tree.pendingDeltaBytes)
+	require.Less(t, f.store.countWrittenBytes()-fullBytes, fullBytes/50)
+	f.checkContents()
+
+	readCount := f.store.readCount
+	f.flushTree()
+	require.Equal(t, readCount, f.store.readCount, "Flush must not read the bases of pending deltas")
+	require.Less(t, f.store.countWrittenBytes()-fullBytes, fullBytes/4)
+	f.evictNodes(0, nil)
+	require.Zero(t, f.tree.MemoryBytes())
+	f.checkContents()
+}
+
+func TestEvictSparesLeavesInUse(t *testing.T) {
+	keys := generateSequentialKeys(15000)
+	random, f := newRandom(1), newFixture(t, keys)
+	f.flushTree()
+	targetBytes := f.tree.MemoryBytes() / 5
+	f.evictNodes(targetBytes, nil)
+	for round := range 400 {
+		readCount := f.store.readCount
+		for index := 0; index < len(keys); index += 1000 {
+			_, _, err := f.tree.Get(keys[index])
+			require.NoError(t, err)
+		}
+		require.True(t, round == 0 || f.store.readCount == readCount, "round %d: a leaf in use was evicted", round)
+		f.applyEdits(generatePuts(random, keys[random.IntN(len(keys)-50):][:50]))
+		f.evictNodes(targetBytes, f.store)
+	}
+}
+
+func TestEvictWithoutStorageDoesNothing(t *testing.T) {
+	f := newFixture(t, nil)
+	f.tree = New()
+	f.applyEdits(generatePuts(newRandom(1), generateSequentialKeys(5000)))
+	f.flushTree()
+	f.evictNodes(0, nil)
+	f.checkContents()
+}
+
+func TestWriteErrorInEvictMakesTreeUnusable(t *testing.T) {
+	f := newFixture(t, generateSequentialKeys(1000))
+	f.store.failWrites = true
+	require.ErrorIs(t, f.tree.Evict(0, f.store), errInjected)
+	requireUnusable(t, f.tree, f.store)
+}
+
+func TestTreeRejectsLeafWithWrongHash(t *testing.T) {
+	f := newFixture(t, generateSequentialKeys(1000))
+	root := f.flushTree()
+	f.applyEdits([]Edit{{Key: formatKey(1), Value: Value{Hash: Hash{9}}}})
+	f.evictNodes(0, nil)
+	f.store.encoded[0][len(formatKey(0))+20] ^= 1 // within the first value hash
+	for _, damaged := range []*Tree{f.tree, Open(root, f.store)} {
+		_, _, err := damaged.Get(formatKey(2))
+		require.ErrorIs(t, err, ErrCorruptNode)
+		require.ErrorContains(t, err, "actual hash")
+	}
+}
