@@ -23,26 +23,30 @@ func (m *member) readStatus(ctx context.Context) (*clientv3.StatusResponse, erro
 	return request.Status(ctx, m.endpoint)
 }
 
-// findLeader returns the index of the first member of a cluster to answer that it leads.
-func (s *store) findLeader(ctx context.Context, cluster int) (int, error) {
+// findLeader returns the first member of a cluster to answer that it leads. It does not
+// ask excluded, which may be nil.
+func (s *store) findLeader(ctx context.Context, cluster int, excluded *member) (*member, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	leaders := make(chan int, replicaCount)
-	for index, m := range s.clusters[cluster] {
+	leaders := make(chan *member, replicaCount)
+	for _, m := range s.clusters[cluster] {
+		if m == excluded {
+			continue
+		}
 		go func() {
 			for isPolling := true; isPolling; isPolling = wait.Sleep(ctx, pollInterval) {
 				if status, err := m.readStatus(ctx); err == nil && status.Leader == status.Header.MemberId {
-					leaders <- index
+					leaders <- m
 					return
 				}
 			}
 		}()
 	}
 	select {
-	case index := <-leaders:
-		return index, nil
+	case leader := <-leaders:
+		return leader, nil
 	case <-ctx.Done():
-		return 0, fmt.Errorf("cluster %d has no leader: %w", cluster, ctx.Err())
+		return nil, fmt.Errorf("cluster %d has no leader: %w", cluster, ctx.Err())
 	}
 }
 
@@ -72,15 +76,9 @@ func (s *store) Resume(node int) error {
 	return s.forEachMember(node, func(m *member) error { return s.getProcess(m).Resume() })
 }
 
-// Isolate is never called, because startStore refuses a workload that needs it.
-func (s *store) Isolate(int) error { return errors.New("the etcd driver cannot isolate a node") }
-
-// Heal has nothing to undo; see Isolate.
-func (s *store) Heal() error { return nil }
-
 func (s *store) WaitUntilReady(ctx context.Context) error {
 	for cluster := range s.clusters {
-		if _, err := s.findLeader(ctx, cluster); err != nil {
+		if _, err := s.findLeader(ctx, cluster, nil); err != nil {
 			return err
 		}
 	}

@@ -20,10 +20,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 )
 
-const (
-	rangePageSize     = 10_000
-	maxBatchResponses = 64
-)
+const maxBatchResponses = 64
 
 func newClient(endpoints []string, dial func(context.Context, string) (net.Conn, error)) (*clientv3.Client, error) {
 	options := []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
@@ -58,12 +55,7 @@ func (s *store) Connect(options bench.ConnectOptions) (bench.Connection, error) 
 	return c, nil
 }
 
-func (c *connection) connectToLeader(ctx context.Context, cluster int) (*clientv3.Client, error) {
-	index, err := c.store.findLeader(ctx, cluster)
-	if err != nil {
-		return nil, err
-	}
-	leader := c.store.clusters[cluster][index]
+func (c *connection) connectToLeader(leader *member) (*clientv3.Client, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.clients[leader] == nil {
@@ -175,30 +167,39 @@ func (f *shardFollower) followShard(ctx context.Context, catchesUpByRange bool) 
 // readRange delivers the existing keys that were modified after f.revision.
 func (f *shardFollower) readRange(ctx context.Context) error {
 	var revision int64
-	for start, end := max(f.prefix, "\x00"), clientv3.GetPrefixRangeEnd(f.prefix); ; {
-		var page *clientv3.GetResponse
-		if err := retry(ctx, func(ctx context.Context) (err error) {
-			page, err = f.etcd.Get(ctx, start, clientv3.WithRange(end), clientv3.WithLimit(rangePageSize), clientv3.WithRev(revision))
-			return err
-		}); err != nil {
-			return err
+	start, end := max(f.prefix, "\x00"), clientv3.GetPrefixRangeEnd(f.prefix)
+	// A stream names its revision only at its end, which is too late to resume it on another member.
+	if err := retry(ctx, func(ctx context.Context) error {
+		response, err := f.etcd.Get(ctx, start, clientv3.WithCountOnly())
+		if err == nil {
+			revision = response.Header.Revision
 		}
-		if revision == 0 {
-			revision = page.Header.Revision
-		}
-		for _, record := range page.Kvs {
-			if record.ModRevision > f.revision {
-				f.addChange(record, nil, false, record.CreateRevision > f.revision)
-			}
-		}
-		if !page.More {
-			return f.deliverBatch(ctx, revision)
-		}
-		if err := f.deliverBatch(ctx, 0); err != nil {
-			return err
-		}
-		start = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
+		return err
+	}); err != nil {
+		return err
 	}
+	var handlerErr error
+	if err := retry(ctx, func(ctx context.Context) error {
+		chunks, err := f.etcd.GetStream(ctx, start, clientv3.WithRange(end), clientv3.WithRev(revision))
+		if err != nil {
+			return err
+		}
+		for chunk := range chunks {
+			if err = chunk.Err(); err != nil || handlerErr != nil || len(chunk.Kvs) == 0 {
+				continue // The client's goroutine ends only once chunks is drained.
+			}
+			for _, record := range chunk.Kvs {
+				if record.ModRevision > f.revision {
+					f.addChange(record, nil, false, record.CreateRevision > f.revision)
+				}
+			}
+			start, handlerErr = string(chunk.Kvs[len(chunk.Kvs)-1].Key)+"\x00", f.deliverBatch(ctx, 0)
+		}
+		return err
+	}); err != nil || handlerErr != nil {
+		return errors.Join(err, handlerErr)
+	}
+	return f.deliverBatch(ctx, revision)
 }
 
 func (f *shardFollower) addChange(record, previous *mvccpb.KeyValue, isDelete, isCreate bool) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
+	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
 )
 
 const memberSubcommand = "member"
@@ -31,7 +33,7 @@ type config struct {
 }
 
 func newCommand() *cobra.Command {
-	settings := &config{maxTotalMemory: 80 << 30}
+	settings := &config{maxTotalMemory: 64 << 30}
 	var format string
 	command := &cobra.Command{
 		Use:           "etcd WORKLOAD",
@@ -48,6 +50,13 @@ func newCommand() *cobra.Command {
 				return fmt.Errorf("--clusters, --batch-size and --lanes are %d, %d and %d, expected at least 1", settings.clusterCount, settings.batchSize, settings.laneCount)
 			}
 			settings.Workload = arguments[0]
+			if settings.Workload == "failover" && slices.Contains(settings.Faults, "isolate") && !localcluster.IsInOwnNetwork() {
+				exitCode, err := localcluster.RunInOwnNetwork(command.Context())
+				if err != nil {
+					return fmt.Errorf("run in a network namespace (--faults kill,pause needs none): %w", err)
+				}
+				os.Exit(exitCode) // The child has printed its result or its error.
+			}
 			settings.ConfigureRuntime(true)
 			return settings.Execute(command, settings.startStore, format == "json")
 		},
@@ -59,7 +68,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&settings.batchSize, "batch-size", 128, "most operations in a transaction")
 	flags.IntVar(&settings.laneCount, "lanes", 4, "most concurrent transactions of a writer on one cluster")
 	flags.DurationVar(&settings.linger, "linger", 50*time.Millisecond, "longest wait for a transaction to fill; use 0 to measure write latency")
-	flags.Var(&settings.maxTotalMemory, "max-total-memory", "kill the largest members, and fail, if the resident memory of all exceeds this")
+	flags.Var(&settings.maxTotalMemory, "max-total-memory", "kill the members, and fail, if their anonymous memory and the load's together exceed this")
 	flags.StringArrayVar(&settings.memberArguments, "member-flag", nil, "extra flag for the members, such as --member-flag=--backend-batch-interval=100ms")
 	// It avoids replaying history, and is off because it misses deletes. Turn it on for catch-up,
 	// which has none (journal/etcd-comparison.md).
@@ -67,14 +76,21 @@ func newCommand() *cobra.Command {
 	return command
 }
 
+func runCommandLine() error {
+	if len(os.Args) > 1 && os.Args[1] == watchdogSubcommand {
+		return runWatchdog(os.Args[2:])
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return newCommand().ExecuteContext(ctx)
+}
+
 func main() {
 	if len(os.Args) > 1 && os.Args[1] == memberSubcommand {
 		etcdmain.Main(os.Args[1:])
 		return
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	if err := newCommand().ExecuteContext(ctx); err != nil {
+	if err := runCommandLine(); err != nil {
 		fmt.Fprintln(os.Stderr, "etcd benchmark:", err)
 		os.Exit(1)
 	}

@@ -36,6 +36,9 @@ func runCommand(t *testing.T, commandLine string) (output []byte, errorOutput st
 func TestWorkloadsEndWithExactCopies(t *testing.T) {
 	for _, commandLine := range []string{
 		"peak --consumers 20",
+		"hot-shard --consumers 20",
+		"offline-hour --consumers 1",
+		"storm --consumers 20",
 		"catch-up --consumers 2 --history-multiple 0",
 		"catch-up --consumers 2 --history-multiple 0 --catch-up-by-range",
 	} {
@@ -52,7 +55,23 @@ func TestWorkloadsEndWithExactCopies(t *testing.T) {
 	}
 }
 
-func TestIsolationIsRefused(t *testing.T) {
-	_, errorOutput := runCommand(t, "failover")
-	require.Contains(t, errorOutput, "--faults kill,pause")
+func TestExceededLimitIsAResult(t *testing.T) {
+	for flag, expected := range map[string]string{
+		"--run-timeout 10s":         "--run-timeout 10s expired",
+		"--max-total-memory 500MiB": "--max-total-memory 500 MiB exceeded",
+		"--max-node-memory 100MiB":  "--max-node-memory 100 MiB exceeded",
+	} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			commandLine := "quiet --duration 1h --consumers 1 --clusters 1 " + flag
+			if strings.Contains(flag, "memory") {
+				commandLine += " --value-size 1000000 --records 1000 --writers 1 --node-env GOMEMLIMIT=off"
+			}
+			output, errorOutput := runCommand(t, commandLine)
+			var result bench.Result
+			require.NoError(t, json.Unmarshal(output, &result), errorOutput)
+			require.False(t, result.Completed)
+			require.Contains(t, result.Failures[0], expected)
+		})
+	}
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -18,13 +20,11 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
-	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
-	replicaCount        = 3
-	startTimeout        = 2 * time.Minute
-	memoryCheckInterval = 100 * time.Millisecond
+	replicaCount = 3
+	startTimeout = 2 * time.Minute
 )
 
 // member is one etcd server.
@@ -50,8 +50,9 @@ type store struct {
 	clusters    [][]*member
 	members     []*member
 	closers     []io.Closer
-	stopMonitor context.CancelFunc
-	monitor     sync.WaitGroup
+	watchdog    *localcluster.Process
+	// hasNodeAddresses is true if each node has its own IP address; see isolation.go.
+	hasNodeAddresses bool
 
 	mutex      sync.Mutex // Never held while waiting for a process.
 	exitErrors []error
@@ -59,10 +60,15 @@ type store struct {
 
 // startStore is the bench.Driver.
 func (c *config) startStore(ctx context.Context, spec bench.ClusterSpec) (_ bench.Store, err error) {
-	if spec.NeedsIsolation || spec.ZoneCount > 0 {
-		return nil, errors.New("the etcd driver has no zones and cannot isolate a node: large-cluster is unsupported, and failover needs --faults kill,pause")
+	if spec.ZoneCount > 0 {
+		return nil, errors.New("the etcd driver has no zones, so large-cluster is unsupported")
 	}
-	s := &store{config: c, nodeCount: spec.NodeCount, stopMonitor: func() {}}
+	if spec.NeedsIsolation {
+		if err := prepareNetwork(); err != nil {
+			return nil, err
+		}
+	}
+	s := &store{config: c, nodeCount: spec.NodeCount, hasNodeAddresses: spec.NeedsIsolation}
 	if len(spec.Endpoints) > 0 {
 		return s, s.attachClusters(spec.Endpoints)
 	}
@@ -96,12 +102,19 @@ func (s *store) addMember(m *member) (err error) {
 }
 
 func (s *store) startClusters(ctx context.Context, clusterCount int) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := s.startWatchdog(executable); err != nil {
+		return err
+	}
 	coreCount := min(max(4, runtime.NumCPU()/clusterCount), runtime.NumCPU())
 	s.environment = append([]string{
 		fmt.Sprint("GOMAXPROCS=", coreCount), "GOGC=200", fmt.Sprint("GOMEMLIMIT=", int64(s.config.MaxNodeMemory)*3/4),
 	}, s.config.NodeEnvironment...)
 	for cluster := range clusterCount {
-		if err := s.addCluster(cluster); err != nil {
+		if err := s.addCluster(executable, cluster); err != nil {
 			return err
 		}
 	}
@@ -110,39 +123,36 @@ func (s *store) startClusters(ctx context.Context, clusterCount int) error {
 			return err
 		}
 	}
-	var monitorContext context.Context
-	monitorContext, s.stopMonitor = context.WithCancel(context.Background())
-	s.monitor.Go(func() { s.enforceMemoryLimits(monitorContext) })
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	return s.WaitUntilReplicated(ctx)
 }
 
-func (s *store) addCluster(cluster int) error {
+func (s *store) addCluster(executable string, cluster int) error {
 	var members []*member
 	var peers []string
 	for replica := range replicaCount {
+		node, host := (cluster+replica)%s.nodeCount, "127.0.0.1"
+		if s.hasNodeAddresses {
+			host = formatNodeAddress(node)
+		}
 		var addresses [3]string
 		for index := range addresses {
 			port, reservation, err := localcluster.ReservePort()
 			if err != nil {
 				return err
 			}
-			s.closers, addresses[index] = append(s.closers, reservation), localcluster.FormatAddress(port)
+			s.closers, addresses[index] = append(s.closers, reservation), net.JoinHostPort(host, strconv.Itoa(port))
 		}
 		name := fmt.Sprintf("cluster%d-member%d", cluster, replica)
 		m := &member{
-			node: (cluster + replica) % s.nodeCount, name: name, endpoint: addresses[0], peerURL: "http://" + addresses[1], httpAddress: addresses[2],
+			node: node, name: name, endpoint: addresses[0], peerURL: "http://" + addresses[1], httpAddress: addresses[2],
 			dataDirectory: filepath.Join(s.directory, name), logPath: filepath.Join(s.directory, name+".log"),
 		}
 		if err := s.addMember(m); err != nil {
 			return err
 		}
 		members, peers = append(members, m), append(peers, name+"="+m.peerURL)
-	}
-	executable, err := os.Executable()
-	if err != nil {
-		return err
 	}
 	for _, m := range members {
 		m.argv = append([]string{
@@ -159,6 +169,7 @@ func (s *store) addCluster(cluster int) error {
 			// Entries are transactions of about 30 KB, and those kept for followers stay in memory.
 			"--snapshot-catchup-entries", "2000", "--max-wals", "2",
 			"--auto-compaction-mode", "periodic", "--auto-compaction-retention", s.config.Retention.String(),
+			"--feature-gates", fmt.Sprint("SetMemberLocalAddr=", s.hasNodeAddresses),
 			"--warning-apply-duration", "1m", "--warning-unary-request-duration", "1m",
 		}, s.config.memberArguments...)
 	}
@@ -167,9 +178,7 @@ func (s *store) addCluster(cluster int) error {
 
 func (s *store) startMember(m *member) error {
 	started, err := localcluster.StartProcess(m.argv, s.environment, m.logPath, func(cause error) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.exitErrors = append(s.exitErrors, fmt.Errorf("%s exited (%w); its log ends with:\n%s", m.name, cause, localcluster.Node{LogPath: m.logPath}.ReadLogTail()))
+		s.reportFailure(fmt.Errorf("%s exited (%w); its log ends with:\n%s", m.name, cause, localcluster.Node{LogPath: m.logPath}.ReadLogTail()))
 	})
 	if err != nil {
 		return err
@@ -190,41 +199,25 @@ func (s *store) getProcess(m *member) *localcluster.Process {
 	return m.process
 }
 
-// enforceMemoryLimits applies --max-node-memory to each member and --max-total-memory to all, until ctx ends.
-func (s *store) enforceMemoryLimits(ctx context.Context) {
-	for wait.Sleep(ctx, memoryCheckInterval) {
-		usage, totalBytes := s.sumUsage()
-		limitBytes := int64(s.config.MaxNodeMemory)
-		if totalBytes > int64(s.config.maxTotalMemory) {
-			limitBytes = min(limitBytes, int64(s.config.maxTotalMemory)/int64(len(s.members)))
-		}
-		if usage.MaxRSSBytes > limitBytes {
-			for _, m := range s.members {
-				s.getProcess(m).EnforceMemoryLimit(limitBytes)
-			}
-		}
-	}
-}
-
-// sumUsage leaves out a member that exits meanwhile.
-func (s *store) sumUsage() (total bench.Usage, totalRSSBytes int64) {
+func (s *store) reportFailure(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, m := range s.members {
-		usage, _ := m.process.ReadUsage()
-		total.CPUTime += m.earlierCPUTime + usage.CPUTime
-		total.MaxRSSBytes, totalRSSBytes = max(total.MaxRSSBytes, usage.RSSBytes), totalRSSBytes+usage.RSSBytes
-	}
-	return total, totalRSSBytes
+	s.exitErrors = append(s.exitErrors, err)
 }
 
 func (s *store) GetInfo() bench.StoreInfo {
 	return bench.StoreInfo{Endpoints: listEndpoints(s.members), Name: "etcd " + version.Version, NodeCount: s.nodeCount, ShardCount: len(s.clusters), ReplicaCount: replicaCount}
 }
 
-func (s *store) ReadUsage(context.Context) (bench.Usage, error) {
-	usage, _ := s.sumUsage()
-	return usage, nil
+func (s *store) ReadUsage(context.Context) (total bench.Usage, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range s.members {
+		usage, _ := m.process.ReadUsage() // This leaves out a member that exits meanwhile.
+		total.CPUTime += m.earlierCPUTime + usage.CPUTime
+		total.MaxRSSBytes = max(total.MaxRSSBytes, usage.RSSBytes)
+	}
+	return total, nil
 }
 
 func (s *store) ReadCounters(ctx context.Context) (map[string]float64, error) {
@@ -255,19 +248,21 @@ func (s *store) CaptureProfiles(ctx context.Context, directory string, duration 
 func (s *store) GetCluster() bench.Cluster { return s }
 
 func (s *store) Err() error {
+	if err := s.readWatchdogError(); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return errors.Join(s.exitErrors...)
 }
 
 func (s *store) Close() error {
-	s.stopMonitor()
-	s.monitor.Wait()
 	var killers sync.WaitGroup
 	for _, m := range s.members {
 		killers.Go(s.getProcess(m).Kill)
 	}
 	killers.Wait()
+	s.watchdog.Kill()
 	for _, closer := range s.closers {
 		_ = closer.Close()
 	}

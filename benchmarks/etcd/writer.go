@@ -21,6 +21,8 @@ const (
 	requestTimeout        = time.Minute
 	// attemptTimeout is etcd's own request timeout with the default election timeout.
 	attemptTimeout = 7 * time.Second
+	// leaderCheckDelay is how long a transaction is in flight before its sender looks for a new leader.
+	leaderCheckDelay = 500 * time.Millisecond
 )
 
 var laneSeed = maphash.MakeSeed()
@@ -46,6 +48,8 @@ type lane struct {
 	mutex sync.Mutex
 	// queue's last transaction is still being filled.
 	queue []*transaction
+	// lastOperationCount is that of the last transaction taken, and sizes the next.
+	lastOperationCount int
 }
 
 func (c *connection) PutAsync(ctx context.Context, key, value []byte, done func(client.WriteResult, error), _ ...client.WriteOption) error {
@@ -80,7 +84,7 @@ func (c *connection) addWrite(ctx context.Context, key []byte, operation clientv
 	if len(l.queue) > 0 && l.queue[len(l.queue)-1].addOperation(operation, done, settings.batchSize) {
 		return nil
 	}
-	next := &transaction{createdAt: time.Now(), operations: make([]clientv3.Op, 0, settings.batchSize), indexByKey: make(map[string]int, settings.batchSize)}
+	next := &transaction{createdAt: time.Now(), operations: make([]clientv3.Op, 0, l.lastOperationCount), indexByKey: make(map[string]int, l.lastOperationCount)}
 	next.addOperation(operation, done, settings.batchSize)
 	l.queue = append(l.queue, next)
 	l.pendingCount.Add(1)
@@ -120,12 +124,12 @@ func (l *lane) takeTransaction(linger time.Duration) (*transaction, time.Duratio
 	if remaining := linger - time.Since(next.createdAt); remaining > 0 && len(l.queue) == 1 && !l.isFlushing.Load() {
 		return nil, remaining
 	}
-	l.queue[0], l.queue = nil, l.queue[1:]
+	l.queue[0], l.queue, l.lastOperationCount = nil, l.queue[1:], len(next.operations)
 	return next, 0
 }
 
 func (c *connection) runSender(l *lane, cluster int) {
-	var leader *clientv3.Client
+	var leader *member
 	for c.ctx.Err() == nil {
 		next, delay := l.takeTransaction(c.store.config.linger)
 		if next == nil {
@@ -142,11 +146,11 @@ func (c *connection) runSender(l *lane, cluster int) {
 			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 			defer cancel()
 			if leader == nil {
-				if leader, err = c.connectToLeader(ctx, cluster); err != nil {
+				if leader, err = c.store.findLeader(ctx, cluster, nil); err != nil {
 					return err
 				}
 			}
-			response, err := leader.Txn(ctx).Then(next.operations...).Commit()
+			response, err := c.commitTransaction(ctx, cluster, leader, next.operations)
 			if err != nil {
 				leader = nil
 				return err
@@ -160,6 +164,21 @@ func (c *connection) runSender(l *lane, cluster int) {
 		}
 		l.pendingCount.Add(-1)
 	}
+}
+
+// commitTransaction is canceled once another member leads, since a paused or isolated leader sends no error.
+func (c *connection) commitTransaction(ctx context.Context, cluster int, leader *member, operations []clientv3.Op) (*clientv3.TxnResponse, error) {
+	etcd, err := c.connectToLeader(leader)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(leaderCheckDelay, func() {
+		_, _ = c.store.findLeader(ctx, cluster, leader) // It fails only once ctx has ended.
+		cancel()
+	}).Stop()
+	return etcd.Txn(ctx).Then(operations...).Commit()
 }
 
 // Flush must not run concurrently with a write.

@@ -37,6 +37,8 @@ type Options struct {
 	ProfileDirectory string
 	// ConvergenceTimeout bounds each wait for consumers or for the cluster.
 	ConvergenceTimeout time.Duration
+	// RunTimeout, if positive, bounds a run, or each trial of a search for the capacity.
+	RunTimeout time.Duration
 
 	WorkerIndex, WorkerCount int
 	StartTime                time.Time
@@ -70,6 +72,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.FindCapacity, "find-capacity", false, "peak: search for the highest rate that passes, starting at --rate")
 	flags.StringVar(&o.ProfileDirectory, "profile-dir", "", "save CPU profiles of the nodes and the load generator here")
 	flags.DurationVar(&o.ConvergenceTimeout, "convergence-timeout", 2*time.Minute, "longest wait for consumers to catch up or the cluster to recover")
+	flags.DurationVar(&o.RunTimeout, "run-timeout", 0, "fail a run after this long, and report its figures so far (default: none)")
 	flags.IntVar(&o.WorkerIndex, "worker-index", 0, "which of the --worker-count load processes this is, from 0")
 	flags.IntVar(&o.WorkerCount, "worker-count", 1, "number of processes that share the load")
 	flags.TimeVar(&o.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "when all workers start the load, in RFC 3339; leave time to write the records")
@@ -89,6 +92,7 @@ func (o *Options) validate() error {
 		{"duration in seconds", o.Duration.Seconds(), 0, 1e6},
 		{"warm-up in seconds", o.WarmUp.Seconds(), 0, 1e6},
 		{"convergence-timeout in seconds", o.ConvergenceTimeout.Seconds(), 0.1, 1e6},
+		{"run-timeout in seconds", o.RunTimeout.Seconds(), 0, 1e6},
 		{"records", float64(o.RecordCount), 0, maxKeyNumber / 2},
 		{"consumers", float64(o.ConsumerCount), 0, dataset.MaxDepotCount},
 		{"writers", float64(o.WriterCount), 1, 4096},

@@ -112,6 +112,13 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	monitors.Go(func() { repeatUntilDone(ctx, collectInterval, r.recorder.collect) })
 	reportProgress := r.newProgressReporter(ctx)
 	monitors.Go(func() { repeatUntilDone(ctx, r.getProgressInterval(), reportProgress) })
+	if options.RunTimeout > 0 {
+		monitors.Go(func() {
+			if wait.Sleep(ctx, options.RunTimeout-time.Since(start)) {
+				abort(fmt.Errorf("--run-timeout %s expired in stage %q", options.RunTimeout, *r.stage.Load()))
+			}
+		})
+	}
 	runErr := definition.execute(r, ctx)
 	runErr = cmp.Or(store.Err(), context.Cause(ctx), runErr)
 	abort(nil)

@@ -52,6 +52,13 @@ func TestCorrectStoreHasNoViolation(t *testing.T) {
 	}
 }
 
+func TestRunTimeoutKeepsFigures(t *testing.T) {
+	result := runOnMemoryStore(t, &memoryStore{}, newTestOptions(t, "quiet", "--duration", "1h", "--run-timeout", "2s"))
+	require.False(t, result.Completed)
+	require.Equal(t, `--run-timeout 2s expired in stage "steady"`, result.Failures[0])
+	require.NotZero(t, result.WritesPerSecond)
+}
+
 // corruptChangeOnce applies corrupt to the first change of kind that any consumer receives.
 func corruptChangeOnce(kind client.ChangeKind, corrupt func(batch *client.Batch, index int)) func(*client.Batch) {
 	var isDone atomic.Bool
