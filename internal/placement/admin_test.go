@@ -186,3 +186,31 @@ func TestConsumerReportWithUnknownFieldsDoesNotBlockHeartbeats(t *testing.T) {
 		require.Less(t, follower.agent.Stats().SyncAge, 5*time.Second)
 	})
 }
+
+// A leader without a quorum may have been replaced, and its state may lack a later drain or token.
+func TestLeaderWithoutQuorumAnswersNoRequestFromItsOwnState(t *testing.T) {
+	for name, sendRequest := range map[string]func(context.Context, adminService) error{
+		"cancel_drain": func(ctx context.Context, admin adminService) error {
+			_, err := admin.Drain(ctx, &rootdiffv1.DrainRequest{NodeId: 2, Cancel: true})
+			return err
+		},
+		"revoke_unknown_token": func(ctx context.Context, admin adminService) error {
+			_, err := admin.RevokeToken(ctx, &rootdiffv1.RevokeTokenRequest{Name: "unknown"})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 3, newSmallConfig())
+				leader := c.getMetadataLeader()
+				for _, node := range c.nodes {
+					if node != leader {
+						node.stop()
+					}
+				}
+				require.NotNil(t, leader.agent.leader.Load())
+				require.ErrorIs(t, sendRequest(c.newContext(testTimeout), leader.getAdmin()), apierror.OutcomeUnknown)
+			})
+		})
+	}
+}

@@ -86,7 +86,7 @@ func (l *leader) runController() {
 			l.mutex.Unlock()
 		}
 		// A round that fails is superseded by the next one.
-		_ = l.mutate(l.ctx, func(d *draft) error { l.planRound(d, time.Now()); return nil })
+		_ = l.submitMutation(l.ctx, mutation{edit: func(d *draft) error { l.planRound(d, time.Now()); return nil }})
 		l.saveConsumers(time.Now())
 	}
 }
@@ -112,6 +112,7 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 			Health:    h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond),
 			IsDiskLow: h.report.GetFreeDiskBytes() < h.report.GetTotalDiskBytes()/lowDiskDivisor, IsDiskFull: h.report.GetIsDiskFull(),
 		}
+		node.IsReconnecting = node.Health == planner.Down && now.Sub(h.receivedAt) < livenessTimeout
 		if node.Health == planner.Live && len(state.Shards) > 0 && !h.report.HasBootstrapped {
 			node.Health = planner.Unknown
 		}

@@ -24,8 +24,10 @@ var errNotLeader = apierror.New(apierror.NotLeader, "the node does not lead the 
 
 // mutation edits a draft. One that fails must leave the draft unchanged.
 type mutation struct {
-	edit   func(*draft) error
-	result chan error
+	edit func(*draft) error
+	// isRequest means that a caller relies on the result, even if the draft stays unchanged.
+	isRequest bool
+	result    chan error
 }
 
 // leader is one term of metadata leadership: the only writer of the state, and what nodes reported in the term.
@@ -68,8 +70,13 @@ func (l *leader) stop() {
 }
 
 // mutate runs edit on the next state and returns once that state is committed and published on this node.
+// A refusal, or an edit that changes nothing, also waits for a quorum, because a deposed leader's state is old.
 func (l *leader) mutate(ctx context.Context, edit func(*draft) error) error {
-	m := mutation{edit, make(chan error, 1)}
+	return l.submitMutation(ctx, mutation{edit: edit, isRequest: true})
+}
+
+func (l *leader) submitMutation(ctx context.Context, m mutation) error {
+	m.result = make(chan error, 1)
 	if l.ctx.Err() != nil {
 		return errNotLeader
 	}
@@ -136,10 +143,13 @@ func (l *leader) commitMutations(batch []mutation) {
 	for index, m := range batch {
 		results[index] = m.edit(d)
 	}
+	entry := &peerpb.MetadataEntry{BaseVersion: l.machine.getVersion()}
 	if d.isChanged {
-		// The machine is empty before the first entry, which therefore also carries the founding state.
-		baseVersion := l.machine.getVersion()
-		if !l.propose(&peerpb.MetadataEntry{BaseVersion: baseVersion, Delta: computeDelta(d.ClusterState, baseVersion)}) {
+		// The machine is empty before the first change, which therefore also carries the founding state.
+		entry.Delta = computeDelta(d.ClusterState, entry.BaseVersion)
+	}
+	if d.isChanged || slices.ContainsFunc(batch, func(m mutation) bool { return m.isRequest }) {
+		if !l.propose(entry) {
 			for index := range results {
 				results[index] = apierror.New(apierror.OutcomeUnknown, "the metadata group changed its leader; the change may still take effect")
 			}

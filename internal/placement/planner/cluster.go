@@ -27,6 +27,8 @@ type Node struct {
 	Zone       string
 	Health     Health
 	IsDraining bool
+	// IsReconnecting marks a Down node whose connection broke only moments ago.
+	IsReconnecting bool
 	// IsDiskLow keeps new replicas away; IsDiskFull also moves leaders away.
 	IsDiskLow, IsDiskFull bool
 }

@@ -282,14 +282,16 @@ func TestMoveToFailedTargetIsRedirected(t *testing.T) {
 	}
 }
 
-func TestMoveKeepsVoterThatIsDown(t *testing.T) {
+func TestMoveKeepsReconnectingTargetAndVoterThatIsDown(t *testing.T) {
 	s := newSimulation(t, 3, 1, 1, 3)
 	s.addNodes(2, 1)
 	s.getNode(3).IsDraining = true
 	s.runRound(func() bool { return false })
-	s.getNode(2).Health = Down
+	expected := s.Shards[0].Nodes
+	target := s.getNode(expected[2])
+	target.Health, target.IsReconnecting, s.getNode(2).Health = Down, true, Down
 	s.runRound(func() bool { return false })
-	require.Contains(t, s.Shards[0].Nodes, uint32(2))
+	require.Equal(t, expected, s.Shards[0].Nodes)
 }
 
 func TestDrainEmptiesNodeAndShrinksMetadataGroup(t *testing.T) {

@@ -58,7 +58,7 @@ func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (sourc
 	isMoving := len(group.Leaving) > 0
 	for _, id := range group.Nodes {
 		node := p.nodesByID[id]
-		isFailedTarget := isMoving && node.Health == Down && !slices.Contains(group.Report.Voters, id)
+		isFailedTarget := isMoving && node.Health == Down && !node.IsReconnecting && !slices.Contains(group.Report.Voters, id)
 		if isFailedTarget || mustEvict(node) && (node.Health == Dead || !isMoving) {
 			return id, p.findReceiver(without(group.Nodes, id))
 		}
