@@ -24,8 +24,8 @@ type Shard interface {
 	// ReportReadError receives each failure to read the store.
 	ReportReadError(error)
 	// AwaitPosition calls done once the published root is at or past position, or with an error after
-	// a short wait.
-	AwaitPosition(position wire.Position, done func(error))
+	// at most timeout.
+	AwaitPosition(position wire.Position, timeout time.Duration, done func(error))
 	// ReadCurrentRoot calls done with a published root that covers every acknowledged write.
 	ReadCurrentRoot(done func(wire.Root, error))
 }

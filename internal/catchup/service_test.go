@@ -34,6 +34,7 @@ type testShard struct {
 	// isCutOff fails ReadCurrentRoot. catchUp, if set, runs while a request waits for a position.
 	isCutOff, failsReads, isCongested atomic.Bool
 	catchUp                           func()
+	confirmationDelay                 time.Duration
 	confirmationCount, readErrorCount atomic.Int64
 }
 
@@ -41,7 +42,7 @@ func (s *testShard) GetStore() *history.Store { return s.store }
 func (s *testShard) GetClockMs() uint64       { return s.clockMs }
 func (s *testShard) ReportReadError(error)    { s.readErrorCount.Add(1) }
 
-func (s *testShard) AwaitPosition(position wire.Position, done func(error)) {
+func (s *testShard) AwaitPosition(position wire.Position, _ time.Duration, done func(error)) {
 	if s.catchUp != nil {
 		s.catchUp()
 	}
@@ -56,6 +57,10 @@ func (s *testShard) ReadCurrentRoot(done func(wire.Root, error)) {
 	s.confirmationCount.Add(1)
 	if s.isCutOff.Load() {
 		done(wire.Root{}, apierror.New(apierror.Unavailable, "the shard has no leader"))
+		return
+	}
+	if s.confirmationDelay > 0 {
+		time.AfterFunc(s.confirmationDelay, func() { done(s.store.GetCurrentRoot(), nil) })
 		return
 	}
 	done(s.store.GetCurrentRoot(), nil)
@@ -232,6 +237,21 @@ func TestScenarioLaggingFollower(t *testing.T) {
 
 		follower.catchUp = func() { follower.publishKeys(3, 1) }
 		consumer.requireDiff(t, &rootdiffv1.PageRead{From: from, To: to}, 3)
+	})
+}
+
+func TestReplicaThatIsCatchingUpRefusesATargetThatItLacks(t *testing.T) {
+	runShard(t, Config{}, func(t *testing.T, follower *testShard) {
+		leader := newTestShard(t, Config{})
+		from, to := leader.publishKeys(5, 1), leader.publishKeys(3, 1)
+		follower.publishKeys(5, 1)
+		follower.confirmationDelay = 3 * time.Second
+		consumer, start := follower.openConsumer(), time.Now()
+		requireCode(t, apierror.Unavailable, consumer.readPage(&rootdiffv1.PageRead{From: from, To: to}))
+		require.Equal(t, confirmationTimeout, time.Since(start))
+		time.Sleep(2 * follower.confirmationDelay)
+		require.Empty(t, consumer.results, "the late confirmation must not answer the request again")
+		require.Zero(t, consumer.pendingBytes)
 	})
 }
 

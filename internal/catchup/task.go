@@ -3,6 +3,7 @@ package catchup
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
@@ -18,6 +19,11 @@ const (
 	// distance alone does not tell, because an entry holds anything from one write to thousands.
 	nearDistance = 8
 	farDistance  = 8192
+	// A replica that lacks a request's target waits targetTimeout for it, and then confirmationTimeout
+	// to learn whether it exists. The leader has every delivered root, so the client gets its page sooner
+	// from another replica than from one that is catching up. See journal/catch-up-admission.md.
+	targetTimeout       = 150 * time.Millisecond
+	confirmationTimeout = 100 * time.Millisecond
 )
 
 // task is one request. One goroutine owns it at a time.
@@ -123,38 +129,43 @@ func (t *task) awaitTarget() {
 		t.confirmReplica()
 		return
 	}
-	t.shard.AwaitPosition(t.query.diff.To.Position, func(err error) {
-		if err != nil {
-			t.confirmReplica()
+	t.shard.AwaitPosition(t.query.diff.To.Position, targetTimeout, func(lagErr error) {
+		if lagErr == nil {
+			t.current = t.query.diff.To
+			t.consumer.service.enqueue(t)
 			return
 		}
-		t.current = t.query.diff.To
-		t.consumer.service.enqueue(t)
+		timer := time.AfterFunc(confirmationTimeout, func() { t.fail(lagErr) })
+		t.shard.ReadCurrentRoot(func(current wire.Root, err error) {
+			if timer.Stop() {
+				t.handleConfirmation(current, err)
+			}
+		})
 	})
 }
 
-// confirmReplica enqueues t once the replica has confirmed that it is current. A root that is past the
-// confirmed one was never published.
-func (t *task) confirmReplica() {
-	t.shard.ReadCurrentRoot(func(current wire.Root, err error) {
-		if err != nil {
-			t.fail(err)
-			return
-		}
-		diff := &t.query.diff
-		t.current, t.isConfirmed = current, true
-		if t.request.To == nil {
-			diff.To = current
-		}
-		switch {
-		case t.hasExactFrom() && diff.From.Compare(current.Position) > 0:
-			t.failWithResnapshot("from root %s is past the current root %s", diff.From, current)
-		case t.hasExactTo() && !t.hasTarget():
-			t.failWithResnapshot("to root %s is past the current root %s", diff.To, current)
-		default:
-			t.consumer.service.enqueue(t)
-		}
-	})
+// confirmReplica enqueues t once the replica has confirmed that it is current.
+func (t *task) confirmReplica() { t.shard.ReadCurrentRoot(t.handleConfirmation) }
+
+// handleConfirmation takes the result of ReadCurrentRoot. A root that is past current was never published.
+func (t *task) handleConfirmation(current wire.Root, err error) {
+	if err != nil {
+		t.fail(err)
+		return
+	}
+	diff := &t.query.diff
+	t.current, t.isConfirmed = current, true
+	if t.request.To == nil {
+		diff.To = current
+	}
+	switch {
+	case t.hasExactFrom() && diff.From.Compare(current.Position) > 0:
+		t.failWithResnapshot("from root %s is past the current root %s", diff.From, current)
+	case t.hasExactTo() && !t.hasTarget():
+		t.failWithResnapshot("to root %s is past the current root %s", diff.To, current)
+	default:
+		t.consumer.service.enqueue(t)
+	}
 }
 
 // resolveBareRoots replaces bare hashes with their latest occurrences. It may read the disk.

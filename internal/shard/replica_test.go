@@ -206,8 +206,8 @@ func TestFollowerThatIsFarBehindHoldsNoRequest(t *testing.T) {
 	f.lag = 2 * maxFollowerLag
 	var results []error
 	record := func(err error) { results = append(results, err) }
-	f.replica.AwaitPosition(position, record)
-	f.replica.AwaitPosition(wire.Position{Epoch: 1, Generation: position.Generation + 1}, record)
+	f.replica.AwaitPosition(position, time.Second, record)
+	f.replica.AwaitPosition(wire.Position{Epoch: 1, Generation: position.Generation + 1}, time.Second, record)
 	f.replica.AwaitCurrent(record)
 	require.Len(t, results, 3)
 	require.NoError(t, results[0])

@@ -10,8 +10,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
-// positionTimeout is how long a replica that is behind holds a request before the client tries another.
-const positionTimeout = 400 * time.Millisecond
+// publishTimeout is how long ReadCurrentRoot waits for the publish point that follows an applied write.
+const publishTimeout = 400 * time.Millisecond
 
 // maxFollowerLag is the age of its last confirmation beyond which a follower holds no request.
 const maxFollowerLag = time.Second
@@ -76,8 +76,8 @@ func (r *Replica) checkLag() error {
 }
 
 // AwaitPosition calls done once the published root is at or past position, or with unavailable after
-// positionTimeout. done must not block.
-func (r *Replica) AwaitPosition(position wire.Position, done func(error)) {
+// timeout. done must not block.
+func (r *Replica) AwaitPosition(position wire.Position, timeout time.Duration, done func(error)) {
 	v, lagErr := &r.view, r.checkLag()
 	v.mutex.Lock()
 	if position.Compare(v.published.Position) <= 0 {
@@ -92,7 +92,7 @@ func (r *Replica) AwaitPosition(position wire.Position, done func(error)) {
 	}
 	defer v.mutex.Unlock()
 	waiter := &positionWaiter{position: position, done: done}
-	waiter.timer = time.AfterFunc(positionTimeout, func() {
+	waiter.timer = time.AfterFunc(timeout, func() {
 		v.mutex.Lock()
 		index, published := slices.Index(v.waiters, waiter), v.published.Position
 		if index >= 0 {
@@ -136,6 +136,6 @@ func (r *Replica) ReadCurrentRoot(done func(wire.Root, error)) {
 		r.view.mutex.Lock()
 		applied := r.view.applied
 		r.view.mutex.Unlock()
-		r.AwaitPosition(applied, func(err error) { done(r.store.GetCurrentRoot(), err) })
+		r.AwaitPosition(applied, publishTimeout, func(err error) { done(r.store.GetCurrentRoot(), err) })
 	})
 }
