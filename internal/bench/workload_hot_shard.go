@@ -18,7 +18,7 @@ const (
 
 var hotShardWorkload = workload{
 	name: "hot-shard", description: "40,000 writes/s on one shard with 3,000 subscribers, some stalling or writing back",
-	rate: 40_000, recordCount: 200_000, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix, usesOneShard: true,
+	rate: 40_000, recordCount: 200_000, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix, usesOneShard: true, hasWriterProcess: true,
 	getCluster: getPeakCluster,
 	execute:    (*run).runHotShard,
 	listTargets: func(result *Result) []Target {
@@ -38,7 +38,8 @@ func (r *run) runHotShard(ctx context.Context) error {
 	if err := r.warmUp(ctx); err != nil {
 		return err
 	}
-	if err := r.runTimedPhase(ctx, phaseSpec{Name: baselinePhaseName, IsSteady: true}, r.options.Duration/2); err != nil {
+	// The tail comes from flushes and checkpoints, so both phases must be long enough to span the same number.
+	if err := r.runTimedPhase(ctx, phaseSpec{Name: baselinePhaseName, IsSteady: true}, r.options.Duration); err != nil {
 		return err
 	}
 	if err := r.drainWrites(ctx, nil); err != nil {

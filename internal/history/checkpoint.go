@@ -7,8 +7,14 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// stepBytesPerChange makes a checkpoint write about eight nodes for each one that a publish dirties.
-const stepBytesPerChange = 8 << 10
+// A step writes a fraction of policy.checkpointStepBytes, and 2 to 8 nodes for each one that its publish
+// has dirtied. Smaller steps delay writes less, but leave more nodes to the final flush, so the
+// ratio grows with the checkpoint. See journal/hot-shard-tail.md.
+const (
+	baseStepDivisor            = 16
+	typicalNodeBytes           = 1 << 10
+	minStepRatio, maxStepRatio = 2, 8
+)
 
 // checkpointProgress tracks a large checkpoint. Its nodes are written in one pass over the keys, a
 // step after each publish, so that no single step delays the writer for long. The flush that ends it
@@ -16,6 +22,7 @@ const stepBytesPerChange = 8 << 10
 type checkpointProgress struct {
 	isStarted, isFinished bool
 	nextKey               []byte
+	stepRatio             int
 }
 
 // nodeWriter appends the nodes of a checkpoint or an eviction to a memtable.
@@ -41,7 +48,11 @@ func (s *Store) advanceCheckpoint(changeCount int) (err error) {
 	if progress.isFinished || !progress.isStarted && (s.tree.DirtyBytes() <= stepBytes || !s.isCheckpointDue()) {
 		return nil
 	}
-	progress.nextKey, err = s.tree.FlushPart(nodeWriter{&s.active}, progress.nextKey, stepBytes+changeCount*stepBytesPerChange)
+	if !progress.isStarted {
+		progress.stepRatio = min(max(s.tree.DirtyBytes()/(2*stepBytes), minStepRatio), maxStepRatio)
+	}
+	byteCount := stepBytes/baseStepDivisor + changeCount*progress.stepRatio*typicalNodeBytes
+	progress.nextKey, err = s.tree.FlushPart(nodeWriter{&s.active}, progress.nextKey, byteCount)
 	progress.isStarted, progress.isFinished = true, progress.nextKey == nil
 	return err
 }

@@ -13,6 +13,10 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/segment"
 )
 
+// writebackBytes is how much of a segment is passed to the disk at once. One fsync of a whole segment
+// would delay the log's fsyncs by 10 to 30 ms.
+const writebackBytes = 256 << 10
+
 const (
 	segmentSuffix   = ".segment"
 	temporarySuffix = ".tmp"
@@ -29,7 +33,7 @@ func (s *Store) createFile(description metadata, write func(*segment.Writer, *me
 	if err != nil {
 		return nil, err
 	}
-	writer := segment.NewWriter(handle)
+	writer := segment.NewWriter(vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}))
 	writeErr := write(writer, &description)
 	fileBytes, err := writer.Finish(description.encode())
 	if err = cmp.Or(writeErr, err); err == nil {

@@ -266,7 +266,7 @@ func TestEveryFailedOperationIsReported(t *testing.T) {
 			hasFailed = false
 			operationCount := 0
 			hook.set(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpRename {
+				if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpRename {
 					if operationCount++; operationCount == failedIndex+1 {
 						hasFailed = true
 						return syscall.ENOSPC
