@@ -29,6 +29,7 @@ type dataCommand struct {
 // newDataRunner returns a RunE function that gives run a client and buffered output.
 func newDataRunner(global *globalFlags, run func(ctx context.Context, command *dataCommand, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
+		setMinimumHeapGrowth()
 		store, err := global.newClient()
 		if err != nil {
 			return err

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,13 +17,8 @@ import (
 // The numbers of the repeated fields that are encoded element by element.
 var (
 	scanRecordsField   = rpc.GetFieldNumber(&rootdiffv1.ScanResponse{}, "records")
-	diffChangesField   = rpc.GetFieldNumber(&rootdiffv1.DiffResponse{}, "changes")
 	followBatchesField = rpc.GetFieldNumber(&rootdiffv1.FollowResponse{}, "batches")
-	batchChangesField  = rpc.GetFieldNumber(&rootdiffv1.ChangeBatch{}, "changes")
 )
-
-// changeOverheadBytes is the usual size of the tags, lengths and numbers of an encoded Change.
-const changeOverheadBytes = 16
 
 // storeServer implements rootdiff.v1.Store.
 type storeServer struct {
@@ -158,30 +152,13 @@ func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStr
 	return convertError(err)
 }
 
-// appendChanges encodes changes as a repeated field, without a message struct for each.
-func appendChanges(buffer []byte, number protowire.Number, changes []client.Change) []byte {
-	byteCount := 0
-	for index := range changes {
-		byteCount += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue) + changeOverheadBytes
-	}
-	buffer = slices.Grow(buffer, byteCount)
-	var message rootdiffv1.Change
-	for index := range changes {
-		change := &changes[index]
-		message.Kind, message.Depth = rootdiffv1.Change_Kind(change.Kind), uint32(change.Depth)
-		message.Key, message.Value, message.OldValue = change.Key, change.Value, change.OldValue
-		buffer = rpc.AppendField(buffer, number, &message)
-	}
-	return buffer
-}
-
 func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStreamingServer[rootdiffv1.DiffResponse]) error {
 	return convertError(s.gateway.readDiff(stream.Context(), request, func(page client.Page) error {
 		response := &rootdiffv1.DiffResponse{Cursor: string(page.Cursor), Done: page.Done}
 		if page.Done {
 			response.Root = page.Root[:]
 		}
-		return sendWithTimeout(stream, rpc.Raw(appendChanges(rpc.AppendMessage(nil, response), diffChangesField, page.Changes)), dataSendTimeout)
+		return sendWithTimeout(stream, rpc.Raw(diffFields.encodeMessage(response, page.Changes, request.UseColumns)), dataSendTimeout)
 	}))
 }
 
@@ -223,7 +200,7 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 		if batch.Done {
 			message.Root = batch.Root[:]
 		}
-		encoded := appendChanges(rpc.AppendMessage(nil, message), batchChangesField, batch.Changes)
+		encoded := batchFields.encodeMessage(message, batch.Changes, request.UseColumns)
 		return protowire.AppendBytes(protowire.AppendTag(buffer, followBatchesField, protowire.BytesType), encoded)
 	}))
 }

@@ -14,6 +14,6 @@ func BenchmarkAppendChanges(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		appendChanges(nil, diffChangesField, changes)
+		appendChanges(nil, diffFields.changes, changes)
 	}
 }

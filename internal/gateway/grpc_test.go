@@ -1,16 +1,20 @@
 package gateway_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/auth"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -120,6 +124,60 @@ func testGRPCStreams(t *testing.T, f *fixture) {
 			root = doorbell.Root
 		}
 	}
+}
+
+func splitColumns(t *testing.T, columns *rootdiffv1.ChangeColumns) (changes []*rootdiffv1.Change) {
+	keys, values, oldValues := bytes.NewBuffer(columns.Keys), bytes.NewBuffer(columns.Values), bytes.NewBuffer(columns.OldValues)
+	for index, kind := range columns.Kinds {
+		changes = append(changes, &rootdiffv1.Change{
+			Kind: kind, Depth: columns.Depths[index], Key: keys.Next(int(columns.KeyLengths[index])),
+			Value: values.Next(int(columns.ValueLengths[index])), OldValue: oldValues.Next(int(columns.OldValueLengths[index])),
+		})
+	}
+	require.Zero(t, keys.Len()+values.Len()+oldValues.Len())
+	return changes
+}
+
+func testGRPCColumns(t *testing.T, f *fixture) {
+	prefixes := [][]byte{[]byte("{columns}")}
+	f.putValue("{columns}deleted", "old")
+	shard := f.putValue("{columns}emptied", "older")
+	before := f.getShardRoot(shard)["cursor"].(string)
+	f.putValue("{columns}emptied", "")
+	_, err := f.client.Delete(f.ctx, []byte("{columns}deleted"))
+	require.NoError(t, err)
+	for index := range 300 {
+		_, err := f.client.Put(f.ctx, fmt.Append(nil, "{columns}", index), bytes.Repeat([]byte{byte(index)}, 2*index), client.WithDepth(uint32(index%3)))
+		require.NoError(t, err)
+	}
+	var expected, diffed, followed rootdiffv1.DiffResponse
+	request := &rootdiffv1.DiffRequest{Shard: shard, From: before, Prefixes: prefixes, OldValues: true}
+	pages, err := receiveAll(f.store.Diff(f.ctx, request))
+	require.NoError(t, err)
+	for _, page := range pages {
+		expected.Changes = append(expected.Changes, page.Changes...)
+	}
+	require.Len(t, expected.Changes, 302)
+
+	request.UseColumns = true
+	pages, err = receiveAll(f.store.Diff(f.ctx, request))
+	require.NoError(t, err)
+	require.Greater(t, len(pages), 1)
+	for _, page := range pages {
+		diffed.Changes = slices.Concat(diffed.Changes, page.Changes, splitColumns(t, page.ChangeColumns))
+	}
+	require.True(t, proto.Equal(&expected, &diffed))
+
+	follow, err := f.store.Follow(f.ctx, &rootdiffv1.FollowRequest{Prefixes: prefixes, OldValues: true, Cursors: []string{before}, UseColumns: true})
+	require.NoError(t, err)
+	for len(followed.Changes) < len(expected.Changes) {
+		message, err := follow.Recv()
+		require.NoError(t, err)
+		for _, batch := range message.Batches {
+			followed.Changes = slices.Concat(followed.Changes, batch.Changes, splitColumns(t, batch.ChangeColumns))
+		}
+	}
+	require.True(t, proto.Equal(&expected, &followed))
 }
 
 func testAuthorization(t *testing.T, f *fixture) {

@@ -1475,23 +1475,129 @@ func (x *Change) GetDepth() uint32 {
 	return 0
 }
 
+// ChangeColumns holds a list of changes with one field per attribute. Each repeated field has one element
+// per change. Change i has the key_lengths[i] bytes of keys that follow those of the earlier changes.
+type ChangeColumns struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Kinds           []Change_Kind          `protobuf:"varint,1,rep,packed,name=kinds,proto3,enum=rootdiff.v1.Change_Kind" json:"kinds,omitempty"`
+	Keys            []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	KeyLengths      []uint32               `protobuf:"varint,3,rep,packed,name=key_lengths,json=keyLengths,proto3" json:"key_lengths,omitempty"`
+	Values          []byte                 `protobuf:"bytes,4,opt,name=values,proto3" json:"values,omitempty"`
+	ValueLengths    []uint32               `protobuf:"varint,5,rep,packed,name=value_lengths,json=valueLengths,proto3" json:"value_lengths,omitempty"`
+	OldValues       []byte                 `protobuf:"bytes,6,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
+	OldValueLengths []uint32               `protobuf:"varint,7,rep,packed,name=old_value_lengths,json=oldValueLengths,proto3" json:"old_value_lengths,omitempty"`
+	Depths          []uint32               `protobuf:"varint,8,rep,packed,name=depths,proto3" json:"depths,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ChangeColumns) Reset() {
+	*x = ChangeColumns{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeColumns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeColumns) ProtoMessage() {}
+
+func (x *ChangeColumns) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeColumns.ProtoReflect.Descriptor instead.
+func (*ChangeColumns) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ChangeColumns) GetKinds() []Change_Kind {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *ChangeColumns) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ChangeColumns) GetKeyLengths() []uint32 {
+	if x != nil {
+		return x.KeyLengths
+	}
+	return nil
+}
+
+func (x *ChangeColumns) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *ChangeColumns) GetValueLengths() []uint32 {
+	if x != nil {
+		return x.ValueLengths
+	}
+	return nil
+}
+
+func (x *ChangeColumns) GetOldValues() []byte {
+	if x != nil {
+		return x.OldValues
+	}
+	return nil
+}
+
+func (x *ChangeColumns) GetOldValueLengths() []uint32 {
+	if x != nil {
+		return x.OldValueLengths
+	}
+	return nil
+}
+
+func (x *ChangeColumns) GetDepths() []uint32 {
+	if x != nil {
+		return x.Depths
+	}
+	return nil
+}
+
 type DiffRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// A cursor or a hexadecimal root. Empty means a snapshot.
 	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// A cursor or a hexadecimal root. Empty means the current root.
-	To            string   `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	Prefixes      [][]byte `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	KeysOnly      bool     `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
-	OldValues     bool     `protobuf:"varint,6,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
+	To        string   `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Prefixes  [][]byte `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	KeysOnly  bool     `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	OldValues bool     `protobuf:"varint,6,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
+	// Fill change_columns instead of changes. That spares the caller's protobuf library three allocations
+	// per change, which are most of the time of a large diff. It is off by default because the caller must
+	// split the columns. Set it for diffs of many small records. See journal/interfaces.md.
+	UseColumns    bool `protobuf:"varint,7,opt,name=use_columns,json=useColumns,proto3" json:"use_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1609,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1622,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DiffRequest) GetShard() uint32 {
@@ -1561,21 +1667,29 @@ func (x *DiffRequest) GetOldValues() bool {
 	return false
 }
 
+func (x *DiffRequest) GetUseColumns() bool {
+	if x != nil {
+		return x.UseColumns
+	}
+	return false
+}
+
 type DiffResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Resumes after these changes.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set on the last message, with the target root. A stream that ends without it is incomplete.
-	Done          bool   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
-	Root          []byte `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Done          bool           `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	Root          []byte         `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	ChangeColumns *ChangeColumns `protobuf:"bytes,5,opt,name=change_columns,json=changeColumns,proto3" json:"change_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1701,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1714,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -1631,6 +1745,13 @@ func (x *DiffResponse) GetRoot() []byte {
 	return nil
 }
 
+func (x *DiffResponse) GetChangeColumns() *ChangeColumns {
+	if x != nil {
+		return x.ChangeColumns
+	}
+	return nil
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means all shards, or those of the partition.
@@ -1645,14 +1766,16 @@ type FollowRequest struct {
 	// Start a new snapshot of a shard whose cursor is refused, instead of failing with resnapshot.
 	AllowResnapshot bool `protobuf:"varint,8,opt,name=allow_resnapshot,json=allowResnapshot,proto3" json:"allow_resnapshot,omitempty"`
 	// Names the consumer in "rootdiff consumer list".
-	ConsumerName  string `protobuf:"bytes,9,opt,name=consumer_name,json=consumerName,proto3" json:"consumer_name,omitempty"`
+	ConsumerName string `protobuf:"bytes,9,opt,name=consumer_name,json=consumerName,proto3" json:"consumer_name,omitempty"`
+	// As in DiffRequest.
+	UseColumns    bool `protobuf:"varint,10,opt,name=use_columns,json=useColumns,proto3" json:"use_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1787,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1800,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FollowRequest) GetShards() []uint32 {
@@ -1743,6 +1866,13 @@ func (x *FollowRequest) GetConsumerName() string {
 	return ""
 }
 
+func (x *FollowRequest) GetUseColumns() bool {
+	if x != nil {
+		return x.UseColumns
+	}
+	return false
+}
+
 type ChangeBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1757,14 +1887,15 @@ type ChangeBatch struct {
 	// Set on the last batch of a diff: the root that the consumer's copy now equals.
 	Root []byte `protobuf:"bytes,8,opt,name=root,proto3" json:"root,omitempty"`
 	// The minimum write-back depth of the changes.
-	Depth         uint32 `protobuf:"varint,9,opt,name=depth,proto3" json:"depth,omitempty"`
+	Depth         uint32         `protobuf:"varint,9,opt,name=depth,proto3" json:"depth,omitempty"`
+	ChangeColumns *ChangeColumns `protobuf:"bytes,10,opt,name=change_columns,json=changeColumns,proto3" json:"change_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1907,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1920,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeBatch) GetShard() uint32 {
@@ -1855,6 +1986,13 @@ func (x *ChangeBatch) GetDepth() uint32 {
 	return 0
 }
 
+func (x *ChangeBatch) GetChangeColumns() *ChangeColumns {
+	if x != nil {
+		return x.ChangeColumns
+	}
+	return nil
+}
+
 type FollowResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batches       []*ChangeBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
@@ -1865,7 +2003,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2015,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2028,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FollowResponse) GetBatches() []*ChangeBatch {
@@ -2022,7 +2160,18 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_ADD\x10\x01\x12\x0f\n" +
 	"\vKIND_UPDATE\x10\x02\x12\x0f\n" +
-	"\vKIND_DELETE\x10\x03\"\x9f\x01\n" +
+	"\vKIND_DELETE\x10\x03\"\x94\x02\n" +
+	"\rChangeColumns\x12.\n" +
+	"\x05kinds\x18\x01 \x03(\x0e2\x18.rootdiff.v1.Change.KindR\x05kinds\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1f\n" +
+	"\vkey_lengths\x18\x03 \x03(\rR\n" +
+	"keyLengths\x12\x16\n" +
+	"\x06values\x18\x04 \x01(\fR\x06values\x12#\n" +
+	"\rvalue_lengths\x18\x05 \x03(\rR\fvalueLengths\x12\x1d\n" +
+	"\n" +
+	"old_values\x18\x06 \x01(\fR\toldValues\x12*\n" +
+	"\x11old_value_lengths\x18\a \x03(\rR\x0foldValueLengths\x12\x16\n" +
+	"\x06depths\x18\b \x03(\rR\x06depths\"\xc0\x01\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2030,12 +2179,15 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\bprefixes\x18\x04 \x03(\fR\bprefixes\x12\x1b\n" +
 	"\tkeys_only\x18\x05 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"old_values\x18\x06 \x01(\bR\toldValues\"}\n" +
+	"old_values\x18\x06 \x01(\bR\toldValues\x12\x1f\n" +
+	"\vuse_columns\x18\a \x01(\bR\n" +
+	"useColumns\"\xc0\x01\n" +
 	"\fDiffResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.rootdiff.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x12\n" +
-	"\x04root\x18\x04 \x01(\fR\x04root\"\xbb\x02\n" +
+	"\x04root\x18\x04 \x01(\fR\x04root\x12A\n" +
+	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xdc\x02\n" +
 	"\rFollowRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
@@ -2046,7 +2198,10 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"old_values\x18\x06 \x01(\bR\toldValues\x12\x18\n" +
 	"\acursors\x18\a \x03(\tR\acursors\x12)\n" +
 	"\x10allow_resnapshot\x18\b \x01(\bR\x0fallowResnapshot\x12#\n" +
-	"\rconsumer_name\x18\t \x01(\tR\fconsumerName\"\xa4\x02\n" +
+	"\rconsumer_name\x18\t \x01(\tR\fconsumerName\x12\x1f\n" +
+	"\vuse_columns\x18\n" +
+	" \x01(\bR\n" +
+	"useColumns\"\xe7\x02\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.rootdiff.v1.ChangeR\achanges\x12'\n" +
@@ -2056,7 +2211,9 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\fsnapshot_end\x18\x06 \x01(\bR\vsnapshotEnd\x12\x1b\n" +
 	"\tcaught_up\x18\a \x01(\bR\bcaughtUp\x12\x12\n" +
 	"\x04root\x18\b \x01(\fR\x04root\x12\x14\n" +
-	"\x05depth\x18\t \x01(\rR\x05depth\"z\n" +
+	"\x05depth\x18\t \x01(\rR\x05depth\x12A\n" +
+	"\x0echange_columns\x18\n" +
+	" \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"z\n" +
 	"\x0eFollowResponse\x122\n" +
 	"\abatches\x18\x01 \x03(\v2\x18.rootdiff.v1.ChangeBatchR\abatches\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat2\x96\x05\n" +
@@ -2086,7 +2243,7 @@ func file_api_rootdiff_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(Operation_Kind)(0),        // 0: rootdiff.v1.Operation.Kind
 	(Change_Kind)(0),           // 1: rootdiff.v1.Change.Kind
@@ -2112,11 +2269,12 @@ var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(*Heartbeat)(nil),          // 21: rootdiff.v1.Heartbeat
 	(*WatchResponse)(nil),      // 22: rootdiff.v1.WatchResponse
 	(*Change)(nil),             // 23: rootdiff.v1.Change
-	(*DiffRequest)(nil),        // 24: rootdiff.v1.DiffRequest
-	(*DiffResponse)(nil),       // 25: rootdiff.v1.DiffResponse
-	(*FollowRequest)(nil),      // 26: rootdiff.v1.FollowRequest
-	(*ChangeBatch)(nil),        // 27: rootdiff.v1.ChangeBatch
-	(*FollowResponse)(nil),     // 28: rootdiff.v1.FollowResponse
+	(*ChangeColumns)(nil),      // 24: rootdiff.v1.ChangeColumns
+	(*DiffRequest)(nil),        // 25: rootdiff.v1.DiffRequest
+	(*DiffResponse)(nil),       // 26: rootdiff.v1.DiffResponse
+	(*FollowRequest)(nil),      // 27: rootdiff.v1.FollowRequest
+	(*ChangeBatch)(nil),        // 28: rootdiff.v1.ChangeBatch
+	(*FollowResponse)(nil),     // 29: rootdiff.v1.FollowResponse
 }
 var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.PutRequest.condition:type_name -> rootdiff.v1.Condition
@@ -2133,35 +2291,38 @@ var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	20, // 11: rootdiff.v1.WatchResponse.doorbells:type_name -> rootdiff.v1.Doorbell
 	21, // 12: rootdiff.v1.WatchResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
 	1,  // 13: rootdiff.v1.Change.kind:type_name -> rootdiff.v1.Change.Kind
-	23, // 14: rootdiff.v1.DiffResponse.changes:type_name -> rootdiff.v1.Change
-	23, // 15: rootdiff.v1.ChangeBatch.changes:type_name -> rootdiff.v1.Change
-	27, // 16: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
-	21, // 17: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	4,  // 18: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
-	5,  // 19: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
-	7,  // 20: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
-	9,  // 21: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
-	11, // 22: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
-	15, // 23: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
-	17, // 24: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
-	19, // 25: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
-	24, // 26: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
-	26, // 27: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
-	8,  // 28: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
-	8,  // 29: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
-	8,  // 30: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
-	10, // 31: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
-	13, // 32: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
-	16, // 33: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
-	18, // 34: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
-	22, // 35: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
-	25, // 36: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
-	28, // 37: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	1,  // 14: rootdiff.v1.ChangeColumns.kinds:type_name -> rootdiff.v1.Change.Kind
+	23, // 15: rootdiff.v1.DiffResponse.changes:type_name -> rootdiff.v1.Change
+	24, // 16: rootdiff.v1.DiffResponse.change_columns:type_name -> rootdiff.v1.ChangeColumns
+	23, // 17: rootdiff.v1.ChangeBatch.changes:type_name -> rootdiff.v1.Change
+	24, // 18: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
+	28, // 19: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
+	21, // 20: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	4,  // 21: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
+	5,  // 22: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
+	7,  // 23: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
+	9,  // 24: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
+	11, // 25: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
+	15, // 26: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
+	17, // 27: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
+	19, // 28: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
+	25, // 29: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
+	27, // 30: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
+	8,  // 31: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
+	8,  // 32: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
+	8,  // 33: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
+	10, // 34: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
+	13, // 35: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
+	16, // 36: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
+	18, // 37: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
+	22, // 38: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
+	26, // 39: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
+	29, // 40: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
+	31, // [31:41] is the sub-list for method output_type
+	21, // [21:31] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_store_proto_init() }
@@ -2180,7 +2341,7 @@ func file_api_rootdiff_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_store_proto_rawDesc), len(file_api_rootdiff_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

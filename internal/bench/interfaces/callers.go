@@ -64,7 +64,10 @@ func (c clientCaller) readDiff(ctx context.Context, selection diffSelection) (ch
 	return changeCount, err
 }
 
-type grpcCaller struct{ store rootdiffv1.StoreClient }
+type grpcCaller struct {
+	store      rootdiffv1.StoreClient
+	useColumns bool
+}
 
 func (c grpcCaller) putValue(ctx context.Context, key string, value []byte) error {
 	_, err := c.store.Put(ctx, &rootdiffv1.PutRequest{Key: []byte(key), Value: value})
@@ -85,11 +88,29 @@ func (c grpcCaller) scanRecords(ctx context.Context, prefix string) (int, error)
 }
 
 func (c grpcCaller) readDiff(ctx context.Context, selection diffSelection) (int, error) {
-	stream, err := c.store.Diff(ctx, &rootdiffv1.DiffRequest{Shard: selection.shard, From: string(selection.from), Prefixes: [][]byte{[]byte(selection.prefix)}})
+	stream, err := c.store.Diff(ctx, &rootdiffv1.DiffRequest{
+		Shard: selection.shard, From: string(selection.from), Prefixes: [][]byte{[]byte(selection.prefix)}, UseColumns: c.useColumns,
+	})
 	if err != nil {
 		return 0, err
 	}
+	if c.useColumns {
+		var changes []client.Change
+		return countItems(stream, func(response *rootdiffv1.DiffResponse) []client.Change {
+			changes = splitColumns(changes[:0], response.ChangeColumns)
+			return changes
+		})
+	}
 	return countItems(stream, (*rootdiffv1.DiffResponse).GetChanges)
+}
+
+// splitColumns does the work that a caller has with columns and not with messages.
+func splitColumns(changes []client.Change, columns *rootdiffv1.ChangeColumns) []client.Change {
+	keys, values := bytes.NewBuffer(columns.Keys), bytes.NewBuffer(columns.Values)
+	for index, keyLength := range columns.KeyLengths {
+		changes = append(changes, client.Change{Key: keys.Next(int(keyLength)), Value: values.Next(int(columns.ValueLengths[index]))})
+	}
+	return changes
 }
 
 func countItems[Response, Item any](stream grpc.ServerStreamingClient[Response], getItems func(*Response) []Item) (itemCount int, err error) {

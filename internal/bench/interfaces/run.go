@@ -22,7 +22,11 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
 )
 
-const requestTimeout = time.Minute
+const (
+	requestTimeout = time.Minute
+	// columnsInterface is gRPC with use_columns, which only diffs and snapshots have.
+	columnsInterface = "grpc-columns"
+)
 
 // Options sizes a run.
 type Options struct {
@@ -86,7 +90,8 @@ func Run(ctx context.Context, options Options) (rows []Row, err error) {
 		caller
 	}{
 		{"client", clientCaller{store}},
-		{"grpc", grpcCaller{rootdiffv1.NewStoreClient(connection)}},
+		{"grpc", grpcCaller{rootdiffv1.NewStoreClient(connection), false}},
+		{columnsInterface, grpcCaller{rootdiffv1.NewStoreClient(connection), true}},
 		{"http", httpCaller{&http.Client{Transport: transport}, node.HTTPAddress}},
 		{"cli", commandCaller{node.Argv[0], node.GRPCAddress}},
 	}
@@ -104,6 +109,9 @@ func Run(ctx context.Context, options Options) (rows []Row, err error) {
 		}
 		for _, callerCount := range test.callerCounts {
 			for _, c := range callers {
+				if c.name == columnsInterface && test.operation != "diff" && test.operation != "snapshot" {
+					continue
+				}
 				row := Row{Operation: test.operation, Input: test.input, CallerCount: callerCount, Interface: c.name}
 				if err := row.measureCalls(ctx, test, c.caller, options.CaseDuration); err != nil {
 					return nil, fmt.Errorf("%s of %s through %s with %d callers: %w", test.operation, test.input, c.name, callerCount, err)

@@ -21,7 +21,7 @@ func TestEveryInterfaceAnswersEveryCase(t *testing.T) {
 	require.NoError(t, options.Validate())
 	rows, err := Run(t.Context(), options)
 	require.NoError(t, err)
-	require.Len(t, rows, 17*4)
+	require.Len(t, rows, 17*4+6)
 	for _, row := range rows {
 		require.GreaterOrEqual(t, int(row.Count), row.CallerCount, "%+v", row)
 	}
