@@ -17,6 +17,9 @@ import (
 // ErrRootMismatch reports a diff that does not lead to the root that it names.
 var ErrRootMismatch = errors.New("the copy does not match the root")
 
+// ErrNoCopy reports a read of a shard that is not followed, or whose first snapshot is incomplete.
+var ErrNoCopy = errors.New("the mirror has no verified copy")
+
 // Mirror is a verified copy. The zero value is empty. It is safe for concurrent use.
 type Mirror struct {
 	shards sync.Map // uint32 to *shardCopy.
@@ -117,17 +120,20 @@ func (s *shardCopy) commitDiff(batch *client.Batch) error {
 	return nil
 }
 
-// Get returns the value of key in shard (see client.Client.Locate). It must not be modified.
-func (m *Mirror) Get(shard uint32, key []byte) (value []byte, found bool) {
-	loaded, found := m.shards.Load(shard)
-	if !found {
-		return nil, false
+// Get returns the value of key in shard (see client.Client.Locate), which must not be modified. It fails
+// with client.ErrNotFound if the key is absent from the verified copy, and with ErrNoCopy if there is none.
+func (m *Mirror) Get(shard uint32, key []byte) ([]byte, error) {
+	if loaded, found := m.shards.Load(shard); found {
+		copied := loaded.(*shardCopy)
+		copied.mutex.RLock()
+		defer copied.mutex.RUnlock()
+		if value, found := copied.values[string(key)]; found {
+			return value, nil
+		} else if copied.state.Cursor != "" {
+			return nil, client.ErrNotFound
+		}
 	}
-	copied := loaded.(*shardCopy)
-	copied.mutex.RLock()
-	defer copied.mutex.RUnlock()
-	value, found = copied.values[string(key)]
-	return value, found
+	return nil, fmt.Errorf("shard %d: %w", shard, ErrNoCopy)
 }
 
 // GetStates returns the state of every shard that has a verified copy.

@@ -24,8 +24,10 @@ func newChange(kind client.ChangeKind, key, value string) client.Change {
 func newSeededMirror(t *testing.T) *Mirror {
 	mirror := &Mirror{}
 	require.NoError(t, mirror.Apply(&client.Batch{SnapshotBegin: true, Cursor: "partial", Changes: []client.Change{newChange(client.ChangeAdd, "a", "1")}}))
-	_, found := mirror.Get(0, []byte("a"))
-	require.False(t, found, "an unverified change is visible")
+	for shard := range uint32(2) {
+		_, err := mirror.Get(shard, []byte("a"))
+		require.ErrorIs(t, err, ErrNoCopy)
+	}
 	require.NoError(t, mirror.Apply(&client.Batch{
 		PreviousCursor: "partial", Cursor: "first", SnapshotEnd: true, Done: true, Root: computeRoot(t, "a", "1", "b", "2"),
 		Changes: []client.Change{newChange(client.ChangeAdd, "b", "2")},
@@ -62,6 +64,6 @@ func TestResnapshotDropsKeysThatNoLongerExist(t *testing.T) {
 		PreviousCursor: "first", Cursor: "second", SnapshotBegin: true, SnapshotEnd: true, Done: true, Root: computeRoot(t, "b", "2"),
 		Changes: []client.Change{newChange(client.ChangeAdd, "b", "2")},
 	}))
-	_, found := mirror.Get(0, []byte("a"))
-	require.False(t, found)
+	_, err := mirror.Get(0, []byte("a"))
+	require.ErrorIs(t, err, client.ErrNotFound)
 }

@@ -147,7 +147,7 @@ func TestDestructiveAdminCommandsAskFirst(t *testing.T) {
 func TestAdminUsageErrors(t *testing.T) {
 	mock := startMockAdmin(t)
 	for _, commandLine := range []string{
-		"node drain", "node drain two", "node remove 0", "node unknown", "cluster set", "cluster set --retention -1h", "cluster init --shards 0", "token create",
+		"node drain", "node drain 4294967296", "node remove 0", "node unknown", "cluster set", "cluster set --retention -1h", "cluster init --shards 0", "token create",
 	} {
 		_, err := mock.runCommand("", commandLine)
 		require.Equal(t, 2, getExitCode(err), "%s: %v", commandLine, err)

@@ -27,9 +27,10 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 			"consumer's copy. The exit code is 0 if the run passed. At scale 1 a workload needs about 32 cores.\n" +
 			"On an existing cluster a run adds keys of its own, changes no others, and does not delete them.\n\n" +
 			"Workloads:\n" + bench.DescribeWorkloads(),
-		Example:   "  rootdiff bench peak --scale 0.05\n  rootdiff bench peak --find-capacity -o json\n  rootdiff bench catch-up --incompressible",
-		Args:      cobra.ExactArgs(1),
-		ValidArgs: bench.ListWorkloads(),
+		Example:     "  rootdiff bench peak --scale 0.05\n  rootdiff bench peak --find-capacity -o json\n  rootdiff bench catch-up --incompressible",
+		Args:        cobra.ExactArgs(1),
+		ValidArgs:   bench.ListWorkloads(),
+		Annotations: map[string]string{ownClusterAnnotation: "true"},
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.Workload = arguments[0]
 			config.Local.Directory, config.Local.Retention = options.WorkDirectory, options.Retention

@@ -28,7 +28,8 @@ func newCheckCommand(global *globalFlags) *cobra.Command {
 			"Faults: " + strings.Join(check.ListFaults(), ", "),
 		Example: "  rootdiff check --duration 2m --seed 7\n  rootdiff check --faults kill,old_disk\n" +
 			"  rootdiff check --endpoints a1:7400,b1:7400 --faults-from 30s --faults-until 100s",
-		Args: cobra.NoArgs,
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{ownClusterAnnotation: "true"},
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if historyPath != "" {
 				history, err := check.LoadHistory(historyPath)

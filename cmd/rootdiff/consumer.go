@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -39,7 +40,8 @@ func printConsumers(output io.Writer, consumers []*rootdiffv1.ConsumerStatus) {
 		if consumer.ExpiresInMs > 0 {
 			expiry = formatMilliseconds(consumer.ExpiresInMs)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s ago\n", consumer.Name, formatList([]string{consumer.Instance}, ""), state,
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s ago\n", appendPrintable(nil, consumer.Name),
+			appendPrintable(nil, cmp.Or(consumer.Instance, "-")), state,
 			consumer.ShardCount, consumer.BehindShardCount, formatMilliseconds(consumer.LagMs), expiry, formatMilliseconds(consumer.ReportAgeMs))
 	}
 }

@@ -35,16 +35,25 @@ func getExitCode(err error) int {
 	return max(exitCodesByError[code], 1)
 }
 
-// getConnectionHint returns the remedy for a wrong --endpoints value, or "". gRPC reports the cause
-// of a failed connection only as text.
+// connectionHints holds remedies for a failed connection, whose cause gRPC reports only as text. The first match applies.
+var connectionHints = []struct{ cause, hint string }{
+	{"remote error: tls:", "A node refused --cert. It may have expired, be revoked, or come from another CA."},
+	{"x509:", "A node's certificate is not trusted. Check --cacert, and that the certificate names the host in --endpoints."},
+	{"does not look like a TLS handshake", "A node does not use TLS. Leave out --cacert, --cert and --key, and their ROOTDIFF_ variables."},
+	{"HTTP/1.1 header", httpPortHint},
+	{"the API is under /v1/", httpPortHint},
+	{"error reading server preface", "A node closed the connection at once. If it uses TLS, pass --cacert."},
+	{"connection refused", `A node refused the connection. Check that the nodes run and that --endpoints names them; "rootdiff dev" starts a local cluster.`},
+}
+
+const httpPortHint = "An endpoint is an HTTP port. --endpoints takes a node's gRPC address, which is its --listen flag."
+
+// getConnectionHint returns the remedy for err, or "".
 func getConnectionHint(err error) string {
-	switch {
-	case !errors.Is(err, apierror.Unavailable):
-		return ""
-	case strings.Contains(err.Error(), "connection refused"):
-		return `A node refused the connection. Check that the nodes run and that --endpoints names them; "rootdiff dev" starts a local cluster.`
-	case strings.Contains(err.Error(), "HTTP/1.1 header"):
-		return "An endpoint is an HTTP port. --endpoints takes a node's gRPC address, which is its --listen flag."
+	for _, candidate := range connectionHints {
+		if errors.Is(err, apierror.Unavailable) && strings.Contains(err.Error(), candidate.cause) {
+			return candidate.hint
+		}
 	}
 	return ""
 }

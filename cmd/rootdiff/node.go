@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -16,16 +18,36 @@ import (
 func init() { addCommand(newNodeCommand) }
 
 func newNodeCommand(global *globalFlags) *cobra.Command {
-	return addSubcommands(&cobra.Command{Use: "node", Short: "List, drain and remove nodes"}, newNodeListCommand(global), newNodeDrainCommand(global),
-		newNodeRemoveCommand(global), newNodeSafeToStopCommand(global), newNodeConfirmDiskCommand(global))
+	return addSubcommands(&cobra.Command{Use: "node", Short: "List, drain and remove nodes",
+		Long: "List, drain and remove nodes. NODE is an ID, an advertised HOST:PORT, or a HOST that has one node."},
+		newNodeListCommand(global), newNodeDrainCommand(global), newNodeRemoveCommand(global), newNodeSafeToStopCommand(global), newNodeConfirmDiskCommand(global))
 }
 
-func parseNodeID(argument string) (uint32, error) {
-	id, err := strconv.ParseUint(argument, 10, 32)
-	if err != nil || id == 0 {
-		return 0, newUsageError(`node ID is %q, expected a number from "rootdiff node list"`, argument)
+// resolveNodeID returns the ID that argument is, or that of the one member with it as its address or host.
+func resolveNodeID(ctx context.Context, global *globalFlags, argument string) (uint32, error) {
+	if strings.Trim(argument, "0123456789") == "" {
+		id, err := strconv.ParseUint(argument, 10, 32)
+		if err != nil || id == 0 {
+			return 0, newUsageError(`node is %q, expected an ID or an address from "rootdiff node list"`, argument)
+		}
+		return uint32(id), nil
 	}
-	return uint32(id), nil
+	response, err := callAdmin(ctx, global, rootdiffv1.AdminClient.ListNodes, &rootdiffv1.ListNodesRequest{})
+	if err != nil {
+		return 0, err
+	}
+	var ids []uint32
+	for _, node := range response.Nodes {
+		if host, _, _ := net.SplitHostPort(node.GrpcAddress); argument == host || argument == node.GrpcAddress {
+			ids = append(ids, node.Id)
+		}
+	}
+	if len(ids) == 0 {
+		return 0, apierror.New(apierror.NotFound, `no node has the address or host %q; see "rootdiff node list"`, argument)
+	} else if len(ids) > 1 {
+		return 0, newUsageError("host %q has the nodes %s, expected one; give an ID or HOST:PORT", argument, formatNodeIDs(ids...))
+	}
+	return ids[0], nil
 }
 
 func formatNodeState(state rootdiffv1.NodeState) string {
@@ -78,12 +100,12 @@ func newNodeDrainCommand(global *globalFlags) *cobra.Command {
 	request := &rootdiffv1.DrainRequest{}
 	var wait time.Duration
 	command := &cobra.Command{
-		Use:     "drain ID",
+		Use:     "drain NODE",
 		Short:   "Move every replica off a node, which stays a member",
 		Example: "  rootdiff node drain 4 --wait 1h\n  rootdiff node drain 4 --cancel",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if request.NodeId, err = parseNodeID(arguments[0]); err != nil {
+			if request.NodeId, err = resolveNodeID(command.Context(), global, arguments[0]); err != nil {
 				return err
 			}
 			var response *rootdiffv1.DrainResponse
@@ -118,14 +140,14 @@ func newNodeDrainCommand(global *globalFlags) *cobra.Command {
 func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
-		Use:   "remove ID",
+		Use:   "remove NODE",
 		Short: "Drain a node, live or dead, and then remove it permanently",
 		Long: "Drain a node, live or dead, and then remove it permanently.\n\n" +
 			"Once its replicas are elsewhere, the node's process exits and its data directory is refused.",
-		Example: "  rootdiff node remove 4 --wait 1h --force",
+		Example: "  rootdiff node remove 4 --wait 1h\n  rootdiff node remove 10.0.3.1:7400 --force",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			id, err := parseNodeID(arguments[0])
+			id, err := resolveNodeID(command.Context(), global, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -160,14 +182,14 @@ func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
 func newNodeSafeToStopCommand(global *globalFlags) *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
-		Use:     "safe-to-stop ID...",
+		Use:     "safe-to-stop NODE...",
 		Short:   "Check that every shard keeps a quorum without these nodes; exit with code 4 if not",
-		Example: "  rootdiff node safe-to-stop 2 --wait 5m && systemctl restart rootdiff\n  rootdiff node safe-to-stop 1 4 7",
+		Example: "  rootdiff node safe-to-stop 10.0.2.1 --wait 5m && ssh 10.0.2.1 systemctl restart rootdiff\n  rootdiff node safe-to-stop 1 4 7",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := &rootdiffv1.SafeToStopRequest{}
 			for _, argument := range arguments {
-				id, err := parseNodeID(argument)
+				id, err := resolveNodeID(command.Context(), global, argument)
 				if err != nil {
 					return err
 				}
@@ -201,7 +223,7 @@ func newNodeSafeToStopCommand(global *globalFlags) *cobra.Command {
 
 func newNodeConfirmDiskCommand(global *globalFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "confirm-disk ID",
+		Use:   "confirm-disk NODE",
 		Short: "Declare that a rebooted node's disk was not rolled back",
 		Long: "Declare that a rebooted node's disk was not rolled back.\n\n" +
 			"After a reboot, a node votes only once all other replicas have answered it. If one of them is\n" +
@@ -210,7 +232,7 @@ func newNodeConfirmDiskCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff node confirm-disk 2",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			id, err := parseNodeID(arguments[0])
+			id, err := resolveNodeID(command.Context(), global, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -79,16 +79,20 @@ func (c *dataCommand) parseArguments(arguments ...string) ([][]byte, error) {
 	return parsed, nil
 }
 
-// appendText appends data for a terminal: as it is if that is unambiguous and printable, else quoted.
+// appendText appends data for a terminal.
 func (c *dataCommand) appendText(buffer, data []byte) []byte {
 	if c.isHex {
 		return hex.AppendEncode(buffer, data)
 	}
-	text := string(data)
-	if strings.HasPrefix(text, `"`) || !utf8.Valid(data) || strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
+	return appendPrintable(buffer, string(data))
+}
+
+// appendPrintable appends text as it is if that is unambiguous and printable, else quoted.
+func appendPrintable(buffer []byte, text string) []byte {
+	if strings.HasPrefix(text, `"`) || !utf8.ValidString(text) || strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
 		return strconv.AppendQuote(buffer, text)
 	}
-	return append(buffer, data...)
+	return append(buffer, text...)
 }
 
 // getBuffer returns an empty buffer to build the argument of writeLine in.

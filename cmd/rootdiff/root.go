@@ -23,6 +23,10 @@ type globalFlags struct {
 	tokenPath string
 }
 
+// ownClusterAnnotation marks a command that loads a temporary cluster unless --endpoints is on its command
+// line. An exported ROOTDIFF_ENDPOINTS would otherwise point that load at a production cluster.
+const ownClusterAnnotation = "own-cluster"
+
 var commandConstructors []func(*globalFlags) *cobra.Command
 
 // addCommand registers a top-level command.
@@ -41,11 +45,17 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if command.Annotations[ownClusterAnnotation] != "" {
+				_ = os.Unsetenv("ROOTDIFF_ENDPOINTS")
+			}
 			if err := applyEnvironment(command.Flags()); err != nil {
 				return err
 			}
 			if global.output != "text" && global.output != "json" {
 				return newUsageError("--output is %q, expected text or json", global.output)
+			}
+			if global.timeout <= 0 {
+				return newUsageError("--timeout is %s, expected above 0", global.timeout)
 			}
 			return nil
 		},

@@ -69,7 +69,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 	flags.IPVar(&config.SourceAddress, "dial-from", nil, "local IP address of outgoing connections")
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; a shard's replicas are spread over zones")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "gRPC addresses of a few nodes of the cluster")
-	flags.StringVar(&config.MarkerDirectory, "marker-dir", server.GetDefaultMarkerDirectory(), "tmpfs directory for the sync marker; never back it up or restore it")
+	flags.StringVar(&config.MarkerDirectory, "marker-dir", server.GetDefaultMarkerDirectory(), "tmpfs directory for the sync marker, which tells a restart from a restored disk")
 	flags.Var(&cacheSize, "cache-size", "memory for tree nodes, values and diff pages")
 	flags.Var(&memoryLimit, "memory-limit", "soft limit on the node's memory; 0 means the cache size plus 2.5 GiB")
 	flags.BoolVar(&config.AllowInsecure, "insecure", false, "allow plaintext, unauthenticated listeners beyond loopback")

@@ -218,6 +218,9 @@ func verifyProof(command *dataCommand, path string, expected expectedRoots) erro
 	} else {
 		err = fmt.Errorf("%w: key %q is in shard %d, expected one of %v", tree.ErrInvalidProof, saved.Key, shard, expected.shards)
 	}
+	if err == nil && !saved.Found && command.Flags().Changed("root") && !command.Flags().Changed("shard") {
+		return newUsageError("the key is absent under --root, but that may be the root of another shard; pass --shard with the shard of --root")
+	}
 	switch {
 	case command.isJSON():
 		return errors.Join(err, writeJSON(command.stdout, map[string]any{"verified": err == nil, "found": err == nil && saved.Found, "root": saved.Root}))

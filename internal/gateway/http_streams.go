@@ -16,6 +16,11 @@ import (
 // maxFormBytes bounds the parameters in a POST body, which are mostly cursors.
 const maxFormBytes = 8 << 20
 
+// severalShardsID is the ID of every event in a follow of several shards. EventSource reconnects by itself
+// with the cursors in its URL, and a diff from those would miss the deletion of a key that was delivered
+// since. The ID comes back as Last-Event-ID, which identifies such a reconnect.
+const severalShardsID = "several-shards"
+
 func (g *Gateway) serveScan(e *exchange) error {
 	request := &rootdiffv1.ScanRequest{
 		Prefix: []byte(e.query.takeString("prefix")), AfterKey: []byte(e.query.takeString("after_key")),
@@ -80,7 +85,7 @@ func (e *exchange) readForm() error {
 func (e *exchange) takeCursors() []string {
 	cursors := e.query.takeList("cursor")
 	lastEventID := e.request.Header.Get("Last-Event-ID")
-	if lastEventID == "" {
+	if lastEventID == "" || lastEventID == severalShardsID {
 		return cursors
 	}
 	if last, err := client.ParseCursor(client.Cursor(lastEventID)); err == nil {
@@ -163,6 +168,9 @@ func (g *Gateway) serveFollow(e *exchange) error {
 	if err := q.finish(); err != nil {
 		return err
 	}
+	if e.request.Header.Get("Last-Event-ID") == severalShardsID && (len(request.Cursors) > 0 || !request.AllowResnapshot) {
+		return newInvalidArgument("Last-Event-ID cannot resume several shards; open a new stream with the last cursor of each, or with allow_resnapshot and no cursor")
+	}
 	hasEventIDs, err := g.coversOneShard(e.request.Context(), request.Shards, request.Prefixes)
 	if err != nil {
 		return err
@@ -171,6 +179,8 @@ func (g *Gateway) serveFollow(e *exchange) error {
 	return g.followChanges(e.request.Context(), request, e.newEventSink(dataSendTimeout), func(buffer []byte, batch *client.Batch) []byte {
 		if hasEventIDs {
 			buffer = appendEventID(buffer, batch.Cursor)
+		} else {
+			buffer = appendEventID(buffer, severalShardsID)
 		}
 		return endEvent(jsonform.AppendBatch(append(buffer, "data: "...), batch, fields))
 	})

@@ -214,3 +214,14 @@ func testFollowResumesInMidDiff(t *testing.T, f *fixture) {
 		}
 	}
 }
+
+func testFollowRefusesAutomaticReconnect(t *testing.T, f *fixture) {
+	const follow = "GET /v1/follow?prefix=reconnect/"
+	id, batch := f.send(follow, "").readEvent("")
+	cursor := "&cursor=" + batch["cursor"].(string)
+	for _, parameters := range []string{"", cursor, cursor + "&allow_resnapshot=true"} {
+		require.Contains(t, f.send(follow+parameters, "", "Last-Event-ID", id).requireError(400, "invalid_argument"), "cannot resume several shards")
+	}
+	_, batch = f.send(follow+"&allow_resnapshot=true", "", "Last-Event-ID", id).readEvent("")
+	require.Equal(t, true, batch["snapshot_begin"])
+}

@@ -6,7 +6,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -29,6 +31,13 @@ type Process struct {
 	killReason atomic.Pointer[error]
 }
 
+// GetEnvironment returns the environment for a node or a client of a local cluster: that of this process,
+// without the addresses and credentials of another cluster.
+func GetEnvironment() []string {
+	foreign := regexp.MustCompile(`^ROOTDIFF_(ENDPOINTS|JOIN|ADVERTISE|DIAL_FROM|ZONE|CACERT|CERT|KEY|TOKEN|TOKEN_FILE)=`)
+	return slices.DeleteFunc(os.Environ(), foreign.MatchString)
+}
+
 // StartProcess runs argv with its output appended to logPath. If the exit was not requested,
 // onUnexpectedExit is called before the process counts as exited.
 func StartProcess(argv, environment []string, logPath string, onUnexpectedExit func(error)) (*Process, error) {
@@ -38,7 +47,7 @@ func StartProcess(argv, environment []string, logPath string, onUnexpectedExit f
 	}
 	defer logFile.Close()
 	p := &Process{command: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{})}
-	p.command.Env = append(os.Environ(), environment...)
+	p.command.Env = append(GetEnvironment(), environment...)
 	p.command.Stdout, p.command.Stderr = logFile, logFile
 	p.command.SysProcAttr = newProcessAttributes()
 	started := make(chan error)

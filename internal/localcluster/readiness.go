@@ -99,7 +99,9 @@ func (c *Cluster) initialize(ctx context.Context, startedNodes []Node) error {
 	if c.config.Retention != 0 {
 		arguments = append(arguments, "--retention", c.config.Retention.String())
 	}
-	if output, err := exec.CommandContext(ctx, c.config.Binary, arguments...).CombinedOutput(); err != nil {
+	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
+	command.Env = GetEnvironment()
+	if output, err := command.CombinedOutput(); err != nil {
 		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err())
 	}
 	c.layout.Initialized = true

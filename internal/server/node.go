@@ -191,9 +191,8 @@ func (n *node) start(ctx context.Context) (err error) {
 // openLog opens the write-ahead log. A node that may have voted before and has lost its log gets a
 // lostLogError.
 func (n *node) openLog(hadIdentity bool) (err error) {
-	markerName := fmt.Sprintf("%x-%d-%x", n.identity.ClusterID, n.identity.NodeID, n.identity.DiskID)
 	n.log, err = raftlog.Open(raftlog.Config{
-		FS: n.fs, Directory: n.getPath(logDirectory), MarkerPath: filepath.Join(n.config.MarkerDirectory, markerName), Logger: n.logger,
+		FS: n.fs, Directory: n.getPath(logDirectory), MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity), Logger: n.logger,
 	})
 	if errors.Is(err, raftlog.ErrDamaged) {
 		return n.newLostLogError(err)

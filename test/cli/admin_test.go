@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -48,4 +49,23 @@ func TestCompletion(t *testing.T) {
 	require.Equal(t, []string{"--if-absent"}, s.listCompletions("import", "--if"))
 	require.Equal(t, []string{"jsonl", "csv"}, s.listCompletions("export", "--format", ""))
 	require.Equal(t, []string{"text", "json"}, s.listCompletions("get", "-o", ""))
+}
+
+func TestNodeIsNamedByAddress(t *testing.T) {
+	s := newShell(t)
+	node := s.cluster.Nodes()[1]
+	s.expectError(exitConditionFailed, fmt.Sprintf("without node %d,", node.ID), "node", "drain", node.GRPCAddress)
+	s.expectError(exitUsage, "has the nodes 1,2,3", "node", "remove", "127.0.0.1", "--force")
+	s.expectError(exitNotFound, "no node has the address", "node", "safe-to-stop", "127.0.0.1:1")
+	s.withEmptyCluster(1).expectError(exitConditionFailed, "without node 1,", "node", "drain", "127.0.0.1")
+}
+
+func TestOwnClusterIgnoresVariablesOfAnother(t *testing.T) {
+	s := newShell(t)
+	expected := s.listRoots()
+	command := s.newCommand("bench", "peak", "--scale", "0.001", "--duration", "1s", "--work-dir", s.directory, "-o", "json")
+	command.Env = append(command.Env, "ROOTDIFF_JOIN="+s.cluster.Endpoints()[0], "ROOTDIFF_CACERT=absent.crt", "ROOTDIFF_TOKEN=rdt_foreign")
+	output, _ := command.Output() // A busy machine may miss the run's targets.
+	require.Positive(t, s.parseObject(string(output))["writes_per_second"])
+	require.Equal(t, expected, s.listRoots())
 }

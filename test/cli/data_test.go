@@ -76,6 +76,8 @@ func TestBadInputChangesNothing(t *testing.T) {
 		{"unknown command", []string{"completion", "tcsh"}},
 		{"unknown flag", []string{"get", "a", "--rwa"}},
 		{"expected text or json", []string{"get", "a", "-o", "yaml"}},
+		{"expected HOST:PORT", []string{"status", "--endpoints", "127.0.0.1"}},
+		{"expected above 0", []string{"status", "--timeout", "0s"}},
 		{"arg(s)", []string{"put"}},
 		{"arg(s)", []string{"node", "drain"}},
 		{"key is empty", []string{"put", "", "a"}},

@@ -83,10 +83,15 @@ func TestVerifyProof(t *testing.T) {
 	s.withStdin(present).expectError(exitFailure, "invalid proof", "verify", "--proof", "--root", strings.Repeat("ab", 32))
 
 	// A valid absence proof from another shard's tree says nothing about the key.
-	otherKey := "other"
+	// The two keys are adjacent, so that one proof shows the absence of both.
+	otherKey := "{proof"
 	for s.locateKey(otherKey) == shard {
 		otherKey += "-"
 	}
 	foreign := strings.Replace(s.runCommand("get", otherKey, "--proof"), otherKey, "{proof}/present", 1)
 	s.withStdin(foreign).expectError(exitFailure, "invalid proof", "verify", "--proof")
+	foreignRoot, foreignShard := s.parseObject(foreign)["root"].(string), fmt.Sprint(s.locateKey(otherKey))
+	s.withStdin(foreign).expectError(exitUsage, "pass --shard", "verify", "--proof", "--root", foreignRoot)
+	s.withStdin(foreign).expectError(exitFailure, "invalid proof", "verify", "--proof", "--root", foreignRoot, "--shard", foreignShard)
+	s.withStdin(absent).runCommand("verify", "--proof", "--root", root, "--shard", fmt.Sprint(shard))
 }

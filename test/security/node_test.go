@@ -118,6 +118,11 @@ func TestCertificatesAndAuthorityReload(t *testing.T) {
 		assert.Error(t, err)
 	}
 
+	for expectedHint, files := range map[string]certificate.Files{"pass --cacert": {}, "Check --cacert": nextAdmin.files} {
+		output, _ := runCommand(t, append(formatFlags(files), "status", "--endpoints", c.nodes[0].GRPCAddress)...)
+		assert.Contains(t, output, expectedHint)
+	}
+
 	// A certificate that is installed before its CA is not used.
 	replaceFile(t, installed.Certificate, nextNode.Certificate)
 	replaceFile(t, installed.Key, nextNode.Key)

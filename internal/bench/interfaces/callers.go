@@ -193,12 +193,15 @@ func (c httpCaller) readDiff(ctx context.Context, selection diffSelection) (int,
 }
 
 // commandCaller starts a process for each call.
-type commandCaller struct{ binary, endpoint string }
+type commandCaller struct {
+	binary, endpoint string
+	environment      []string
+}
 
 func (c commandCaller) runCommand(ctx context.Context, input []byte, read func(io.Reader) error, arguments ...string) error {
 	command := exec.CommandContext(ctx, c.binary, append(arguments, "--endpoints", c.endpoint, "--timeout", requestTimeout.String())...)
 	var diagnostics bytes.Buffer
-	command.Stdin, command.Stderr = bytes.NewReader(input), &diagnostics
+	command.Env, command.Stdin, command.Stderr = c.environment, bytes.NewReader(input), &diagnostics
 	output, err := command.StdoutPipe()
 	if err != nil {
 		return err

@@ -93,7 +93,7 @@ func Run(ctx context.Context, options Options) (rows []Row, err error) {
 		{"grpc", grpcCaller{rootdiffv1.NewStoreClient(connection), false}},
 		{columnsInterface, grpcCaller{rootdiffv1.NewStoreClient(connection), true}},
 		{"http", httpCaller{&http.Client{Transport: transport}, node.HTTPAddress}},
-		{"cli", commandCaller{node.Argv[0], node.GRPCAddress}},
+		{"cli", commandCaller{node.Argv[0], node.GRPCAddress, localcluster.GetEnvironment()}},
 	}
 	cases, err := prepareCases(ctx, store, options)
 	if err != nil {
