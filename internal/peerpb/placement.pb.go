@@ -925,14 +925,16 @@ func (x *JoinResponse) GetState() *ClusterState {
 }
 
 type SyncRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Node          *v1.Node               `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	DiskId        uint64                 `protobuf:"varint,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	ProcessId     uint64                 `protobuf:"varint,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Report        *NodeReport            `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	Consumers     []*AgedConsumerReport  `protobuf:"bytes,6,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	KnownVersion  uint64                 `protobuf:"varint,7,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId    []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Node         *v1.Node               `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	DiskId       uint64                 `protobuf:"varint,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId    uint64                 `protobuf:"varint,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Report       *NodeReport            `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	Consumers    []*AgedConsumerReport  `protobuf:"bytes,6,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	KnownVersion uint64                 `protobuf:"varint,7,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// True if the leader named the receiver as the node's delegate.
+	IsDelegated   bool `protobuf:"varint,8,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1018,13 @@ func (x *SyncRequest) GetKnownVersion() uint64 {
 	return 0
 }
 
+func (x *SyncRequest) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
 type AgedConsumerReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *v1.ConsumerReport     `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
@@ -1072,12 +1081,15 @@ func (x *AgedConsumerReport) GetAgeMs() int64 {
 type SyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The records that changed after known_version; unset if there are none.
-	Delta    *ClusterState `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
-	IsLeader bool          `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	Delta *ClusterState `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	// True if the metadata leader has the heartbeat.
+	IsRecorded bool `protobuf:"varint,2,opt,name=is_recorded,json=isRecorded,proto3" json:"is_recorded,omitempty"`
 	// The metadata leader, or 0 if it is unknown.
 	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	// From a node that is not the leader.
-	AddressHints  []*AddressHint `protobuf:"bytes,4,rep,name=address_hints,json=addressHints,proto3" json:"address_hints,omitempty"`
+	// Set unless is_recorded.
+	AddressHints []*AddressHint `protobuf:"bytes,4,rep,name=address_hints,json=addressHints,proto3" json:"address_hints,omitempty"`
+	// The node that should get the next heartbeat, or 0 for the leader.
+	DelegateId    uint32 `protobuf:"varint,5,opt,name=delegate_id,json=delegateId,proto3" json:"delegate_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,9 +1131,9 @@ func (x *SyncResponse) GetDelta() *ClusterState {
 	return nil
 }
 
-func (x *SyncResponse) GetIsLeader() bool {
+func (x *SyncResponse) GetIsRecorded() bool {
 	if x != nil {
-		return x.IsLeader
+		return x.IsRecorded
 	}
 	return false
 }
@@ -1140,6 +1152,153 @@ func (x *SyncResponse) GetAddressHints() []*AddressHint {
 	return nil
 }
 
+func (x *SyncResponse) GetDelegateId() uint32 {
+	if x != nil {
+		return x.DelegateId
+	}
+	return 0
+}
+
+type ForwardHeartbeatsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The delegate and the version of its state.
+	NodeId       uint32         `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	KnownVersion uint64         `protobuf:"varint,3,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	Heartbeats   []*SyncRequest `protobuf:"bytes,4,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	// The nodes whose calls to the delegate broke off.
+	DisconnectedNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=disconnected_node_ids,json=disconnectedNodeIds,proto3" json:"disconnected_node_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ForwardHeartbeatsRequest) Reset() {
+	*x = ForwardHeartbeatsRequest{}
+	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardHeartbeatsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardHeartbeatsRequest) ProtoMessage() {}
+
+func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
+func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ForwardHeartbeatsRequest) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ForwardHeartbeatsRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
+func (x *ForwardHeartbeatsRequest) GetHeartbeats() []*SyncRequest {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetDisconnectedNodeIds() []uint32 {
+	if x != nil {
+		return x.DisconnectedNodeIds
+	}
+	return nil
+}
+
+type ForwardHeartbeatsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SyncResponse.
+	Delta *ClusterState `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	// The delegate_id for each heartbeat.
+	DelegateIds   []uint32 `protobuf:"varint,2,rep,packed,name=delegate_ids,json=delegateIds,proto3" json:"delegate_ids,omitempty"`
+	IntervalMs    uint32   `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardHeartbeatsResponse) Reset() {
+	*x = ForwardHeartbeatsResponse{}
+	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardHeartbeatsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardHeartbeatsResponse) ProtoMessage() {}
+
+func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
+func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsResponse) GetDelegateIds() []uint32 {
+	if x != nil {
+		return x.DelegateIds
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsResponse) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
 type FetchStateRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1152,7 +1311,7 @@ type FetchStateRequest struct {
 
 func (x *FetchStateRequest) Reset() {
 	*x = FetchStateRequest{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1323,7 @@ func (x *FetchStateRequest) String() string {
 func (*FetchStateRequest) ProtoMessage() {}
 
 func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1336,7 @@ func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
 func (*FetchStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{17}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchStateRequest) GetClusterId() []byte {
@@ -1213,7 +1372,7 @@ type FetchStateResponse struct {
 
 func (x *FetchStateResponse) Reset() {
 	*x = FetchStateResponse{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1384,7 @@ func (x *FetchStateResponse) String() string {
 func (*FetchStateResponse) ProtoMessage() {}
 
 func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1397,7 @@ func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
 func (*FetchStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{18}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchStateResponse) GetDelta() *ClusterState {
@@ -1268,7 +1427,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1439,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1452,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{19}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -1333,7 +1492,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1504,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1517,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{20}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -1429,7 +1588,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1600,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_peerpb_placement_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1613,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{21}
+	return file_internal_peerpb_placement_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1596,7 +1755,7 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\x04R\tprocessId\"]\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
-	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xaa\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xcd\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12%\n" +
@@ -1606,15 +1765,33 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x04 \x01(\x04R\tprocessId\x124\n" +
 	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v1.NodeReportR\x06report\x12B\n" +
 	"\tconsumers\x18\x06 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\tconsumers\x12#\n" +
-	"\rknown_version\x18\a \x01(\x04R\fknownVersion\"`\n" +
+	"\rknown_version\x18\a \x01(\x04R\fknownVersion\x12!\n" +
+	"\fis_delegated\x18\b \x01(\bR\visDelegated\"`\n" +
 	"\x12AgedConsumerReport\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xbd\x01\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xe2\x01\n" +
 	"\fSyncResponse\x124\n" +
-	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1b\n" +
-	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
+	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
+	"\vis_recorded\x18\x02 \x01(\bR\n" +
+	"isRecorded\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12B\n" +
-	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.AddressHintR\faddressHints\"p\n" +
+	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.AddressHintR\faddressHints\x12\x1f\n" +
+	"\vdelegate_id\x18\x05 \x01(\rR\n" +
+	"delegateId\"\xea\x01\n" +
+	"\x18ForwardHeartbeatsRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12#\n" +
+	"\rknown_version\x18\x03 \x01(\x04R\fknownVersion\x12=\n" +
+	"\n" +
+	"heartbeats\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.SyncRequestR\n" +
+	"heartbeats\x122\n" +
+	"\x15disconnected_node_ids\x18\x05 \x03(\rR\x13disconnectedNodeIds\"\x95\x01\n" +
+	"\x19ForwardHeartbeatsResponse\x124\n" +
+	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12!\n" +
+	"\fdelegate_ids\x18\x02 \x03(\rR\vdelegateIds\x12\x1f\n" +
+	"\vinterval_ms\x18\x03 \x01(\rR\n" +
+	"intervalMs\"p\n" +
 	"\x11FetchStateRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -1648,13 +1825,14 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"\x14sustained_write_rate\x18\x06 \x01(\x02R\x12sustainedWriteRate\x12\x16\n" +
 	"\x06voters\x18\a \x03(\rR\x06voters\x12\x1a\n" +
 	"\blearners\x18\b \x03(\rR\blearners\x12\x1b\n" +
-	"\tcaught_up\x18\t \x03(\rR\bcaughtUp2\xdd\x03\n" +
+	"\tcaught_up\x18\t \x03(\rR\bcaughtUp2\xcb\x04\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +
 	"\x04Sync\x12\x1d.rootdiff.peer.v1.SyncRequest\x1a\x1e.rootdiff.peer.v1.SyncResponse\x12W\n" +
 	"\n" +
-	"FetchState\x12#.rootdiff.peer.v1.FetchStateRequest\x1a$.rootdiff.peer.v1.FetchStateResponse\x12G\n" +
+	"FetchState\x12#.rootdiff.peer.v1.FetchStateRequest\x1a$.rootdiff.peer.v1.FetchStateResponse\x12l\n" +
+	"\x11ForwardHeartbeats\x12*.rootdiff.peer.v1.ForwardHeartbeatsRequest\x1a+.rootdiff.peer.v1.ForwardHeartbeatsResponse\x12G\n" +
 	"\tGetReport\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a\x1c.rootdiff.peer.v1.NodeReport\x12M\n" +
 	"\vConfirmDisk\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponseB7Z5github.com/fourwinds-freight/rootdiff/internal/peerpbb\x06proto3"
 
@@ -1670,83 +1848,89 @@ func file_internal_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_peerpb_placement_proto_goTypes = []any{
-	(*ClusterState)(nil),           // 0: rootdiff.peer.v1.ClusterState
-	(*NodeRecord)(nil),             // 1: rootdiff.peer.v1.NodeRecord
-	(*PlacementRecord)(nil),        // 2: rootdiff.peer.v1.PlacementRecord
-	(*TokenSet)(nil),               // 3: rootdiff.peer.v1.TokenSet
-	(*TokenRecord)(nil),            // 4: rootdiff.peer.v1.TokenRecord
-	(*ConsumerRecord)(nil),         // 5: rootdiff.peer.v1.ConsumerRecord
-	(*MetadataEntry)(nil),          // 6: rootdiff.peer.v1.MetadataEntry
-	(*MetadataSnapshot)(nil),       // 7: rootdiff.peer.v1.MetadataSnapshot
-	(*MembershipFile)(nil),         // 8: rootdiff.peer.v1.MembershipFile
-	(*NodeTarget)(nil),             // 9: rootdiff.peer.v1.NodeTarget
-	(*IdentifyRequest)(nil),        // 10: rootdiff.peer.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),       // 11: rootdiff.peer.v1.IdentifyResponse
-	(*JoinRequest)(nil),            // 12: rootdiff.peer.v1.JoinRequest
-	(*JoinResponse)(nil),           // 13: rootdiff.peer.v1.JoinResponse
-	(*SyncRequest)(nil),            // 14: rootdiff.peer.v1.SyncRequest
-	(*AgedConsumerReport)(nil),     // 15: rootdiff.peer.v1.AgedConsumerReport
-	(*SyncResponse)(nil),           // 16: rootdiff.peer.v1.SyncResponse
-	(*FetchStateRequest)(nil),      // 17: rootdiff.peer.v1.FetchStateRequest
-	(*FetchStateResponse)(nil),     // 18: rootdiff.peer.v1.FetchStateResponse
-	(*AddressHint)(nil),            // 19: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),             // 20: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),          // 21: rootdiff.peer.v1.ReplicaReport
-	(*v1.ClusterConfig)(nil),       // 22: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                // 23: rootdiff.v1.Node
-	(v1.NodeState)(0),              // 24: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),      // 25: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),               // 26: rootdiff.v1.Token
-	(*v1.ConsumerReport)(nil),      // 27: rootdiff.v1.ConsumerReport
-	(*v1.ConfirmDiskResponse)(nil), // 28: rootdiff.v1.ConfirmDiskResponse
+	(*ClusterState)(nil),              // 0: rootdiff.peer.v1.ClusterState
+	(*NodeRecord)(nil),                // 1: rootdiff.peer.v1.NodeRecord
+	(*PlacementRecord)(nil),           // 2: rootdiff.peer.v1.PlacementRecord
+	(*TokenSet)(nil),                  // 3: rootdiff.peer.v1.TokenSet
+	(*TokenRecord)(nil),               // 4: rootdiff.peer.v1.TokenRecord
+	(*ConsumerRecord)(nil),            // 5: rootdiff.peer.v1.ConsumerRecord
+	(*MetadataEntry)(nil),             // 6: rootdiff.peer.v1.MetadataEntry
+	(*MetadataSnapshot)(nil),          // 7: rootdiff.peer.v1.MetadataSnapshot
+	(*MembershipFile)(nil),            // 8: rootdiff.peer.v1.MembershipFile
+	(*NodeTarget)(nil),                // 9: rootdiff.peer.v1.NodeTarget
+	(*IdentifyRequest)(nil),           // 10: rootdiff.peer.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 11: rootdiff.peer.v1.IdentifyResponse
+	(*JoinRequest)(nil),               // 12: rootdiff.peer.v1.JoinRequest
+	(*JoinResponse)(nil),              // 13: rootdiff.peer.v1.JoinResponse
+	(*SyncRequest)(nil),               // 14: rootdiff.peer.v1.SyncRequest
+	(*AgedConsumerReport)(nil),        // 15: rootdiff.peer.v1.AgedConsumerReport
+	(*SyncResponse)(nil),              // 16: rootdiff.peer.v1.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 17: rootdiff.peer.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 18: rootdiff.peer.v1.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),         // 19: rootdiff.peer.v1.FetchStateRequest
+	(*FetchStateResponse)(nil),        // 20: rootdiff.peer.v1.FetchStateResponse
+	(*AddressHint)(nil),               // 21: rootdiff.peer.v1.AddressHint
+	(*NodeReport)(nil),                // 22: rootdiff.peer.v1.NodeReport
+	(*ReplicaReport)(nil),             // 23: rootdiff.peer.v1.ReplicaReport
+	(*v1.ClusterConfig)(nil),          // 24: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                   // 25: rootdiff.v1.Node
+	(v1.NodeState)(0),                 // 26: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),         // 27: rootdiff.v1.ShardPlacement
+	(*v1.Token)(nil),                  // 28: rootdiff.v1.Token
+	(*v1.ConsumerReport)(nil),         // 29: rootdiff.v1.ConsumerReport
+	(*v1.ConfirmDiskResponse)(nil),    // 30: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_peerpb_placement_proto_depIdxs = []int32{
-	22, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	24, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
 	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
 	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
 	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
-	23, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	24, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	25, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
+	26, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 7: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	25, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	27, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
 	4,  // 9: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	26, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
-	27, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	28, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
+	29, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
 	0,  // 12: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
 	5,  // 13: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
 	0,  // 14: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
 	5,  // 15: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
 	0,  // 16: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	23, // 17: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	25, // 17: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
 	0,  // 18: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	23, // 19: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	20, // 20: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	25, // 19: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	22, // 20: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
 	15, // 21: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	27, // 22: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	29, // 22: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
 	0,  // 23: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	19, // 24: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	0,  // 25: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	21, // 26: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	10, // 27: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	12, // 28: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	14, // 29: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	17, // 30: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	9,  // 31: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	9,  // 32: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	11, // 33: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	13, // 34: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	16, // 35: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	18, // 36: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	20, // 37: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	28, // 38: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	33, // [33:39] is the sub-list for method output_type
-	27, // [27:33] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 24: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	14, // 25: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 26: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 27: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	23, // 28: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	10, // 29: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	12, // 30: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	14, // 31: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	19, // 32: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	17, // 33: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	9,  // 34: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	9,  // 35: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	11, // 36: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	13, // 37: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	16, // 38: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	20, // 39: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	18, // 40: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	22, // 41: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	30, // 42: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_peerpb_placement_proto_init() }
@@ -1760,7 +1944,7 @@ func file_internal_peerpb_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peerpb_placement_proto_rawDesc), len(file_internal_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,12 +20,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Placement_Identify_FullMethodName    = "/rootdiff.peer.v1.Placement/Identify"
-	Placement_Join_FullMethodName        = "/rootdiff.peer.v1.Placement/Join"
-	Placement_Sync_FullMethodName        = "/rootdiff.peer.v1.Placement/Sync"
-	Placement_FetchState_FullMethodName  = "/rootdiff.peer.v1.Placement/FetchState"
-	Placement_GetReport_FullMethodName   = "/rootdiff.peer.v1.Placement/GetReport"
-	Placement_ConfirmDisk_FullMethodName = "/rootdiff.peer.v1.Placement/ConfirmDisk"
+	Placement_Identify_FullMethodName          = "/rootdiff.peer.v1.Placement/Identify"
+	Placement_Join_FullMethodName              = "/rootdiff.peer.v1.Placement/Join"
+	Placement_Sync_FullMethodName              = "/rootdiff.peer.v1.Placement/Sync"
+	Placement_FetchState_FullMethodName        = "/rootdiff.peer.v1.Placement/FetchState"
+	Placement_ForwardHeartbeats_FullMethodName = "/rootdiff.peer.v1.Placement/ForwardHeartbeats"
+	Placement_GetReport_FullMethodName         = "/rootdiff.peer.v1.Placement/GetReport"
+	Placement_ConfirmDisk_FullMethodName       = "/rootdiff.peer.v1.Placement/ConfirmDisk"
 )
 
 // PlacementClient is the client API for Placement service.
@@ -38,12 +39,14 @@ type PlacementClient interface {
 	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
 	// Join registers a node that has no identity. Any member forwards it to the metadata leader.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
-	// Sync is a node's heartbeat. The metadata leader holds the call until the state changes or the
-	// heartbeat interval has passed. Other members answer at once with what they know.
+	// Sync is a node's heartbeat. The metadata leader or a delegate holds the call until the state changes
+	// or the heartbeat interval has passed. Other members answer at once with what they know.
 	Sync(ctx context.Context, in *SyncRequest, opts ...grpc.CallOption) (*SyncResponse, error)
 	// FetchState is answered by any member, at once. A node that reaches no metadata leader uses it to
 	// learn of revoked tokens.
 	FetchState(ctx context.Context, in *FetchStateRequest, opts ...grpc.CallOption) (*FetchStateResponse, error)
+	// ForwardHeartbeats passes the heartbeats that a delegate has received to the metadata leader.
+	ForwardHeartbeats(ctx context.Context, in *ForwardHeartbeatsRequest, opts ...grpc.CallOption) (*ForwardHeartbeatsResponse, error)
 	GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error)
 	ConfirmDisk(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*v1.ConfirmDiskResponse, error)
 }
@@ -96,6 +99,16 @@ func (c *placementClient) FetchState(ctx context.Context, in *FetchStateRequest,
 	return out, nil
 }
 
+func (c *placementClient) ForwardHeartbeats(ctx context.Context, in *ForwardHeartbeatsRequest, opts ...grpc.CallOption) (*ForwardHeartbeatsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForwardHeartbeatsResponse)
+	err := c.cc.Invoke(ctx, Placement_ForwardHeartbeats_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *placementClient) GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeReport)
@@ -126,12 +139,14 @@ type PlacementServer interface {
 	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
 	// Join registers a node that has no identity. Any member forwards it to the metadata leader.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
-	// Sync is a node's heartbeat. The metadata leader holds the call until the state changes or the
-	// heartbeat interval has passed. Other members answer at once with what they know.
+	// Sync is a node's heartbeat. The metadata leader or a delegate holds the call until the state changes
+	// or the heartbeat interval has passed. Other members answer at once with what they know.
 	Sync(context.Context, *SyncRequest) (*SyncResponse, error)
 	// FetchState is answered by any member, at once. A node that reaches no metadata leader uses it to
 	// learn of revoked tokens.
 	FetchState(context.Context, *FetchStateRequest) (*FetchStateResponse, error)
+	// ForwardHeartbeats passes the heartbeats that a delegate has received to the metadata leader.
+	ForwardHeartbeats(context.Context, *ForwardHeartbeatsRequest) (*ForwardHeartbeatsResponse, error)
 	GetReport(context.Context, *NodeTarget) (*NodeReport, error)
 	ConfirmDisk(context.Context, *NodeTarget) (*v1.ConfirmDiskResponse, error)
 	mustEmbedUnimplementedPlacementServer()
@@ -155,6 +170,9 @@ func (UnimplementedPlacementServer) Sync(context.Context, *SyncRequest) (*SyncRe
 }
 func (UnimplementedPlacementServer) FetchState(context.Context, *FetchStateRequest) (*FetchStateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchState not implemented")
+}
+func (UnimplementedPlacementServer) ForwardHeartbeats(context.Context, *ForwardHeartbeatsRequest) (*ForwardHeartbeatsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForwardHeartbeats not implemented")
 }
 func (UnimplementedPlacementServer) GetReport(context.Context, *NodeTarget) (*NodeReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReport not implemented")
@@ -255,6 +273,24 @@ func _Placement_FetchState_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_ForwardHeartbeats_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForwardHeartbeatsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).ForwardHeartbeats(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_ForwardHeartbeats_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).ForwardHeartbeats(ctx, req.(*ForwardHeartbeatsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Placement_GetReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NodeTarget)
 	if err := dec(in); err != nil {
@@ -313,6 +349,10 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchState",
 			Handler:    _Placement_FetchState_Handler,
+		},
+		{
+			MethodName: "ForwardHeartbeats",
+			Handler:    _Placement_ForwardHeartbeats_Handler,
 		},
 		{
 			MethodName: "GetReport",

@@ -56,6 +56,9 @@ type Agent struct {
 	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
 	lastContactAt atomic.Pointer[time.Time]
 
+	heartbeatQueue heartbeatQueue
+	leaderCalls    leaderCalls
+
 	// mutex guards the fields below, the publication of views, and additions to workers.
 	mutex           sync.Mutex
 	workers         sync.WaitGroup

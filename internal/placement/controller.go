@@ -24,6 +24,8 @@ type heartbeat struct {
 	receivedAt time.Time
 	// knownVersion is the state that the node had published.
 	knownVersion uint64
+	// delegateID is the node that forwarded the heartbeat, or 0.
+	delegateID uint32
 	// isDisconnected is set when the node's call broke off, which a killed process causes at once.
 	isDisconnected bool
 }
@@ -48,7 +50,7 @@ func (h heartbeat) getHealth(now, listeningSince time.Time, repairGrace time.Dur
 
 // getBusyInterval returns the heartbeat interval while something waits for reports. It grows with the
 // cluster, so that the leader receives at most about 1,000 heartbeats a second.
-func (l *leader) getBusyInterval(state *peerpb.ClusterState) time.Duration {
+func getBusyInterval(state *peerpb.ClusterState) time.Duration {
 	return min(max(time.Duration(len(state.Nodes))*time.Millisecond, 50*time.Millisecond), heartbeatInterval)
 }
 
@@ -56,9 +58,9 @@ func (l *leader) getBusyInterval(state *peerpb.ClusterState) time.Duration {
 func (l *leader) getInterval(state *peerpb.ClusterState) time.Duration {
 	switch {
 	case l.initCallCount.Load() > 0 || len(state.Shards) == 0:
-		return l.getBusyInterval(state)
+		return getBusyInterval(state)
 	case l.hasMoves.Load():
-		return max(l.getBusyInterval(state), heartbeatInterval/4)
+		return max(getBusyInterval(state), heartbeatInterval/4)
 	}
 	return heartbeatInterval
 }

@@ -161,7 +161,7 @@ func (l *leader) completeInit(ctx context.Context, request *rootdiffv1.InitReque
 		if l.ctx.Err() != nil {
 			return nil, errNotLeader
 		}
-		if !wait.Sleep(ctx, l.getBusyInterval(state)/2) {
+		if !wait.Sleep(ctx, getBusyInterval(state)/2) {
 			return nil, apierror.New(apierror.Unavailable, "%s; initialization continues, and repeating the request is safe", reason)
 		}
 	}

@@ -43,6 +43,16 @@ func (s peerService) FetchState(_ context.Context, request *peerpb.FetchStateReq
 	return s.agent.answerFetchState(request)
 }
 
+func (s peerService) ForwardHeartbeats(ctx context.Context, request *peerpb.ForwardHeartbeatsRequest) (*peerpb.ForwardHeartbeatsResponse, error) {
+	if err := s.checkCluster(request.ClusterId); err != nil {
+		return nil, err
+	}
+	if l := s.agent.leader.Load(); l != nil {
+		return l.receiveForwardedHeartbeats(ctx, request)
+	}
+	return nil, errNotLeader
+}
+
 func (s peerService) GetReport(_ context.Context, target *peerpb.NodeTarget) (*peerpb.NodeReport, error) {
 	if err := s.checkTarget(target); err != nil {
 		return nil, err

@@ -19,7 +19,8 @@ const (
 	syncTimeout = 2500 * time.Millisecond
 )
 
-// runSyncLoop keeps one Sync call open to the metadata leader, and searches for one when there is none.
+// runSyncLoop keeps one Sync call open to the metadata leader or a delegate, and searches for the
+// leader when there is none.
 func (a *Agent) runSyncLoop() {
 	var candidates []string
 	var target string // The leader, or the next address to try.
@@ -30,24 +31,23 @@ func (a *Agent) runSyncLoop() {
 			}
 			target, candidates = candidates[0], candidates[1:]
 		}
-		response, err := a.syncWith(target)
+		response, err := a.syncWith(target, false)
 		if errors.Is(err, apierror.ConditionFailed) {
 			a.reportFatal(err)
 			return
 		}
-		if response.GetIsLeader() {
+		if response.GetIsRecorded() {
 			failureCount, candidates = 0, nil
-			a.leaderID.Store(response.Leader)
-			a.lastSyncedAt.Store(new(time.Now()))
+			if response.DelegateId != 0 && a.releaseLeaderConnection(target) {
+				a.syncThroughDelegate(response.DelegateId)
+			}
 			continue
 		}
 		if a.leaderID.Swap(0) != 0 && a.ctx.Err() == nil {
 			a.config.Logger.Debug("lost the metadata leader", "address", target, "error", err)
 		}
 		// The connection may be silent, and an idle one would cost memory on both sides.
-		if connection, err := a.pool.Get(target); err == nil {
-			a.pool.Reset(target, connection)
-		}
+		a.closeConnection(target)
 		failed := target
 		if target, _ = a.ResolveAddress(response.GetLeader()); target == failed {
 			target = ""
@@ -58,6 +58,35 @@ func (a *Agent) runSyncLoop() {
 		if delay := min(time.Duration(failureCount)*limit/16, limit); target == "" || failureCount%2 == 0 {
 			wait.Sleep(a.ctx, wait.AddJitter(delay))
 		}
+	}
+}
+
+// syncThroughDelegate returns when the node must send its heartbeats to the leader again.
+func (a *Agent) syncThroughDelegate(delegateID uint32) {
+	for delegateID != 0 {
+		address, found := a.ResolveAddress(delegateID)
+		if !found {
+			return
+		}
+		response, err := a.syncWith(address, true)
+		if !response.GetIsRecorded() {
+			a.config.Logger.Debug("lost the delegate", "address", address, "error", err)
+			a.useLeaderConnection()()
+		}
+		if a.needsLeaderConnection() {
+			a.closeConnection(address)
+			return
+		}
+		if response.GetDelegateId() != delegateID {
+			a.closeConnection(address)
+			delegateID = response.GetDelegateId()
+		}
+	}
+}
+
+func (a *Agent) closeConnection(address string) {
+	if connection, err := a.pool.Get(address); err == nil {
+		a.pool.Reset(address, connection)
 	}
 }
 
@@ -88,11 +117,11 @@ func (a *Agent) listSyncCandidates() []string {
 }
 
 // syncWith sends one heartbeat and adopts what the response carries.
-func (a *Agent) syncWith(address string) (*peerpb.SyncResponse, error) {
+func (a *Agent) syncWith(address string, isDelegated bool) (*peerpb.SyncResponse, error) {
 	identity, base := a.identity.Load(), a.getState()
 	request := &peerpb.SyncRequest{
 		ClusterId: base.ClusterId, Node: a.describeSelf(identity.NodeID), DiskId: identity.DiskID, ProcessId: a.processID,
-		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(),
+		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(), IsDelegated: isDelegated,
 	}
 	response, err := call[peerpb.SyncResponse](a.ctx, a.pool, address, syncTimeout, peerpb.Placement_Sync_FullMethodName, request)
 	if err != nil {
@@ -101,7 +130,9 @@ func (a *Agent) syncWith(address string) (*peerpb.SyncResponse, error) {
 	if response.Delta != nil {
 		a.publishState(mergeDelta(base, response.Delta))
 	}
-	if response.IsLeader {
+	if response.IsRecorded {
+		a.leaderID.Store(response.Leader)
+		a.lastSyncedAt.Store(new(time.Now()))
 		a.dropConsumerReports(request.Consumers)
 	}
 	for _, hint := range response.AddressHints {
@@ -152,10 +183,15 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		if err := l.receiveHeartbeat(ctx, request, record); err != nil {
 			return nil, err
 		}
-		response.IsLeader = l.ctx.Err() == nil
+		response.IsRecorded, response.DelegateId = l.ctx.Err() == nil, l.chooseDelegate(a.getState(), node.Id, time.Now())
+	} else if request.IsDelegated && record != nil {
+		var err error
+		if response.DelegateId, response.IsRecorded, err = a.delegateHeartbeat(ctx, request); err != nil {
+			return nil, err
+		}
 	}
 	state = a.getState()
-	if response.Leader = a.getLeaderID(); !response.IsLeader {
+	if response.Leader = a.getLeaderID(); !response.IsRecorded {
 		response.AddressHints = a.listAddressHints(state)
 	}
 	if state.Version > request.KnownVersion {
@@ -164,43 +200,59 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	return response, nil
 }
 
-// receiveHeartbeat records a report and then holds the call until there is something to send or the
-// interval has passed. In a large cluster it holds it for a while in any case, so that a burst of
-// changes reaches each node as one delta.
+// receiveHeartbeat records a report and then holds the call.
 func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncRequest, record *peerpb.NodeRecord) error {
-	id := request.Node.Id
 	if !isRegistered(record, request.Node, request.DiskId) {
 		if err := l.mutate(ctx, func(d *draft) error { d.registerNode(request.Node, request.DiskId); return nil }); err != nil {
 			return err
 		}
 	}
 	now := time.Now()
+	l.recordHeartbeat(request, 0, now)
+	err := l.agent.holdHeartbeat(ctx, l.ctx, request, now, l.getInterval(l.agent.getState()))
+	if err != nil {
+		l.markDisconnected(request.Node.Id, func(h heartbeat) bool { return h.report == request.Report })
+	}
+	return err
+}
+
+// recordHeartbeat stores a heartbeat that came through delegateID, or directly if that is 0.
+func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, delegateID uint32, now time.Time) {
 	l.mutex.Lock()
-	l.heartbeats[id] = heartbeat{report: request.Report, receivedAt: now, knownVersion: request.KnownVersion}
+	l.heartbeats[request.Node.Id] = heartbeat{report: request.Report, receivedAt: now, knownVersion: request.KnownVersion, delegateID: delegateID}
 	l.mutex.Unlock()
 	l.recordConsumers(request.Consumers, now)
+}
 
-	current := l.agent.view.Load()
-	interval, minimumHold := l.getInterval(current.state), l.getBusyInterval(current.state)/4
+// markDisconnected records that a node's call broke off, if its latest heartbeat came with that call.
+func (l *leader) markDisconnected(nodeID uint32, isOfCall func(heartbeat) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if h := l.heartbeats[nodeID]; isOfCall(h) {
+		l.heartbeats[nodeID] = heartbeat{report: h.report, receivedAt: h.receivedAt, isDisconnected: true}
+	}
+}
+
+// holdHeartbeat waits until there is something to send, interval has passed since receivedAt, or role
+// ends. In a large cluster it waits for a while in any case, so that a burst of changes reaches each
+// node as one delta. It fails if ctx ends.
+func (a *Agent) holdHeartbeat(ctx, role context.Context, request *peerpb.SyncRequest, receivedAt time.Time, interval time.Duration) error {
+	current := a.view.Load()
+	busyInterval := getBusyInterval(current.state)
 	if request.Report.StateVersion < request.KnownVersion {
-		interval = l.getBusyInterval(current.state) // The report predates a change, so the next one is news.
+		interval = busyInterval // The report predates a change, so the next one is news.
 	}
 	if current.state.Version <= request.KnownVersion {
-		timer := time.NewTimer(interval)
+		timer := time.NewTimer(interval - time.Since(receivedAt))
 		defer timer.Stop()
 		select {
 		case <-timer.C:
 		case <-current.superseded:
-		case <-l.ctx.Done():
+		case <-role.Done():
 		case <-ctx.Done():
 		}
 	}
-	if !wait.Sleep(ctx, minimumHold-time.Since(now)) {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if l.heartbeats[id].report == request.Report {
-			l.heartbeats[id] = heartbeat{report: request.Report, receivedAt: now, isDisconnected: true}
-		}
+	if !wait.Sleep(ctx, busyInterval/4-time.Since(receivedAt)) {
 		return apierror.Convert(ctx.Err())
 	}
 	return nil

@@ -1,0 +1,67 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+)
+
+// getHeartbeat returns the metadata leader's record of n.
+func (n *testNode) getHeartbeat() heartbeat {
+	l := n.cluster.getMetadataLeader().agent.leader.Load()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.heartbeats[n.getID()]
+}
+
+func (c *testCluster) listDelegated() []*testNode {
+	return slices.DeleteFunc(c.listRunning(), func(n *testNode) bool { return n.getHeartbeat().delegateID == 0 })
+}
+
+func TestHeartbeatsThroughDelegates(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, blockNodeCount+4, &rootdiffv1.ClusterConfig{ShardCount: 1})
+		// The voters, the relays that precede a delegate, and the two delegates stay with the leader.
+		waitForDelegation := func() []*testNode {
+			c.waitUntil("most nodes have a delegate", func() bool { return len(c.listDelegated()) >= len(c.listRunning())-5-8-2 })
+			return c.listDelegated()
+		}
+		member := waitForDelegation()[0]
+
+		// A request through a delegated node reaches the leader, and its change reaches every node before it returns.
+		_, err := member.getAdmin().CreateToken(c.newContext(time.Minute), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
+		require.NoError(t, err)
+		for _, node := range c.nodes {
+			require.Len(t, node.agent.getState().Tokens.GetRecords(), 1, node.address)
+		}
+
+		// A killed node is noticed long before its silence would tell.
+		member = waitForDelegation()[0]
+		member.stop()
+		time.Sleep(heartbeatInterval / 2)
+		assert.True(t, member.getHeartbeat().isDisconnected)
+
+		// The nodes of a killed delegate stay live.
+		members := waitForDelegation()
+		delegateID := members[0].getHeartbeat().delegateID
+		c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.getID() == delegateID })].stop()
+		for range 2 * livenessTimeout / (50 * time.Millisecond) {
+			time.Sleep(50 * time.Millisecond)
+			for _, node := range members {
+				require.True(t, node.getHeartbeat().isLive(time.Now()), node.address)
+			}
+		}
+		waitForDelegation()
+
+		c.getMetadataLeader().stop()
+		waitForDelegation()
+		for _, node := range c.listRunning() {
+			c.waitUntil(node.address+" is live", func() bool { return node.getHeartbeat().isLive(time.Now()) })
+		}
+	})
+}
