@@ -20,7 +20,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
-const defaultTimeout = 10 * time.Second
+const (
+	defaultTimeout = 10 * time.Second
+	// idleConnectionTimeout closes a connection without a stream, as to an endpoint after the first
+	// topology or to a former relay. Every client would otherwise keep one to the same few nodes.
+	idleConnectionTimeout = 2 * time.Second
+)
 
 var errClosed = apierror.New(apierror.Unavailable, "client is closed")
 
@@ -75,7 +80,7 @@ func New(config Config) (*Client, error) {
 			return nil, err
 		}
 	}
-	var options []grpc.DialOption
+	options := []grpc.DialOption{grpc.WithIdleTimeout(idleConnectionTimeout)}
 	if config.TLS != nil {
 		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -162,6 +163,9 @@ func (c *cluster) armMonitor() {
 }
 
 func (c *cluster) runMonitor() {
+	// A timer runs ahead of the goroutines that wait for a processor. Yielding lets those read their
+	// messages first, and makes the ticks of an overloaded process as slow as its streams.
+	runtime.Gosched()
 	now := getMonotonicTime()
 	isLate := now-time.Duration(c.monitorDue.Load()) > monitorInterval/2
 	c.isMonitorArmed.Store(false)
@@ -177,6 +181,12 @@ func (c *cluster) runMonitor() {
 	c.mutex.RUnlock()
 	for _, stream := range streams {
 		isActive = stream.handleTick(isLate) || isActive
+	}
+	if len(streams) > keptStreamCount {
+		isActive = true
+		for _, stream := range streams[keptStreamCount:] {
+			stream.node.closeIfIdle(stream)
+		}
 	}
 	for writer := range c.iterateWriters {
 		isActive = writer.handleTick(now) || isActive

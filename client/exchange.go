@@ -65,6 +65,8 @@ type exchange struct {
 	inFlightTransactionCount int
 	writeLatency             time.Duration // A moving average.
 	silence                  silenceDetector
+	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
+	idleTickCount int
 }
 
 func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange {
@@ -78,7 +80,7 @@ func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange
 func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
 	e.mutex.Lock()
 	err, wasEmpty := e.err, len(e.queuedWriters)+len(e.queuedReads) == 0
-	if err == nil && writer != nil {
+	if e.idleTickCount = 0; err == nil && writer != nil {
 		e.queuedWriters = append(e.queuedWriters, writer)
 	} else if err == nil {
 		e.queuedReads = append(e.queuedReads, read)
@@ -222,7 +224,10 @@ func (e *exchange) handleTick(isLate bool) bool {
 	limit := exchangeSilenceTicks << min(e.node.silenceCount.Load(), 3)
 	e.mutex.Lock()
 	isActive := len(e.pending)+len(e.queuedWriters)+len(e.queuedReads) > 0
-	if !isActive {
+	if isActive {
+		e.idleTickCount = 0
+	} else {
+		e.idleTickCount++
 		e.silence.reset()
 	}
 	isSilent := isActive && e.silence.countTick(limit, isLate)

@@ -45,6 +45,8 @@ type fakeCluster struct {
 	token    string
 	// moveCount is the number of address changes.
 	moveCount uint64
+	// frameRelayIDs are the relays that frames name.
+	frameRelayIDs []uint32
 
 	writeFault writeFault
 	pageFault  func(*fakeNode, *rootdiffv1.PageRead) *Error
@@ -409,6 +411,7 @@ func (n *fakeNode) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream gr
 		}
 		frame := new(rootdiffv1.Frame)
 		f.runLocked(func() {
+			frame.RelayNodeIds = f.frameRelayIDs
 			for index, shard := range f.shards {
 				switch current := shard.getCurrent(); {
 				case len(request.Shards) > 0 && !slices.Contains(request.Shards, uint32(index)):

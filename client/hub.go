@@ -122,6 +122,20 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, doorbells []byte, staleShards 
 		return
 	}
 	feed.silence.reset()
+	h.recordDoorbells(doorbells, h.updateStaleShards(feed, staleShards))
+}
+
+// applyDoorbells records the doorbells of a relay that feed is trying.
+func (h *doorbellHub) applyDoorbells(feed *relayFeed, doorbells []byte) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.feed == feed {
+		h.recordDoorbells(doorbells, false)
+	}
+}
+
+// recordDoorbells requires the write lock.
+func (h *doorbellHub) recordDoorbells(doorbells []byte, isStalenessChanged bool) {
 	advanced := h.advancedShards[:0]
 	var doorbell wire.Doorbell
 	for ; len(doorbells) >= wire.DoorbellBytes; doorbells = doorbells[wire.DoorbellBytes:] {
@@ -132,7 +146,6 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, doorbells []byte, staleShards 
 		}
 	}
 	h.advancedShards = advanced
-	isStalenessChanged := h.updateStaleShards(feed, staleShards)
 	for _, s := range h.subscriptions {
 		for _, shard := range advanced {
 			if mark := s.marks[shard]; mark != markUnsubscribed {

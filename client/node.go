@@ -12,7 +12,13 @@ import (
 const (
 	probeInterval = 100 * time.Millisecond
 	probeTimeout  = time.Second
+	// A client with more than keptStreamCount streams closes those that were unused for idleStreamTicks.
+	// One scan or one failover in a large cluster would otherwise leave it with hundreds of connections.
+	keptStreamCount = 16
+	idleStreamTicks = 30
 )
+
+var errIdleStream = apierror.New(apierror.Unavailable, "the stream was closed because it was idle")
 
 // lane separates traffic into streams, so that no kind waits behind another.
 type lane int
@@ -117,6 +123,18 @@ func (n *node) removeExchange(stream *exchange, err *Error) {
 		if !isPermanent(err.Code) {
 			n.downError = err
 		}
+	}
+}
+
+// closeIfIdle closes stream if it has had no request for idleStreamTicks. The node stays up.
+func (n *node) closeIfIdle(stream *exchange) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if stream.idleTickCount >= idleStreamTicks && stream.err == nil && n.exchanges[stream.lane] == stream {
+		stream.err, n.exchanges[stream.lane] = errIdleStream, nil
+		stream.cancel()
 	}
 }
 

@@ -3,14 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
@@ -26,12 +22,6 @@ const (
 	fallbackRelayCount = 4
 )
 
-// The field numbers of rootdiffv1.Frame.
-var (
-	doorbellsField   = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "doorbells")
-	staleShardsField = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "stale_shards")
-)
-
 var (
 	errSilentRelay = errors.New("relay is silent")
 	errStaleRelay  = errors.New("relay reports stale shards")
@@ -44,6 +34,9 @@ type relayFeed struct {
 	// shards is sorted, or nil for all shards.
 	shards []uint32
 	cancel context.CancelFunc
+	// seed decides the feed's order of preference among the relays.
+	seed  uint64
+	mover relayMover
 
 	// The hub's mutex guards these. abortStream is nil between streams.
 	abortStream context.CancelCauseFunc
@@ -57,7 +50,7 @@ type relayFeed struct {
 
 func startRelayFeed(hub *doorbellHub, shards []uint32) *relayFeed {
 	ctx, cancel := context.WithCancel(hub.cluster.lifetime)
-	feed := &relayFeed{hub: hub, cancel: cancel}
+	feed := &relayFeed{hub: hub, cancel: cancel, seed: rand.Uint64()}
 	if len(shards) > 0 && len(shards) < int(hub.cluster.shardCount) {
 		feed.shards = shards
 	}
@@ -78,15 +71,17 @@ func (f *relayFeed) handleTick(isLate bool) {
 	}
 }
 
-// listRelays returns the preferred relays and a few other nodes, each in random order, and lastID last.
+// listRelays returns the relays and then a few other nodes, each in the order that seed prefers, and lastID last.
 // All clients choose the same other nodes, because every node that relays opens a feed to every leader.
-func (t *routingTable) listRelays(lastID uint32) []uint32 {
+func (t *routingTable) listRelays(seed uint64, lastID uint32) []uint32 {
 	others := slices.DeleteFunc(slices.Clone(t.nodeIDs), func(id uint32) bool { return slices.Contains(t.relayIDs, id) })
 	fallbacks := make([]uint32, min(len(others), fallbackRelayCount))
 	for index := range fallbacks {
 		fallbacks[index] = others[index*len(others)/len(fallbacks)]
 	}
-	relays := append(shuffle(t.relayIDs), shuffle(fallbacks)...)
+	relays := append(slices.Clone(t.relayIDs), fallbacks...)
+	slices.SortFunc(relays[:len(t.relayIDs)], wire.OrderRelays(seed))
+	slices.SortFunc(relays[len(t.relayIDs):], wire.OrderRelays(seed))
 	if index := slices.Index(relays, lastID); index >= 0 {
 		relays = append(slices.Delete(relays, index, index+1), lastID)
 	}
@@ -102,15 +97,20 @@ func (f *relayFeed) run(ctx context.Context) {
 	)
 	for ctx.Err() == nil {
 		if len(relays) == 0 {
-			relays = cluster.routing.Load().listRelays(relayID)
+			relays = cluster.routing.Load().listRelays(f.seed, relayID)
 		}
 		if len(relays) > 0 {
 			relayID, relays = relays[0], relays[1:]
 		}
-		if address, isKnown := cluster.routing.Load().findAddress(relayID); isKnown {
-			wasHealthy, err := f.readRelay(ctx, address)
-			if ctx.Err() != nil {
+		for stream := f.newStream(ctx, relayID); stream != nil; {
+			wasHealthy, err := f.readRelay(ctx, stream)
+			address := stream.address
+			if stream = f.mover.finishTrial(); ctx.Err() != nil {
 				return
+			}
+			if stream != nil {
+				relayID, relays, failureCount = stream.relayID, nil, 0
+				continue
 			}
 			f.hub.markDisconnected(f)
 			if converted := convertStreamError(address, err); isPermanent(converted.Code) {
@@ -129,42 +129,20 @@ func (f *relayFeed) run(ctx context.Context) {
 
 // readRelay applies frames until the stream fails or should be left. wasHealthy is true if a frame
 // without stale shards arrived.
-func (f *relayFeed) readRelay(parent context.Context, address string) (wasHealthy bool, err error) {
-	client := f.hub.cluster.client
-	connection, err := client.getConnection(address)
-	if err != nil {
-		return false, err
-	}
-	ctx, abort := context.WithCancelCause(parent)
-	defer func() {
-		if errors.Is(context.Cause(ctx), errSilentRelay) {
-			client.resetSilentConnection(address, connection)
-		}
-		abort(nil)
-	}()
+func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHealthy bool, err error) {
+	defer stream.close()
 	f.hub.mutex.Lock()
-	f.abortStream = abort
+	f.abortStream = stream.abort
 	f.silence.reset()
 	f.hub.mutex.Unlock()
-	stream, err := rootdiffv1.NewReplicaClient(connection).WatchFrames(ctx, &rootdiffv1.WatchFramesRequest{Shards: f.shards})
-	if err != nil {
-		return false, err
-	}
-	var (
-		message     rpc.Reused
-		doorbells   []byte
-		staleShards []uint32
-		// leaveAt is 0 while no shard is stale.
-		leaveAt time.Duration
-	)
+	var leaveAt time.Duration // 0 while no shard is stale.
 	for {
-		if err := stream.RecvMsg(&message); err != nil {
+		if err := stream.receiveFrame(); err != nil {
 			return wasHealthy, err
 		}
-		if doorbells, staleShards, err = parseFrame(message.Data, staleShards[:0]); err != nil {
-			return wasHealthy, err
-		}
-		f.hub.applyFrame(f, doorbells, staleShards)
+		staleShards := stream.frame.staleShards
+		f.hub.applyFrame(f, stream.frame.doorbells, staleShards)
+		f.planMove(ctx, stream)
 		if len(staleShards) == 0 {
 			wasHealthy, leaveAt, f.staleSwitchCount, f.lastStaleCount = true, 0, 0, 0
 			continue
@@ -182,37 +160,3 @@ func (f *relayFeed) readRelay(parent context.Context, address string) (wasHealth
 		}
 	}
 }
-
-// parseFrame decodes a rootdiffv1.Frame without allocating. doorbells aliases data.
-func parseFrame(data []byte, staleShards []uint32) (doorbells []byte, _ []uint32, err error) {
-	for len(data) > 0 {
-		field, fieldType, tagSize := protowire.ConsumeTag(data)
-		if tagSize < 0 {
-			return nil, nil, errMalformedFrame
-		}
-		valueSize := protowire.ConsumeFieldValue(field, fieldType, data[tagSize:])
-		if valueSize < 0 {
-			return nil, nil, errMalformedFrame
-		}
-		value := data[tagSize : tagSize+valueSize]
-		if data = data[tagSize+valueSize:]; fieldType == protowire.BytesType {
-			value, _ = protowire.ConsumeBytes(value)
-		}
-		switch field {
-		case doorbellsField:
-			doorbells = value
-		case staleShardsField:
-			decoder := wire.NewDecoder(value)
-			for decoder.Len() > 0 {
-				staleShards = append(staleShards, uint32(decoder.ReadUvarint()))
-			}
-			err = errors.Join(err, decoder.Err())
-		}
-	}
-	if err != nil || len(doorbells)%wire.DoorbellBytes != 0 {
-		return nil, nil, errMalformedFrame
-	}
-	return doorbells, staleShards, nil
-}
-
-var errMalformedFrame = apierror.New(apierror.Internal, "doorbell frame is malformed")

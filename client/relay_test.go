@@ -1,9 +1,16 @@
 package client
 
 import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
 func TestAllClientsFallBackToTheSameRelays(t *testing.T) {
@@ -12,10 +19,46 @@ func TestAllClientsFallBackToTheSameRelays(t *testing.T) {
 		table.nodeIDs = append(table.nodeIDs, id+1)
 	}
 	for range 100 {
-		relays := table.listRelays(1)
+		relays := table.listRelays(rand.Uint64(), 1)
 		require.Len(t, relays, 6)
 		require.Equal(t, []uint32{2, 1}, []uint32{relays[0], relays[5]})
 		require.ElementsMatch(t, []uint32{3, 253, 503, 753}, relays[1:5])
 	}
-	require.ElementsMatch(t, []uint32{1, 2}, (&routingTable{nodeIDs: []uint32{1, 2}, relayIDs: []uint32{1, 2}}).listRelays(0))
+	require.ElementsMatch(t, []uint32{1, 2}, (&routingTable{nodeIDs: []uint32{1, 2}, relayIDs: []uint32{1, 2}}).listRelays(0, 0))
+}
+
+func TestWatchesSpreadOverAddedRelay(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 2)
+	writer := fake.newClient(t, Config{})
+	// The third node is a relay that never has current roots.
+	fake.runLocked(func() { fake.nodes[2].isStale = true })
+	var watches []*testWatch
+	expectedCounts := []int{0, 0, 0}
+	for len(watches) < 6 || expectedCounts[0] == 0 || expectedCounts[1] == 0 {
+		client := fake.newClient(t, Config{})
+		watch := startWatch(t, client, WatchOptions{})
+		watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
+		watch.waitUntil(t, "the flag is reset", func() bool { watch.hadStaleShards = false; return true })
+		watches = append(watches, watch)
+		hub := &client.cluster.Load().hub
+		hub.mutex.Lock()
+		expectedCounts[(wire.ChooseRelay(hub.feed.seed, []uint32{1, 2, 3})-1)%2]++
+		hub.mutex.Unlock()
+	}
+
+	fake.runLocked(func() { fake.frameRelayIDs = []uint32{1, 2, 3} })
+	var last WriteResult
+	for index, isSpread, start := 0, false, time.Now(); !isSpread; index++ {
+		require.Less(t, time.Since(start), testTimeout)
+		last = putValue(t, writer, "key", strconv.Itoa(index))
+		wait.Sleep(t.Context(), 20*time.Millisecond)
+		fake.runLocked(func() {
+			isSpread = slices.Equal(expectedCounts, []int{fake.nodes[0].watchCount, fake.nodes[1].watchCount, fake.nodes[2].watchCount})
+		})
+	}
+	for _, watch := range watches {
+		watch.waitForWrite(t, last)
+		watch.waitUntil(t, "no shard was stale", func() bool { return !watch.hadStaleShards })
+	}
 }

@@ -145,6 +145,12 @@ func (w *shardWriter) schedule() {
 	if err == nil {
 		w.nodeID, err = w.stream.node.id, w.stream.enqueue(w, nil)
 	}
+	if err == errIdleStream {
+		// No attempt was in flight, and the leader is still the best guess.
+		w.stream = nil
+		w.schedule()
+		return
+	}
 	if w.isScheduled = err == nil; err != nil {
 		w.startDrain(err)
 		w.advance()

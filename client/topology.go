@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
@@ -19,7 +20,9 @@ const (
 	// firstContactHedgeDelay is longer, because thousands of clients that start at once would otherwise
 	// each connect to every endpoint. An unreachable endpoint fails sooner than this.
 	firstContactHedgeDelay = time.Second
-	topologyTimeout        = 3 * time.Second
+	// hedgeQueueFactor is about the number of times that a request on a new connection waits for a processor.
+	hedgeQueueFactor = 10
+	topologyTimeout  = 3 * time.Second
 	// The minimum intervals between refreshes, before jitter.
 	firstContactInterval = 100 * time.Millisecond
 	refreshInterval      = time.Second
@@ -213,7 +216,7 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 			}()
 		}
 		select {
-		case <-time.After(delay):
+		case <-time.After(delay + hedgeQueueFactor*measureSchedulingDelay()):
 		case answer := <-answers:
 			answerCount++
 			switch {
@@ -234,6 +237,13 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 		return foreign, nil
 	}
 	return nil, lastError
+}
+
+// measureSchedulingDelay returns how long a goroutine of this process now waits for a processor.
+func measureSchedulingDelay() time.Duration {
+	start := getMonotonicTime()
+	runtime.Gosched()
+	return getMonotonicTime() - start
 }
 
 // requestTopology asks one node and validates its answer.

@@ -20,7 +20,8 @@ type testWatch struct {
 	last          map[uint32]Doorbell
 	doorbellCount int
 	// staleCount is -1 before the first heartbeat.
-	staleCount int
+	staleCount     int
+	hadStaleShards bool
 }
 
 func startWatch(t *testing.T, client *Client, options WatchOptions) *testWatch {
@@ -33,7 +34,7 @@ func startWatch(t *testing.T, client *Client, options WatchOptions) *testWatch {
 	options.OnHeartbeat = func(staleShards []uint32) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.staleCount = len(staleShards)
+		w.staleCount, w.hadStaleShards = len(staleShards), w.hadStaleShards || len(staleShards) > 0
 	}
 	w.result, _ = runInBackground(t, func(ctx context.Context) error {
 		return client.Watch(ctx, options, func(_ context.Context, doorbells []Doorbell) error {

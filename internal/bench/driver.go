@@ -22,6 +22,8 @@ type ClusterSpec struct {
 	NodeCount, ShardCount int
 	// ZoneCount, if positive, puts node i in zone i modulo ZoneCount.
 	ZoneCount int
+	// RepairGrace, if positive, is how long a node may be down before its replicas are rebuilt elsewhere.
+	RepairGrace time.Duration
 	// MaxRSSBytes, if positive, is a memory limit that the workload defines for each node.
 	MaxRSSBytes int64
 	// NeedsIsolation is true if the workload calls Cluster.Isolate.

@@ -12,6 +12,8 @@ import (
 
 const (
 	largeClusterZoneCount = 10
+	// largeClusterRepairGrace replaces a default of minutes, during which the run would only wait.
+	largeClusterRepairGrace = 15 * time.Second
 	// faultDelay lets the previous phase's writes complete. If the fault delayed one of them, the write
 	// gap would count toward that phase.
 	faultDelay = 500 * time.Millisecond
@@ -60,7 +62,10 @@ var largeClusterWorkload = workload{
 	name: "large-cluster", description: "1,000 nodes in 10 zones, one of which is killed",
 	rate: 2000, recordCount: 500_000, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix,
 	getCluster: func(options *Options) ClusterSpec {
-		return ClusterSpec{NodeCount: max(scaleCount(1000, options.Scale), largeClusterZoneCount), ShardCount: 512, ZoneCount: largeClusterZoneCount}
+		return ClusterSpec{
+			NodeCount: max(scaleCount(1000, options.Scale), largeClusterZoneCount), ShardCount: 512, ZoneCount: largeClusterZoneCount,
+			RepairGrace: largeClusterRepairGrace,
+		}
 	},
 	execute: (*run).runLargeCluster,
 	listTargets: func(result *Result) []Target {

@@ -38,7 +38,7 @@ type cohort struct {
 
 // getTickInterval returns the tick when every subscriber gets a frame. The caller holds r.mutex.
 func (r *Relay) getTickInterval() time.Duration {
-	feedCount := time.Duration(len(r.feeds))
+	feedCount := time.Duration(r.sourceCount)
 	limit := max(r.config.Governor.GetMaxTickInterval(time.Now()), min(feedCount*tickIntervalPerFeed, pacing.MaxTickInterval))
 	return min(time.Duration(r.stats.SubscriberCount)*(messageInterval+feedCount*messageIntervalPerFeed), limit)
 }

@@ -7,6 +7,7 @@
 // The commit path overwrites a slot and shares no lock with the other stages. A relay requests a
 // shard from its own replica and from the shard's leader, or from all replicas while it does not
 // hear a leader. Its table keeps the highest position, so duplicates and reordering are harmless.
+// In a large cluster one relay collects each shard in this way, and feeds it to the other relays.
 //
 // One dispatcher goroutine per relay visits the subscribers in cohorts, at a rate that follows a
 // message budget. A subscriber's state is the table version of its last frame. Subscribers of one

@@ -38,9 +38,15 @@ const (
 	maxFrameDelay        = 100 * time.Millisecond
 )
 
+type feedKey struct {
+	nodeID uint32
+	// isCollected selects the node's root table instead of its replicas.
+	isCollected bool
+}
+
 // feed is the receiving end of a feed. Its mutable fields are guarded by Relay.mutex.
 type feed struct {
-	nodeID uint32
+	feedKey
 	cancel context.CancelFunc
 	// requestDue wakes the goroutine that sends requests.
 	requestDue signal
@@ -56,24 +62,32 @@ type feedIntervals struct{ frame, heartbeat time.Duration }
 func (r *Relay) planFeeds(now time.Time) {
 	topology := r.config.GetTopology()
 	r.table.setRetention(topology)
-	feedLimit := max(len(r.feeds)+maxFollowerFeedsPerPlan, manyFeedCount)
+	r.assignCollectors(topology, now)
+	feedLimit, collectedCount := max(len(r.feeds)+maxFollowerFeedsPerPlan, manyFeedCount), 0
 	for shard := range r.table.entries {
-		r.planShard(uint32(shard), topology.GetShards(), feedLimit, now)
+		if r.planShard(uint32(shard), topology.GetShards(), feedLimit, now); r.table.entries[shard].isCollected {
+			collectedCount++
+		}
 	}
+	r.sourceCount = min(len(r.feeds)+collectedCount, max(len(topology.GetNodes()), len(r.feeds)))
 	feedCount := time.Duration(len(r.feeds))
 	r.intervals = feedIntervals{
 		frame:     min(max(minFeedFrameInterval, r.getTickInterval()/5, feedCount*250*time.Microsecond), maxFeedFrameInterval).Round(minFeedFrameInterval),
-		heartbeat: min(max(minFeedHeartbeatInterval, feedCount*time.Millisecond), maxFeedHeartbeatInterval).Round(minFeedHeartbeatInterval),
+		heartbeat: min(max(minFeedHeartbeatInterval, time.Duration(r.sourceCount)*time.Millisecond), maxFeedHeartbeatInterval).Round(minFeedHeartbeatInterval),
 	}
-	for nodeID, feed := range r.feeds {
+	for key, feed := range r.feeds {
 		if len(feed.plannedShards) > 0 {
 			feed.neededAt = now
 		} else if now.Sub(feed.neededAt) > idleTimeout {
 			feed.cancel()
-			delete(r.feeds, nodeID)
+			delete(r.feeds, key)
 		}
-		if !slices.Equal(feed.shards, feed.plannedShards) || feed.intervals != r.intervals {
-			feed.shards, feed.intervals = slices.Clone(feed.plannedShards), r.intervals
+		intervals := r.intervals
+		if key.isCollected {
+			intervals.heartbeat = minFeedHeartbeatInterval
+		}
+		if !slices.Equal(feed.shards, feed.plannedShards) || feed.intervals != intervals {
+			feed.shards, feed.intervals = slices.Clone(feed.plannedShards), intervals
 			wait.Notify(feed.requestDue)
 		}
 		feed.plannedShards = feed.plannedShards[:0]
@@ -86,41 +100,62 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 	if int(shard) < len(placements) {
 		placement = placements[shard]
 	}
+	// expectLeader gives the preferred leader the time to answer.
+	expectLeader := func() {
+		if nodeIDs := placement.GetNodeIds(); len(nodeIDs) > 0 {
+			entry.leader, entry.leaderConfirmedAt = nodeIDs[0], now
+		}
+	}
 	switch {
-	case entry.selectionCount > 0:
+	case entry.selectionCount+entry.collectedCount > 0:
 		if !entry.isRequested {
-			entry.isRequested, entry.requestedAt = true, now
-			if nodeIDs := placement.GetNodeIds(); len(nodeIDs) > 0 {
-				entry.leader, entry.leaderConfirmedAt = nodeIDs[0], now
-			}
+			entry.isRequested, entry.requestedAt, entry.collectorConfirmedAt = true, now, now.Add(collectorStartGrace)
+			expectLeader()
 		}
 		entry.neededAt = now
 	case !entry.isRequested:
 		return
 	case now.Sub(entry.neededAt) > idleTimeout:
 		// The root is no longer kept current, so it needs a new confirmation before it is delivered.
-		entry.isRequested, entry.confirmedAt = false, time.Time{}
+		entry.isRequested, entry.isCollected, entry.confirmedAt = false, false, time.Time{}
 		return
 	}
-	r.planRequest(r.config.NodeID, shard)
-	// The frame interval can delay a heartbeat, and the confirmation in it is about as old.
-	if now.Sub(entry.leaderConfirmedAt) <= r.intervals.heartbeat+2*r.intervals.frame+leaderGrace {
-		r.planRequest(entry.leader, shard)
+	r.planRequest(feedKey{nodeID: r.config.NodeID}, shard)
+	if r.planCollector(shard, entry, now) {
+		entry.isCollected = true
+		return
+	}
+	if entry.isCollected {
+		// As for followers, a relay that lags must not dial all leaders at once.
+		if len(r.feeds) >= feedLimit {
+			return
+		}
+		entry.isCollected = false
+		expectLeader()
+	}
+	if now.Sub(entry.leaderConfirmedAt) <= r.getLeaderTimeout() {
+		r.planRequest(feedKey{nodeID: entry.leader}, shard)
 		return
 	}
 	for _, nodeID := range slices.Concat(placement.GetNodeIds(), placement.GetLeavingNodeIds()) {
-		if len(r.feeds) < feedLimit || r.feeds[nodeID] != nil {
-			r.planRequest(nodeID, shard)
+		if key := (feedKey{nodeID: nodeID}); len(r.feeds) < feedLimit || r.feeds[key] != nil {
+			r.planRequest(key, shard)
 		}
 	}
 }
 
-func (r *Relay) planRequest(nodeID, shard uint32) {
-	f := r.feeds[nodeID]
+// getLeaderTimeout returns the age of a leader's confirmation beyond which the followers are asked too.
+// The frame interval can delay a heartbeat, and the confirmation in it is about as old.
+func (r *Relay) getLeaderTimeout() time.Duration {
+	return r.intervals.heartbeat + 2*r.intervals.frame + leaderGrace
+}
+
+func (r *Relay) planRequest(key feedKey, shard uint32) {
+	f := r.feeds[key]
 	if f == nil {
 		ctx, cancel := context.WithCancel(r.ctx)
-		f = &feed{nodeID: nodeID, cancel: cancel, requestDue: newSignal()}
-		r.feeds[nodeID] = f
+		f = &feed{feedKey: key, cancel: cancel, requestDue: newSignal()}
+		r.feeds[key] = f
 		r.goroutines.Go(func() { r.runFeed(ctx, f) })
 	}
 	if count := len(f.plannedShards); count == 0 || f.plannedShards[count-1] != shard {
@@ -141,7 +176,12 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 		r.config.Logger.Debug("root feed failed", "node", f.nodeID, "error", err)
 		r.mutex.Lock()
 		for _, shard := range f.shards {
-			r.forgetLeader(&r.table.entries[shard], f.nodeID)
+			if entry := &r.table.entries[shard]; !f.isCollected {
+				r.forgetLeader(entry, f.nodeID)
+			} else if entry.collector == f.nodeID {
+				entry.collectorConfirmedAt = time.Time{}
+				r.schedulePlan()
+			}
 		}
 		delay := max(feedRetryDelay, 3*r.intervals.frame)
 		r.mutex.Unlock()
@@ -167,6 +207,7 @@ func (r *Relay) sendRequests(ctx context.Context, f *feed, send func(*peerpb.Fee
 			FrameIntervalUs:     uint32(f.intervals.frame.Microseconds()),
 			HeartbeatIntervalUs: uint32(f.intervals.heartbeat.Microseconds()),
 			RelayClockUs:        f.requestedAt.Sub(r.clockOrigin).Microseconds(),
+			IsCollected:         f.isCollected,
 		}
 		r.mutex.Unlock()
 		if send(request) != nil {
@@ -205,7 +246,7 @@ func (r *Relay) receiveLocalFrames(ctx context.Context, f *feed) error {
 		return ctx.Err()
 	}
 	return r.exchangeFrames(ctx, cancel, f, send, func() error {
-		return runSource(ctx, &r.config, requests, func(frame *peerpb.FeedFrame) error { return r.applyFrame(f, frame) })
+		return r.runSource(ctx, requests, func(frame *peerpb.FeedFrame) error { return r.applyFrame(f, frame) })
 	})
 }
 
@@ -271,9 +312,14 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		}
 		entry := &r.table.entries[state.Shard]
 		confirmedAt := now.Add(-delay - time.Duration(state.ConfirmationAgeUs)*time.Microsecond)
-		if !state.IsLeader {
+		switch {
+		case f.isCollected:
+			if state.Confirmed && entry.collector == f.nodeID && confirmedAt.After(entry.collectorConfirmedAt) {
+				entry.collectorConfirmedAt = confirmedAt
+			}
+		case !state.IsLeader:
 			r.forgetLeader(entry, f.nodeID)
-		} else if confirmedAt.After(entry.leaderConfirmedAt) {
+		case confirmedAt.After(entry.leaderConfirmedAt):
 			entry.leader, entry.leaderConfirmedAt = f.nodeID, confirmedAt
 		}
 		// The table's root is at or past the source's, so it was not superseded before confirmedAt.

@@ -78,7 +78,7 @@ func (r *Relay) getSharedFrame(selection *selection, fromVersion uint64, now tim
 // exceptions of that subscriber and removes those that are resolved.
 func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subscriber, now time.Time) *frame {
 	result := &frame{fromVersion: fromVersion}
-	message := rootdiffv1.Frame{Doorbells: r.doorbellBuffer[:0]}
+	message := rootdiffv1.Frame{Doorbells: r.doorbellBuffer[:0], RelayNodeIds: r.config.GetTopology().GetRelayNodeIds()}
 	oldestConfirmedAt := now
 	for _, shard := range selection.shards {
 		entry := &r.table.entries[shard]

@@ -69,16 +69,20 @@ type Relay struct {
 	// visit numbers the cohort visits. The table does not change during one.
 	visit          uint64
 	doorbellBuffer []byte
-	feeds          map[uint32]*feed // By node ID.
-	intervals      feedIntervals
-	plannedAt      time.Time
-	stats          Stats
+	feeds          map[feedKey]*feed
+	// collectorIDs are the relays among which the table's entries were last divided.
+	collectorIDs []uint32
+	// sourceCount is the number of nodes whose roots the relay gets, directly or not.
+	sourceCount int
+	intervals   feedIntervals
+	plannedAt   time.Time
+	stats       Stats
 }
 
 // NewRelay returns a Relay, which stays idle until it has a subscriber.
 func NewRelay(config Config) *Relay {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	r := &Relay{config: config, clockOrigin: time.Now(), wake: newSignal(), selections: map[string]*selection{}, feeds: map[uint32]*feed{}}
+	r := &Relay{config: config, clockOrigin: time.Now(), wake: newSignal(), selections: map[string]*selection{}, feeds: map[feedKey]*feed{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runDispatcher)
 	return r

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
@@ -18,13 +19,21 @@ const (
 	stateRefreshAge = 500 * time.Millisecond
 )
 
-// source is the sending end of a feed: it reads the local slots for one relay, local or remote.
+// rootReader gives a source the roots and confirmations of either the node's replicas or its root table.
+type rootReader struct {
+	slots     *Slots
+	getStatus func(shard uint32) (status ReplicaStatus, hosted bool)
+}
+
+// source is the sending end of a feed: it reads slots for one relay, local or remote.
 type source struct {
-	config   *Config
-	wake     signal
-	request  *peerpb.FeedRequest
-	arrival  time.Time // Of request.
-	progress []sourceProgress
+	rootReader
+	// stopCollecting releases the shards of a request to a collector.
+	stopCollecting func()
+	wake           signal
+	request        *peerpb.FeedRequest
+	arrival        time.Time // Of request.
+	progress       []sourceProgress
 }
 
 type sourceProgress struct {
@@ -35,9 +44,12 @@ type sourceProgress struct {
 }
 
 // runSource sends frames for the latest of requests until ctx ends or send fails.
-func runSource(ctx context.Context, config *Config, requests <-chan *peerpb.FeedRequest, send func(*peerpb.FeedFrame) error) error {
-	s := source{config: config, wake: newSignal()}
-	defer s.setShards(nil)
+func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedRequest, send func(*peerpb.FeedFrame) error) error {
+	s := source{wake: newSignal(), stopCollecting: func() {}}
+	defer func() {
+		s.setShards(nil)
+		s.stopCollecting()
+	}()
 	heartbeat := time.NewTimer(time.Hour)
 	heartbeat.Stop()
 	defer heartbeat.Stop()
@@ -47,14 +59,10 @@ func runSource(ctx context.Context, config *Config, requests <-chan *peerpb.Feed
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case s.request = <-requests:
-			s.arrival = time.Now()
-			for _, shard := range s.request.Shards {
-				if err := wire.ValidateShard(shard, uint32(len(config.Slots.slots))); err != nil {
-					return err
-				}
+		case request := <-requests:
+			if err := s.adoptRequest(r, request); err != nil {
+				return err
 			}
-			s.setShards(s.request.Shards)
 		case <-heartbeat.C:
 		case <-s.wake:
 			withAllStates = false
@@ -73,6 +81,32 @@ func runSource(ctx context.Context, config *Config, requests <-chan *peerpb.Feed
 	}
 }
 
+func (s *source) adoptRequest(r *Relay, request *peerpb.FeedRequest) error {
+	if s.request != nil && request.IsCollected != s.request.IsCollected {
+		return apierror.New(apierror.InvalidArgument, "is_collected changed to %t within a feed", request.IsCollected)
+	}
+	s.request, s.arrival = request, time.Now()
+	shardCount := uint32(len(r.config.Slots.slots))
+	if request.IsCollected {
+		if shardCount = r.config.GetTopology().GetShardCount(); shardCount == 0 {
+			return r.newNoShardMapError()
+		}
+	}
+	for _, shard := range request.Shards {
+		if err := wire.ValidateShard(shard, shardCount); err != nil {
+			return err
+		}
+	}
+	if request.IsCollected {
+		defer s.stopCollecting()
+		s.rootReader, s.stopCollecting = r.startCollecting(request.Shards)
+	} else {
+		s.rootReader = rootReader{r.config.Slots, r.config.GetReplicaStatus}
+	}
+	s.setShards(request.Shards)
+	return nil
+}
+
 // setShards replaces the requested shards and keeps the progress of those that remain.
 func (s *source) setShards(shards []uint32) {
 	previous := make(map[uint32]sourceProgress, len(s.progress))
@@ -84,13 +118,13 @@ func (s *source) setShards(shards []uint32) {
 		progress, found := previous[shard]
 		if !found {
 			progress.shard = shard
-			s.config.Slots.setListening(shard, s.wake, true)
+			s.slots.setListening(shard, s.wake, true)
 		}
 		delete(previous, shard)
 		s.progress = append(s.progress, progress)
 	}
 	for shard := range previous {
-		s.config.Slots.setListening(shard, s.wake, false)
+		s.slots.setListening(shard, s.wake, false)
 	}
 }
 
@@ -103,11 +137,11 @@ func (s *source) readFrame(withAllStates bool) *peerpb.FeedFrame {
 	}
 	for index := range s.progress {
 		progress := &s.progress[index]
-		slot := &s.config.Slots.slots[progress.shard]
+		slot := &s.slots.slots[progress.shard]
 		value := slot.value.Load()
 		hasAdvanced := value != nil && value.version != progress.sentVersion
 		if withAllStates || hasAdvanced && now.Sub(progress.confirmedAt) > stateRefreshAge {
-			status, hosted := s.config.GetReplicaStatus(progress.shard)
+			status, hosted := s.getStatus(progress.shard)
 			// A confirmation holds only for a root that is read after it.
 			value = slot.value.Load()
 			states = append(states, peerpb.ReplicaState{Shard: progress.shard})
@@ -155,7 +189,7 @@ func (f feedServer) Feed(stream grpc.BidiStreamingServer[peerpb.FeedRequest, pee
 		}
 	}()
 	// The source has its own goroutine because only the handler's return interrupts a blocked Send.
-	go func() { cancel(runSource(ctx, &f.relay.config, requests, stream.Send)) }()
+	go func() { cancel(f.relay.runSource(ctx, requests, stream.Send)) }()
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -53,7 +53,7 @@ func (s *subscriber) getSentVersion(shard uint32) uint64 {
 func (r *Relay) ServeWatch(request *rootdiffv1.WatchFramesRequest, stream grpc.ServerStream) error {
 	topology := r.config.GetTopology()
 	if topology == nil {
-		return apierror.New(apierror.Unavailable, "node %d has no shard map yet", r.config.NodeID)
+		return r.newNoShardMapError()
 	}
 	shards, err := wire.SelectShards(request.Shards, topology.ShardCount)
 	if err != nil {
@@ -71,6 +71,10 @@ func (r *Relay) ServeWatch(request *rootdiffv1.WatchFramesRequest, stream grpc.S
 	case <-r.ctx.Done():
 		return errClosed
 	}
+}
+
+func (r *Relay) newNoShardMapError() error {
+	return apierror.New(apierror.Unavailable, "node %d has no shard map yet", r.config.NodeID)
 }
 
 func (s *subscriber) sendFrames(stream grpc.ServerStream, wakeDispatcher signal) error {
@@ -96,10 +100,7 @@ func (r *Relay) addSubscriber(s *subscriber, shards []uint32, topology *rootdiff
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.table.entries == nil {
-		r.table.entries = make([]tableEntry, topology.ShardCount)
-	}
-	r.table.setRetention(topology)
+	r.table.prepare(topology)
 	if s.selection = r.selections[string(key)]; s.selection == nil {
 		s.selection = &selection{key: string(key), shards: shards}
 		r.selections[s.selection.key] = s.selection

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,7 +97,8 @@ func runCluster(t *testing.T, nodeCount, shardCount uint32, test func(*testing.T
 func (c *testCluster) newPool(options ...grpc.DialOption) *rpc.Pool {
 	pool := rpc.NewPool(append(options, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		c.dials.Add(1)
-		node := c.nodes[address[len(address)-1]-'1']
+		id, _ := strconv.Atoi(strings.TrimPrefix(address, "node"))
+		node := c.nodes[id-1]
 		connection, err := node.listener.DialContext(ctx)
 		return &testConnection{Conn: connection, node: node}, err
 	}))...)

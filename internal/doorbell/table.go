@@ -19,10 +19,12 @@ const (
 
 // rootTable holds the highest root that a relay has seen for each shard.
 type rootTable struct {
-	entries []tableEntry // Allocated for the first subscriber.
+	entries []tableEntry // Allocated on first use.
 	// version counts root advances.
 	version         uint64
 	retentionMargin time.Duration
+	// collected mirrors the roots for the feeds to other relays. It is nil until there is one.
+	collected *Slots
 }
 
 type tableEntry struct {
@@ -34,12 +36,18 @@ type tableEntry struct {
 	confirmedAt time.Time
 
 	// selectionCount is the number of selections that contain the shard.
-	selectionCount        int
+	selectionCount int
+	// collectedCount is the number of other relays that get the shard from this one.
+	collectedCount        int
 	isRequested           bool
 	requestedAt, neededAt time.Time
 	// leader is the node that last reported itself as leader, with its confirmation time.
 	leader            uint32
 	leaderConfirmedAt time.Time
+	// collector is 0 in a small cluster. isCollected is true while no replica is asked.
+	collector            uint32
+	collectorConfirmedAt time.Time
+	isCollected          bool
 }
 
 // decodeDoorbells calls visit for each packed doorbell, whose shard is below shardCount.
@@ -65,6 +73,9 @@ func (t *rootTable) applyDoorbells(packed []byte) error {
 			t.version++
 			entry.root, entry.version = doorbell.Root, t.version
 			entry.depths = entry.depths.addMark(t.version, doorbell.Depth)
+			if t.collected != nil {
+				t.collected.Publish(doorbell.Shard, doorbell.Root, doorbell.Depth)
+			}
 		}
 	})
 }
@@ -78,6 +89,14 @@ func (e *tableEntry) isStale(now time.Time) bool {
 		return e.isRequested && now.Sub(e.requestedAt) > firstConfirmationTimeout
 	}
 	return now.Sub(e.confirmedAt) > staleAge
+}
+
+// prepare allocates the entries, if that is not done.
+func (t *rootTable) prepare(topology *rootdiffv1.Topology) {
+	if t.entries == nil {
+		t.entries = make([]tableEntry, topology.ShardCount)
+	}
+	t.setRetention(topology)
 }
 
 func (t *rootTable) setRetention(topology *rootdiffv1.Topology) {

@@ -209,11 +209,12 @@ func (c *Cluster) startProcess(index int, hasSeeds bool) error {
 	node.Argv = c.buildArgv(index, true)
 	// The nodes share the machine, and each would otherwise size its runtime for all of the cores.
 	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
-	if len(c.members) > 8*runtime.NumCPU() {
+	isCrowded := len(c.members) > 8*runtime.NumCPU()
+	if isCrowded {
 		coreCount = 1 // A second thread would only spin for work; see journal/idle-cost.md.
 	}
 	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount)}, c.config.Environment...)
-	started, err := StartProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, func(cause error) { c.recordExit(index, cause) })
+	started, err := launchProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, isCrowded, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
 		return fmt.Errorf("starting the node at %s: %w", node.GRPCAddress, err)
 	}

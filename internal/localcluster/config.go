@@ -31,6 +31,7 @@ type Config struct {
 	ShardCount   int           // Default 512.
 	ReplicaCount int           // Default 3, or 1 with fewer than 3 nodes.
 	Retention    time.Duration // Applies to a new cluster only. 0 is the server's default.
+	RepairGrace  time.Duration // As Retention.
 	// BasePort gives node i the ports BasePort+2i (gRPC) and BasePort+2i+1 (HTTP). 0 picks free ports.
 	BasePort int
 	// DefaultBasePort replaces a BasePort of 0 in a new cluster.

@@ -41,6 +41,11 @@ func GetEnvironment() []string {
 // StartProcess runs argv with its output appended to logPath. If the exit was not requested,
 // onUnexpectedExit is called before the process counts as exited.
 func StartProcess(argv, environment []string, logPath string, onUnexpectedExit func(error)) (*Process, error) {
+	return launchProcess(argv, environment, logPath, false, onUnexpectedExit)
+}
+
+// launchProcess is StartProcess. isCrowded is true if the machine has many more nodes than cores.
+func launchProcess(argv, environment []string, logPath string, isCrowded bool, onUnexpectedExit func(error)) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
 		return nil, err
@@ -53,9 +58,12 @@ func StartProcess(argv, environment []string, logPath string, onUnexpectedExit f
 	started := make(chan error)
 	go func() {
 		// The parent-death signal follows the thread that forked, so that thread must outlive the child.
+		// It stays locked, and ends with this goroutine.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
 		defer close(p.exited)
+		if isCrowded {
+			prepareCrowdedThread()
+		}
 		err := p.command.Start()
 		started <- err
 		if err != nil {

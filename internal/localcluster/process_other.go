@@ -9,3 +9,5 @@ const markerParentDirectory = ""
 
 // newProcessAttributes keeps terminal signals from a node.
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func prepareCrowdedThread() {}

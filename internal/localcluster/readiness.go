@@ -60,6 +60,8 @@ func (c *Cluster) findCrashedNode() error {
 // pollUntilSuccess repeats probe until it succeeds, a node crashes or ctx ends.
 func (c *Cluster) pollUntilSuccess(ctx context.Context, goal string, probe func(context.Context) error) error {
 	var lastFailure error
+	// A probe of the status or the leaders costs in proportion to the cluster.
+	interval := max(pollInterval, time.Duration(len(c.listProcesses()))*time.Millisecond/2)
 	for {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		err := probe(probeContext)
@@ -73,7 +75,7 @@ func (c *Cluster) pollUntilSuccess(ctx context.Context, goal string, probe func(
 		if err := c.findCrashedNode(); err != nil {
 			return err
 		}
-		if !wait.Sleep(ctx, pollInterval) {
+		if !wait.Sleep(ctx, interval) {
 			return fmt.Errorf("waiting for %s: %w; last failure: %w", goal, ctx.Err(), lastFailure)
 		}
 	}
@@ -98,6 +100,9 @@ func (c *Cluster) initialize(ctx context.Context, startedNodes []Node) error {
 		"--shards", strconv.Itoa(c.layout.ShardCount), "--replicas", strconv.Itoa(c.layout.ReplicaCount)}
 	if c.config.Retention != 0 {
 		arguments = append(arguments, "--retention", c.config.Retention.String())
+	}
+	if c.config.RepairGrace != 0 {
+		arguments = append(arguments, "--repair-grace", c.config.RepairGrace.String())
 	}
 	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
 	command.Env = GetEnvironment()

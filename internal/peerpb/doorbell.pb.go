@@ -29,7 +29,9 @@ type FeedRequest struct {
 	FrameIntervalUs     uint32 `protobuf:"varint,2,opt,name=frame_interval_us,json=frameIntervalUs,proto3" json:"frame_interval_us,omitempty"`
 	HeartbeatIntervalUs uint32 `protobuf:"varint,3,opt,name=heartbeat_interval_us,json=heartbeatIntervalUs,proto3" json:"heartbeat_interval_us,omitempty"`
 	// The relay's monotonic clock when it sent the request. It has no meaning on the receiver.
-	RelayClockUs  int64 `protobuf:"varint,4,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
+	RelayClockUs int64 `protobuf:"varint,4,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
+	// True if the receiver is the shards' collector, which sends the roots that it gets from their replicas.
+	IsCollected   bool `protobuf:"varint,5,opt,name=is_collected,json=isCollected,proto3" json:"is_collected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *FeedRequest) GetRelayClockUs() int64 {
 		return x.RelayClockUs
 	}
 	return 0
+}
+
+func (x *FeedRequest) GetIsCollected() bool {
+	if x != nil {
+		return x.IsCollected
+	}
+	return false
 }
 
 type FeedFrame struct {
@@ -229,12 +238,13 @@ var File_internal_peerpb_doorbell_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_doorbell_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/peerpb/doorbell.proto\x12\x10rootdiff.peer.v1\"\xab\x01\n" +
+	"\x1einternal/peerpb/doorbell.proto\x12\x10rootdiff.peer.v1\"\xce\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12*\n" +
 	"\x11frame_interval_us\x18\x02 \x01(\rR\x0fframeIntervalUs\x122\n" +
 	"\x15heartbeat_interval_us\x18\x03 \x01(\rR\x13heartbeatIntervalUs\x12$\n" +
-	"\x0erelay_clock_us\x18\x04 \x01(\x03R\frelayClockUs\"\x87\x01\n" +
+	"\x0erelay_clock_us\x18\x04 \x01(\x03R\frelayClockUs\x12!\n" +
+	"\fis_collected\x18\x05 \x01(\bR\visCollected\"\x87\x01\n" +
 	"\tFeedFrame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x126\n" +
 	"\x06states\x18\x02 \x03(\v2\x1e.rootdiff.peer.v1.ReplicaStateR\x06states\x12$\n" +

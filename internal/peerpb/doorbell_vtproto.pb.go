@@ -27,6 +27,7 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.FrameIntervalUs = m.FrameIntervalUs
 	r.HeartbeatIntervalUs = m.HeartbeatIntervalUs
 	r.RelayClockUs = m.RelayClockUs
+	r.IsCollected = m.IsCollected
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -121,6 +122,16 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCollected {
+		i--
+		if m.IsCollected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RelayClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayClockUs))
@@ -301,6 +312,9 @@ func (m *FeedRequest) SizeVT() (n int) {
 	}
 	if m.RelayClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayClockUs))
+	}
+	if m.IsCollected {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -513,6 +527,26 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCollected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCollected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -964,6 +998,26 @@ func (m *FeedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCollected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCollected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

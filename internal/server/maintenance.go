@@ -7,13 +7,15 @@ import (
 
 const maintenanceInterval = time.Second
 
-// runMaintenance watches the disk and reloads certificates until ctx ends.
+// runMaintenance watches the disk and the memory, and reloads certificates until ctx ends.
 func (n *node) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	hasReloadFailed := false
+	var memory idleMemory
 	for {
 		n.updateHealth()
+		memory.releaseIfDue()
 		if n.measureDiskSpace(); n.isDiskFull.Load() {
 			n.reportFullDisk(ctx)
 			// Leaderships that no peer with space can take stay here, and keep serving reads.

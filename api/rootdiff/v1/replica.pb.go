@@ -1360,7 +1360,9 @@ type Frame struct {
 	// Packed doorbells.
 	Doorbells []byte `protobuf:"bytes,1,opt,name=doorbells,proto3" json:"doorbells,omitempty"`
 	// All subscribed shards that have no recent quorum confirmation.
-	StaleShards   []uint32 `protobuf:"varint,2,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
+	StaleShards []uint32 `protobuf:"varint,2,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
+	// The cluster's present relays, over which subscribers should spread.
+	RelayNodeIds  []uint32 `protobuf:"varint,3,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1407,13 @@ func (x *Frame) GetDoorbells() []byte {
 func (x *Frame) GetStaleShards() []uint32 {
 	if x != nil {
 		return x.StaleShards
+	}
+	return nil
+}
+
+func (x *Frame) GetRelayNodeIds() []uint32 {
+	if x != nil {
+		return x.RelayNodeIds
 	}
 	return nil
 }
@@ -1646,10 +1655,11 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\ris_to_earlier\x18\n" +
 	" \x01(\bR\visToEarlier\",\n" +
 	"\x12WatchFramesRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"H\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"n\n" +
 	"\x05Frame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x12!\n" +
-	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\"\xa6\x01\n" +
+	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
+	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\"\xa6\x01\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +

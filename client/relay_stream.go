@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
+)
+
+// The field numbers of rootdiffv1.Frame.
+var (
+	doorbellsField   = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "doorbells")
+	staleShardsField = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "stale_shards")
+	relayIDsField    = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "relay_node_ids")
+)
+
+var errMalformedFrame = apierror.New(apierror.Internal, "doorbell frame is malformed")
+
+// relayStream is one WatchFrames stream. One goroutine at a time uses it, but any may call abort.
+type relayStream struct {
+	client  *Client
+	relayID uint32
+	address string
+	shards  []uint32
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+
+	// connection and stream are set by the first receiveFrame.
+	connection *grpc.ClientConn
+	stream     grpc.ClientStream
+	message    rpc.Reused
+	// frame is the latest one, and aliases message.
+	frame frame
+}
+
+// newStream returns nil if the routing table lacks relayID. It does not dial.
+func (f *relayFeed) newStream(ctx context.Context, relayID uint32) *relayStream {
+	address, isKnown := f.hub.cluster.routing.Load().findAddress(relayID)
+	if !isKnown {
+		return nil
+	}
+	s := &relayStream{client: f.hub.cluster.client, relayID: relayID, address: address, shards: f.shards}
+	s.ctx, s.abort = context.WithCancelCause(ctx)
+	return s
+}
+
+func (s *relayStream) receiveFrame() (err error) {
+	if s.stream == nil {
+		if s.connection, err = s.client.getConnection(s.address); err != nil {
+			return err
+		}
+		if s.stream, err = rootdiffv1.NewReplicaClient(s.connection).WatchFrames(s.ctx, &rootdiffv1.WatchFramesRequest{Shards: s.shards}); err != nil {
+			return err
+		}
+	}
+	if err := s.stream.RecvMsg(&s.message); err != nil {
+		return err
+	}
+	return s.frame.parse(s.message.Data)
+}
+
+func (s *relayStream) close() {
+	if s.connection != nil && errors.Is(context.Cause(s.ctx), errSilentRelay) {
+		s.client.resetSilentConnection(s.address, s.connection)
+	}
+	s.abort(nil)
+}
+
+// frame is a decoded rootdiffv1.Frame.
+type frame struct {
+	doorbells             []byte
+	staleShards, relayIDs []uint32
+}
+
+// parse decodes data without allocating. doorbells aliases data.
+func (f *frame) parse(data []byte) (err error) {
+	*f = frame{staleShards: f.staleShards[:0], relayIDs: f.relayIDs[:0]}
+	for len(data) > 0 && err == nil {
+		field, fieldType, tagSize := protowire.ConsumeTag(data)
+		if tagSize < 0 {
+			return errMalformedFrame
+		}
+		valueSize := protowire.ConsumeFieldValue(field, fieldType, data[tagSize:])
+		if valueSize < 0 {
+			return errMalformedFrame
+		}
+		value := data[tagSize : tagSize+valueSize]
+		if data = data[tagSize+valueSize:]; fieldType == protowire.BytesType {
+			value, _ = protowire.ConsumeBytes(value)
+		}
+		switch field {
+		case doorbellsField:
+			f.doorbells = value
+		case staleShardsField:
+			f.staleShards, err = appendUvarints(f.staleShards, value)
+		case relayIDsField:
+			f.relayIDs, err = appendUvarints(f.relayIDs, value)
+		}
+	}
+	if err != nil || len(f.doorbells)%wire.DoorbellBytes != 0 {
+		return errMalformedFrame
+	}
+	return nil
+}
+
+func appendUvarints(values []uint32, packed []byte) ([]uint32, error) {
+	decoder := wire.NewDecoder(packed)
+	for decoder.Len() > 0 {
+		values = append(values, uint32(decoder.ReadUvarint()))
+	}
+	return values, decoder.Err()
+}
