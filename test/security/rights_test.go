@@ -519,8 +519,11 @@ func (f *rightsFixture) testCommandLine(t *testing.T) {
 		{"read-write", "token create stronger --rights admin", 8}, {"read-write", "cluster init", 8},
 		{"none", "get parcel/9", 8}, {"none", "put parcel/9 x", 8}, {"none", "status", 8}, {"revoked", "get parcel/9", 8}, {"revoked", "node list", 8},
 	} {
-		tokenPath := filepath.Join(t.TempDir(), "token")
-		require.NoError(t, os.WriteFile(tokenPath, []byte(f.credentials[c.credentialName].token+"\n"), 0o600))
+		var tokenPath string
+		if token := f.credentials[c.credentialName].token; token != "" {
+			tokenPath = filepath.Join(t.TempDir(), "token")
+			require.NoError(t, os.WriteFile(tokenPath, []byte(token+"\n"), 0o600))
+		}
 		output, exitCode := runCommand(t, append(strings.Fields(c.command),
 			"--endpoints", f.nodes[0].GRPCAddress, "--cacert", f.anonymous.files.Authority, "--token-file", tokenPath, "--timeout", "30s")...)
 		assert.Equal(t, c.expectedExitCode, exitCode, "%q with credential %q: %s", c.command, c.credentialName, output)
