@@ -30,10 +30,11 @@ func (s step) getChild() *Node { return s.node.children[s.index] }
 // editor holds the temporary state of one Apply. Editors are pooled, so all trees share a few
 // buffers that stay in the CPU cache.
 type editor struct {
-	tree    *Tree
-	edits   []levelEdit
-	paths   []step // for each edit that descends, the steps from the root down
-	oldData []byte // a copy of the leaf that is being spliced
+	tree           *Tree
+	edits          []levelEdit
+	paths          []step  // for each edit that descends, the steps from the root down
+	replacedLeaves []*Node // recycled after the batch, because the edits of level 1 refer to their keys
+	oldData        []byte  // a copy of the leaf that is being spliced
 	rechunker
 }
 
@@ -68,9 +69,18 @@ func (t *Tree) Apply(edits []Edit) error {
 			if err := e.applyBatch(hasPath); err != nil {
 				return t.discardContents(err)
 			}
+			e.recycleReplacedLeaves()
 		}
 	}
 	return nil
+}
+
+func (e *editor) recycleReplacedLeaves() {
+	for _, leaf := range e.replacedLeaves {
+		recycleLeaf(leaf)
+	}
+	clear(e.replacedLeaves)
+	e.replacedLeaves = e.replacedLeaves[:0]
 }
 
 func validateKey(key, previousKey []byte, hasPrevious bool) error {

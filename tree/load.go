@@ -41,7 +41,7 @@ func (t *Tree) installChild(parent step, child *Node) {
 		if !previous.isPendingDelta {
 			return
 		}
-		t.releaseNode(previous)
+		t.removeChild(parent)
 		t.markDirty(child)
 	}
 	parent.node.children[parent.index] = child

@@ -29,6 +29,9 @@ func (e *editor) rechunkLevel(root *Node, level uint8) (err error) {
 	for _, node := range e.removed {
 		e.tree.releaseNode(node)
 	}
+	if level == 0 && err == nil {
+		e.replacedLeaves = append(e.replacedLeaves, e.removed...)
+	}
 	return err
 }
 

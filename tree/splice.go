@@ -67,6 +67,7 @@ func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities 
 	if size := len(old.data) + keysShift + keyBytes; size <= cap(leaf.data) && size >= cap(leaf.data)/2 {
 		leaf.data = leaf.data[:size]
 	} else {
+		recycleLeaf(leaf)
 		leaf = allocateLeaf(size)
 		leaf.count, leaf.useCount = uint8(len(priorities)), old.useCount
 	}

@@ -77,8 +77,11 @@ func (t *Tree) countMemory(node *Node, sign int) {
 
 // removeChild releases a node without loaded children.
 func (t *Tree) removeChild(parent step) {
-	t.releaseNode(parent.getChild())
-	parent.node.children[parent.index] = nil
+	child := parent.getChild()
+	t.releaseNode(child)
+	if parent.node.children[parent.index] = nil; child.level == 0 {
+		recycleLeaf(child)
+	}
 }
 
 // releaseNode subtracts node, without its children, from the byte counts.
