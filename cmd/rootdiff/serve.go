@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// workingMemoryBytes is the default memory limit beyond the cache.
-	workingMemoryBytes = 2560 << 20
 	// garbageCollectionPercent trades memory, up to the limit, for fewer collections.
 	garbageCollectionPercent = 125
 )
@@ -25,8 +23,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 	var config server.Config
 	var logLevel slog.Level
 	var logFormat string
-	var memoryLimit bytesize.Size
-	cacheSize := bytesize.Size(1 << 30)
+	var memoryPercent int
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -44,20 +41,19 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 			default:
 				return newUsageError("--log-format is %q, expected text or json", logFormat)
 			}
-			if memoryLimit == 0 {
-				memoryLimit = cacheSize + workingMemoryBytes
-			} else if !command.Flags().Changed("cache-size") {
-				cacheSize = min(cacheSize, memoryLimit/3)
+			availableBytes, err := server.GetAvailableMemory()
+			if err != nil {
+				return err
 			}
-			if cacheSize <= 0 || memoryLimit <= cacheSize {
-				return newUsageError("--cache-size is %s, expected above 0 and below --memory-limit (%s)", &cacheSize, &memoryLimit)
+			if err := config.ChooseMemorySizes(availableBytes, memoryPercent); err != nil {
+				return err
 			}
-			debug.SetMemoryLimit(int64(memoryLimit))
-			hugepage.AdviseHeap(int64(memoryLimit))
+			debug.SetMemoryLimit(config.MemoryLimitBytes)
+			hugepage.AdviseHeap(config.MemoryLimitBytes)
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(garbageCollectionPercent)
 			}
-			config.CacheBytes, config.MemoryLimitBytes, config.TLS = int64(cacheSize), int64(memoryLimit), global.tlsFiles
+			config.TLS = global.tlsFiles
 			return server.Run(command.Context(), config)
 		},
 	}
@@ -70,8 +66,9 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; a shard's replicas are spread over zones")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "gRPC addresses of a few nodes of the cluster")
 	flags.StringVar(&config.MarkerDirectory, "marker-dir", server.GetDefaultMarkerDirectory(), "tmpfs directory for the sync marker, which tells a restart from a restored disk")
-	flags.Var(&cacheSize, "cache-size", "memory for tree nodes, values and diff pages")
-	flags.Var(&memoryLimit, "memory-limit", "soft limit on the node's memory; 0 means the cache size plus 2.5 GiB")
+	flags.Var((*bytesize.Size)(&config.CacheBytes), "cache-size", "memory for tree nodes, values and diff pages; 0 means 1 GiB, and at most a third of the limit")
+	flags.Var((*bytesize.Size)(&config.MemoryLimitBytes), "memory-limit", "soft limit on the node's memory; 0 means that --memory-percent sets it")
+	flags.IntVar(&memoryPercent, "memory-percent", 50, "default limit as a percentage of the machine's or cgroup's memory; at least the cache size plus 2.5 GiB if that fits")
 	flags.BoolVar(&config.AllowInsecure, "insecure", false, "allow plaintext, unauthenticated listeners beyond loopback")
 	flags.StringSliceVar(&config.AllowedOrigins, "allow-origin", nil, "web origins that may use the HTTP API, such as https://docks.example.com")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")

@@ -36,6 +36,8 @@ type Config struct {
 	// The parts of MemoryBytes, by default 1/8, 5/8 and 1/4: the cache of internal tree nodes, segment
 	// indexes and merged change sets; the live trees; and the memtables.
 	CacheBytes, TreeBytes, UnflushedBytes int64
+	// ExtraTreeBytes is available to the live trees in addition to their part of MemoryBytes.
+	ExtraTreeBytes int64
 	// MaxOpenFiles bounds the segment files that are open for reading. Default: 8,192.
 	MaxOpenFiles int
 	// JitterSeed determines the random factors of the flush thresholds. Nodes use different seeds, so
@@ -106,7 +108,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.CacheBytes = cmp.Or(config.CacheBytes, config.MemoryBytes/8)
-	config.TreeBytes = cmp.Or(config.TreeBytes, config.MemoryBytes/8*5)
+	config.TreeBytes = cmp.Or(config.TreeBytes, config.MemoryBytes/8*5) + config.ExtraTreeBytes
 	config.UnflushedBytes = cmp.Or(config.UnflushedBytes, config.MemoryBytes/4)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	environment := &Environment{

@@ -95,9 +95,3 @@ func (c *Config) getAdvertisedHTTPAddress() string {
 	}
 	return net.JoinHostPort(host, port)
 }
-
-// getHistoryBytes returns the memory budget of the history stores: the cache less the quarter for
-// diff pages, and the part of the rest that leaves the garbage collector its headroom.
-func (c *Config) getHistoryBytes() int64 {
-	return c.CacheBytes*3/4 + (c.MemoryLimitBytes-c.CacheBytes)*2/5
-}

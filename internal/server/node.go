@@ -207,7 +207,9 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 }
 
 func (n *node) startDataPath() (err error) {
-	n.history = history.NewEnvironment(history.Config{FS: n.fs, MemoryBytes: n.config.getHistoryBytes(), JitterSeed: rand.Uint64(), Logger: n.logger})
+	historyConfig := n.config.getHistoryConfig()
+	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
+	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
 	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
 	slots := doorbell.NewSlots(wire.MaxShardCount)
