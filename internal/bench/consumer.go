@@ -214,11 +214,15 @@ func findLaggingCopy(c *consumer, generations []uint64) (uint32, bool) {
 
 // waitForConsumers waits until no consumer lags behind generations.
 func (r *run) waitForConsumers(ctx context.Context, consumers []*consumer, generations []uint64, findLag lagCheck) error {
-	deadline := time.Now().Add(r.options.ConvergenceTimeout)
+	return waitForConsumersWithin(ctx, r.options.ConvergenceTimeout, consumers, generations, findLag)
+}
+
+func waitForConsumersWithin(ctx context.Context, timeout time.Duration, consumers []*consumer, generations []uint64, findLag lagCheck) error {
+	deadline := time.Now().Add(timeout)
 	for _, c := range consumers {
 		for shard, lags := findLag(c, generations); lags; shard, lags = findLag(c, generations) {
 			if time.Now().After(deadline) {
-				return fmt.Errorf("%s still lacks an acknowledged write to shard %d (at generation %d) after %s", c.name, shard, generations[shard], r.options.ConvergenceTimeout)
+				return fmt.Errorf("%s still lacks an acknowledged write to shard %d (at generation %d) after %s", c.name, shard, generations[shard], timeout)
 			}
 			if err := wait.SleepOrError(ctx, convergencePollInterval); err != nil {
 				return err
@@ -245,6 +249,11 @@ func (r *run) startConsumers(ctx context.Context, consumers []*consumer) error {
 	r.setStage("starting %d consumers", len(consumers))
 	if err := connectConsumers(ctx, consumers); err != nil {
 		return err
+	}
+	// The snapshots take time in proportion to the records.
+	timeout := r.options.ConvergenceTimeout * time.Duration(max(r.options.RecordCount/peakRecordCount, 1))
+	if err := waitForConsumersWithin(ctx, timeout, consumers, r.recorder.getLastGenerations(), findLaggingCopy); err != nil {
+		return fmt.Errorf("snapshots: %w", err)
 	}
 	return r.synchronizeConsumers(ctx, consumers)
 }
