@@ -76,7 +76,6 @@ func (t *Tree) GetBatch(lookups []Lookup) error {
 		return err
 	}
 	for _, load := range deferred.loads {
-		load.child.useCount = 1
 		t.installChild(load.step, load.child)
 	}
 	for index, lookupIndex := range deferred.lookupIndexes {

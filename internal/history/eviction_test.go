@@ -3,9 +3,12 @@ package history
 import (
 	"fmt"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -117,4 +120,55 @@ func TestGetsDuringEvictions(t *testing.T) {
 	}
 	readers.Wait()
 	h.checkDiff(-1, len(h.roots)-1, DiffRequest{})
+}
+
+// The changes since the checkpoint modify every leaf here, so the restart must write nodes to stay
+// within the budget. It must also survive a crash after each of those writes, and their failure.
+func TestRestartBeyondBudget(t *testing.T) {
+	t.Parallel()
+	const treeBytes = 16 << 10
+	limits := defaultPolicy
+	limits.maxMemtableBytes, limits.maintenanceInterval = 16<<10, time.Hour
+	limits.checkpointRatio, limits.maxIntervalChanges = 1<<20, 1<<20
+	memory := vfs.NewCrashableMem()
+	h := newHarness(t, 1, Config{FS: memory}, limits)
+	for index := range 1500 {
+		h.put(fmt.Sprint("parcel/", index), fmt.Sprintf("%07000d", index))
+	}
+	h.publish()
+	h.flush()
+	require.Zero(t, h.environment.Stats().CheckpointCount)
+	h.config.TreeBytes, h.policy.maxIntervalSegments = treeBytes, 1
+
+	var hook operationHook
+	var crashes []vfs.FS
+	initial := memory.CrashClone(vfs.CrashCloneCfg{})
+	hook.set(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate {
+			crashes = append(crashes, memory.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})
+	h.restart(hook.wrap(memory))
+	require.LessOrEqual(t, h.environment.Stats().MemoryBytes, int64(treeBytes))
+	require.Greater(t, len(crashes), 1)
+	for _, crashed := range append(crashes, memory) {
+		h.restart(crashed)
+		h.checkDiff(0, 1, DiffRequest{KeysOnly: true})
+	}
+
+	hook.set(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	h.restart(hook.wrap(initial))
+	h.checkGet("parcel/7")
+	hook.set(func(errorfs.Op) error { return nil })
+	h.put("parcel/7", "after the failure")
+	h.publish()
+	h.flush()
+	h.restart(initial)
+	h.checkDiff(1, 2, DiffRequest{OldValues: true})
 }

@@ -59,7 +59,7 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 	sealed := s.active
 	sealed.valueBytes, sealed.state = sealed.records.Len(), bytes.Clone(state)
 	s.interval.segmentCount++
-	if s.isCheckpointReady() {
+	if !s.isReplaying && s.isCheckpointReady() {
 		root, err := s.tree.Flush(nodeWriter{&sealed})
 		if err != nil {
 			s.err = classifyTreeError(err)

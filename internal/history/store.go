@@ -25,6 +25,7 @@ type Store struct {
 	interval    interval
 	flushJitter float64 // in [0.5, 1); spreads the flushes of a node's stores in time
 	lastFlush   *flush
+	isReplaying bool // the tree has not reached the current root yet, so it must not become a checkpoint
 
 	// mutex guards what Get shares with the writer.
 	mutex            sync.Mutex

@@ -1,0 +1,126 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	// replayBatchBytes bounds the keys and values that a restart holds in memory at once.
+	replayBatchBytes = 4 << 20
+	// replayLookupCount bounds the leaves that a restart loads between two checks of the tree budget.
+	replayLookupCount = 2048
+)
+
+// restoreTree applies the segments after the last checkpoint to its tree, and verifies the root.
+// state is that of the last flush.
+func (s *Store) restoreTree(r *reader, state []byte) error {
+	s.isReplaying = true
+	checkpoint := r.view.findCheckpointBefore(s.active.Number)
+	s.tree = tree.Open(checkpoint.getTreeRef(), &s.loader)
+	for _, file := range r.view.files[r.view.findFileIndex(checkpoint.Number+1):] {
+		s.interval.segmentCount++
+		s.interval.changeCount += file.ChangeCount
+		s.interval.payloadBytes += file.PayloadBytes
+		s.interval.garbageBytes += file.PayloadBytes
+	}
+
+	var tail plan
+	if err := tail.addChangeSets(r, point{number: checkpoint.Number + 1}, point{number: s.active.Number}); err != nil {
+		return err
+	}
+	if err := tail.seek(tree.Range{}); err != nil {
+		return err
+	}
+	var keys []byte
+	var values valueBatch
+	var edits []tree.Edit
+	var hasher tree.ValueHasher
+	for tail.hasNext() {
+		keys, edits = keys[:0], edits[:0]
+		values.clear()
+		for tail.hasNext() && len(keys)+len(values.data) < replayBatchBytes {
+			next, err := tail.next(&keys)
+			if err != nil {
+				return err
+			}
+			values.add(r, next.after)
+			value := tree.Value{Locator: next.after.locator, Size: next.after.size, Depth: next.depth}
+			edits = append(edits, tree.Edit{Key: next.key, Value: value, Delete: !next.after.isPresent()})
+		}
+		data, err := values.read(r)
+		if err != nil {
+			return err
+		}
+		for index := range edits {
+			value := &edits[index].Value
+			hasher.Add(data[:value.Size], &value.Hash)
+			data = data[value.Size:]
+		}
+		hasher.Finish()
+		if err := s.replayEdits(edits); err != nil {
+			return classifyTreeError(err)
+		}
+		if s.active.getMemoryBytes() >= s.environment.policy.maxMemtableBytes {
+			s.flushEvictedNodes(state)
+		}
+	}
+	if expected, actual := s.active.Root, s.tree.Root(); actual != expected.Hash {
+		return fmt.Errorf("%w: expected root %s, actual %s", ErrCorrupt, expected, actual)
+	}
+	if s.isReplaying = false; s.active.records.Len() > 0 {
+		s.flushEvictedNodes(state)
+	}
+	return nil
+}
+
+// replayEdits looks the keys up first, because a batch of lookups reads its leaves in parallel.
+func (s *Store) replayEdits(edits []tree.Edit) error {
+	lookups := make([]tree.Lookup, min(len(edits), replayLookupCount))
+	for batch := range slices.Chunk(edits, replayLookupCount) {
+		for index := range batch {
+			lookups[index].Key = batch[index].Key
+		}
+		if err := s.tree.GetBatch(lookups[:len(batch)]); err != nil {
+			return err
+		}
+		for index := range batch {
+			batch[index].Path = lookups[index].Path
+		}
+		if err := s.tree.Apply(batch); err != nil {
+			return err
+		}
+		if err := s.evictToFreeMemory(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// evictToFreeMemory limits a restarting tree to the part of the budget that no other store uses. Its
+// share is not known yet, and the changes since its checkpoint may modify far more than would fit.
+func (s *Store) evictToFreeMemory() error {
+	s.reportTreeBytes()
+	trees, previousBytes := s.environment.getTreeBudget(), s.active.getMemoryBytes()
+	if !trees.isExceeded() {
+		return nil
+	}
+	err := s.tree.Evict(int(max(s.treeBytes-(trees.usedBytes-trees.limitBytes), 0)), nodeWriter{&s.active})
+	s.reportTreeBytes()
+	s.environment.unflushedBytes.Add(s.active.getMemoryBytes() - previousBytes)
+	s.updateView(func(next *view) { next.active = s.active })
+	return err
+}
+
+// flushEvictedNodes writes a segment that repeats the root and the state of the previous one. A
+// restart must succeed on a full disk, so after a failure the segment waits for the next Flush.
+func (s *Store) flushEvictedNodes(state []byte) {
+	done := make(chan error)
+	s.Flush(state, func(err error) { done <- err })
+	if err := <-done; err != nil {
+		s.environment.config.Logger.Warn("flush during restart failed", "directory", s.directory, "error", err)
+	}
+	s.updateView(func(next *view) { next.dropMemtables(next.getDurableNumber()) })
+}
