@@ -90,7 +90,7 @@ func newWatchCommand(global *globalFlags) *cobra.Command {
 
 func newDiffCommand(global *globalFlags) *cobra.Command {
 	var filter filterFlags
-	var shardText, from, to string
+	var from, to string
 	command := &cobra.Command{
 		Use: "diff [SHARD]", Short: "Print one shard's net changes between two roots",
 		Long: "Print one shard's net changes between two roots, in key order. Without --from it is a snapshot.\n" +
@@ -102,8 +102,9 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 			if options.Prefixes, err = command.parseArguments(filter.prefixes...); err != nil {
 				return err
 			}
-			if len(arguments) == 1 {
-				shardText = arguments[0]
+			shardText, err := chooseArgument(command.Command, arguments, "shard")
+			if err != nil {
+				return err
 			}
 			if shardText != "" {
 				shards, err := parseShards(shardText)
@@ -120,7 +121,7 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringVar(&shardText, "shard", "", "the same as the SHARD argument")
+	flags.String("shard", "", "the same as the SHARD argument")
 	flags.StringVar(&from, "from", "", "cursor or root to start from")
 	flags.StringVar(&to, "to", "", "cursor or root to end at (default: the current root)")
 	addFilterFlags(command, &filter)

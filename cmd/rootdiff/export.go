@@ -56,9 +56,13 @@ func newExportCommand(global *globalFlags) *cobra.Command {
 
 func runExport(ctx context.Context, command *dataCommand, path string, options exportFlags) error {
 	if options.Format == "" {
-		options.Format = recordfile.JSONLines
-		if strings.EqualFold(filepath.Ext(path), ".csv") {
+		switch extension := strings.ToLower(filepath.Ext(path)); extension {
+		case ".csv":
 			options.Format = recordfile.CSV
+		case ".tsv", ".xls", ".xlsx", ".gz", ".zst", ".xz", ".bz2", ".zip":
+			return newUsageError("export writes uncompressed JSON Lines or CSV, not %s; name the file .jsonl or .csv, or pipe the output to a compressor", extension)
+		default:
+			options.Format = recordfile.JSONLines
 		}
 	}
 	progressOutput := command.ErrOrStderr()

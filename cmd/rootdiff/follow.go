@@ -31,9 +31,9 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 			if options.Prefixes, err = command.parseArguments(filter.prefixes...); err != nil {
 				return err
 			}
-			if partition != "" {
-				if _, err := fmt.Sscanf(partition+"\n", "%d/%d\n", &options.Partition.Index, &options.Partition.Count); err != nil {
-					return newUsageError("--partition is %q, expected INDEX/COUNT", partition)
+			if command.Flags().Changed("partition") {
+				if _, err := fmt.Sscanf(partition+"\n", "%d/%d\n", &options.Partition.Index, &options.Partition.Count); err != nil || options.Partition.Count == 0 {
+					return newUsageError("--partition is %q, expected INDEX/COUNT with a COUNT above 0", partition)
 				}
 			}
 			cursors := map[uint32]client.Cursor{}

@@ -61,6 +61,9 @@ func formatElapsed(startedAt time.Time) string {
 }
 
 func runImport(ctx context.Context, command *dataCommand, path string, options importFlags) (result transfer.ImportResult, err error) {
+	if options.StartLine < 1 {
+		return result, newUsageError("--start-line is %d, expected at least 1", options.StartLine)
+	}
 	file, err := openInput(path)
 	if err != nil {
 		return result, err
@@ -94,6 +97,8 @@ func runImport(ctx context.Context, command *dataCommand, path string, options i
 		})
 		if err != nil {
 			return result, fmt.Errorf("%w; nothing was written", err)
+		} else if options.StartLine > lastLine+1 {
+			return result, newUsageError("--start-line is %d, but the last record starts on line %d", options.StartLine, lastLine)
 		} else if options.isDryRun {
 			return transfer.ImportResult{RecordCount: result.RecordCount, NextLine: 1}, nil
 		}

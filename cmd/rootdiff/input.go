@@ -38,6 +38,18 @@ func addInputFlags(command *cobra.Command, options *recordfile.Options) {
 	addChoiceFlag(command, &options.Spaces, "spaces", "spaces around an unquoted CSV field: keep, trim, or auto (trim if the header has them, else refuse)", "auto", "keep", "trim")
 }
 
+// chooseArgument returns the optional argument, or else the flag that is its other spelling.
+func chooseArgument(command *cobra.Command, arguments []string, flagName string) (string, error) {
+	flag := command.Flags().Lookup(flagName)
+	if len(arguments) == 0 {
+		return flag.Value.String(), nil
+	}
+	if flag.Changed && flag.Value.String() != arguments[0] {
+		return "", newUsageError("the argument is %q and --%s is %q, expected only one of them", arguments[0], flagName, flag.Value)
+	}
+	return arguments[0], nil
+}
+
 // openInput opens path, or standard input for "-".
 func openInput(path string) (*os.File, error) {
 	if path == "-" {

@@ -56,14 +56,15 @@ func newGetCommand(global *globalFlags) *cobra.Command {
 
 func newScanCommand(global *globalFlags) *cobra.Command {
 	var options client.ScanOptions
-	var prefix, afterKey string
+	var afterKey string
 	command := &cobra.Command{
 		Use: "scan [PREFIX]", Short: "List records in key order",
 		Example: "  rootdiff scan '{rotterdam}/' --limit 10\n  rootdiff scan parcels/ --keys-only -o json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
-			if len(arguments) == 1 {
-				prefix = arguments[0]
+			prefix, err := chooseArgument(command.Command, arguments, "prefix")
+			if err != nil {
+				return err
 			}
 			parsed, err := command.parseArguments(prefix, afterKey)
 			if err != nil {
@@ -86,7 +87,7 @@ func newScanCommand(global *globalFlags) *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringVar(&prefix, "prefix", "", "the same as the PREFIX argument")
+	flags.String("prefix", "", "the same as the PREFIX argument")
 	flags.StringVar(&afterKey, "after", "", "start after this key")
 	flags.Uint64Var(&options.Limit, "limit", 0, "maximum number of records; 0 means all")
 	flags.BoolVar(&options.KeysOnly, "keys-only", false, "leave out the values")

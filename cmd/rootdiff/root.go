@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"strings"
@@ -54,13 +55,21 @@ func newRootCommand() *cobra.Command {
 			if global.output != "text" && global.output != "json" {
 				return newUsageError("--output is %q, expected text or json", global.output)
 			}
+			if err := command.ValidateFlagGroups(); err != nil {
+				return newUsageError("%v", err)
+			}
 			if global.timeout <= 0 {
 				return newUsageError("--timeout is %s, expected above 0", global.timeout)
 			}
 			return nil
 		},
 	}
-	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return newUsageError("%v", err) })
+	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedShortnames() != "" {
+			return newUsageError(`%v; write "--" before a key or value that starts with "-"`, err)
+		}
+		return newUsageError("%v", err)
+	})
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&global.endpoints, "endpoints", []string{"127.0.0.1:7400"}, "gRPC addresses of nodes")
 	flags.DurationVar(&global.timeout, "timeout", 5*time.Second, "timeout of one request")

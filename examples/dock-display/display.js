@@ -85,9 +85,11 @@ function renderStatus(staleReason) {
 }
 
 addEventListener("hashchange", () => location.reload());
-if (/^[^{}]+$/.test(depot) && nodeURLs.length > 0) {
+if (settings.get("token") && !nodeURLs.every((url) => /^(https:|http:\/\/(localhost|127\.0\.0\.1|\[::1\])(:\d+)?$)/.test(url))) {
+  renderStatus("a token needs node=https://HOST:PORT, unless the node is on this machine");
+} else if (/^[^{}]+$/.test(depot) && nodeURLs.length > 0) {
   document.title = getElement("depot").textContent = `${depot} docks`;
   followPrefix({ nodeURLs, token: settings.get("token") ?? "", prefix, onDiff: renderDiff, onStatus: renderStatus });
 } else {
-  renderStatus("the URL must end with #depot=NAME&node=http://HOST:PORT&token=TOKEN");
+  renderStatus("the URL must end with #depot=NAME&node=https://HOST:PORT&token=TOKEN");
 }

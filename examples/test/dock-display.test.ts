@@ -102,6 +102,13 @@ test("values are text, the token is scoped, and the banner reports a lost quorum
   await writeParcels(0, 3, "sorted");
   await waitUntilLive(page);
 
+  // The route stands in for a remote node.
+  let requestCount = 0;
+  await page.route("http://node.invalid/**", (route) => (requestCount++, route.abort()));
+  await page.goto(formatURL(["http://node.invalid"]));
+  await waitForBanner(page, /a token needs node=https/);
+  assert.equal(requestCount, 0);
+
   await page.goto(formatURL(undefined, "bergen"));
   await waitForBanner(page, /limited to prefixes/);
   assert.deepEqual(await readRows(page), []);
