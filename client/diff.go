@@ -167,9 +167,22 @@ func (r *diffReader) advance(page *rootdiffv1.PageReadResult) (target wire.Root,
 	return to, nil
 }
 
+// prefetchBytes reads one byte per cache line. A page that has waited for its handler is no longer in
+// the CPU cache, and these misses overlap, whereas those of decoding depend on each other.
+//
+//go:noinline
+func prefetchBytes(data []byte) (sum byte) {
+	const cacheLineBytes = 64
+	for offset := 0; offset < len(data); offset += cacheLineBytes {
+		sum += data[offset]
+	}
+	return sum
+}
+
 // parseChanges decodes page in place into the capacity of changes.
 func (r *diffReader) parseChanges(changes []Change, page *rootdiffv1.PageReadResult) ([]Change, error) {
 	changes = changes[:0]
+	prefetchBytes(page.Changes)
 	reader := wire.NewChangeReader(page.Changes)
 	for change := (Change{}); reader.Next(&change); {
 		changes = append(changes, change)

@@ -230,7 +230,7 @@ func (e *exchange) handleTick(isLate bool) bool {
 		e.idleTickCount++
 		e.silence.reset()
 	}
-	isSilent := isActive && e.silence.countTick(limit, isLate)
+	isSilent := isActive && e.silence.countTick(limit, isLate, e.node.cluster.client.pool, e.node.address)
 	e.mutex.Unlock()
 	if isSilent {
 		e.node.silenceCount.Add(1)

@@ -44,7 +44,9 @@ type follower struct {
 	// waiting holds the shards that need a page, and ready those whose page can be handled.
 	waiting, ready shardQueue
 	reservedBytes  int
-	handlerCount   int
+	// callCount is the number of shards that have a call.
+	callCount, handlerCount int
+	window                  readWindow
 	// A reload is scheduled after a handler error, and runs while no handler does.
 	isReloadScheduled, isReloadDue, isReloading bool
 	loadFailureCount                            int
@@ -143,6 +145,9 @@ func (f *follower) reserveBytes(shard *followedShard, byteCount int) {
 }
 
 func (f *follower) dropCall(shard *followedShard) {
+	if shard.call != nil {
+		f.callCount--
+	}
 	shard.call, shard.isCallDone = nil, false
 	f.reserveBytes(shard, 0)
 }
@@ -172,9 +177,14 @@ func (f *follower) collectDoorbells() {
 	})
 }
 
-// requestPages starts reads in FIFO order while the buffer has room.
+// requestPages starts reads in FIFO order while the buffer and the window have room. While there are
+// pages to handle, it waits until both are half empty, so that many requests share a message.
 func (f *follower) requestPages() {
-	for !f.waiting.isEmpty() && f.reservedBytes < followBufferBytes {
+	pageLimit := f.window.getPageLimit(f.handlerCount)
+	if !f.ready.isEmpty() && (2*f.reservedBytes > followBufferBytes || 2*f.callCount > pageLimit) {
+		return
+	}
+	for !f.waiting.isEmpty() && f.reservedBytes < followBufferBytes && f.callCount < pageLimit {
 		shard := f.waiting.pop()
 		if shard.isWaiting = false; !shard.needsPage() {
 			continue
@@ -193,6 +203,7 @@ func (f *follower) requestPages() {
 		call := f.cluster.newRead(f.ctx, reader.shard, pagesField)
 		call.isSinglePass, call.onDone = true, func() { f.handleCallDone(shard, call) }
 		shard.call = call
+		f.callCount++
 		f.reserveBytes(shard, int(reader.getPageBytes()))
 		reader.startPage(call, reader.getPageBytes(), 0)
 	}
@@ -309,6 +320,8 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	call, reader := shard.call, &shard.reader
 	f.dropCall(shard)
 	if call.err != nil {
+		// Requests that fail carry no bytes, so the window admits more of them.
+		f.window.recordPage(getMonotonicTime(), 0)
 		f.handleReadError(shard, call.err)
 		return
 	}
@@ -332,6 +345,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		shard.needsCurrentRoot, shard.isResumed = shard.isResumed, false
 	}
 	startedAt := getMonotonicTime()
+	f.window.recordPage(startedAt, len(page.Changes))
 	shard.markBehind(startedAt - time.Duration(page.FromAgeMs)*time.Millisecond)
 	shard.isHandling, shard.readFailureCount = true, 0
 	f.handlerCount++

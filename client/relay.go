@@ -40,6 +40,7 @@ type relayFeed struct {
 
 	// The hub's mutex guards these. abortStream is nil between streams.
 	abortStream context.CancelCauseFunc
+	address     string
 	silence     silenceDetector
 	hasFrame    bool
 
@@ -66,7 +67,7 @@ func (f *relayFeed) coversShards(shards []uint32) bool {
 }
 
 func (f *relayFeed) handleTick(isLate bool) {
-	if f.abortStream != nil && f.silence.countTick(relaySilenceTicks, isLate) {
+	if f.abortStream != nil && f.silence.countTick(relaySilenceTicks, isLate, f.hub.cluster.client.pool, f.address) {
 		f.abortStream(errSilentRelay)
 	}
 }
@@ -132,7 +133,7 @@ func (f *relayFeed) run(ctx context.Context) {
 func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHealthy bool, err error) {
 	defer stream.close()
 	f.hub.mutex.Lock()
-	f.abortStream = stream.abort
+	f.abortStream, f.address = stream.abort, stream.address
 	f.silence.reset()
 	f.hub.mutex.Unlock()
 	var leaveAt time.Duration // 0 while no shard is stale.

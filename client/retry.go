@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
@@ -64,9 +65,12 @@ type silenceDetector struct{ tickCount int }
 
 func (d *silenceDetector) reset() { d.tickCount = 0 }
 
-// countTick reports whether the stream has been silent for limit ticks. After a late tick, messages may
-// be waiting for a goroutine that has not run yet, so such a tick decides only at twice the limit.
-func (d *silenceDetector) countTick(limit int, isLate bool) bool {
-	d.tickCount++
+// countTick reports whether a stream on the connection of pool to address has been silent for limit ticks.
+// After a late tick, messages may be waiting for a goroutine that has not run yet, so such a tick
+// decides only at twice the limit.
+func (d *silenceDetector) countTick(limit int, isLate bool, pool *rpc.Pool, address string) bool {
+	if d.tickCount++; d.tickCount >= limit && pool.HasUnreadBytes(address) {
+		d.reset()
+	}
 	return d.tickCount >= 2*limit || d.tickCount >= limit && !isLate
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -79,11 +78,7 @@ func (o *Options) ConfigureRuntime(sharesMachine bool) {
 	}
 	hugepage.AdviseHeap(hugePageHeapBytes)
 	if os.Getenv("GOGC") == "" {
-		percent := garbageCollectionPercent
-		if definition, err := findWorkload(o.Workload); err == nil {
-			percent = cmp.Or(definition.garbageCollectionPercent, percent)
-		}
-		debug.SetGCPercent(percent)
+		debug.SetGCPercent(garbageCollectionPercent)
 	}
 }
 

@@ -24,8 +24,6 @@ type workload struct {
 	needsCluster bool
 	// hasWriterProcess sends the scheduled writes from a child process; see writer_process.go.
 	hasWriterProcess bool
-	// garbageCollectionPercent, if set, replaces the load generator's default.
-	garbageCollectionPercent int
 
 	getCluster  func(*Options) ClusterSpec
 	execute     func(*run, context.Context) error

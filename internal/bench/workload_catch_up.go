@@ -28,8 +28,6 @@ var catchUpWorkload = workload{
 	rate: 2000, recordCount: 200_000, consumerCount: 300, duration: historyDuration, uniformKeys: true, hasWriterProcess: true,
 	getCluster: getPeakCluster,
 	execute:    (*run).runCatchUp,
-	// The consumers buffer 2.4 GB of pages, which is cheap to mark. Touching five times as much fresh memory is not.
-	garbageCollectionPercent: 50,
 	listTargets: func(result *Result) []Target {
 		return slices.Concat(
 			result.newDetailCeiling("single_catch_up_seconds", 0.2),

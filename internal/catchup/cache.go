@@ -126,7 +126,7 @@ func (s *Service) scheduleSweep() {
 // number of bytes that it delivered.
 func (s *Service) runTask(t *task) int {
 	err := t.resolveBareRoots()
-	if err == nil && t.class == bulk {
+	if err == nil && t.class == bulk && !t.isRetained {
 		_, err = t.readEmptyDiff()
 	}
 	if err != nil {

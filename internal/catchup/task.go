@@ -39,6 +39,8 @@ type task struct {
 	isConfirmed bool
 	// isToEarlier is true if the target is that of another consumer's diff, before current.
 	isToEarlier bool
+	// isRetained is true once the request's older root is known to be retained.
+	isRetained bool
 	// isRunning is true while the task counts in Consumer.runningCount.
 	isRunning bool
 }
@@ -107,7 +109,8 @@ func (t *task) isLive() bool {
 	}
 	// A failure recurs, and is handled, when the task runs.
 	page, err := t.readEmptyDiff()
-	return err == nil && t.getFromAgeMs(&page) <= maxLiveAgeMs
+	t.isRetained = err == nil
+	return t.isRetained && t.getFromAgeMs(&page) <= maxLiveAgeMs
 }
 
 // readEmptyDiff checks that the older of the task's roots is retained, and reports its age.

@@ -3,6 +3,7 @@
 package rpc
 
 import (
+	"bytes"
 	"fmt"
 
 	"google.golang.org/grpc/encoding"
@@ -86,10 +87,19 @@ func (codec) Marshal(message any) (mem.BufferSlice, error) {
 // Reused receives an encoded message into Data, reusing its capacity.
 type Reused struct{ Data []byte }
 
+// joinBuffers returns a copy of data. Unlike BufferSlice.Materialize, it does not first zero the memory.
+func joinBuffers(data mem.BufferSlice) []byte {
+	parts := make([][]byte, len(data))
+	for index, buffer := range data {
+		parts[index] = buffer.ReadOnlyData()
+	}
+	return bytes.Join(parts, nil)
+}
+
 func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message := message.(type) {
 	case *Raw:
-		*message = data.Materialize()
+		*message = joinBuffers(data)
 		return nil
 	case *Reused:
 		message.Data = message.Data[:0]
@@ -98,7 +108,7 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 		}
 		return nil
 	case fastMessage:
-		encoded := data.Materialize()
+		encoded := joinBuffers(data)
 		if c.maxNestedCount > 0 && len(encoded) > 2*c.maxNestedCount {
 			if count := countNestedMessages(encoded, message.ProtoReflect().Descriptor()); count > c.maxNestedCount {
 				return fmt.Errorf("the request has %d nested messages, limit is %d", count, c.maxNestedCount)

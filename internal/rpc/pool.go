@@ -1,7 +1,11 @@
 package rpc
 
 import (
+	"context"
+	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -13,12 +17,26 @@ type Pool struct {
 	options []grpc.DialOption
 
 	mutex       sync.Mutex
-	connections map[string]*grpc.ClientConn // nil after Close.
+	connections map[string]*pooledConnection // nil after Close.
+}
+
+type pooledConnection struct {
+	*grpc.ClientConn
+	// socket is the latest one. It stays nil if the pool's options have a dialer of their own.
+	socket atomic.Pointer[net.TCPConn]
+}
+
+func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := NewDialer(nil)(ctx, address)
+	if err == nil {
+		c.socket.Store(socket.(*net.TCPConn))
+	}
+	return socket, err
 }
 
 // NewPool returns a pool that dials with NewDialOptions followed by options.
 func NewPool(options ...grpc.DialOption) *Pool {
-	return &Pool{options: append(NewDialOptions(), options...), connections: map[string]*grpc.ClientConn{}}
+	return &Pool{options: options, connections: map[string]*pooledConnection{}}
 }
 
 // Get returns the connection to address (host:port) without waiting for it to be established.
@@ -29,14 +47,29 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 		return nil, apierror.New(apierror.Unavailable, "connection pool is closed")
 	}
 	if connection := p.connections[address]; connection != nil {
-		return connection, nil
+		return connection.ClientConn, nil
 	}
-	connection, err := grpc.NewClient("passthrough:///"+address, p.options...)
-	if err != nil {
+	connection := &pooledConnection{}
+	options := slices.Concat(NewDialOptions(), []grpc.DialOption{grpc.WithContextDialer(connection.dialSocket)}, p.options)
+	var err error
+	if connection.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "address %q: %v", address, err)
 	}
 	p.connections[address] = connection
-	return connection, nil
+	return connection.ClientConn, nil
+}
+
+// HasUnreadBytes reports whether the kernel holds bytes from address that this process has yet to read.
+// In a process that is short of CPU they can wait for seconds, while its timers fire on time.
+func (p *Pool) HasUnreadBytes(address string) bool {
+	p.mutex.Lock()
+	connection := p.connections[address]
+	p.mutex.Unlock()
+	if connection == nil || connection.socket.Load() == nil {
+		return false
+	}
+	socket, err := connection.socket.Load().SyscallConn()
+	return err == nil && hasUnreadBytes(socket)
 }
 
 // Reset closes connection, which Get returned for address, so that the next Get dials anew. Call it
@@ -45,7 +78,7 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 func (p *Pool) Reset(address string, connection *grpc.ClientConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.connections[address] == connection {
+	if pooled := p.connections[address]; pooled != nil && pooled.ClientConn == connection {
 		delete(p.connections, address)
 		// Close waits for a blocked writer for several seconds.
 		go connection.Close()
