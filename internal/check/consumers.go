@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	followerCount          = 3
+	followerCount          = 4
 	returningFollowerCount = 3
 	// maxOfflineDuration is long enough for a diff of several pages.
 	maxOfflineDuration = 6 * time.Second
@@ -107,11 +107,11 @@ func (r *run) runWatcher(ctx context.Context, index int) {
 }
 
 // runFollower runs consumers that crash, most often in the middle of a diff. Follower 0 keeps its
-// storage for the whole run; the others start again with empty storage and a new filter.
+// storage for the whole run; the others start again with empty storage and a new filter. The last uses HTTP.
 func (r *run) runFollower(ctx context.Context, index int) {
 	random := r.newRandom("follower", index)
 	for ctx.Err() == nil {
-		follower := &Follower{Filter: r.drawFilter(random), IsFinal: true}
+		follower := &Follower{Filter: r.drawFilter(random), UsesHTTP: index == followerCount-1, IsFinal: true}
 		endTime := r.getTime() + drawDuration(random, 5*time.Second, 20*time.Second)
 		if index == 0 {
 			follower.Filter = Filter{OldValues: true}
@@ -182,13 +182,19 @@ func (r *run) followUntilCrash(ctx context.Context, random *rand.Rand, follower 
 }
 
 func (r *run) followUntilError(ctx context.Context, random *rand.Rand, follower *Follower, cursors map[uint32]client.Cursor) error {
-	store, err := r.newClient()
-	if err != nil {
-		return err
+	follow := func(ctx context.Context, options client.FollowOptions, handler func(context.Context, *client.Batch) error) error {
+		if follower.UsesHTTP {
+			return r.followThroughHTTP(ctx, random, options, handler)
+		}
+		store, err := r.newClient()
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return store.Follow(ctx, options, handler)
 	}
-	defer store.Close()
 	hasCrashed, hasBatch, call := false, map[uint32]bool{}, r.getTime()
-	return store.Follow(ctx, client.FollowOptions{
+	return follow(ctx, client.FollowOptions{
 		Shards: r.shards, Prefixes: convertPrefixes(follower.Filter.Prefixes), KeysOnly: follower.Filter.KeysOnly, OldValues: follower.Filter.OldValues,
 		AllowResnapshot: true, Concurrency: 1 + random.IntN(4), OnError: func(error) {},
 		LoadCursors: func(context.Context) (loaded map[uint32]client.Cursor, _ error) {

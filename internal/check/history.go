@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const historyVersion = 2
+const historyVersion = 3
 
 // Hash is a root or a value hash. The zero value stands for an absent value.
 type Hash [32]byte
@@ -146,6 +146,23 @@ type ProofRead struct {
 	Call, Return time.Duration
 }
 
+// ScanRecord is a line of a scan. A value that was not requested, and arrived empty, is zero.
+type ScanRecord struct {
+	Key   string
+	Value Hash `json:",omitzero"`
+}
+
+// Scan is a scan of pipelined writers' keys, over all its attempts.
+type Scan struct {
+	Prefix, AfterKey   string
+	Limit              int
+	KeysOnly, UsesHTTP bool `json:",omitzero"`
+	Records            []ScanRecord
+	// Error is set if every attempt failed.
+	Error        string `json:",omitzero"`
+	Call, Return time.Duration
+}
+
 // RootRead is a root that must cover every write acknowledged before Call.
 type RootRead struct {
 	Shard        uint32
@@ -155,6 +172,7 @@ type RootRead struct {
 
 // Doorbell is a notification that a watcher received.
 type Doorbell struct {
+	// Watcher is below History.WatcherCount for a Go client, and equal to it for the watch through HTTP.
 	Watcher   int
 	Shard     uint32
 	PriorRoot Hash
@@ -222,9 +240,10 @@ type StoredCursor struct {
 // Follower is the life of one consumer's storage across crashes.
 type Follower struct {
 	// Initial is indexed by shard. It is nil if the storage starts empty.
-	Initial []StoredCursor `json:",omitzero"`
-	Filter  Filter
-	Batches []Batch
+	Initial  []StoredCursor `json:",omitzero"`
+	Filter   Filter
+	UsesHTTP bool `json:",omitzero"`
+	Batches  []Batch
 	// IsFinal marks a follower that ran until the end.
 	IsFinal bool
 	// Errors holds the errors that ended Follow, other than the crashes.
@@ -283,6 +302,7 @@ type History struct {
 	NoOpWrites      []NoOpWrite
 	WriteBackChains []WriteBackChain
 	ProofReads      []ProofRead
+	Scans           []*Scan
 	RootReads       []RootRead
 	Doorbells       []Doorbell
 	Diffs           []*Diff

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -14,16 +15,36 @@ import (
 // maxRepeatAge keeps repeats well within the 10 minutes for which an idempotency key is remembered.
 const maxRepeatAge = 8 * time.Minute
 
-// idempotentWriter writes one key of a shard, and later repeats its writes. Each attempt goes through
+// idempotentWriter writes two keys of a shard, and later repeats its writes. Each attempt goes through
 // any of the Go clients or any node's HTTP API.
 type idempotentWriter struct {
 	*run
 	random *rand.Rand
 	// answered holds the writes with a definite outcome, oldest first.
 	answered []*request
+	// contents is the result of the acknowledged writes.
+	contents map[string]Hash
 }
 
-func (w *idempotentWriter) sendAttempt(ctx context.Context, write *Write, operation client.Operation) (_ client.WriteResult, usesHTTP bool, _ error) {
+// addBatchOperation makes q a batch, with any condition on the second key.
+func (w *idempotentWriter) addBatchOperation(q *request) {
+	operation := Operation{Key: w.keyPrefix + "idempotent/batch" + w.tags[q.Shard]}
+	switch current := w.contents[operation.Key]; w.random.IntN(5) {
+	case 0, 1:
+		operation.IfValue, operation.IsCheck = &current, w.random.IntN(2) == 0
+	case 2:
+		operation.IfValue = &Hash{1}
+	case 3:
+		operation.IfPresent = true
+	}
+	var value []byte
+	if w.random.IntN(3) > 0 {
+		value = w.newValue(w.random, 0)
+	}
+	q.addOperation(operation, value)
+}
+
+func (w *idempotentWriter) sendAttempt(ctx context.Context, write *Write, operations []client.Operation) (_ client.WriteResult, usesHTTP bool, _ error) {
 	timeout := drawDuration(w.random, 100*time.Millisecond, time.Second)
 	if w.random.IntN(4) == 0 {
 		timeout = drawDuration(w.random, 0, 3*time.Millisecond)
@@ -32,10 +53,10 @@ func (w *idempotentWriter) sendAttempt(ctx context.Context, write *Write, operat
 	defer cancel()
 	idempotencyKey := fmt.Sprintf("%s%d", w.keyPrefix, write.ID)
 	if w.random.IntN(2) == 0 {
-		result, err := w.writeThroughHTTP(ctx, w.drawHTTPAddress(w.random), operation, idempotencyKey)
+		result, err := w.writeThroughHTTP(ctx, w.drawHTTPAddress(w.random), operations, idempotencyKey)
 		return result, true, err
 	}
-	result, err := sendOperation(ctx, w.clients[w.random.IntN(clientCount)], operation, client.WithIdempotencyKey(idempotencyKey))
+	result, err := sendOperations(ctx, w.clients[w.random.IntN(clientCount)], operations, client.WithIdempotencyKey(idempotencyKey))
 	return result, false, err
 }
 
@@ -55,14 +76,19 @@ func (w *idempotentWriter) sendNewWrite(ctx context.Context, shard uint32) {
 		value = nil
 	}
 	q.addOperation(operation, value)
+	if w.random.IntN(3) == 0 {
+		w.addBatchOperation(q)
+	}
 	if !w.beginWrite(q.Write) {
 		return
 	}
 	for {
-		result, _, err := w.sendAttempt(ctx, q.Write, q.operations[0])
+		result, _, err := w.sendAttempt(ctx, q.Write, q.operations)
 		if isAnswer(err) {
 			w.endWrite(q.Write, result, err)
-			w.answered = append(w.answered, q)
+			if w.answered = append(w.answered, q); err == nil {
+				applyWrite(w.contents, q.Write)
+			}
 			return
 		}
 		if !wait.Sleep(ctx, pollInterval) {
@@ -74,11 +100,11 @@ func (w *idempotentWriter) sendNewWrite(ctx context.Context, shard uint32) {
 
 func (w *idempotentWriter) repeatWrite(ctx context.Context) {
 	q := w.answered[w.random.IntN(len(w.answered))]
-	repeat, operation := Repeat{WriteID: q.ID, IsDifferent: w.random.IntN(5) == 0}, q.operations[0]
+	repeat, operations := Repeat{WriteID: q.ID, IsDifferent: w.random.IntN(5) == 0}, slices.Clone(q.operations)
 	if repeat.IsDifferent {
-		operation.Kind, operation.Value = client.OperationPut, w.newValue(w.random, 0)
+		operations[0].Kind, operations[0].Value = client.OperationPut, w.newValue(w.random, 0)
 	}
-	result, usesHTTP, err := w.sendAttempt(ctx, q.Write, operation)
+	result, usesHTTP, err := w.sendAttempt(ctx, q.Write, operations)
 	if isAnswer(err) {
 		repeat.Outcome, repeat.UsesHTTP, repeat.At = classifyResult(result, err), usesHTTP, w.getTime()
 		if err == nil {
@@ -89,7 +115,7 @@ func (w *idempotentWriter) repeatWrite(ctx context.Context) {
 }
 
 func (r *run) runIdempotentWriter(ctx context.Context, shard uint32) {
-	w := &idempotentWriter{run: r, random: r.newRandom("idempotent writer", int(shard))}
+	w := &idempotentWriter{run: r, random: r.newRandom("idempotent writer", int(shard)), contents: map[string]Hash{}}
 	for wait.Sleep(ctx, drawDuration(w.random, 0, 200*time.Millisecond)) {
 		for len(w.answered) > 0 && r.getTime()-w.answered[0].Call > maxRepeatAge {
 			w.answered = w.answered[1:]

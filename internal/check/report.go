@@ -66,6 +66,7 @@ var validators = []struct {
 	{"repeats_idempotent", validateIdempotency},
 	{"no_op_keeps_position", validateNoOpWrites},
 	{"proofs_valid", validateProofs},
+	{"scans_exact", validateScans},
 	{"doorbell_order", validateDoorbellOrder},
 	{"roots_committed", validateRoots},
 	{"convergence", validateConvergence},

@@ -236,6 +236,8 @@ func (r *run) recordHistory(parent context.Context) error {
 	if r.cluster == nil {
 		actors.Go(func() { r.refreshTopology(ctx) })
 	}
+	actors.Go(func() { r.runHTTPWatcher(ctx) })
+	actors.Go(func() { r.runScanner(ctx) })
 	actors.Go(func() { r.runProofReader(ctx) })
 	actors.Go(func() { r.runWriteBackLoop(ctx) })
 	if err := r.runPhases(ctx); err != nil {

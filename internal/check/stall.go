@@ -114,8 +114,14 @@ func (r *run) stallSubscribers(ctx context.Context) {
 		}()
 	}
 	countDoorbells := func() (count int) {
-		r.record(func(h *History) { count = len(h.Doorbells) / watcherCount })
-		return count
+		r.record(func(h *History) {
+			for _, doorbell := range h.Doorbells {
+				if doorbell.Watcher < watcherCount {
+					count++
+				}
+			}
+		})
+		return count / watcherCount
 	}
 	expectedCount := countDoorbells() + blockingDoorbellCount
 	if err := retryUntilSuccess(ctx, recoveryTimeout, func(context.Context) error {

@@ -235,7 +235,7 @@ func countSharedTargets(followers []*Follower) (count int) {
 }
 
 func validateFollowers(m *model, verdict *Verdict) {
-	resumedCount := 0
+	resumedCount, httpCount := 0, 0
 	var getAcknowledged []func(time.Duration) Position
 	for _, s := range m.shards {
 		getAcknowledged = append(getAcknowledged, s.indexAcknowledgements())
@@ -243,6 +243,9 @@ func validateFollowers(m *model, verdict *Verdict) {
 	for index, follower := range m.Followers {
 		for _, message := range follower.Errors {
 			verdict.addViolation("follower %d: Follow failed: %s", index, message)
+		}
+		if follower.UsesHTTP {
+			httpCount += len(follower.Batches)
 		}
 		shards := make([]followedShard, m.ShardCount)
 		for shard, initial := range follower.Initial {
@@ -267,8 +270,9 @@ func validateFollowers(m *model, verdict *Verdict) {
 			}
 		}
 	}
-	verdict.Summary = fmt.Sprintf("%d batches; %d diffs resumed after a crash in the middle; %d shared a target", verdict.CheckedCount, resumedCount, countSharedTargets(m.Followers))
-	if resumedCount == 0 {
+	verdict.Summary = fmt.Sprintf("%d batches, %d of them through HTTP; %d diffs resumed after a crash in the middle; %d shared a target",
+		verdict.CheckedCount, httpCount, resumedCount, countSharedTargets(m.Followers))
+	if resumedCount == 0 || httpCount == 0 {
 		verdict.Status = StatusUnchecked
 	}
 }

@@ -22,12 +22,15 @@ type subscription struct {
 
 func validateDoorbellOrder(m *model, verdict *Verdict) {
 	latest := map[subscription]Root{}
-	epochChangeCount := 0
+	epochChangeCount, httpCount := 0, 0
 	for _, doorbell := range m.Doorbells {
 		key := subscription{doorbell.Watcher, doorbell.Shard}
 		previous, found := latest[key]
 		if found {
 			verdict.CheckedCount++
+			if doorbell.Watcher == m.WatcherCount {
+				httpCount++
+			}
 			if doorbell.Root.Position.Epoch != previous.Position.Epoch {
 				epochChangeCount++
 			}
@@ -40,7 +43,10 @@ func validateDoorbellOrder(m *model, verdict *Verdict) {
 		}
 		latest[key] = doorbell.Root
 	}
-	verdict.Summary = fmt.Sprintf("%d doorbells, %d of them in a new epoch", verdict.CheckedCount, epochChangeCount)
+	verdict.Summary = fmt.Sprintf("%d doorbells; %d in a new epoch, %d through HTTP", verdict.CheckedCount, epochChangeCount, httpCount)
+	if httpCount == 0 {
+		verdict.Status = StatusUnchecked
+	}
 }
 
 func validateRoots(m *model, verdict *Verdict) {

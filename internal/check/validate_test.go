@@ -68,11 +68,21 @@ func newSample() *sample {
 	s.NoOpWrites = []NoOpWrite{{Before: s.roots[4], After: s.roots[4], Position: s.roots[4].Position}}
 	s.WriteBackChains = []WriteBackChain{{Length: 32}}
 	proof := slices.Concat([]byte("\x01\x00\x02\x00\x03p/a\x00\x03p/b"), a1[:], b1[:])
-	s.ProofReads = []ProofRead{{Key: "p/b", Value: b1, Root: s.roots[1], Proof: proof}, {Key: "p/aa", Root: s.roots[1], Proof: proof}}
+	s.ProofReads = []ProofRead{
+		{Key: "p/b", Value: b1, Root: s.roots[1], Proof: proof, Call: 16 * millisecond, Return: 17 * millisecond},
+		{Key: "p/aa", Root: s.roots[1], Proof: proof, Call: 16 * millisecond, Return: 17 * millisecond},
+	}
 	var prior Hash
 	for generation, atMs := range []time.Duration{1, 16, 20, 110, 450} {
 		s.Doorbells = append(s.Doorbells, Doorbell{0, 0, prior, s.roots[generation], atMs * millisecond})
 		prior = s.roots[generation].Hash
+	}
+	s.Doorbells = append(s.Doorbells, Doorbell{1, 0, Hash{}, s.roots[0], millisecond}, Doorbell{1, 0, s.roots[0].Hash, s.roots[1], 16 * millisecond})
+	s.Scans = []*Scan{
+		{Prefix: "p/", UsesHTTP: true, Records: []ScanRecord{{"p/a", a1}, {"p/b", b1}}, Call: 16 * millisecond, Return: 20 * millisecond},
+		{Prefix: "p/", Limit: 1, KeysOnly: true, Records: []ScanRecord{{Key: "p/a"}}, Call: 50 * millisecond, Return: 60 * millisecond},
+		{Prefix: "p/", AfterKey: "p/a", Call: 90 * millisecond, Return: 101 * millisecond},
+		{Prefix: "p/", Error: "unavailable", Call: 300 * millisecond, Return: 310 * millisecond},
 	}
 	s.Diffs = []*Diff{
 		{From: &s.roots[1], Targets: s.roots[3:4], Filter: Filter{Prefixes: []string{"p/"}, OldValues: true}, IsDone: true, ResumeCount: 1, UsesHTTP: true,
@@ -86,7 +96,7 @@ func newSample() *sample {
 		{PreviousCursor: "1", Cursor: "2", SnapshotEnd: true, IsDone: true, IsAfterCrash: true, Target: s.roots[1], Changes: []Change{{Kind: "add", Key: "p/b", Value: b1}}, At: time.Second},
 		{PreviousCursor: "2", Cursor: "3", IsDone: true, Target: s.roots[4], Changes: []Change{{Kind: "update", Key: "p/a", Value: a2}, {Kind: "delete", Key: "p/b"}}, At: 2 * time.Second},
 	}}}
-	s.Followers = append(s.Followers, &Follower{Initial: []StoredCursor{{"2", s.roots[1]}}, Filter: s.Followers[0].Filter, Batches: slices.Clone(s.Followers[0].Batches[2:])})
+	s.Followers = append(s.Followers, &Follower{Initial: []StoredCursor{{"2", s.roots[1]}}, UsesHTTP: true, Filter: s.Followers[0].Filter, Batches: slices.Clone(s.Followers[0].Batches[2:])})
 	s.Faults = []Fault{{Kind: "kill", Start: 250 * millisecond, End: 400 * millisecond, RecoveredAt: time.Second}}
 	s.Pauses = []Pause{{"kill", 400 * millisecond, 10 * time.Second}}
 	s.Stall = Stall{0, 50 * millisecond, 200 * millisecond, []StalledSubscriber{{"node1", "slow_subscriber"}}}
@@ -137,6 +147,7 @@ var invalidHistories = map[string]map[string]func(*sample){
 	"writes_durable": {
 		"lost put":             func(s *sample) { s.Final[0].Contents["p/a"] = hashText("a1") },
 		"lost delete":          func(s *sample) { s.Final[0].Contents["p/b"] = hashText("b1") },
+		"lost before an abort": func(s *sample) { s.Final, s.ProofReads[0].Value = nil, Hash{} },
 		"lost after a read":    func(s *sample) { s.Writes[7].ReceiptReadAt = time.Second },
 		"old current root":     func(s *sample) { s.RootReads[0].Root = s.roots[2] },
 		"position used again":  func(s *sample) { s.Writes[4].Position = s.roots[2].Position },
@@ -171,6 +182,21 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"old contents":          func(s *sample) { s.ProofReads[0].Root.Position = s.roots[3].Position },
 		"error without a fault": func(s *sample) { s.ProofReads[0].Error = "internal" },
 	},
+	"scans_exact": {
+		"missing key":            func(s *sample) { s.Scans[0].Records = s.Scans[0].Records[:1] },
+		"wrong value":            func(s *sample) { s.Scans[0].Records[1].Value = hashText("a1") },
+		"out of order":           func(s *sample) { slices.Reverse(s.Scans[0].Records) },
+		"invented key":           func(s *sample) { s.Scans[2].Records = []ScanRecord{{"p/c", hashText("b1")}} },
+		"old contents":           func(s *sample) { s.Scans[0].Call = 18 * millisecond },
+		"future contents":        func(s *sample) { s.Scans[2].Return = 99 * millisecond },
+		"two roots of a shard":   func(s *sample) { s.Scans[0].Records, s.Scans[0].Return = s.Scans[0].Records[:1], time.Second },
+		"over the limit":         func(s *sample) { s.Scans[1].Records = append(s.Scans[1].Records, ScanRecord{Key: "p/b"}) },
+		"skipped under a limit":  func(s *sample) { s.Scans[1].Records[0].Key = "p/b" },
+		"ended before the limit": func(s *sample) { s.Scans[1].Limit = 2 },
+		"not after the key":      func(s *sample) { s.Scans[2].Records = []ScanRecord{{"p/a", hashText("a2")}} },
+		"value with keys only":   func(s *sample) { s.Scans[1].Records[0].Value = hashText("a2") },
+		"error without a fault":  func(s *sample) { s.Scans[0].Error = "internal" },
+	},
 	"write_loops_end": {
 		"not refused":   func(s *sample) { s.WriteBackChains[0].Length = 33 },
 		"refused early": func(s *sample) { s.WriteBackChains[0].Length = 31 },
@@ -179,8 +205,9 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"duplicate": func(s *sample) {
 			s.Doorbells = append(s.Doorbells, Doorbell{0, 0, s.roots[4].Hash, s.roots[4], time.Second})
 		},
-		"generation reset": func(s *sample) { s.Doorbells[3].Root.Position.Generation = 0 },
-		"wrong prior root": func(s *sample) { s.Doorbells[3].PriorRoot = s.roots[1].Hash },
+		"generation reset":              func(s *sample) { s.Doorbells[3].Root.Position.Generation = 0 },
+		"wrong prior root through HTTP": func(s *sample) { s.Doorbells[6].PriorRoot = Hash{} },
+		"wrong prior root":              func(s *sample) { s.Doorbells[3].PriorRoot = s.roots[1].Hash },
 	},
 	"roots_committed": {
 		"invented root":             func(s *sample) { s.Doorbells[2].Root.Hash = hashText("invented") },
@@ -297,7 +324,7 @@ func TestSavedHistoryKeepsItsVerdicts(t *testing.T) {
 	s.Version++
 	require.NoError(t, s.Save(path))
 	_, err = LoadHistory(path)
-	require.ErrorContains(t, err, "expected history version 2, actual 3")
+	require.ErrorContains(t, err, "expected history version 3, actual 4")
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {

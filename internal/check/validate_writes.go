@@ -6,8 +6,27 @@ import (
 	"slices"
 )
 
-// validateDurability compares the final contents with the last writes, and each current root with the
-// writes acknowledged before it was requested.
+// validateReadsCoverWrites finds lost writes also if later ones replace them, or the final contents cannot be read.
+func (s *shardModel) validateReadsCoverWrites(verdict *Verdict) {
+	var scans []*Scan
+	for _, read := range s.history.ProofReads {
+		if read.Shard != s.shard || read.Error != "" {
+			continue
+		}
+		scan := &Scan{Prefix: read.Key, Call: read.Call, Return: read.Return} // No pipelined key is a prefix of another.
+		if read.Value != (Hash{}) {
+			scan.Records = []ScanRecord{{read.Key, read.Value}}
+		}
+		scans = append(scans, scan)
+	}
+	inexact, _ := s.findInexactScans(scans)
+	for _, scan := range inexact {
+		verdict.addViolation("key %s, read at %s: expected the value of the last acknowledged write or of a later one", scan.Prefix, scan.Call)
+	}
+}
+
+// validateDurability compares the final contents with the last writes, and each current root and proof read
+// with the writes acknowledged before it was requested.
 func validateDurability(m *model, verdict *Verdict) {
 	for shard, final := range m.Final {
 		s := m.shards[shard]
@@ -37,6 +56,7 @@ func validateDurability(m *model, verdict *Verdict) {
 		}
 	}
 	for _, s := range m.shards {
+		s.validateReadsCoverWrites(verdict)
 		getAcknowledged := s.indexAcknowledgements()
 		for _, read := range m.RootReads {
 			if read.Shard != s.shard {

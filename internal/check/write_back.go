@@ -32,7 +32,7 @@ func (r *run) runWriteBackLoop(ctx context.Context) {
 					return ctx.Err()
 				}
 			}
-			result, err := sendOperation(ctx, store, q.operations[0])
+			result, err := sendOperations(ctx, store, q.operations)
 			r.endWrite(q.Write, result, err)
 			return err
 		}

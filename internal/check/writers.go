@@ -244,8 +244,12 @@ func (c *registerClient) addRandomOperation(q *request, index int, mayOnlyCheck 
 	q.addOperation(operation, value)
 }
 
-// sendOperation issues a single operation through Put or Delete.
-func sendOperation(ctx context.Context, store *client.Client, operation client.Operation, options ...client.WriteOption) (client.WriteResult, error) {
+// sendOperations issues a batch, or a single operation through Put or Delete.
+func sendOperations(ctx context.Context, store *client.Client, operations []client.Operation, options ...client.WriteOption) (client.WriteResult, error) {
+	if len(operations) > 1 {
+		return store.Batch(ctx, operations, options...)
+	}
+	operation := operations[0]
 	options = append(options, map[client.ConditionKind]client.WriteOption{
 		client.ConditionAbsent: client.IfAbsent(), client.ConditionPresent: client.IfPresent(), client.ConditionValueHash: client.IfValueHash(operation.ValueHash),
 	}[operation.Condition])
@@ -262,13 +266,7 @@ func (c *registerClient) send(ctx context.Context, q *request, timeout time.Dura
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var result client.WriteResult
-	var err error
-	if len(q.operations) > 1 {
-		result, err = c.store.Batch(ctx, q.operations)
-	} else {
-		result, err = sendOperation(ctx, c.store, q.operations[0])
-	}
+	result, err := sendOperations(ctx, c.store, q.operations)
 	c.endWrite(q.Write, result, err)
 	if err == nil {
 		applyWrite(c.seenValues, q.Write)
