@@ -58,6 +58,9 @@ type Options struct {
 	// FaultsFrom to FaultsUntil after the start.
 	Client                  client.Config
 	FaultsFrom, FaultsUntil time.Duration
+	// OnFaultWindow, if set, is called when the window opens, and must not block. A fault-free start that
+	// lasts beyond FaultsFrom then delays the window and the end of the run, instead of failing it.
+	OnFaultWindow func()
 	// IsShared permits writes by other clients.
 	IsShared bool
 }
@@ -360,6 +363,9 @@ func (r *run) recordFinalContents(ctx context.Context, timeout time.Duration) er
 
 func (r *run) awaitExternalFaults(ctx context.Context) error {
 	r.logProgress("faults may be injected from Unix time %d to %d", r.startTime.Add(r.FaultsFrom).Unix()+1, r.startTime.Add(r.FaultsUntil).Unix())
+	if wait.Sleep(ctx, r.FaultsFrom-r.getTime()); r.OnFaultWindow != nil {
+		r.OnFaultWindow()
+	}
 	wait.Sleep(ctx, r.FaultsUntil-time.Second-r.getTime())
 	r.isPaused.Store(true)
 	wait.Sleep(ctx, r.FaultsUntil-r.getTime())

@@ -139,6 +139,9 @@ func (r *run) stallSubscribers(ctx context.Context) {
 		stall.Subscribers = append(stall.Subscribers, <-results)
 	}
 	r.record(func(h *History) { h.Stall = stall })
+	if delay := r.getTime() - r.FaultsFrom; r.OnFaultWindow != nil && delay > 0 {
+		r.FaultsFrom, r.FaultsUntil, r.Duration = r.FaultsFrom+delay, r.FaultsUntil+delay, r.Duration+delay
+	}
 	if r.FaultsUntil != 0 && stall.End > r.FaultsFrom {
 		r.recordFailure("the stall of subscribers lasted until %s, into the fault window; start that later than %s", stall.End, r.FaultsFrom)
 	}

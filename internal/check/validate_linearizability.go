@@ -80,6 +80,10 @@ func (s *shardModel) listRegisterOperations() (operations []porcupine.Operation,
 			if s.hasReceipt(write) {
 				operation.Output = OutcomeChanged
 			}
+			// The write precedes the first root with its receipt. Each write without such a bound can double the search.
+			if versions := s.versions[write.Receipt]; len(versions) > 0 && s.roots[versions[0].rootIndex].isExplained {
+				operation.Return = min(operation.Return, int64(s.roots[versions[0].rootIndex].firstSeenAt))
+			}
 		}
 		operations = append(operations, operation)
 	}

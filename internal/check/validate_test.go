@@ -133,12 +133,13 @@ func (s *sample) replaceRoot(generation int, key string, value Hash) {
 
 var invalidHistories = map[string]map[string]func(*sample){
 	"linearizable": {
-		"stale read":             func(s *sample) { s.Reads[0].Value = Hash{} },
-		"half of a batch":        func(s *sample) { s.Reads[1].Value = Hash{} },
-		"reads disagree":         func(s *sample) { s.Reads[0].Value = hashText("x2") },
-		"false condition passed": func(s *sample) { s.Writes[6].Outcome = OutcomeChanged },
-		"true condition failed":  func(s *sample) { s.Writes[6].Operations[0].IfValue = &s.Reads[0].Value },
-		"refused write is read":  func(s *sample) { s.Writes[8].Outcome = OutcomeRefused },
+		"stale read":                          func(s *sample) { s.Reads[0].Value = Hash{} },
+		"half of a batch":                     func(s *sample) { s.Reads[1].Value = Hash{} },
+		"reads disagree":                      func(s *sample) { s.Reads[0].Value = hashText("x2") },
+		"false condition passed":              func(s *sample) { s.Writes[6].Outcome = OutcomeChanged },
+		"true condition failed":               func(s *sample) { s.Writes[6].Operations[0].IfValue = &s.Reads[0].Value },
+		"refused write is read":               func(s *sample) { s.Writes[8].Outcome = OutcomeRefused },
+		"read misses a write that a root had": func(s *sample) { s.Reads[3].Value = hashText("x1") },
 		"unknown write applied twice": func(s *sample) {
 			s.Writes = append(s.Writes, &Write{ID: 9, Operations: []Operation{{Key: "x"}}, Outcome: OutcomeChanged, Call: time.Second, Return: time.Second})
 			s.Reads = append(s.Reads, Read{0, "x", hashText("x3"), 2 * time.Second, 2 * time.Second})

@@ -92,12 +92,17 @@ func (c *cluster) runUnderLoad(procedure func()) {
 		Seed: 1, ShardCount: checkedShardCount, WriteRate: 2400, Directory: c.t.ArtifactDir(), Client: client.Config{Endpoints: c.Endpoints()},
 		FaultsFrom: check.MinDuration, FaultsUntil: check.MinDuration + procedureWindow, Duration: check.MinDuration + procedureWindow + 5*time.Second,
 	}
+	windowOpened := make(chan struct{})
+	options.OnFaultWindow = sync.OnceFunc(func() { close(windowOpened) })
 	var report *check.Report
 	var err error
 	var checker sync.WaitGroup
 	c.t.Cleanup(checker.Wait)
-	checker.Go(func() { report, err = check.Run(c.t.Context(), options) })
-	time.Sleep(options.FaultsFrom + time.Second)
+	checker.Go(func() {
+		defer options.OnFaultWindow() // A run that cannot start opens no window.
+		report, err = check.Run(c.t.Context(), options)
+	})
+	<-windowOpened
 	startTime := time.Now()
 	stopWriters := c.startWriters()
 	procedure()
