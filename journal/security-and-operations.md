@@ -38,7 +38,29 @@ file was unusable would have ignored it. Revocations now apply whenever the CA f
 gRPC's defaults allow any number of streams and 16 MiB of headers on each. The Go client multiplexes its requests over three streams, so a limit of 1,024
 does not touch it. A limit of 256 would bound memory better, but would cap a plain gRPC connection at 3,000 writes/s when a write takes 86 ms.
 `netutil.LimitListener` was not used: it hides the socket from gRPC, which then sets no `TCP_USER_TIMEOUT`, and it leaves excess connections waiting.
-A request that is still arriving is bounded only by the 16 MiB message limit, times the streams.
+
+The stream limit alone bounds little. With 50 streams that were never read (one node, 16 shards, 1.5 million small records), the live heap grew by 3.5 MB
+per diff, 7.7 MB per follow and 16 MB per scan, so one connection's scans could take 16 GB. A node now runs 32 scans of all shards at once, and holds 256 MiB of
+unanswered writes. Diffs and follows have no limit per node, since a reconnect storm needs hundreds of them. A request that is still arriving is bounded only
+by the 16 MiB message limit, times the streams.
+
+## Defaults that gave a wrong result
+
+Found by rereading each caveat of the manual, and by following it on a local cluster with TLS.
+
+| Default | Now |
+|---|---|
+| With `ROOTDIFF_ENDPOINTS` exported, as the manual says, `bench` and `check` loaded that cluster instead of a temporary one. Local nodes inherited `ROOTDIFF_JOIN` and the credentials | Only the flag selects a cluster, and those variables are not passed on |
+| The manual paired `safe-to-stop 2` with host `10.0.2.1`. In its first run here, that host was node 3 | The `node` commands take an address |
+| `--if-value-hash ""`, as from an unset variable, wrote unconditionally | Refused, as are an empty idempotency key and token file |
+| CSV import turned CRLF between quotes into LF, which `encoding/csv` always does | The line breaks are restored from the input. Export was not affected, since it uses base64 for them |
+| `verify --proof --root` accepted a proof of absence from another shard's tree | It needs `--shard` |
+| `mirror.Get` reported a key as absent until its shard's snapshot had arrived | `ErrNoCopy` |
+| `EventSource` resumed a follow of several shards from the cursors in its URL, which misses the deletion of a key that was added since | The reconnect is refused |
+| A sync marker outside a tmpfs was restored with the disk, and vouched for it | Its name has the boot ID |
+| A consumer's name reached the administrator's terminal with its control characters | Quoted |
+
+A replacement of the CA under an import of 2,000 records/s, with open connections closed at step 4 and no restart, failed no write (three nodes, one run).
 
 ## Other faults
 

@@ -31,11 +31,13 @@ type Gateway struct {
 	streamCount atomic.Int64
 	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
 	pendingWriteBytes atomic.Int64
+	// scanSlots holds one element per running scan of all shards.
+	scanSlots chan struct{}
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{client: config.Client, logger: cmp.Or(config.Logger, slog.Default())}
+	return &Gateway{client: config.Client, logger: cmp.Or(config.Logger, slog.Default()), scanSlots: make(chan struct{}, maxScanCount)}
 }
 
 // Register registers rootdiff.v1.Store with a server that has rpc.NewServerOptions.

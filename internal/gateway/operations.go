@@ -2,16 +2,23 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
-// maxPendingWriteBytes bounds the requests that wait for room in the client's write buffer, or for their commit.
-const maxPendingWriteBytes = 256 << 20
+const (
+	// maxPendingWriteBytes bounds the requests that wait for room in the client's write buffer, or for their commit.
+	maxPendingWriteBytes = 256 << 20
+	// maxScanCount bounds the scans of all shards, each of which buffers up to 32 MiB while its reader is slow.
+	maxScanCount    = 32
+	scanSlotTimeout = 5 * time.Second
+)
 
 func newInvalidArgument(format string, arguments ...any) error {
 	return apierror.New(apierror.InvalidArgument, format, arguments...)
@@ -57,6 +64,16 @@ func (g *Gateway) getProvenRecord(ctx context.Context, key []byte) (client.Prove
 func (g *Gateway) scanRecords(ctx context.Context, request *rootdiffv1.ScanRequest, handle func(client.Record) error) error {
 	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, [][]byte{request.Prefix}); err != nil {
 		return err
+	}
+	if _, isOneShard := keyspace.LocatePrefix(request.Prefix, 1); !isOneShard {
+		select {
+		case g.scanSlots <- struct{}{}:
+			defer func() { <-g.scanSlots }()
+		case <-time.After(scanSlotTimeout):
+			return apierror.New(apierror.Overloaded, "this node runs its limit of %d scans of all shards, and none became free within %s", maxScanCount, scanSlotTimeout)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
 	options := client.ScanOptions{Prefix: request.Prefix, AfterKey: request.AfterKey, Limit: request.Limit, KeysOnly: request.KeysOnly}
 	for record, err := range g.client.Scan(ctx, options) {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,4 +75,42 @@ func testNeverReadingWatcherIsDisconnected(t *testing.T, f *fixture) {
 	case <-ctx.Done():
 		t.Fatal("the HTTP connection is still open")
 	}
+}
+
+// blockedScan is a Scan stream that reports its first send, and then blocks.
+type blockedScan struct {
+	grpc.ServerStreamingServer[rootdiffv1.ScanResponse]
+	ctx     context.Context
+	onBlock func()
+}
+
+func (s blockedScan) Context() context.Context { return s.ctx }
+
+func (s blockedScan) SendMsg(any) error {
+	s.onBlock()
+	<-s.ctx.Done()
+	return s.ctx.Err()
+}
+
+func testScansOfAllShardsAreLimited(t *testing.T, f *fixture) {
+	const maxScanCount = 32
+	f.putValue("slow-scan/1", strings.Repeat("v", 1<<20))
+	var store storeRegistrar
+	gateway.New(gateway.Config{Client: f.client}).Register(&store)
+	ctx := auth.WithPrincipal(f.ctx, auth.Unrestricted)
+	scanPrefix := func(ctx context.Context, prefix string, onBlock func()) error {
+		return store.Scan(&rootdiffv1.ScanRequest{Prefix: []byte(prefix)}, blockedScan{ctx: ctx, onBlock: onBlock})
+	}
+	blockedContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var blocked sync.WaitGroup
+	for range maxScanCount {
+		blocked.Add(1)
+		go func() { _ = scanPrefix(blockedContext, "slow-scan/", blocked.Done) }()
+	}
+	blocked.Wait()
+	requireCode(t, apierror.Overloaded, scanPrefix(ctx, "absent/", nil))
+	require.NoError(t, scanPrefix(ctx, "{absent}/", nil))
+	cancel()
+	require.NoError(t, scanPrefix(ctx, "absent/", nil))
 }

@@ -39,8 +39,8 @@ func TestGateway(t *testing.T) {
 		"AnyKeySurvivesRouting": testAnyKeySurvivesRouting, "Conditions": testConditions, "BadRequests": testBadRequests,
 		"OversizedBodies": testOversizedBodies, "BatchScanAndProof": testBatchScanAndProof, "Diff": testDiff, "Watch": testWatch,
 		"FollowResumesInMidDiff": testFollowResumesInMidDiff, "GRPCRecords": testGRPCRecords, "GRPCStreams": testGRPCStreams,
-		"FollowRefusesAutomaticReconnect": testFollowRefusesAutomaticReconnect,
-		"GRPCColumns":                     testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
+		"FollowRefusesAutomaticReconnect": testFollowRefusesAutomaticReconnect, "ScansOfAllShardsAreLimited": testScansOfAllShardsAreLimited,
+		"GRPCColumns": testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, embedded, auth.Unrestricted)) })
 	}
