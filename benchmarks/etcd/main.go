@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -33,7 +34,7 @@ type config struct {
 }
 
 func newCommand() *cobra.Command {
-	settings := &config{maxTotalMemory: 64 << 30}
+	settings := &config{maxTotalMemory: 96 << 30}
 	var format string
 	command := &cobra.Command{
 		Use:           "etcd WORKLOAD",
@@ -58,6 +59,8 @@ func newCommand() *cobra.Command {
 				os.Exit(exitCode) // The child has printed its result or its error.
 			}
 			settings.ConfigureRuntime(true)
+			// The load's garbage must not use up the members' share of the limit.
+			debug.SetMemoryLimit(int64(settings.maxTotalMemory) / 4)
 			return settings.Execute(command, settings.startStore, format == "json")
 		},
 	}
