@@ -13,7 +13,8 @@ empty store and without checking the watchers' copies.
 | Two puts of one key in a batch, which etcd refuses | A new transaction: with Zipf 0.99, half of the hottest cluster's writes go to one key, so its batches would hold a few writes | The later put replaces the earlier. This spares etcd and its watchers work that rootdiff does |
 | Order of a key's writes | One transaction at a time per cluster | Lanes of disjoint keys, each with one transaction in flight |
 | Doorbells | 3,000 watchers of every key: the prototype sustained 2,520 writes/s | None, in etcd's favour |
-| Memory | A limit per member alone: 60 members of 8 GiB exceed the machine | Also a limit on the sum |
+| Memory | A limit per member alone: 60 members of 8 GiB exceed the machine | Also a limit on the sum, load included, enforced by a separate process |
+| Isolation | Dropping packets by port, which misses the connections that the member opened | An address per node in a network namespace, and etcd's `SetMemberLocalAddr` |
 
 ## Tuning
 
@@ -39,6 +40,15 @@ too.** Part of that gain is that more puts of hot keys are merged on the client.
   A call now takes all queued responses.
 - `failover` reported a gap of 58 ms for the kill and 1,488 ms for the steady phase before it: the first delayed write belonged to that
   phase. The same could happen with rootdiff. A fault now starts 500 ms into its phase.
+- The first full-size `catch-up` exhausted a machine of 128 GiB for almost two minutes, despite a limit of 64 GiB. The limit was polled by a goroutine of
+  the load, whose progress lines also stopped once 6,000 watches were receiving. A separate process now polls. It ended the next run
+  at 48.4 GiB, with a limit of 48, and the result kept the single consumer's 2.55 s.
+- That limit of 48 GiB ended `storm` before its restart: the members had 30 GiB, and the load 18. The default is now 96 GiB,
+  and the load's garbage collector aims at a quarter of it.
+- A writer waited up to 7 s for a paused leader, so a write gap would have been the fault's length and not etcd's election time. Retrying on the
+  new leader gave gaps of 1,045, 910 and 989 ms for the kill, the pause and the isolation (100,000 writes/s, election timeout 500 ms, one run),
+  but also 17 wrong copies. That was the driver's fault: an abandoned attempt can still be applied, after later writes of its keys.
+  Each transaction now compares a fence key, which a retry modifies.
 
 ## First full-scale run
 

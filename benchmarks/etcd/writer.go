@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -130,6 +131,7 @@ func (l *lane) takeTransaction(linger time.Duration) (*transaction, time.Duratio
 
 func (c *connection) runSender(l *lane, cluster int) {
 	var leader *member
+	guard := fence{key: "fence/" + rand.Text()}
 	for c.ctx.Err() == nil {
 		next, delay := l.takeTransaction(c.store.config.linger)
 		if next == nil {
@@ -150,13 +152,12 @@ func (c *connection) runSender(l *lane, cluster int) {
 					return err
 				}
 			}
-			response, err := c.commitTransaction(ctx, cluster, leader, next.operations)
+			revision, err := c.commitTransaction(ctx, cluster, leader, &guard, next.operations)
 			if err != nil {
 				leader = nil
-				return err
 			}
-			result.Position.Generation = uint64(response.Header.Revision)
-			return nil
+			result.Position.Generation = uint64(revision)
+			return err
 		})
 		cancel()
 		for _, done := range next.callbacks {
@@ -167,10 +168,10 @@ func (c *connection) runSender(l *lane, cluster int) {
 }
 
 // commitTransaction is canceled once another member leads, since a paused or isolated leader sends no error.
-func (c *connection) commitTransaction(ctx context.Context, cluster int, leader *member, operations []clientv3.Op) (*clientv3.TxnResponse, error) {
+func (c *connection) commitTransaction(ctx context.Context, cluster int, leader *member, guard *fence, operations []clientv3.Op) (revision int64, err error) {
 	etcd, err := c.connectToLeader(leader)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -178,7 +179,7 @@ func (c *connection) commitTransaction(ctx context.Context, cluster int, leader 
 		_, _ = c.store.findLeader(ctx, cluster, leader) // It fails only once ctx has ended.
 		cancel()
 	}).Stop()
-	return etcd.Txn(ctx).Then(operations...).Commit()
+	return guard.commitOperations(etcd.Txn(ctx), operations)
 }
 
 // Flush must not run concurrently with a write.
