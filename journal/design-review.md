@@ -1,12 +1,17 @@
 # Design review
 
-The findings are model-labelled: a language model that had not written the code reviewed it, and no person has checked its judgement.
+The findings are model-labelled: language models that had not written the code reviewed it in two passes, and no person has checked their judgement.
 
-## Method
+## What was read
 
-Tools ran over the whole module: the import graph, `deadcode` with and without tests, a search for repeated lines, and lists of function names,
-mutexes and fields that are used once. `internal/{rpc,wire,transport,shard,server,backup,transfer}` and about half of `client` and of the CLI were
-read in full. Of `history` and `multiraft` only the declarations and comments were read. The other packages were checked by the tools alone.
+| Pass | Read line by line | Tools |
+|---|---|---|
+| First | `internal/{rpc,wire,transport,shard,server,backup,transfer}`, about half of `client` and of the CLI | Import graph, `deadcode` with and without tests, repeated lines, names used once |
+| Second | `internal/{multiraft,raftlog,history,segment,shard,catchup,doorbell,transport,placement,check,bench}`, the planner, `tree`, `mirror`, and the client's write, diff and follow paths | The same, except the import graph, which a test now enforces |
+
+Neither pass read `internal/{gateway,auth,certificate,localcluster,demo,jsonform}`, `bench/interfaces`, the etcd driver or the AVX-512 assembly for design.
+The search for repeated lines reported 74 pairs in hand-written code. The 40 largest are import lists, declarations and test set-up, apart from 8 lines in the CLI.
+No hand-written file has more than 600 lines.
 
 ## A fault: the client never learnt a node's new address
 
@@ -16,6 +21,8 @@ had the same fault. The placement tests restart nodes at new addresses, but have
 
 A new topology now drops such a node and fails its streams, so that their requests are retried. Only replacing the entry would have left those streams
 without a silence check. 18 of 18 runs passed afterwards. `TestLeaderIsReachedAtItsNewAddress` hangs without the fix.
+
+The faults that the second pass found are in [library-review.md](library-review.md).
 
 ## Changes that keep behaviour
 
@@ -27,11 +34,11 @@ without a silence check. 18 of 18 runs passed afterwards. `TestLeaderIsReachedAt
 | Three encoders of protobuf fields, with twelve field numbers copied from the schema | `rpc.AppendField`; the numbers come from the descriptors |
 | Shard selection and varint lists, each twice | `wire.SelectShards`, `wire.AppendUvarints` |
 | `known_doorbells` was never sent, and gave the relay a map and a separate frame per subscriber | Removed with its unit test. The client drops the roots that it has, which `TestScenarioResumeDuplicate` covers in `client` and `test/scenarios` |
+| The transport had a request-response call that only its own test used, and a snapshot response that was always empty. `deadcode` misses both, because they implement interfaces | Removed, with the RPC and the link's list of waiting calls |
+| In `multiraft`, `host.go`, `replica.go` and `worker.go` each had three or four jobs | Bootstrap, leadership transfer, ticks, log writes and Raft's storage have their own files. The package comment lists the duties toward Raft |
 | The `import` command's file held the input flags of three commands | `cmd/rootdiff/input.go` |
-| Metaphors in names: detour, debt, victim | fallback replica, pending delay, target |
+| Metaphors and everyday words in names: detour, debt, victim, reluctance, orphan, useless | fallback replica, pending delay, target, extra campaign delay, leaderless, down or damaged |
 | Mutexes that did not say what they guard | Comments |
-
-No hand-written file has more than 600 lines, and `deadcode -test` reports nothing.
 
 ## Left as it is
 
@@ -39,10 +46,12 @@ No hand-written file has more than 600 lines, and `deadcode -test` reports nothi
 |---|---|
 | `atomicfile` syncs a directory itself | Calling `internal/fsync` was tried. It added Pebble and its dependencies to the modules of the billing example and the etcd benchmark |
 | `tree` has its own decoder beside `wire.Decoder` | `tree` is public and must not depend on gRPC |
+| `internal/check` has its own tree, proof parser and JSON types | It must not share a fault with what it checks |
 | `history.Store.Put` and `Delete`, and `wire.AppendChange`, are called only by tests | The tests of several packages share them |
 | `bench/histogram` instead of HdrHistogram | It has 72 lines, and merges as JSON across load processes |
 | `jsonform` writes JSON by hand, and `history` has its own merge heap and key table | They run once per change |
 | `catchup` has its own page cache, although `history` uses otter | It is two FIFO queues under the service's mutex |
+| `segment` has its own cache of open files | It must not close a file during a read, and otter evicts asynchronously without pinning |
 
 ## Continuous integration
 
