@@ -1,14 +1,19 @@
 # Review against the libraries, and of the defaults
 
-The findings are model-labelled: a language model that had not written the code read it, and no person has checked its judgement.
+The findings are model-labelled: language models that had not written the code read it in two passes, and no person has checked their judgement.
 "Failed first" means that the named test was run, and failed, before the fix.
 
 ## Problem
 
-The fault tests passed, but they find only what their generators produce. The review read replication, the log, the shard state machine, the
-server, the transport, the client, the doorbells and the store's durability paths. It compared them with the duties that etcd raft v3.7, grpc-go and
-Pebble's `vfs` place on a caller, and then went through the manual's warnings and the flags' defaults. The tree's algorithms, the change index
-and the placement planner were not read.
+The fault tests passed, but they find only what their generators produce. The review compared the code with the duties that its libraries place on a
+caller, in their documentation and source. It looked above all for a lost acknowledged write, a wrong root or a wrong diff.
+
+| Pass | Read | Against |
+|---|---|---|
+| First | Replication, the log, the shard state machine, the server, the transport, the client, the doorbells, the store's durability paths, the manual's warnings and the flags' defaults | etcd raft v3.7, grpc-go, Pebble's `vfs` |
+| Second | Line by line: `multiraft` again, `tree`, all of `history` with its change index, `placement` with its planner, `check`, `bench`, and the others that [design-review.md](design-review.md) lists | The same and otter. Pebble's `record` is not used |
+
+The second pass found no lost write, wrong root or wrong diff. Its findings are the last row of the next table, and the section on disks and moves.
 
 ## Lost writes and wrong answers
 
@@ -19,6 +24,7 @@ and the placement planner were not read.
 | **An applied write was reported as refused.** The client took `unauthenticated` before a stream's first response as proof that no request was read. A revocation also ends streams that have read some. The client would then reuse the sequence number, and the shard would answer the next write with the old result | `TestWriteWhoseTokenIsRevokedBeforeTheFirstResponseHasAnUnknownOutcome` failed first | The node sends the header before it reads. Only a trailers-only response is a certain refusal |
 | **A replaced replica answered with its old root.** A page request that waited for its target while a snapshot was installed had its ReadIndex confirmed for the successor. It then compared against the closed store, and could answer `resnapshot` for a valid cursor | `TestReplacedReplicaConfirmsNoRead` failed first | A confirmation holds only for the shard's open replica |
 | A repeat with an idempotency key was refused as a different write if its write-back depth differed, as it can in a redelivered batch | `TestIdempotencyKeyIgnoresDepth` failed first | The depth is not part of the fingerprint |
+| **A metadata leader without a quorum answered from its own state** if a request changed nothing there. It acknowledged `drain --cancel` for a drain that its successor had started, and answered `not_found` to the revocation of a newer token | `TestLeaderWithoutQuorumAnswersNoRequestFromItsOwnState` failed first | Every such request commits an entry before it is answered |
 
 For the sole voter I also considered asking the `--join` nodes, and discarding an identity that has no shard map yet. The first proves nothing when
 the list is empty or unreachable. The second strands the nodes that have joined. The choice costs one `confirm-disk` if the first node reboots
@@ -34,6 +40,26 @@ during `cluster init`; `status` says so, which I checked with three processes.
 | Results that no client acknowledged were bounded per session only, at about 48 MB. Every flush stores them, and a flush above 4 GiB stops every replica's node | Read in the code; `TestUnacknowledgedResultsAreBounded` | A shard refuses writes as `overloaded` beyond 64 MiB of results |
 | A snapshot whose installation failed outlived its replica, and blocked later restores until a restart | Read in the code; `TestDestroyRemovesASnapshotThatWasNotInstalled` | It is deleted with the replica |
 
+## Disks and moves
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| A rebuild or an absent replica could retain log entries until the disk was full: up to 64 GiB | `TestRetainedEntriesDoNotFillTheDisk` failed first | Below twice the disk reserve, a node keeps only the last 512 MiB for other replicas |
+| With one node dead and one full, writes used up the reserve and then timed out | `TestScenarioDiskFull/dead_node_and_*` failed first | A voter that has been silent for 2 s counts as absent, so the writes get `disk_full` |
+| A move to a node that died waited for the whole repair grace, although that node held no vote | `TestMoveToFailedTargetIsRedirected` failed first | The planner picks another target after 5 s |
+| Replay read each log file whole, into new memory. After a power loss of all machines, one node took 2.6 s | The table below | Replay decodes through one window of 1 MiB |
+
+The log's limit follows the free space, because a smaller fixed cap would also restart large rebuilds on disks that have room. A rebuild that loses its
+entries starts again. The first version of the redirection acted as soon as a heartbeat call broke, so one reconnection could have aborted a long snapshot.
+
+Opening a log of 500 MiB, on 3 cores of a loaded machine, over 5 alternating runs:
+
+| | Whole files | Window |
+|---|---|---|
+| Not in the page cache | 0.86 to 1.47 s | 0.43 to 0.63 s |
+| In the page cache | 0.43 to 0.92 s | 0.26 to 0.33 s |
+| Peak RSS | 184 MiB | 31 MiB |
+
 ## Defaults
 
 | Was | Is |
@@ -48,16 +74,24 @@ during `cluster init`; `status` says so, which I checked with three processes.
 - **Unsynced segments after a process crash.** A file gets its name only after its fsync, and opening a store syncs the directory before the log can be truncated.
 - **Asynchronous storage writes.** Responses wait for all earlier writes, in order, and a restarted `RawNode` waits for the last. Raft's single-voter
   ReadIndex shortcut, and its leading before its own vote is durable, were already guarded.
+- **A forwarded ReadIndex** that outlives its requester cannot confirm a later read, because each replica starts its request IDs at a random number.
+- **Equal priorities** give the same boundaries whether a leaf is spliced in place or rebuilt.
+- **The base of a delta record** is not dropped by a compaction while a retained checkpoint needs it.
 - **Buffers.** Decoded messages alias a buffer that is never reused, and recycled page buffers are copied by the codec. The transport reuses a message after
   `Send`, which grpc-go forbids for the sake of stats handlers; none is installed, and adding one requires a copy.
 
 ## Not fixed
 
-- A rebuild can hold up to 64 GiB of log on each replica's node. A smaller disk then refuses writes with `disk_full`; nothing is lost.
+- On a disk that has room, a rebuild can still hold up to 64 GiB of log.
+- After a power loss of all machines, convergence waits for the slowest node to read its log. The faster replay was not measured on separate machines, so
+  the 2 s bound is not shown to hold there.
+- `token list` needs no quorum, so a deposed metadata leader can list a revoked token for up to 2 s.
 - Crafted keys can make one insert rewrite many leaves ([tree-shape.md](tree-shape.md)). A secret boundary hash would prevent that, but roots would then
   differ between clusters. It costs work and never a wrong result.
-- The number of streams per connection is unbounded, and each may hold a 16 MiB request before it is authenticated.
 - With one replica per shard, a sole voter still trusts an old disk.
-- CRLF inside a quoted CSV field becomes LF, as in `encoding/csv`.
 
-After the replication fixes, 2,500 further simulation seeds (1000 to 3499) passed, as did one 50 s `rootdiff check` (seed 9101).
+## Further runs
+
+After the first pass, 2,500 further simulation seeds (1000 to 3499) passed, as did one 50 s `rootdiff check` (seed 9101).
+After the second, 8,000 seeds of a denser schedule passed: 50 faults each, with slow and low disks, drains and leader kills. That schedule found nothing,
+and is not in the repository.
