@@ -25,47 +25,48 @@ type Lookup struct {
 	Path  Path
 }
 
-// absentLeaf stands for a leaf that is not loaded during a descent. It is never modified.
-var absentLeaf = &Node{isPendingDelta: true}
+// absentNode stands for a node that is not loaded during a descent. It is never modified.
+var absentNode = &Node{isPendingDelta: true}
 
-// deferredLookups holds the lookups of one GetBatch that wait for their leaves.
+// deferredLookups holds the lookups of one GetBatch that wait for a node.
 type deferredLookups struct {
-	lookupIndexes []int
-	parents       []step // parallel to lookupIndexes
-	loads         []nodeLoad
+	indexes []int // in the argument of GetBatch
+	loads   []nodeLoad
+	retries []Lookup
 }
 
 var deferredLookupsPool = sync.Pool{New: func() any { return new(deferredLookups) }}
 
 // GetBatch looks up keys, which may be in any order. It is faster than Get on a tree that is not
-// in the CPU cache, because the cache misses of the keys overlap. It reads all missing leaves with
-// one call of the RecordSource.
+// in the CPU cache, because the cache misses of the keys overlap. It reads the missing nodes of
+// all keys together, with one call of the RecordSource per level.
 func (t *Tree) GetBatch(lookups []Lookup) error {
 	root, err := t.loadRoot()
 	if err != nil {
 		return err
 	}
+	return t.lookUpKeys(root, lookups, 1)
+}
+
+// lookUpKeys adds useCount to the leaves that are loaded. A leaf that it reads starts at 0, so one
+// that is used only once is evicted first.
+func (t *Tree) lookUpKeys(root *Node, lookups []Lookup, useCount uint8) error {
 	var nodes [maxPrefetchedNodes]*Node
 	var parents [maxPrefetchedNodes]step
 	var deferred *deferredLookups
 	for start := 0; start < len(lookups); start += len(nodes) {
 		batch := lookups[start:min(start+len(nodes), len(lookups))]
-		for index := range batch {
-			nodes[index], batch[index] = root, Lookup{Key: batch[index].Key}
-		}
-		if err := t.descendBatch(batch, nodes[:len(batch)], &parents); err != nil {
-			return err
-		}
+		t.descendBatch(root, batch, nodes[:len(batch)], &parents)
 		for index, leaf := range nodes[:len(batch)] {
 			if !leaf.isPendingDelta {
-				leaf.useCount = min(leaf.useCount+1, maxUseCount)
+				leaf.useCount = min(leaf.useCount+useCount, maxUseCount)
 				t.finishLookup(&batch[index], leaf, root.level)
 				continue
 			}
 			if deferred == nil {
 				deferred = deferredLookupsPool.Get().(*deferredLookups)
 			}
-			deferred.addLookup(start+index, parents[index])
+			deferred.addLookup(start+index, batch[index].Key, parents[index])
 		}
 	}
 	if deferred == nil {
@@ -78,24 +79,25 @@ func (t *Tree) GetBatch(lookups []Lookup) error {
 	for _, load := range deferred.loads {
 		t.installChild(load.step, load.child)
 	}
-	for index, lookupIndex := range deferred.lookupIndexes {
-		t.finishLookup(&lookups[lookupIndex], deferred.parents[index].getChild(), root.level)
+	err := t.lookUpKeys(root, deferred.retries, 0)
+	for retryIndex, index := range deferred.indexes {
+		lookups[index] = deferred.retries[retryIndex]
 	}
-	return nil
+	return err
 }
 
-func (d *deferredLookups) addLookup(lookupIndex int, parent step) {
-	// Sorted keys load a leaf once. Others rarely share one, and then load it twice.
+func (d *deferredLookups) addLookup(index int, key []byte, parent step) {
+	// Sorted keys load a node once. Others may load it twice, and the second copy is dropped.
 	if len(d.loads) == 0 || d.loads[len(d.loads)-1].step != parent {
 		d.loads = append(d.loads, nodeLoad{step: parent})
 	}
-	d.lookupIndexes, d.parents = append(d.lookupIndexes, lookupIndex), append(d.parents, parent)
+	d.indexes, d.retries = append(d.indexes, index), append(d.retries, Lookup{Key: key})
 }
 
 func (d *deferredLookups) releaseToPool() {
-	clear(d.parents)
+	clear(d.retries)
 	clear(d.loads)
-	d.lookupIndexes, d.parents, d.loads = d.lookupIndexes[:0], d.parents[:0], d.loads[:0]
+	d.indexes, d.retries, d.loads = d.indexes[:0], d.retries[:0], d.loads[:0]
 	deferredLookupsPool.Put(d)
 }
 
@@ -111,28 +113,26 @@ func (t *Tree) finishLookup(lookup *Lookup, leaf *Node, rootLevel uint8) {
 	}
 }
 
-// descendBatch replaces nodes, which are on one level, by the leaves of the keys, and sets parents to
-// their entries. It loads internal nodes only: a result may be a pending delta or absentLeaf.
-func (t *Tree) descendBatch(batch []Lookup, nodes []*Node, parents *[maxPrefetchedNodes]step) (err error) {
-	for {
-		t.prefetchNodes(nodes, prefetchForSearch)
-		if nodes[0].level == 0 {
-			return nil
-		}
+// descendBatch sets nodes to the leaves of the keys, and parents to their entries. Where a node on
+// the way is not loaded, they are a pending delta or absentNode, and its entry.
+func (t *Tree) descendBatch(root *Node, batch []Lookup, nodes []*Node, parents *[maxPrefetchedNodes]step) {
+	for index := range batch {
+		nodes[index], batch[index] = root, Lookup{Key: batch[index].Key}
+	}
+	t.prefetchNodes(nodes, prefetchForSearch)
+	for range root.level {
 		for index, node := range nodes {
+			if node == absentNode {
+				continue
+			}
 			lookup := &batch[index]
 			entryIndex := min(node.searchKey(lookup.Key), node.getLength()-1)
 			lookup.Path.indexes = lookup.Path.indexes<<pathIndexBits | uint64(entryIndex)
 			parents[index] = step{node, entryIndex}
-			switch nodes[index] = node.children[entryIndex]; {
-			case nodes[index] != nil:
-			case node.level == 1:
-				nodes[index] = absentLeaf
-			default:
-				if nodes[index], err = t.loadChild(node, entryIndex); err != nil {
-					return err
-				}
+			if nodes[index] = node.children[entryIndex]; nodes[index] == nil {
+				nodes[index] = absentNode
 			}
 		}
+		t.prefetchNodes(nodes, prefetchForSearch)
 	}
 }
