@@ -171,7 +171,8 @@ func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath
 		e.tree.prefetchNodes(nodes[:len(edits)], purpose)
 		for index, node := range nodes[:len(edits)] {
 			current := &e.paths[index*pathLength+depth]
-			if current.node = node; node.isPendingDelta {
+			if current.node = node; depth > 0 && level == 0 && depth == pathLength-1 {
+				// A previous edit may have loaded the same pending delta, which recycles node.
 				parent := e.paths[index*pathLength+depth-1]
 				if current.node, err = e.tree.loadChild(parent.node, parent.index); err != nil {
 					return err

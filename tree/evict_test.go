@@ -2,7 +2,9 @@ package tree
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -106,4 +108,28 @@ func TestTreeRejectsLeafWithWrongHash(t *testing.T) {
 		require.ErrorIs(t, err, ErrCorruptNode)
 		require.ErrorContains(t, err, "actual hash")
 	}
+}
+
+// Two edits of a batch reach the same pending delta here. The race detector reports it if the second
+// reads that node after the first has recycled it.
+func TestTreesShareNoRecycledLeaf(t *testing.T) {
+	var group sync.WaitGroup
+	for seed := range uint64(8) {
+		keys := generateSequentialKeys(1000)
+		random, f := newRandom(seed), newFixture(t, keys)
+		f.flushTree()
+		group.Go(func() {
+			for range 500 {
+				var edits []Edit
+				for index := 0; index < len(keys); index += 100 {
+					edits = append(edits, generatePuts(random, keys[index:index+2])...)
+				}
+				if err := errors.Join(f.tree.Apply(edits), f.tree.Evict(0, nil)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
 }
