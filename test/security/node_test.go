@@ -192,6 +192,7 @@ func TestTokensWithoutMetadataLeader(t *testing.T) {
 	c.nodes[0].process.Kill()
 	c.nodes[1].process.Kill()
 	isolated.start(t, c.anonymous)
+	waitForCode(c.admin, "") // The node answers /livez before it has opened its data.
 	for _, sender := range []credential{known, missedRevocation} {
 		assert.Equal(t, [2]apierror.Code{apierror.Unavailable, ""}, readCodes(isolated, sender), "only metrics are served")
 	}
