@@ -34,7 +34,7 @@ func Merge(results []*Result) (*Result, error) {
 	return summarizeMeasurement(merged)
 }
 
-// addWorker keeps m's details, which describe the servers that all workers share.
+// addWorker keeps m's details, which describe the servers that all workers share, but for the latest root.
 func (m *Measurement) addWorker(other *Measurement) {
 	for index, phase := range other.Phases {
 		if index < len(m.Phases) {
@@ -42,6 +42,9 @@ func (m *Measurement) addWorker(other *Measurement) {
 		} else {
 			m.Phases = append(m.Phases, phase)
 		}
+	}
+	if seconds, found := other.Details[zoneLatestRootDetail]; found {
+		m.Details[zoneLatestRootDetail] = max(m.Details[zoneLatestRootDetail], seconds)
 	}
 	m.ConsumerCount += other.ConsumerCount
 	m.VerifiedCopyCount += other.VerifiedCopyCount

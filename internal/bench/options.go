@@ -42,6 +42,8 @@ type Options struct {
 
 	WorkerIndex, WorkerCount int
 	StartTime                time.Time
+	// HealTime, if set, is when the operator of an existing cluster heals a fault that follows the steady phase.
+	HealTime time.Time
 
 	// WriterArgv starts a process that calls serveWriters. Without it, all writes are sent from this one.
 	WriterArgv []string
@@ -76,6 +78,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.WorkerIndex, "worker-index", 0, "which of the --worker-count load processes this is, from 0")
 	flags.IntVar(&o.WorkerCount, "worker-count", 1, "number of processes that share the load")
 	flags.TimeVar(&o.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "when all workers start the load, in RFC 3339; leave time to write the records")
+	flags.TimeVar(&o.HealTime, "heal-time", time.Time{}, []string{time.RFC3339}, "large-cluster with --endpoints: when you heal a fault that you inject after the steady phase")
 }
 
 func newOptionError(format string, arguments ...any) error {
@@ -113,6 +116,9 @@ func (o *Options) validate() error {
 		if !slices.Contains(faultNames, fault) {
 			return newOptionError("--faults has %q, expected any of %v", fault, faultNames)
 		}
+	}
+	if !o.HealTime.IsZero() && (o.Workload != "large-cluster" || o.StartTime.IsZero() || !o.HealTime.After(o.StartTime)) {
+		return newOptionError("--heal-time needs the workload large-cluster and an earlier --start-time")
 	}
 	if o.WorkerCount > 1 && (o.StartTime.IsZero() || o.FindCapacity || o.Workload != "peak" && o.Workload != "large-cluster") {
 		return newOptionError("--worker-count %d needs --start-time and the workload peak or large-cluster, without --find-capacity", o.WorkerCount)

@@ -189,9 +189,20 @@ func TestFindCapacityConvergesFromEitherSide(t *testing.T) {
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {
-	for _, commandLine := range []string{"summit", "peak --scale NaN", "peak --value-size 3", "peak --worker-count 2", "quiet --find-capacity", "storm", "failover --faults flood"} {
+	for _, commandLine := range []string{"summit", "peak --scale NaN", "peak --value-size 3", "peak --worker-count 2", "quiet --find-capacity", "storm", "failover --faults flood", "peak --heal-time 2030-01-01T12:00:00Z"} {
 		words := strings.Fields(commandLine)
 		_, err := Run(t.Context(), newTestOptions(t, words[0], words[1:]...), (&memoryStore{}).open)
 		require.ErrorIs(t, err, apierror.InvalidArgument, commandLine)
 	}
+}
+
+func TestHealTimeAddsFaultPhaseOnExistingCluster(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t, "large-cluster", "--rate=200")
+	options.StartTime = time.Now().Add(2 * time.Second)
+	options.HealTime = options.StartTime.Add(4 * time.Second)
+	result := runOnMemoryStore(t, &memoryStore{}, options)
+	require.Contains(t, result.Details, zoneLatestRootDetail, result.Failures)
+	require.Len(t, result.Phases, 3)
+	require.Zero(t, result.ViolationCount)
 }

@@ -12,6 +12,7 @@ import (
 
 const (
 	largeClusterZoneCount = 10
+	zoneLatestRootDetail  = "zone_latest_root_seconds"
 	// largeClusterRepairGrace replaces a default of minutes, during which the run would only wait.
 	largeClusterRepairGrace = 15 * time.Second
 	// faultDelay lets the previous phase's writes complete. If the fault delayed one of them, the write
@@ -70,11 +71,14 @@ var largeClusterWorkload = workload{
 	execute: (*run).runLargeCluster,
 	listTargets: func(result *Result) []Target {
 		targets := []Target{newCeiling("apply p99", result.ApplyP99Ms, syncBoundMs, "ms"), newCeiling("doorbell p99.9", result.DoorbellP999Ms, syncBoundMs, "ms")}
-		if _, isOwnCluster := result.Details["idle_node_rss_mb"]; !isOwnCluster {
-			return targets
+		if _, isOwnCluster := result.Details["idle_node_rss_mb"]; isOwnCluster {
+			return slices.Concat(targets, result.newDetailCeiling("ready_seconds", 60), result.newDetailCeiling("idle_node_rss_mb", 50),
+				result.newDetailCeiling(zoneLatestRootDetail, 2))
 		}
-		return slices.Concat(targets, result.newDetailCeiling("ready_seconds", 60), result.newDetailCeiling("idle_node_rss_mb", 50),
-			result.newDetailCeiling("zone_latest_root_seconds", 2))
+		if result.findPhase("zone").Name != "" {
+			return append(targets, result.newDetailCeiling(zoneLatestRootDetail, 2)...)
+		}
+		return targets
 	},
 }
 
@@ -184,6 +188,9 @@ func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error
 				return err
 			}
 			r.recordSeconds(name+"_latest_root_seconds", healed)
+			if r.store.GetCluster() == nil {
+				return r.synchronizeConsumers(ctx, consumers)
+			}
 			if err := r.waitForCluster(ctx, Cluster.WaitUntilReady); err != nil {
 				return err
 			}
@@ -228,30 +235,45 @@ func (r *run) runFailoverPhases(ctx context.Context) error {
 	return nil
 }
 
-// runLargeCluster has only a steady phase against an existing cluster, whose operator injects any fault.
+// runLargeCluster leaves the fault on an existing cluster to its operator.
 func (r *run) runLargeCluster(ctx context.Context) error {
-	if r.store.GetCluster() == nil {
-		return r.runPeakTraffic(ctx, func() error { return r.runSteadyPhase(ctx) })
-	}
-	if err := r.measureIdleUsage(ctx); err != nil {
-		return err
-	}
-	zone := slices.DeleteFunc(r.listNodes(), func(node int) bool { return node%largeClusterZoneCount != 0 })
-	return r.runPeakTraffic(ctx, func() error {
-		if err := r.runSteadyPhase(ctx); err != nil {
+	var fault func() error
+	switch hasCluster := r.store.GetCluster() != nil; {
+	case hasCluster && !r.options.HealTime.IsZero():
+		return newOptionError("--heal-time needs --endpoints")
+	case hasCluster:
+		if err := r.measureIdleUsage(ctx); err != nil {
 			return err
 		}
-		if err := r.runFaultPhase(ctx, "zone", func() error {
-			start := time.Now()
-			r.killNodes(zone)
-			if err := r.waitForCluster(ctx, Cluster.WaitUntilReplicated); err != nil {
-				return err
+		fault = func() error { return r.replaceZone(ctx) }
+	case !r.options.HealTime.IsZero():
+		fault = func() error {
+			remaining := time.Until(r.options.HealTime)
+			if remaining < 0 {
+				return fmt.Errorf("the fault phase began %s after --heal-time", -remaining.Round(time.Millisecond))
 			}
-			r.recordSeconds("zone_repair_seconds", start)
-			return r.restartNodes(zone)
-		}); err != nil {
+			return wait.SleepOrError(ctx, remaining)
+		}
+	}
+	return r.runPeakTraffic(ctx, func() error {
+		if err := r.runSteadyPhase(ctx); err != nil || fault == nil {
+			return err
+		}
+		if err := r.runFaultPhase(ctx, "zone", fault); err != nil {
 			return err
 		}
 		return r.runTimedPhase(ctx, phaseSpec{Name: "after the fault", IsSteady: true}, r.options.Duration/3)
 	})
+}
+
+// replaceZone kills a zone, and restarts it once its replicas have been rebuilt elsewhere.
+func (r *run) replaceZone(ctx context.Context) error {
+	zone := slices.DeleteFunc(r.listNodes(), func(node int) bool { return node%largeClusterZoneCount != 0 })
+	start := time.Now()
+	r.killNodes(zone)
+	if err := r.waitForCluster(ctx, Cluster.WaitUntilReplicated); err != nil {
+		return err
+	}
+	r.recordSeconds("zone_repair_seconds", start)
+	return r.restartNodes(zone)
 }
