@@ -147,7 +147,12 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 // getLeaderTimeout returns the age of a leader's confirmation beyond which the followers are asked too.
 // The frame interval can delay a heartbeat, and the confirmation in it is about as old.
 func (r *Relay) getLeaderTimeout() time.Duration {
-	return r.intervals.heartbeat + 2*r.intervals.frame + leaderGrace
+	timeout := r.intervals.heartbeat + 2*r.intervals.frame + leaderGrace
+	if len(r.collectorIDs) > 0 {
+		// When all frames are late, this relay is short of CPU, and hundreds more feeds would keep it so.
+		timeout += 4 * r.frameDelay
+	}
+	return timeout
 }
 
 func (r *Relay) planRequest(key feedKey, shard uint32) {
@@ -303,6 +308,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 	}
 	now := time.Now()
 	delay := max(0, now.Sub(r.clockOrigin)-time.Duration(frame.RelayClockUs)*time.Microsecond)
+	r.frameDelay += (min(delay, feedSilenceTimeout) - r.frameDelay) / 16
 	if age := now.Sub(f.requestedAt); age > maxClockSyncInterval || age > max(minClockSyncInterval, 8*r.intervals.frame) && delay > maxFrameDelay {
 		wait.Notify(f.requestDue)
 	}

@@ -74,9 +74,11 @@ type Relay struct {
 	collectorIDs []uint32
 	// sourceCount is the number of nodes whose roots the relay gets, directly or not.
 	sourceCount int
-	intervals   feedIntervals
-	plannedAt   time.Time
-	stats       Stats
+	// frameDelay is a moving average of the time from sending a feed's frame to applying it.
+	frameDelay time.Duration
+	intervals  feedIntervals
+	plannedAt  time.Time
+	stats      Stats
 }
 
 // NewRelay returns a Relay, which stays idle until it has a subscriber.

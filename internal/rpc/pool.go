@@ -18,6 +18,8 @@ type Pool struct {
 
 	mutex       sync.Mutex
 	connections map[string]*pooledConnection // nil after Close.
+	// recentAddresses counts down the sweeps since an address's last Get. It is nil unless a sweep is scheduled.
+	recentAddresses map[string]int
 }
 
 type pooledConnection struct {
@@ -46,6 +48,7 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	if p.connections == nil {
 		return nil, apierror.New(apierror.Unavailable, "connection pool is closed")
 	}
+	p.protectFromSweep(address)
 	if connection := p.connections[address]; connection != nil {
 		return connection.ClientConn, nil
 	}
@@ -79,10 +82,14 @@ func (p *Pool) Reset(address string, connection *grpc.ClientConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if pooled := p.connections[address]; pooled != nil && pooled.ClientConn == connection {
-		delete(p.connections, address)
-		// Close waits for a blocked writer for several seconds.
-		go connection.Close()
+		p.removeLocked(address, connection)
 	}
+}
+
+func (p *Pool) removeLocked(address string, connection *grpc.ClientConn) {
+	delete(p.connections, address)
+	// Close waits for a blocked writer for several seconds.
+	go connection.Close()
 }
 
 // Close closes every connection. Later calls to Get fail.

@@ -1,0 +1,46 @@
+package rpc
+
+import (
+	"time"
+
+	"google.golang.org/grpc/connectivity"
+)
+
+// An idle connection has no socket, but still has three goroutines and about 30 KB. A pool with more than
+// keptConnectionCount connections therefore drops the idle ones.
+const (
+	keptConnectionCount = 16
+	sweepInterval       = time.Second
+)
+
+// protectFromSweep gives the caller of Get a sweepInterval to start its call, and schedules a sweep if
+// one is needed. The caller holds p.mutex.
+func (p *Pool) protectFromSweep(address string) {
+	if p.recentAddresses == nil && len(p.connections) >= keptConnectionCount {
+		p.recentAddresses = map[string]int{}
+		time.AfterFunc(sweepInterval, p.sweep)
+	}
+	if p.recentAddresses != nil {
+		p.recentAddresses[address] = 2
+	}
+}
+
+func (p *Pool) sweep() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for address, sweepCount := range p.recentAddresses {
+		if p.recentAddresses[address]--; sweepCount == 1 {
+			delete(p.recentAddresses, address)
+		}
+	}
+	for address, connection := range p.connections {
+		if p.recentAddresses[address] == 0 && connection.GetState() == connectivity.Idle {
+			p.removeLocked(address, connection.ClientConn)
+		}
+	}
+	if len(p.connections) > keptConnectionCount {
+		time.AfterFunc(sweepInterval, p.sweep)
+	} else {
+		p.recentAddresses = nil
+	}
+}
