@@ -107,8 +107,29 @@ No run lost a write or returned a wrong answer. A seed does not fix the timing, 
 | 313 | `cluster_recovers`: a killed node never served again | Local cluster. Its proxy never listened again. That port, 20480, was in the machine's ephemeral range (16384–32767), so an outgoing connection had most likely taken it | Ports are picked below 16384 |
 | 304 | `proofs_valid`: a read timed out after 2 s, 1 s into the run | Overload. Three checks wrote their initial 24 MiB each at once, writes took up to 2.15 s, and the replica that was asked lagged | None. The validator still rejects this, although no read latency is promised |
 
+## Intermittent failures of the tests
+
+Two tests failed on an idle 32-core machine, and repeating the suites on overloaded cores found three more. None was a fault of the product.
+
+| Test | Failure | Cause | Fix |
+|---|---|---|---|
+| Planted `generation_reset` | `issue_order` held, and the nodes exited about 290 times | The store refuses a position that descends, and that stops the node. A client saw the reset only if its acknowledgement left before the exit | The bug now removes that guard too. No node exits, and each leader change gives a violation |
+| `TestScanAndLiveDiffReadLittle` | A live diff read 539,133 bytes | The unseeded flush jitter started a flush within the 20 roots of the diff, and the test then started another. A store keeps only the latest flushed memtable, by design. Of 300 seeds 11 failed, exactly those with such a flush, and two with the same byte count | The jitter has a seed. The test writes its last roots within the minimum age of a memtable, and asserts that no flush lies among them |
+| Any check, under overload | `linearizable`: no order was found in 20 s | Checker. A write that timed out and applied had no return time unless a read saw its receipt, and each such write can double porcupine's search | The first root that contains the receipt bounds it, which is also stricter. On 36 valid shard histories with 8 to 29 such writes, 3 exceeded 5 s before; the slowest now takes 25 ms |
+| Operations under load | The stall of subscribers lasted until 22 s, into the fault window | The stall waits for 1,200 doorbells, whose rate falls with load, but the test began its procedure at a fixed time | The checker opens the window after the stall, and tells the test. The window's length is the same |
+| `TestTokensWithoutMetadataLeader` | `unavailable` from a restarted node | The test took `/livez` for the end of the start-up | It waits until an administrator is served |
+
+The lost writes of `acknowledge_before_fsync` and `vote_from_old_disk` showed in `writes_durable` mainly through the final contents. That needs every shard to be readable
+after an aborted run, and the lost keys not to have been written again. Each read with a proof is now compared with the acknowledged writes as well.
+
+## Scans and HTTP streams
+
+A scan does not name its roots, so they cannot be looked up. It covers only the pipelined writers' keys, whose order of writes is known: a shard's records must equal the contents after some write
+between the last acknowledged before the call and the last issued before the return. Batches through HTTP come from the idempotent writer, which retries until it has an answer. Sent once, such a batch could apply
+during a later pause and move a position that `no_op_keeps_position` expects to stay. A follow event names its target only at the end of a diff, so the checker joins a diff's events into one batch.
+
 ## Not covered
 
-Independent faults that overlap on one machine, full disks, failed syncs, TLS, scans, HTTP batches, watches and follows, and idempotency keys older than a run.
-The Go client drops doorbells that do not advance, so `doorbell_order` tests what a consumer sees and not the relay's own filter. The new validators have
+Independent faults that overlap on one machine, full disks, failed syncs, TLS, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.
+The Go client drops doorbells that do not advance, and the gateway uses it, so `doorbell_order` tests what a consumer sees and not the relay's own filter. The validators of the second check and of scans have
 invalid histories as tests, but no planted bugs.
