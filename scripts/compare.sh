@@ -53,6 +53,7 @@ print_arguments() {
     baseline/failover) echo --faults kill,pause ;; # Its isolation uses proxies, which cannot carry this load.
     etcd/peak) echo --lanes 2 --linger 150ms ;;
     etcd/catch-up) echo --linger 0 --max-total-memory 48GiB ;;
+    etcd/offline-hour) echo --linger 0 --max-node-memory 24GiB ;;
     etcd/storm) echo --lanes 2 --linger 25ms ;;
     etcd/failover) echo --lanes 2 --linger 25ms --rate 100000 --member-flag=--election-timeout=500 --member-flag=--heartbeat-interval=50 ;;
     etcd/*) echo --linger 0 ;;
