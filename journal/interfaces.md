@@ -23,3 +23,53 @@ The workloads use only the Go client. Nothing showed what gRPC, HTTP and the com
 - A small gRPC or HTTP call costs twice the client's, because it has a second hop.
 - A small scan asks all 512 shards through any interface. A prefix with a `{tag}` asks one.
 - `rootdiff version` alone takes 20 ms of CPU and 1,300 page faults, spread over the initializers of many packages. No single one is worth removing.
+
+## Large diffs over gRPC
+
+A diff of 1,000,000 small records took 403 ms over plain gRPC and 117 ms in the Go client. The guess was the second hop. A probe on six busy cores
+showed that it is the caller's protobuf decoder, which allocates a struct, a key and a value per change (medians of 9):
+
+| Caller | ms | Caller's CPU, ms |
+|---|--:|--:|
+| Go client | 334 | 271 |
+| gRPC, default options | 1,019 | 769 |
+| With 4 MiB flow-control windows | 727 | 611 |
+| With those and a generated decoder that does not copy | 564 | 445 |
+| With those and no decoding | 293 | 79 |
+
+A node controls none of these settings, but it controls the shape of the message. With `use_columns` a page is eight fields, however many changes it has. It is an
+option because a list of messages is what `grpcurl` and a first program need. `bench interfaces`, three runs, median milliseconds; the caller also splits the columns:
+
+| 1,000,000 records | Go client | gRPC | gRPC with columns | HTTP |
+|---|--:|--:|--:|--:|
+| Diff, 1.5 s per case | 70, 103, 99 | 221, 328, 315 | 101, 143, 123 | 172, 250, 209 |
+| Snapshot, 0.5 s per case | 120, 109, 103 | 340, 291, 307 | 129, 137, 133 | 207, 231, 252 |
+
+With 0.5 s per case, the diff with columns had only two calls per run, right after the load, and took 164, 397 and 344 ms. The cause was not isolated.
+Scans have no columns: they take 1.3 times the client's time.
+
+## Start-up of the command line
+
+`inittrace` shows 255 initializers that take 11 ms together, as before. `strace` and `gctrace` showed something else: a `get` crossed the runtime's first
+heap goal of 4 MiB, and that one collection started workers and threads for 32 cores. Data commands now let the heap grow by 32 MiB between collections.
+Three alternating rounds of 30 processes each, against a local cluster of 512 shards, median milliseconds:
+
+| Process | Elapsed | CPU |
+|---|--:|--:|
+| `get`, before | 31.1, 29.9, 30.3 | 48, 46, 49 |
+| **`get`** | 25.2, 24.7, 25.3 | 31, 29, 30 |
+| `put`, before | 32.3, 30.5, 31.7 | 49, 46, 48 |
+| **`put`** | 25.8, 25.7, 26.4 | 29, 29, 30 |
+| `get` with `GOMAXPROCS(1)` too; not kept | 24.4, 24.7, 24.1 | 25, 26, 25 |
+| `get` built with `CGO_ENABLED=0`; not the default build | 23.6, 24.0, 22.8 | 28, 28, 28 |
+| A program with only the Go client and one `Get` | 17.6, 17.1, 17.7 | 23, 22, 23 |
+| `rootdiff version` | 17.5, 17.0, 17.3 | 21, 20, 21 |
+| A Go program that prints one line | 4.4, 4.2, 4.5 | 5, 5, 5 |
+
+The rest is 1,650 page faults in a 40 MB executable, and two gRPC connections. A separate client executable could save at most 8 ms more. The cost of the change
+is memory: a diff of 1,000,000 records peaks at 53 MB instead of 37.
+
+## Node IDs in `dev`
+
+IDs follow the order of joining, so `node2/` could hold node 3. `dev` now starts each new node once its predecessor has an ID. Benchmarks and tests
+still start all nodes at once, since they read the IDs from the cluster.
