@@ -7,9 +7,9 @@ The findings are model-labelled: language models that had not written the code r
 | Pass | Read line by line | Tools |
 |---|---|---|
 | First | `internal/{rpc,wire,transport,shard,server,backup,transfer}`, about half of `client` and of the CLI | Import graph, `deadcode` with and without tests, repeated lines, names used once |
-| Second | `internal/{multiraft,raftlog,history,segment,shard,catchup,doorbell,transport,placement,check,bench,gateway,auth,certificate,jsonform}`, the planner, `tree`, `mirror`, and the client's write, diff and follow paths | The same, except the import graph, which a test now enforces |
+| Second | `internal/{multiraft,raftlog,history,segment,shard,catchup,doorbell,transport,placement,check,bench,gateway,auth,certificate,jsonform,localcluster,demo}`, the planner, `tree`, `mirror`, and the client's write, diff and follow paths | The same, except the import graph, which a test now enforces |
 
-Neither pass read `internal/{localcluster,demo}`, `bench/interfaces`, the etcd driver or the AVX-512 assembly for design.
+Neither pass read `bench/interfaces`, the etcd driver or the AVX-512 assembly for design.
 The search for repeated lines reported 170 pairs. Outside tests and generated code, the 40 largest are import lists, declarations and runs of at most 10 lines of the same shape.
 No hand-written file has more than 600 lines.
 

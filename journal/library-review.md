@@ -13,7 +13,7 @@ caller, in their documentation and source. It looked above all for a lost acknow
 | First | Replication, the log, the shard state machine, the server, the transport, the client, the doorbells, the store's durability paths, the manual's warnings and the flags' defaults | etcd raft v3.7, grpc-go, Pebble's `vfs` |
 | Second | Line by line: `multiraft` again, `tree`, all of `history` with its change index, `placement` with its planner, `check`, `bench`, and the others that [design-review.md](design-review.md) lists | The same and otter. Pebble's `record` is not used |
 
-The second pass found no lost write, wrong root or wrong diff. Its findings are the last row of the next table, and the section on disks and moves.
+The second pass found no lost write, wrong root or wrong diff. Its findings are the last row of each of the next two tables, and the section on disks and moves.
 
 ## Lost writes and wrong answers
 
@@ -39,6 +39,7 @@ during `cluster init`; `status` says so, which I checked with three processes.
 | A 16 MiB request could hold 8 million empty messages of over 100 bytes each when decoded. grpc-go decodes a unary request before the interceptors authenticate it | Read in the code; `TestRequestWithTooManyNestedMessagesIsNotDecoded` | The server's codec counts nested messages first |
 | Results that no client acknowledged were bounded per session only, at about 48 MB. Every flush stores them, and a flush above 4 GiB stops every replica's node | Read in the code; `TestUnacknowledgedResultsAreBounded` | A shard refuses writes as `overloaded` beyond 64 MiB of results |
 | A snapshot whose installation failed outlived its replica, and blocked later restores until a restart | Read in the code; `TestDestroyRemovesASnapshotThatWasNotInstalled` | It is deleted with the replica |
+| When two edits shared an evicted leaf, the second read it after the first had returned it to a pool of all trees. The root stayed right only because the leaf was fetched again later | `TestTreesShareNoRecycledLeaf` failed first, with `-race` | Each edit takes its leaf from the parent |
 
 ## Disks and moves
 
