@@ -75,21 +75,23 @@ func (e *evictor) visitChild(parent step, startKey []byte) (isStopped bool, err 
 func (e *evictor) hasExcessInternalNodes() bool { return 4*e.tree.internalBytes > 3*e.targetBytes }
 
 func (e *evictor) visitLeaf(parent step, leaf *Node) error {
-	switch {
-	case leaf.useCount > 0:
+	if leaf.useCount > 0 {
 		leaf.useCount--
-	case leaf.dirty && leaf.prefersDelta():
-		e.record = leaf.appendDeltaRecord(e.record[:0])
-		pending := allocateLeaf(len(e.record))
-		copy(pending.data, e.record)
-		pending.isPendingDelta = true
-		e.tree.removeChild(parent)
-		parent.node.children[parent.index] = pending
-		e.tree.countMemory(pending, +1)
-		e.tree.markDirty(pending)
-	default:
+		return nil
+	}
+	// The leaf is not in the CPU cache, and the next load reuses its memory.
+	e.tree.prefetchSum += readCacheLines(leaf.data)
+	if !leaf.dirty || !leaf.prefersDelta() {
 		return e.dropChild(parent)
 	}
+	e.record = leaf.appendDeltaRecord(e.record[:0])
+	pending := allocateLeaf(len(e.record))
+	copy(pending.data, e.record)
+	pending.isPendingDelta = true
+	e.tree.removeChild(parent)
+	parent.node.children[parent.index] = pending
+	e.tree.countMemory(pending, +1)
+	e.tree.markDirty(pending)
 	return nil
 }
 
