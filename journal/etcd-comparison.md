@@ -49,6 +49,8 @@ too.** Part of that gain is that more puts of hot keys are merged on the client.
   new leader gave gaps of 1,045, 910 and 989 ms for the kill, the pause and the isolation (100,000 writes/s, election timeout 500 ms, one run),
   but also 17 wrong copies. That was the driver's fault: an abandoned attempt can still be applied, after later writes of its keys.
   Each transaction now compares a fence key, which a retry modifies.
+- With `--catch-up-by-range`, one consumer took 0.18 s, but 6,000 concurrent range reads exceeded 48 GiB after 50 s. The consumers now
+  share a limit of 6 reads per cluster, which kept members under 250 MiB at a tenth of the size. It was not run at full size.
 
 ## First full-scale run
 

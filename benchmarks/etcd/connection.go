@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
@@ -20,7 +21,11 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 )
 
-const maxBatchResponses = 64
+const (
+	maxBatchResponses = 64
+	// maxRangeReadsPerCluster is shared by all consumers, because etcd admits any number and holds their responses in memory.
+	maxRangeReadsPerCluster = 6
+)
 
 func newClient(endpoints []string, dial func(context.Context, string) (net.Conn, error)) (*clientv3.Client, error) {
 	options := []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
@@ -90,7 +95,7 @@ func (c *connection) Follow(ctx context.Context, options client.FollowOptions, h
 	}
 	followers, ctx := errgroup.WithContext(ctx)
 	for _, shard := range options.Shards {
-		f := &shardFollower{handler: handler, oldValues: options.OldValues, batch: client.Batch{Shard: shard, Cursor: cursors[shard]}}
+		f := &shardFollower{rangeReads: c.store.rangeReads[shard], handler: handler, oldValues: options.OldValues, batch: client.Batch{Shard: shard, Cursor: cursors[shard]}}
 		if len(options.Prefixes) > 0 {
 			f.prefix = string(options.Prefixes[0])
 		}
@@ -108,10 +113,11 @@ func (c *connection) Follow(ctx context.Context, options client.FollowOptions, h
 
 // shardFollower delivers the keys with prefix of one cluster.
 type shardFollower struct {
-	etcd      *clientv3.Client
-	handler   func(context.Context, *client.Batch) error
-	prefix    string
-	oldValues bool
+	etcd       *clientv3.Client
+	handler    func(context.Context, *client.Batch) error
+	prefix     string
+	oldValues  bool
+	rangeReads *semaphore.Weighted
 	// revision is the last that was delivered completely.
 	revision int64
 	batch    client.Batch
@@ -166,6 +172,10 @@ func (f *shardFollower) followShard(ctx context.Context, catchesUpByRange bool) 
 
 // readRange delivers the existing keys that were modified after f.revision.
 func (f *shardFollower) readRange(ctx context.Context) error {
+	if err := f.rangeReads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.rangeReads.Release(1)
 	var revision int64
 	start, end := max(f.prefix, "\x00"), clientv3.GetPrefixRangeEnd(f.prefix)
 	// A stream names its revision only at its end, which is too late to resume it on another member.

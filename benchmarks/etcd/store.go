@@ -17,6 +17,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/version"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fourwinds-freight/rootdiff/internal/bench"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
@@ -48,6 +49,7 @@ type store struct {
 	directory   string
 	environment []string
 	clusters    [][]*member
+	rangeReads  []*semaphore.Weighted // Indexed by cluster.
 	members     []*member
 	closers     []io.Closer
 	watchdog    *localcluster.Process
@@ -114,6 +116,7 @@ func (s *store) startClusters(ctx context.Context, clusterCount int) error {
 		fmt.Sprint("GOMAXPROCS=", coreCount), "GOGC=200", fmt.Sprint("GOMEMLIMIT=", int64(s.config.MaxNodeMemory)*3/4),
 	}, s.config.NodeEnvironment...)
 	for cluster := range clusterCount {
+		s.rangeReads = append(s.rangeReads, semaphore.NewWeighted(maxRangeReadsPerCluster))
 		if err := s.addCluster(executable, cluster); err != nil {
 			return err
 		}
