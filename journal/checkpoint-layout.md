@@ -56,6 +56,8 @@ The cost of deltas is a second read when a write loads a leaf. It matters only f
 Half of the time in the second row is leaf reads, and half of that is `pread`. Unloading drops hot clean leaves too; a recency bit per leaf was not tried.
 A random load rewrites a whole leaf per key, and stays about ten times slower than a sorted one (9 s).
 
+[trees-beyond-memory.md](trees-beyond-memory.md) replaces this eviction, and extends deltas to inserts and deletes.
+
 ## Restart with a day of files
 
 A store with 8,640 files, one per 10 seconds, opens in 90 ms with a warm page cache (`BenchmarkOpenManyFiles`). The footers are read in parallel.
