@@ -67,6 +67,8 @@ type exchange struct {
 	silence                  silenceDetector
 	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
 	idleTickCount int
+	// isUsual is true if the last request was a write, or a page request to its shard's usual replica.
+	isUsual bool
 }
 
 func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange {
@@ -80,7 +82,8 @@ func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange
 func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
 	e.mutex.Lock()
 	err, wasEmpty := e.err, len(e.queuedWriters)+len(e.queuedReads) == 0
-	if e.idleTickCount = 0; err == nil && writer != nil {
+	e.idleTickCount, e.isUsual = 0, read == nil || e.lane == pageLane && !read.isFallback
+	if err == nil && writer != nil {
 		e.queuedWriters = append(e.queuedWriters, writer)
 	} else if err == nil {
 		e.queuedReads = append(e.queuedReads, read)

@@ -12,10 +12,12 @@ import (
 const (
 	probeInterval = 100 * time.Millisecond
 	probeTimeout  = time.Second
-	// A client with more than keptStreamCount streams closes those that were unused for idleStreamTicks.
-	// One scan or one failover in a large cluster would otherwise leave it with hundreds of connections.
-	keptStreamCount = 16
-	idleStreamTicks = 30
+	// A client with more than keptStreamCount streams closes the idle ones. One ListShards or one failover in
+	// a large cluster would otherwise leave it with hundreds of connections. The usual streams for writes and
+	// pages stay much longer, since after a stall all clients would reopen them at the same moment.
+	keptStreamCount      = 16
+	idleStreamTicks      = 30
+	idleUsualStreamTicks = 600
 )
 
 var errIdleStream = apierror.New(apierror.Unavailable, "the stream was closed because it was idle")
@@ -126,13 +128,17 @@ func (n *node) removeExchange(stream *exchange, err *Error) {
 	}
 }
 
-// closeIfIdle closes stream if it has had no request for idleStreamTicks. The node stays up.
+// closeIfIdle closes stream if it has had no request for long enough. The node stays up.
 func (n *node) closeIfIdle(stream *exchange) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	if stream.idleTickCount >= idleStreamTicks && stream.err == nil && n.exchanges[stream.lane] == stream {
+	limit := idleStreamTicks
+	if stream.isUsual {
+		limit = idleUsualStreamTicks
+	}
+	if stream.idleTickCount >= limit && stream.err == nil && n.exchanges[stream.lane] == stream {
 		stream.err, n.exchanges[stream.lane] = errIdleStream, nil
 		stream.cancel()
 	}

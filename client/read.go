@@ -51,7 +51,9 @@ type readCall struct {
 	onDone func()
 	done   chan struct{}
 
-	nodeID       uint32
+	nodeID uint32
+	// isFallback is true if the attempt avoids a replica that failed.
+	isFallback   bool
 	failureCount int
 	lastError    atomic.Pointer[Error]
 
@@ -100,7 +102,7 @@ func (r *readCall) sendAttempt() {
 	}
 	stream, err := cluster.selectExchange(r.shard, preferredID, startIndex, lane)
 	if err == nil {
-		r.nodeID = stream.node.id
+		r.nodeID, r.isFallback = stream.node.id, r.failureCount > 0 || preferredID != 0
 		err = stream.enqueue(nil, r)
 	}
 	if err != nil {

@@ -14,6 +14,13 @@ import (
 const (
 	// relaySilenceTicks is 800 to 900 ms; a relay sends a frame at least every 250 ms.
 	relaySilenceTicks = 9
+	// In a large cluster, relays that are silent or stale one after another are short of CPU, and thousands of
+	// clients that change relay every second would keep them so. The limits therefore grow with each change,
+	// until there has been none for relayCalmTicks. TCP resumes a stream within about the length of a
+	// partition, so maxRelaySilenceFactor keeps the delay after healing under 2 s.
+	maxRelayLimitFactor   = 10
+	maxRelaySilenceFactor = 3
+	relayCalmTicks        = 150
 	// A relay is left after it has reported stale shards for staleTimeout, less jitter. If the next one
 	// reports no more of them, the shards themselves are probably down, and the timeout doubles.
 	staleTimeout    = time.Second
@@ -43,6 +50,10 @@ type relayFeed struct {
 	address     string
 	silence     silenceDetector
 	hasFrame    bool
+	// streamHasFrame is about the current stream.
+	streamHasFrame bool
+	// switchCount counts the relays that were recently left as silent or stale.
+	switchCount, calmTickCount int
 
 	// staleSwitchCount counts the relays in a row that were left because of stale shards, the last of
 	// which reported lastStaleCount.
@@ -67,8 +78,31 @@ func (f *relayFeed) coversShards(shards []uint32) bool {
 }
 
 func (f *relayFeed) handleTick(isLate bool) {
-	if f.abortStream != nil && f.silence.countTick(relaySilenceTicks, isLate, f.hub.cluster.client.pool, f.address) {
-		f.abortStream(errSilentRelay)
+	if f.calmTickCount++; f.calmTickCount >= relayCalmTicks {
+		f.switchCount = 0
+	}
+	factor := f.getLimitFactor()
+	if f.streamHasFrame {
+		factor = min(factor, maxRelaySilenceFactor)
+	}
+	if f.abortStream != nil && f.silence.countTick(factor*relaySilenceTicks, isLate, f.hub.cluster.client.pool, f.address) {
+		f.leaveRelay(errSilentRelay)
+	}
+}
+
+// getLimitFactor returns the factor of the times after which a relay is left. The caller holds the hub's mutex.
+func (f *relayFeed) getLimitFactor() int {
+	if len(f.hub.cluster.routing.Load().nodeIDs) < wire.LargeClusterNodeCount {
+		return 1
+	}
+	return min(1+f.switchCount, maxRelayLimitFactor)
+}
+
+// leaveRelay ends the current stream, if there is one. The caller holds the hub's mutex.
+func (f *relayFeed) leaveRelay(cause error) {
+	if f.abortStream != nil {
+		f.abortStream(cause)
+		f.abortStream, f.switchCount, f.calmTickCount = nil, f.switchCount+1, 0
 	}
 }
 
@@ -133,9 +167,11 @@ func (f *relayFeed) run(ctx context.Context) {
 func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHealthy bool, err error) {
 	defer stream.close()
 	f.hub.mutex.Lock()
-	f.abortStream, f.address = stream.abort, stream.address
+	f.abortStream, f.address, f.streamHasFrame = stream.abort, stream.address, false
 	f.silence.reset()
+	factor := f.getLimitFactor()
 	f.hub.mutex.Unlock()
+	timeout := time.Duration(factor) * staleTimeout
 	var leaveAt time.Duration // 0 while no shard is stale.
 	for {
 		if err := stream.receiveFrame(); err != nil {
@@ -153,10 +189,13 @@ func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHeal
 			f.staleSwitchCount = 0
 		}
 		f.lastStaleCount = len(staleShards)
-		if deadline := now + wait.GetBackoff(f.staleSwitchCount+1, staleTimeout, maxStaleTimeout); leaveAt == 0 || f.staleSwitchCount == 0 && leaveAt > now+staleTimeout {
+		if deadline := now + wait.GetBackoff(f.staleSwitchCount+1, timeout, maxStaleTimeout); leaveAt == 0 || f.staleSwitchCount == 0 && leaveAt > now+timeout {
 			leaveAt = deadline
 		} else if now >= leaveAt {
 			f.staleSwitchCount++
+			f.hub.mutex.Lock()
+			f.leaveRelay(errStaleRelay)
+			f.hub.mutex.Unlock()
 			return wasHealthy, errStaleRelay
 		}
 	}

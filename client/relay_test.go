@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
@@ -60,5 +61,28 @@ func TestWatchesSpreadOverAddedRelay(t *testing.T) {
 	for _, watch := range watches {
 		watch.waitForWrite(t, last)
 		watch.waitUntil(t, "no shard was stale", func() bool { return !watch.hadStaleShards })
+	}
+}
+
+func TestSilentRelaysRaiseTheLimitOnlyInLargeCluster(t *testing.T) {
+	for nodeCount, expected := range map[int][]int{5: {9, 9, 9, 9, 9, 9}, wire.LargeClusterNodeCount: {9, 18, 27, 27, 45, 9}} {
+		c := &cluster{client: &Client{pool: rpc.NewPool()}}
+		c.routing.Store(&routingTable{nodeIDs: make([]uint32, nodeCount)})
+		feed := &relayFeed{hub: &doorbellHub{cluster: c}}
+		countTicksUntilAbort := func(hasFrame bool) (tickCount int) {
+			feed.abortStream, feed.streamHasFrame = func(error) {}, hasFrame
+			for feed.silence.reset(); feed.abortStream != nil; tickCount++ {
+				feed.handleTick(false)
+			}
+			return tickCount
+		}
+		var actual []int
+		for _, hasFrame := range []bool{true, true, true, true, false} {
+			actual = append(actual, countTicksUntilAbort(hasFrame))
+		}
+		for range relayCalmTicks {
+			feed.handleTick(false)
+		}
+		require.Equal(t, expected, append(actual, countTicksUntilAbort(true)))
 	}
 }

@@ -11,17 +11,14 @@ import (
 // In a large cluster, each shard has one collector: a relay that gets the shard from its replicas and
 // passes it on to the other relays. A leader then feeds one relay instead of all. A relay asks the
 // replicas itself while the collector is late. See journal/scale.md.
-const (
-	// collectorNodeCount is the cluster size from which collectors save more than their hop costs.
-	collectorNodeCount = 100
-	// collectorStartGrace is the time that a new collector gets to dial its shards' leaders.
-	collectorStartGrace = 300 * time.Millisecond
-)
+
+// collectorStartGrace is the time that a new collector gets to dial its shards' leaders.
+const collectorStartGrace = 300 * time.Millisecond
 
 // assignCollectors follows a change of the relays. The caller holds r.mutex.
 func (r *Relay) assignCollectors(topology *rootdiffv1.Topology, now time.Time) {
 	var relayIDs []uint32
-	if len(topology.GetNodes()) >= collectorNodeCount {
+	if len(topology.GetNodes()) >= wire.LargeClusterNodeCount {
 		relayIDs = topology.RelayNodeIds
 	}
 	if slices.Equal(relayIDs, r.collectorIDs) {

@@ -17,7 +17,7 @@ var testRelayIDs = []uint32{98, 99, 100}
 
 // runLargeCluster subscribes to all shards on each relay.
 func runLargeCluster(t *testing.T, test func(*testing.T, *testCluster, []*testSubscriber)) {
-	runCluster(t, collectorNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
+	runCluster(t, wire.LargeClusterNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
 		c.topology.RelayNodeIds = testRelayIDs
 		var subscribers []*testSubscriber
 		for _, id := range testRelayIDs {

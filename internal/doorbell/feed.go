@@ -24,7 +24,10 @@ const (
 	// feedSilenceTimeout replaces a silent connection. With redialling it must fit, with slack, in
 	// the 2 s within which a subscriber gets the latest root after a partition heals.
 	feedSilenceTimeout = time.Second
-	feedRetryDelay     = 100 * time.Millisecond
+	// maxFeedSilenceTimeout is its limit on a lagging relay of a large cluster. TCP resumes a stream within
+	// about the length of a partition, so this also fits.
+	maxFeedSilenceTimeout = 2500 * time.Millisecond
+	feedRetryDelay        = 100 * time.Millisecond
 	// A relay that lags finds all leaders late at once. Above manyFeedCount feeds, a plan opens at most
 	// maxFollowerFeedsPerPlan to followers, so that dialling does not make it lag further.
 	manyFeedCount           = 128
@@ -63,9 +66,10 @@ func (r *Relay) planFeeds(now time.Time) {
 	topology := r.config.GetTopology()
 	r.table.setRetention(topology)
 	r.assignCollectors(topology, now)
-	feedLimit, collectedCount := max(len(r.feeds)+maxFollowerFeedsPerPlan, manyFeedCount), 0
+	earlierFeedCount, collectedCount := len(r.feeds), 0
+	r.silenceTimeout.Store(int64(min(feedSilenceTimeout+r.getLagAllowance(), maxFeedSilenceTimeout)))
 	for shard := range r.table.entries {
-		if r.planShard(uint32(shard), topology.GetShards(), feedLimit, now); r.table.entries[shard].isCollected {
+		if r.planShard(uint32(shard), topology.GetShards(), earlierFeedCount, now); r.table.entries[shard].isCollected {
 			collectedCount++
 		}
 	}
@@ -94,7 +98,7 @@ func (r *Relay) planFeeds(now time.Time) {
 	}
 }
 
-func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement, feedLimit int, now time.Time) {
+func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement, earlierFeedCount int, now time.Time) {
 	entry := &r.table.entries[shard]
 	var placement *rootdiffv1.ShardPlacement
 	if int(shard) < len(placements) {
@@ -125,9 +129,10 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 		entry.isCollected = true
 		return
 	}
+	feedLimit := max(earlierFeedCount+maxFollowerFeedsPerPlan, manyFeedCount)
 	if entry.isCollected {
-		// As for followers, a relay that lags must not dial all leaders at once.
-		if len(r.feeds) >= feedLimit {
+		// A collector that is only late is probably short of CPU, and dialling would spread that.
+		if isLate := !entry.collectorConfirmedAt.IsZero(); len(r.feeds) >= feedLimit || isLate && len(r.feeds) > max(earlierFeedCount, manyFeedCount) {
 			return
 		}
 		entry.isCollected = false
@@ -147,12 +152,16 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 // getLeaderTimeout returns the age of a leader's confirmation beyond which the followers are asked too.
 // The frame interval can delay a heartbeat, and the confirmation in it is about as old.
 func (r *Relay) getLeaderTimeout() time.Duration {
-	timeout := r.intervals.heartbeat + 2*r.intervals.frame + leaderGrace
-	if len(r.collectorIDs) > 0 {
-		// When all frames are late, this relay is short of CPU, and hundreds more feeds would keep it so.
-		timeout += 4 * r.frameDelay
+	return r.intervals.heartbeat + 2*r.intervals.frame + leaderGrace + r.getLagAllowance()
+}
+
+// getLagAllowance extends the timeouts in a large cluster. When all frames are late, this relay is
+// short of CPU, and hundreds of new feeds would keep it so.
+func (r *Relay) getLagAllowance() time.Duration {
+	if len(r.collectorIDs) == 0 {
+		return 0
 	}
-	return timeout
+	return 4 * r.frameDelay
 }
 
 func (r *Relay) planRequest(key feedKey, shard uint32) {
@@ -283,7 +292,7 @@ func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 	}
 	return r.exchangeFrames(ctx, cancel, f, stream.Send, func() error {
 		for {
-			silence.Reset(feedSilenceTimeout)
+			silence.Reset(time.Duration(r.silenceTimeout.Load()))
 			frame, err := stream.Recv()
 			if err == nil {
 				err = r.applyFrame(f, frame)

@@ -60,6 +60,8 @@ type Relay struct {
 	goroutines        sync.WaitGroup
 	wake              signal
 	outboundFeedCount atomic.Int64
+	// silenceTimeout is the present timeout of a feed. Each plan sets it.
+	silenceTimeout atomic.Int64
 
 	// mutex guards the remaining fields. It is never held during I/O, and the commit path never takes it.
 	mutex      sync.Mutex

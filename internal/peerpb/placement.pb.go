@@ -934,9 +934,11 @@ type SyncRequest struct {
 	Consumers    []*AgedConsumerReport  `protobuf:"bytes,6,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	KnownVersion uint64                 `protobuf:"varint,7,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// True if the leader named the receiver as the node's delegate.
-	IsDelegated   bool `protobuf:"varint,8,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDelegated bool `protobuf:"varint,8,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// True if the node would leave the leader for a delegate. The leader then names one without holding the call.
+	AcceptsDelegate bool `protobuf:"varint,9,opt,name=accepts_delegate,json=acceptsDelegate,proto3" json:"accepts_delegate,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -1021,6 +1023,13 @@ func (x *SyncRequest) GetKnownVersion() uint64 {
 func (x *SyncRequest) GetIsDelegated() bool {
 	if x != nil {
 		return x.IsDelegated
+	}
+	return false
+}
+
+func (x *SyncRequest) GetAcceptsDelegate() bool {
+	if x != nil {
+		return x.AcceptsDelegate
 	}
 	return false
 }
@@ -1755,7 +1764,7 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\x04R\tprocessId\"]\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
-	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xcd\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xf8\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12%\n" +
@@ -1766,7 +1775,8 @@ const file_internal_peerpb_placement_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v1.NodeReportR\x06report\x12B\n" +
 	"\tconsumers\x18\x06 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\tconsumers\x12#\n" +
 	"\rknown_version\x18\a \x01(\x04R\fknownVersion\x12!\n" +
-	"\fis_delegated\x18\b \x01(\bR\visDelegated\"`\n" +
+	"\fis_delegated\x18\b \x01(\bR\visDelegated\x12)\n" +
+	"\x10accepts_delegate\x18\t \x01(\bR\x0facceptsDelegate\"`\n" +
 	"\x12AgedConsumerReport\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xe2\x01\n" +

@@ -397,6 +397,7 @@ func (m *SyncRequest) CloneVT() *SyncRequest {
 	r.Report = m.Report.CloneVT()
 	r.KnownVersion = m.KnownVersion
 	r.IsDelegated = m.IsDelegated
+	r.AcceptsDelegate = m.AcceptsDelegate
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1600,6 +1601,16 @@ func (m *SyncRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsDelegate {
+		i--
+		if m.AcceptsDelegate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsDelegated {
 		i--
 		if m.IsDelegated {
@@ -2734,6 +2745,9 @@ func (m *SyncRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
 	}
 	if m.IsDelegated {
+		n += 2
+	}
+	if m.AcceptsDelegate {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5356,6 +5370,26 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDelegated = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDelegate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDelegate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9388,6 +9422,26 @@ func (m *SyncRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDelegated = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDelegate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDelegate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

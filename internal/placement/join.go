@@ -16,7 +16,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
 const (
@@ -59,15 +58,16 @@ func (a *Agent) createIdentity(membership *peerpb.MembershipFile) error {
 
 // joinCluster asks the --join nodes in turn until one admits this node, or Init gives it an identity.
 func (a *Agent) joinCluster(ctx context.Context) error {
-	pool := rpc.NewPool(a.config.DialOptions...)
-	defer pool.Close()
 	request := &peerpb.JoinRequest{Node: a.describeSelf(0), DiskId: rand.Uint64(), ProcessId: a.processID}
 	startedAt, loggedAt := time.Now(), time.Time{}
 	empty := a.view.Load()
-	for a.getState() == nil {
-		var failures error
-		for _, address := range a.listOtherSeeds() {
-			response, err := call[peerpb.JoinResponse](ctx, pool, address, joinTimeout, peerpb.Placement_Join_FullMethodName, request)
+	seeds := a.listOtherSeeds()
+	failures := make([]error, len(seeds))
+	for attempt := 0; a.getState() == nil; attempt++ {
+		if len(seeds) > 0 {
+			// 1,000 waiting nodes that kept their connections would treble a seed's memory.
+			address := seeds[attempt%len(seeds)]
+			response, err := callOnce[peerpb.JoinResponse](ctx, a, address, joinTimeout, peerpb.Placement_Join_FullMethodName, request)
 			if err == nil {
 				a.identityMutex.Lock()
 				defer a.identityMutex.Unlock()
@@ -79,11 +79,11 @@ func (a *Agent) joinCluster(ctx context.Context) error {
 			if errors.Is(err, apierror.ConditionFailed) && a.getState() == nil {
 				return fmt.Errorf("join through %s: %w", address, err)
 			}
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
+			failures[attempt%len(seeds)] = fmt.Errorf("%s: %w", address, err)
 		}
-		if time.Since(loggedAt) > waitLogInterval {
+		if attempt+1 >= len(seeds) && time.Since(loggedAt) > waitLogInterval {
 			loggedAt = time.Now()
-			a.config.Logger.Info(`waiting to join a cluster, or for "rootdiff cluster init"`, "join_errors", failures)
+			a.config.Logger.Info(`waiting to join a cluster, or for "rootdiff cluster init"`, "join_errors", errors.Join(failures...))
 		}
 		select {
 		case <-time.After(min(20*time.Millisecond+time.Since(startedAt)/10, time.Second)):

@@ -121,7 +121,8 @@ func (a *Agent) syncWith(address string, isDelegated bool) (*peerpb.SyncResponse
 	identity, base := a.identity.Load(), a.getState()
 	request := &peerpb.SyncRequest{
 		ClusterId: base.ClusterId, Node: a.describeSelf(identity.NodeID), DiskId: identity.DiskID, ProcessId: a.processID,
-		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(), IsDelegated: isDelegated,
+		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(),
+		IsDelegated: isDelegated, AcceptsDelegate: !a.needsLeaderConnection(),
 	}
 	response, err := call[peerpb.SyncResponse](a.ctx, a.pool, address, syncTimeout, peerpb.Placement_Sync_FullMethodName, request)
 	if err != nil {
@@ -200,7 +201,7 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	return response, nil
 }
 
-// receiveHeartbeat records a report and then holds the call.
+// receiveHeartbeat records a report and then holds the call, unless the node can move to a delegate.
 func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncRequest, record *peerpb.NodeRecord) error {
 	if !isRegistered(record, request.Node, request.DiskId) {
 		if err := l.mutate(ctx, func(d *draft) error { d.registerNode(request.Node, request.DiskId); return nil }); err != nil {
@@ -209,6 +210,9 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 	}
 	now := time.Now()
 	l.recordHeartbeat(request, 0, now)
+	if request.AcceptsDelegate && l.chooseDelegate(l.agent.getState(), request.Node.Id, now) != 0 {
+		return nil
+	}
 	err := l.agent.holdHeartbeat(ctx, l.ctx, request, now, l.getInterval(l.agent.getState()))
 	if err != nil {
 		l.markDisconnected(request.Node.Id, func(h heartbeat) bool { return h.report == request.Report })

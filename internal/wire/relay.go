@@ -8,6 +8,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// LargeClusterNodeCount is the size from which relays collect shards for each other, and clients are slower
+// to leave a relay.
+const LargeClusterNodeCount = 100
+
 // ChooseRelay assigns key to one of relayIDs, or to 0 if there are none, by rendezvous hashing: keys
 // spread evenly, and adding or removing a relay moves only that relay's keys.
 func ChooseRelay(key uint64, relayIDs []uint32) uint32 {
