@@ -12,6 +12,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -177,5 +178,28 @@ func TestScanMergesShardsInKeyOrder(t *testing.T) {
 			keys = append(keys, string(record.Key))
 		}
 		assert.Equal(t, test.expected, keys)
+	}
+}
+
+func TestLaggingReplicaIsAskedAgainOnlyInLargeCluster(t *testing.T) {
+	t.Parallel()
+	for extraNodeCount, expected := range map[int][]uint32{0: {2, 3}, wire.LargeClusterNodeCount: {2, 2, 2, 2, 3}} {
+		fake := startFakeCluster(t, 1)
+		var nodeIDs []uint32
+		fake.runLocked(func() {
+			fake.extraNodeCount = extraNodeCount
+			fake.pageFault = func(node *fakeNode, _ *rootdiffv1.PageRead) *Error {
+				if nodeIDs = append(nodeIDs, node.id); node.id == 2 {
+					return apierror.New(apierror.Unavailable, "this replica is behind")
+				}
+				return nil
+			}
+		})
+		cluster, err := fake.newClient(t, Config{}).getCluster(t.Context())
+		require.NoError(t, err)
+		call := cluster.newRead(t.Context(), 0, pagesField)
+		_, err = waitForRead[*rootdiffv1.PageReadResult](t.Context(), call.start(&rootdiffv1.PageRead{Id: call.id}))
+		require.NoError(t, err)
+		fake.runLocked(func() { require.Equal(t, expected, nodeIDs) })
 	}
 }

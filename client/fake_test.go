@@ -45,6 +45,8 @@ type fakeCluster struct {
 	token    string
 	// moveCount is the number of address changes.
 	moveCount uint64
+	// extraNodeCount nodes without replicas exist only in the topology.
+	extraNodeCount int
 	// frameRelayIDs are the relays that frames name.
 	frameRelayIDs []uint32
 
@@ -193,6 +195,9 @@ func (n *fakeNode) GetTopology(ctx context.Context, request *rootdiffv1.GetTopol
 	if request.KnownVersion != topology.Version {
 		for _, node := range f.nodes {
 			topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: node.id, GrpcAddress: node.address})
+		}
+		for index := range f.extraNodeCount {
+			topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: uint32(fakeNodeCount + 1 + index), GrpcAddress: f.nodes[0].address})
 		}
 		topology.Shards = slices.Repeat([]*rootdiffv1.ShardPlacement{{NodeIds: []uint32{1, 2, 3}}}, len(f.shards))
 	}

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	probeInterval = 100 * time.Millisecond
-	probeTimeout  = time.Second
+	probeTimeout = time.Second
 	// A client with more than keptStreamCount streams closes the idle ones. One ListShards or one failover in
 	// a large cluster would otherwise leave it with hundreds of connections. The usual streams for writes and
 	// pages stay much longer, since after a stall all clients would reopen them at the same moment.
@@ -159,5 +158,5 @@ func (n *node) runProbe() {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.downError, n.isProbing, n.nextProbe = err, false, getMonotonicTime()+wait.AddJitter(probeInterval)
+	n.downError, n.isProbing, n.nextProbe = err, false, getMonotonicTime()+wait.AddJitter(cluster.routing.Load().getRetryLimit())
 }

@@ -19,6 +19,13 @@ import (
 // fallbackLifetime is how long reads of a shard avoid a replica that failed one.
 const fallbackLifetime = 5 * time.Second
 
+// In a large cluster, a page request that a lagging replica refused is repeated there before the client
+// dials another. When disks are slow many replicas lag, and each consumer would treble its connections.
+const (
+	maxRepeatCount = 3
+	repeatDelay    = 200 * time.Millisecond
+)
+
 type fallbackKey struct {
 	shard uint32
 	lane  lane
@@ -55,6 +62,7 @@ type readCall struct {
 	// isFallback is true if the attempt avoids a replica that failed.
 	isFallback   bool
 	failureCount int
+	repeatCount  int
 	lastError    atomic.Pointer[Error]
 
 	result readResult
@@ -112,7 +120,13 @@ func (r *readCall) sendAttempt() {
 
 func (r *readCall) handleResult(result readResult) {
 	if message := result.GetError(); message != nil {
-		r.handleFailure(apierror.FromProto(message))
+		if err := apierror.FromProto(message); err.Code == apierror.Unavailable && r.shouldRepeat() {
+			r.lastError.Store(err)
+			r.repeatCount++
+			time.AfterFunc(repeatDelay, r.sendAttempt)
+		} else {
+			r.handleFailure(err)
+		}
 		return
 	}
 	// Consumers that all left an overloaded replica for seconds would overload the next.
@@ -122,6 +136,18 @@ func (r *readCall) handleResult(result readResult) {
 		r.cluster.mutex.Unlock()
 	}
 	r.finish(result, nil)
+}
+
+// shouldRepeat reports whether the first replica gets another attempt.
+func (r *readCall) shouldRepeat() bool {
+	cluster := r.cluster
+	routing := cluster.routing.Load()
+	if !routing.isLarge() || r.field != pagesField || r.isFallback || r.repeatCount >= maxRepeatCount || r.ctx.Err() != nil {
+		return false
+	}
+	replicas := routing.getReplicas(r.shard)
+	next := cluster.getNode(replicas[cluster.getIndexAfter(r.shard, r.nodeID)%len(replicas)])
+	return next != nil && len(next.appendExchanges(nil)) == 0
 }
 
 func (r *readCall) handleFailure(err *Error) {

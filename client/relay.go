@@ -92,7 +92,7 @@ func (f *relayFeed) handleTick(isLate bool) {
 
 // getLimitFactor returns the factor of the times after which a relay is left. The caller holds the hub's mutex.
 func (f *relayFeed) getLimitFactor() int {
-	if len(f.hub.cluster.routing.Load().nodeIDs) < wire.LargeClusterNodeCount {
+	if !f.hub.cluster.routing.Load().isLarge() {
 		return 1
 	}
 	return min(1+f.switchCount, maxRelayLimitFactor)
@@ -158,7 +158,7 @@ func (f *relayFeed) run(ctx context.Context) {
 		}
 		cluster.client.refreshTopology()
 		failureCount++
-		wait.Sleep(ctx, wait.GetBackoff(failureCount, 10*time.Millisecond, 100*time.Millisecond))
+		wait.Sleep(ctx, wait.GetBackoff(failureCount, 10*time.Millisecond, cluster.routing.Load().getRetryLimit()))
 	}
 }
 

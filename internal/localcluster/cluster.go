@@ -69,6 +69,7 @@ type Cluster struct {
 	layout       layout
 	members      []*member
 	reservations []io.Closer
+	sparePorts   []int // Reserved, and not yet assigned.
 	exitErrors   []error
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	firstFreePort = 10000
 	freePortCount = 16384 - firstFreePort
+	// blockPortCount ports share a reservation, which saves a large cluster's clients 1,750 file descriptors.
+	blockPortCount = 8
 )
 
 // FormatAddress returns the loopback address with port.
@@ -33,20 +35,33 @@ func checkPort(port int) error {
 	return listener.Close()
 }
 
-// ReservePort picks a free TCP port. The reservation is the UDP port of the same number, which
-// keeps other local clusters from picking the port until it is closed.
+// ReservePort picks a free TCP port, and keeps other local clusters from picking it until reservation is closed.
 func ReservePort() (port int, reservation io.Closer, err error) {
+	ports, reservation, err := reservePortBlock()
+	if err != nil {
+		return 0, nil, err
+	}
+	return ports[0], reservation, nil
+}
+
+// reservePortBlock returns the free ports of a block. The reservation is the UDP port of the block's first number.
+func reservePortBlock() (ports []int, reservation io.Closer, err error) {
 	for range 1000 {
-		port = firstFreePort + rand.IntN(freePortCount)
-		if reservation, err = net.ListenPacket("udp", FormatAddress(port)); err != nil {
+		first := firstFreePort + rand.IntN(freePortCount/blockPortCount)*blockPortCount
+		if reservation, err = net.ListenPacket("udp", FormatAddress(first)); err != nil {
 			continue
 		}
-		if err = checkPort(port); err == nil {
-			return port, reservation, nil
+		for port := first; port < first+blockPortCount; port++ {
+			if err = checkPort(port); err == nil {
+				ports = append(ports, port)
+			}
+		}
+		if len(ports) > 0 {
+			return ports, reservation, nil
 		}
 		_ = reservation.Close()
 	}
-	return 0, nil, fmt.Errorf("no free port from %d to %d: %w", firstFreePort, firstFreePort+freePortCount-1, err)
+	return nil, nil, fmt.Errorf("no free port from %d to %d: %w", firstFreePort, firstFreePort+freePortCount-1, err)
 }
 
 // assignPorts picks the ports of a new node.
@@ -62,11 +77,14 @@ func (c *Cluster) assignPorts(index int) (ports nodePorts, err error) {
 		unassigned = append(unassigned, &ports.Proxy)
 	}
 	for _, port := range unassigned {
-		var reservation io.Closer
-		if *port, reservation, err = ReservePort(); err != nil {
-			return nodePorts{}, err
+		if len(c.sparePorts) == 0 {
+			var reservation io.Closer
+			if c.sparePorts, reservation, err = reservePortBlock(); err != nil {
+				return nodePorts{}, err
+			}
+			c.reservations = append(c.reservations, reservation)
 		}
-		c.reservations = append(c.reservations, reservation)
+		*port, c.sparePorts = c.sparePorts[0], c.sparePorts[1:]
 	}
 	return ports, nil
 }

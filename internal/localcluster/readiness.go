@@ -181,7 +181,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		}
 	}
 	if err := c.pollUntilSuccess(ctx, "every shard to have a leader", func(ctx context.Context) error {
-		_, err := fetchLeaders(ctx, active[0])
+		// The node that is asked dials every leader, and the first one has served the joins already.
+		_, err := fetchLeaders(ctx, active[len(active)-1])
 		return err
 	}); err != nil {
 		return err

@@ -21,6 +21,10 @@ const (
 	heartbeatBatchWindow = 50 * time.Millisecond
 	// heartbeatForwardTimeout leaves a node the time to reach the leader before it counts as down.
 	heartbeatForwardTimeout = 1500 * time.Millisecond
+	// While a delegate answers but finds no leader, as in an election, a node stays with it until
+	// delegateSearchTimeout after its last recorded heartbeat. The new leader then gets no burst of connections.
+	delegateSearchTimeout = 2500 * time.Millisecond
+	delegateRetryDelay    = 200 * time.Millisecond
 	// directSyncDuration is how long a node stays with the leader after its delegate failed, and after
 	// it forwarded a request.
 	directSyncDuration = 5 * time.Second

@@ -23,7 +23,9 @@ const (
 	identifyTimeout = time.Second
 	// startupIdentifyTimeout is short because an unreachable peer delays a restart by it.
 	startupIdentifyTimeout = 300 * time.Millisecond
-	waitLogInterval        = 30 * time.Second
+	// maxConcurrentJoins bounds the copies of the state that are being sent.
+	maxConcurrentJoins = 32
+	waitLogInterval    = 30 * time.Second
 )
 
 // AwaitIdentity returns the stored identity, or blocks until the node has joined or founded a cluster.
@@ -198,6 +200,10 @@ func (l *leader) admitNode(ctx context.Context, request *peerpb.JoinRequest) (*p
 	node := request.Node.CloneVT()
 	if node.GetGrpcAddress() == "" {
 		return nil, apierror.New(apierror.InvalidArgument, "the joining node's address is empty")
+	}
+	defer l.joinCount.Add(-1)
+	if count := l.joinCount.Add(1); count > maxConcurrentJoins {
+		return nil, apierror.New(apierror.Overloaded, "%d nodes are joining, limit is %d", count, maxConcurrentJoins)
 	}
 	if id := findNodeByAddress(l.agent.getState(), node.GrpcAddress); id != 0 {
 		if err := l.agent.checkSoleClaimant(ctx, id, request.ProcessId, identifyTimeout, node.GrpcAddress); err != nil {

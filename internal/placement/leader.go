@@ -41,6 +41,7 @@ type leader struct {
 	// proposalMutex allows one entry in flight, so that each is computed from the state that it applies to.
 	proposalMutex sync.Mutex
 	proposals     chan multiraft.Proposal
+	joinCount     atomic.Int32
 	initCallCount atomic.Int32
 	hasMoves      atomic.Bool
 

@@ -63,13 +63,17 @@ func (a *Agent) runSyncLoop() {
 
 // syncThroughDelegate returns when the node must send its heartbeats to the leader again.
 func (a *Agent) syncThroughDelegate(delegateID uint32) {
-	for delegateID != 0 {
+	for delegateID != 0 && a.ctx.Err() == nil {
 		address, found := a.ResolveAddress(delegateID)
 		if !found {
 			return
 		}
 		response, err := a.syncWith(address, true)
 		if !response.GetIsRecorded() {
+			if a.leaderID.Store(0); err == nil && time.Since(*a.lastSyncedAt.Load()) < delegateSearchTimeout {
+				wait.Sleep(a.ctx, wait.AddJitter(delegateRetryDelay))
+				continue
+			}
 			a.config.Logger.Debug("lost the delegate", "address", address, "error", err)
 			a.useLeaderConnection()()
 		}

@@ -424,6 +424,15 @@ func TestLargeClusterKeepsRelaysOffMetadataVoters(t *testing.T) {
 	require.Len(t, s.Relays, minimumRelayCount)
 }
 
+func TestFounderHandsOverMetadataGroupOnlyInLargeCluster(t *testing.T) {
+	for nodeCount, isFounderLeader := range map[int]bool{10: true, 200: false} {
+		s := newSimulation(t, nodeCount, 10, 64, 3)
+		s.converge()
+		require.Contains(t, s.Metadata.Nodes, uint32(founderID))
+		require.Equal(t, isFounderLeader, s.Metadata.Nodes[0] == founderID)
+	}
+}
+
 func TestRandomEventsConverge(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

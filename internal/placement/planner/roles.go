@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// founderID is the node that "cluster init" reached.
+const founderID = 1
+
 // CountMetadataVoters returns how many voters the metadata group should have.
 func CountMetadataVoters(activeNodeCount int) int {
 	switch {
@@ -17,14 +20,19 @@ func CountMetadataVoters(activeNodeCount int) int {
 }
 
 // planMetadata makes at most one change to the metadata group. Its present leader stays the preferred
-// one, because a new leader must first learn the state of every node.
+// one, because a new leader must first learn the state of every node. The exception is the founder of a large
+// cluster: all nodes joined through it at once, which left its heap fragmented. See journal/scale.md.
 func (p *plan) planMetadata() {
 	group := &p.Metadata
 	if !group.canChange() {
 		return
 	}
 	nodes := p.chooseMetadataVoters()
-	if leader := p.nodesByID[group.Report.Leader]; slices.Contains(nodes, group.Report.Leader) && leader.canLead() {
+	if group.Report.Leader == founderID && len(p.Nodes) >= separateRolesNodeCount && len(nodes) > 1 && p.isHealthy(group) && slices.Equal(nodes, group.Nodes) {
+		if candidate := p.findLeaderCandidate(&Group{Nodes: without(nodes, founderID), Report: group.Report}); nodes[0] == founderID && candidate != nil {
+			nodes = moveToFront(nodes, candidate.ID)
+		}
+	} else if leader := p.nodesByID[group.Report.Leader]; slices.Contains(nodes, group.Report.Leader) && leader.canLead() {
 		nodes = moveToFront(nodes, leader.ID)
 	} else if !p.nodesByID[nodes[0]].canLead() {
 		if candidate := p.findLeaderCandidate(&Group{Nodes: nodes, Report: group.Report}); candidate != nil {
