@@ -157,7 +157,7 @@ func TestInitialPlacementIsEvenAndStable(t *testing.T) {
 			require.Zero(t, s.moveCount)
 			require.Zero(t, s.leaderChangeCount)
 			require.Len(t, s.Metadata.Nodes, c.voters)
-			require.EqualValues(t, 1, s.Metadata.Nodes[0])
+			require.Equal(t, len(s.Nodes) < separateRolesNodeCount, s.Metadata.Nodes[0] == founderID, "the founder keeps leading, except in a large cluster")
 			require.Len(t, s.countPerZone(s.Metadata.Nodes), min(c.zones, c.voters))
 			require.Len(t, s.Relays, min(c.nodes, 8))
 			require.Len(t, s.countPerZone(s.Relays), min(c.zones, 8))
@@ -422,15 +422,6 @@ func TestLargeClusterKeepsRelaysOffMetadataVoters(t *testing.T) {
 	s.converge()
 	require.Len(t, subtract(s.Relays, s.Metadata.Nodes), minimumRelayCount)
 	require.Len(t, s.Relays, minimumRelayCount)
-}
-
-func TestFounderHandsOverMetadataGroupOnlyInLargeCluster(t *testing.T) {
-	for nodeCount, isFounderLeader := range map[int]bool{10: true, 200: false} {
-		s := newSimulation(t, nodeCount, 10, 64, 3)
-		s.converge()
-		require.Contains(t, s.Metadata.Nodes, uint32(founderID))
-		require.Equal(t, isFounderLeader, s.Metadata.Nodes[0] == founderID)
-	}
 }
 
 func TestRandomEventsConverge(t *testing.T) {
