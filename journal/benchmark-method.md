@@ -33,14 +33,14 @@ The rejected options were ruled out by arithmetic, not built.
   A child process now sends the scheduled writes of `catch-up` and `storm`. The lag p99 of `catch-up` fell from 827 ms to 10–17 ms, and the reported write
   p99 from 4,653 ms to 137–201 ms (one run before, three after, load averages of 30 to 130; the later runs also had the changes in catch-up-admission.md).
   A bound on running consumers was rejected without building it: their gRPC goroutines, which no handler controls, do most of the work.
-  `hot-shard` and `peak` still use one process, because the recorder needs acknowledgements before doorbells.
+  `hot-shard` followed. An acknowledgement that reaches the recorder two doorbells late overstates that doorbell's latency, so `peak` still uses one process.
 - **The missed writes of `catch-up` took about 3 s**, so a run could end before the first checkpoint and read no tree node. They are now spread over 20 s.
   With 8 s, each replica took about 3 checkpoints, and one consumer read 33,944 nodes and 734,967 change entries, against 682 and 1,637,154 before.
 - **24 GB were sent for 17 GB of changes.** Live writes explain up to 168 MB/s: 2,000/s of 280 bytes to each of 300 consumers. That is nearly all of the
   12.8 GB excess in a run of 74 s, but at most 1.6 of 3.7 GB in a run of 9.7 s. The rest is probably pages lost with reset connections; see catch-up-admission.md.
 - **Checking a change cost a cache miss.** Loading a batch's table entries in a loop of their own took `BenchmarkApplyBatch` from 314–328 ns per change to 92–96 ns.
 - **`GOGC=400` made `catch-up` touch fresh memory.** Half of the generator's first 10 s went to the copy into new message buffers. With 50, its CPU time
-  was 139 s instead of 169 s (one run each).
+  was 139 s instead of 169 s (one run each). Once the client read less far ahead, 400 was faster again; see catch-up-admission.md.
 - **Proxies accepted connections for a dead node.** The write gap after a kill was about 655 ms with them and 155–299 ms without. A proxy now refuses connections
   while its node does.
 - **Random-order loading** of a shard whose tree exceeds its memory budget cost 15–30 µs per write, so the catch-up workloads import in key order.

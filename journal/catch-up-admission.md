@@ -61,9 +61,49 @@ code, so the counts of entries read are the better evidence. One consumer reads 
 - **Sending without a copy, and batching the throttle's sleeps, have no measured gain of their own.** Runs at 1/16 scale varied twofold with
   the machine's load. The first removes a cleared buffer and a copy per page. The second replaces a sleep per page, which timers can stretch to 1 ms.
   `sendCostPerByte` went from 2 ns to 1 ns by estimate.
-- **Open: connections are reset during the catch-up.** Runs had 320 to 1,034 resubscriptions, and the bytes sent rose with them, from 20.7 to 25.3 GB.
+- **Connections were reset during the catch-up.** Runs had 320 to 1,034 resubscriptions, and the bytes sent rose with them, from 20.7 to 25.3 GB.
   The likely cause, not confirmed: each of 1,500 connections gets about 1 MB/s, so a heartbeat waits behind megabytes of pages for longer
-  than the silence limits. Counting any byte received on a connection as a sign of life should cure it.
+  than the silence limits. That guess was wrong; see below.
+
+## Reset connections and the read-ahead window
+
+`ss` showed sockets with 780 KB that the client had left unread for 1.45 s. Each of 300 consumers had requested 8 MiB, which is over a second of the
+process's CPU, and Go fires timers on time while goroutines that wait for the network do not run. So the client judged healthy nodes silent, and
+read their pages again.
+
+- **Yielding eight times before the verdict** (`experiments/client-patches`) took 0.55 s, and cleared only 8% to 18% of the suspicions. Rejected.
+- **Unread bytes.** At the limit, the client peeks at the socket, and counts anew if there is data.
+- **A window that follows the rate.** A `Follow` keeps 1 MiB requested, plus what it has handled in the last 150 ms, up to the former 8 MiB. It converts that to
+  pages by their mean size, so small live pages are not limited. The price is paid beyond a round trip of 150 ms: at 300 ms, the arithmetic gives 7 MB/s instead of 27.
+
+One cluster, the same cursors six times in this order, on 26 cores:
+
+| Peek | Window | Generator's `GOGC` | Seconds | Write p99, ms | Resubscriptions | GB sent |
+|---|---|--:|--:|--:|--:|--:|
+| Yes | Yes | 50 | 11.6, with cold caches | 56 | 83 | 19.3 |
+| No | No | 50 | 11.8 | 53 | 490 | 22.9 |
+| Yes | No | 50 | 9.9 | 57 | 80 | 18.9 |
+| No | Yes | 50 | 10.0 | 55 | 233 | 19.2 |
+| Yes | Yes | 400 | 8.0 | 39 | 1 | 18.1 |
+| Yes | Yes | 400 | 6.9 | 56 | 1 | 18.7 |
+
+The two changes overlap in their gain. The window also keeps the heap small enough for the generator's usual `GOGC`, so this workload's exception is gone.
+
+Smaller changes, with only a profile as evidence:
+
+- A page is read once per cache line before it is decoded. Decoding fell from 18% of the generator's CPU to 10%.
+- A received message is copied without zeroing its buffer first, and a bulk request checks its root once instead of twice (4% of the nodes' CPU for both checks).
+- While pages wait for the handler, new requests wait until half of the window is free, so that they share messages.
+
+One consumer took 0.13 to 0.16 s in every run on this machine, also before these changes. Its earlier 0.23 s was not reproduced.
+
+## A replica that is catching up
+
+A follower that lacked a delivered root held the request for 400 ms, and then for a ReadIndex of up to 5 s, unless its last confirmation was over a second old.
+A node that has just restarted, or is 0.9 s behind, passed that test. Now both waits together end after 250 ms, and the client asks the next replica. The leader
+always has the root. A healthy follower still answers `resnapshot` for a root that never existed, because its ReadIndex takes milliseconds.
+
+Hedging in the client was not built: a client that is short of CPU would double its own requests.
 
 ## Reconnection storms
 
