@@ -37,7 +37,7 @@ p99 of 22.5 ms**, against 28.9 with subscribers.
 |---|---|
 | Both phases have the same length | None on the product; the comparison is now between equals |
 | A checkpoint step is 256 KiB plus 2 KiB per change, instead of 4 MiB plus 8 KiB. Checkpoints over 16 MiB keep up to 8 KiB, because smaller steps leave more to the final flush | The longest step fell from 27 ms to 8 ms |
-| A segment is passed to the disk every 256 KiB while it is written (`sync_file_range`) | Its final fsync, 8–32 ms before, appears in 2 bursts instead of 25 |
+| A segment is passed to the disk every 256 KiB while it is written (`sync_file_range`) | Its final fsync, 8–32 ms before, appears in 1 burst of slow writes in 40 s instead of 26 |
 
 With both, a phase of 20 s with subscribers had a p99 of 11.0 ms and a maximum of 37 ms, directly after one without them that had 28.9 and 68. A phase without
 subscribers in the same run had 31.7 ms even with both changes, from fsyncs of up to 139 ms with no flush in progress.
