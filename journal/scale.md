@@ -80,7 +80,56 @@ Total node CPU hardly depends on the rate (24 nodes: 61 cores at 1,000,000 write
 - The first scrape of a phase took a second, during which one process kept writing, so the reported rate was 5% too low.
 - A run longer than the retention period ended with `resnapshot` for the stalled consumers, rightly, and then checked no copy. Stalls now end after half the period.
 
-## Not done
+## 1,000 nodes on one machine
 
-- A connected client never moves to a new relay, so relays that are added for more subscribers take only those who connect or fail over later.
-- Feeds go from every leader to every relay, so their number is the product of the two.
+The run that passed on 25 machines never got past starting its consumers on one. A quarter of it (250 nodes, 128 shards, 750 consumers) on an 8-core machine
+failed in the same way with a quarter of the CPU idle, so the cause was not simply too little CPU. That process dialled 2,600 times a second, and held 11,400 sockets where 3,400 were needed.
+
+| Cause | Change |
+|---|---|
+| A timer runs ahead of the goroutines that wait for a processor, so a busy client took its own delay for silent nodes, and redialled | The monitor yields first; topology hedging waits 10 scheduling delays longer |
+| A client kept its connection to every endpoint, former relay and fallback replica. 3,000 clients in one process exceeded its 20,000 file descriptors | Idle connections and streams close |
+| The kernel shares the CPU equally among threads, so the one process with all clients got 1 core | Crowded nodes run at the lowest priority |
+| `sysmon` polls every 20 µs after each wake-up | Crowded nodes get 2 ms of timer slack. By itself: 250 idle nodes took 2.5 cores without it and 1.7 with it, on two machines; 1,000 went from 10 to 6.5 |
+| Feeds were leaders × relays: 4,096 | Each shard has one collecting relay, which feeds the others: 512 + 56. The extra hop is paid for by shorter frame intervals; doorbell p99.9 on 25 machines went from 430 to 356 ms |
+| The benchmark waited out the default repair grace, and polled `status` back to back | A grace of 15 s; polls 500 ms apart |
+
+Together these gave the quarter-size run a doorbell p99 of 130 ms. The full run then passed through its steady phase once, with 15.5 cores in the nodes and 4.4 in the load, and **collapsed in it three times**.
+
+**Wrong guess: other work on the machine.** That was the trigger, but the collapse went on after it had ended. The quarter-size run recovered from 8 s of overload, so it could not show this: its relays have a quarter of the
+subscribers. Full-size clusters on 6 small machines did, with counters for every stream failure:
+
+| Build | After 8 s of CPU overload on the servers |
+|---|---|
+| The changes above | Each client changed relay every 0.9 s, and each change cost the starved relay a handshake and a full frame. 4,000–6,000 dials a second from one load machine, for the remaining 30 s |
+| Silence limit grows with each silent relay; usual streams stay open for 60 s | Clients now changed every 2 s because of stale shards, for 25 s. Relays had 170 MB, having dialled every leader |
+| Stale limit grows too; a relay that lags extends its feed timeouts, and leaves a late collector for one leader per 50 ms | Forced changes ended within 6 s. Clients were evenly spread again after 17 s |
+
+Closing idle streams after 3 s was my own amplifier: without doorbells every stream is idle, and 7,500 reopened at once afterwards.
+
+On one machine there was a second path. About 6,000 fsyncs a second share one disk. When that was slow, followers refused diffs as behind, consumers dialled the other replicas,
+and the load process ran out of file descriptors within 10 s. A lagging replica is now asked again first. The benchmark's port reservations held another 2,000 descriptors, and now hold 250.
+
+## The metadata leader's memory
+
+Each row includes those above it. The figures are the largest RSS of 1,000 idle nodes, of which 25 MB is the executable.
+
+| Change | Largest RSS | What remained |
+|---|--:|---|
+| None | 169 MB | 1,000 connections |
+| Heartbeats go through one delegate per 32 nodes | 117 MB | Garbage from the joins, and 512 connections from one `/v1/shards` request |
+| Idle streams close; a small idle node returns its memory | 63–67 MB | 1,500 goroutines of connections without a socket |
+| Pools drop idle connections | 56–60 MB | 9 MB of live heap in 20 MB of spans, pinned by objects from the join burst |
+| A joining node keeps no connection | 61 MB | **Worse:** joins were no longer serialized by anything, and the peak rose from 108 to 146 MB |
+| The founder hands over leadership; nodes stay with their delegate during an election | 54 MB | The new leader has 38 MB. The founder keeps its fragments |
+| At most 32 joins at once | 53 MB | The peak fell to 70 MB, but the founder had also answered `/v1/shards` |
+
+A proxy that forwards each heartbeat by itself would have been simpler than batches, but the leader would still hold 1,000 calls, and a dead proxy would look like 32 dead nodes. It was not built.
+
+## Moving consumers to added relays
+
+A relay could shed subscribers by ending their streams, but it does not know the others' loads, and each move would be a gap. Instead every frame lists the relays, each client ranks them by
+rendezvous hashing, and one that is not on its first choice reads both for a second before it leaves. 10,000 consumers ended at 354–457 on each of 24 relays.
+
+That alone did not meet the bound: apply p99 was 5.0 s. At 10 frames a second of 27 KB, each of 16 load machines received 160 MB/s of doorbells, and the one whose tunnel dropped packets had a write p50 of 1.7 s.
+Relays beyond 8 now share the message budget of 8, which gives a tick of 230 ms here.

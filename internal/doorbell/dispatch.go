@@ -17,6 +17,9 @@ const (
 	// messageIntervalPerFeed more for each feed, and the tick may grow by tickIntervalPerFeed.
 	messageIntervalPerFeed = time.Microsecond
 	tickIntervalPerFeed    = time.Millisecond
+	// More relays than budgetedRelayCount share the budget of that many, because each frame also causes diff
+	// requests, which added relays do not serve. See journal/scale.md.
+	budgetedRelayCount = 8
 	// minTickCost and checkCost pace ticks that send few frames.
 	minTickCost = 2 * time.Millisecond
 	checkCost   = 5 * time.Microsecond
@@ -40,7 +43,9 @@ type cohort struct {
 func (r *Relay) getTickInterval() time.Duration {
 	feedCount := time.Duration(r.sourceCount)
 	limit := max(r.config.Governor.GetMaxTickInterval(time.Now()), min(feedCount*tickIntervalPerFeed, pacing.MaxTickInterval))
-	return min(time.Duration(r.stats.SubscriberCount)*(messageInterval+feedCount*messageIntervalPerFeed), limit)
+	interval := min(time.Duration(r.stats.SubscriberCount)*(messageInterval+feedCount*messageIntervalPerFeed), limit)
+	relayCount := max(len(r.config.GetTopology().GetRelayNodeIds()), budgetedRelayCount)
+	return min(interval*time.Duration(relayCount)/budgetedRelayCount, pacing.MaxTickInterval)
 }
 
 // schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.
