@@ -131,5 +131,5 @@ A proxy that forwards each heartbeat by itself would have been simpler than batc
 A relay could shed subscribers by ending their streams, but it does not know the others' loads, and each move would be a gap. Instead every frame lists the relays, each client ranks them by
 rendezvous hashing, and one that is not on its first choice reads both for a second before it leaves. 10,000 consumers ended at 354–457 on each of 24 relays.
 
-That alone did not meet the bound: apply p99 was 5.0 s. At 10 frames a second of 27 KB, each of 16 load machines received 160 MB/s of doorbells, and the one whose tunnel dropped packets had a write p50 of 1.7 s.
+That alone did not meet the bound: apply p99 was 5.0 s. At 10 frames a second of 27 KB, each of 16 load machines had to receive about 160 MB/s of doorbells, and the one whose tunnel dropped packets had a write p50 of 1.7 s.
 Relays beyond 8 now share the message budget of 8, which gives a tick of 230 ms here.
