@@ -27,9 +27,25 @@ type pageQuery struct {
 	diff  history.DiffRequest
 }
 
-func (q *pageQuery) appendKey(key []byte) []byte {
+// The first byte of a cache key keeps pages and targets apart, whatever roots a request names.
+const (
+	pageKeyKind byte = iota
+	targetKeyKind
+)
+
+func (q *pageQuery) appendPageKey(key []byte) []byte {
+	return q.appendParameters(appendRoot(append(key, pageKeyKind), &q.diff.To))
+}
+
+// getTargetKey returns the key of the entry that holds the target of the latest such query.
+func (q *pageQuery) getTargetKey() string {
+	return string(q.appendParameters(append(make([]byte, 0, 256), targetKeyKind)))
+}
+
+// appendParameters appends every field that affects the page, except the target.
+func (q *pageQuery) appendParameters(key []byte) []byte {
 	diff := &q.diff
-	key = appendRoot(binary.AppendUvarint(key, uint64(q.shard)), &diff.To)
+	key = binary.AppendUvarint(key, uint64(q.shard))
 	var flags byte
 	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues} {
 		if isSet {
@@ -52,13 +68,6 @@ func appendRoot(key []byte, root *wire.Root) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(key, root.Epoch), root.Generation), root.Hash[:]...)
 }
 
-// getTargetKey returns the key of the entry that holds the target of the latest such query.
-func (q *pageQuery) getTargetKey() string {
-	untargeted := *q
-	untargeted.diff.To = wire.Root{}
-	return string(untargeted.appendKey(make([]byte, 0, 256)))
-}
-
 // cacheEntry is a page that is being read, or has been, or else only a target. It is immutable once
 // expiresAt is set.
 type cacheEntry struct {
@@ -75,7 +84,8 @@ func (e *cacheEntry) getSizeBytes() int64 {
 }
 
 // pageCache holds pages for a fixed time. Each lifetime has a FIFO, which serves for both expiry and
-// eviction. Pages are the same on every replica, so they stay valid across a rebuild.
+// eviction. A page is valid on every replica, although where it ends depends on the replica's
+// checkpoints, so it survives a rebuild.
 type pageCache struct {
 	entries             map[string]*cacheEntry
 	shortFIFO, longFIFO []*cacheEntry
@@ -170,7 +180,7 @@ func (s *Service) addEntry(entry *cacheEntry, isLongDiff bool) {
 // number of bytes that it delivered.
 func (s *Service) readPage(query *pageQuery, t *task) int {
 	var keyBuffer [256]byte
-	key := query.appendKey(keyBuffer[:0])
+	key := query.appendPageKey(keyBuffer[:0])
 	s.mutex.Lock()
 	s.cache.evictEntries(time.Now())
 	entry, isShared := s.cache.entries[string(key)]

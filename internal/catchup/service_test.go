@@ -414,3 +414,14 @@ func TestLongDiffsFromOneRootShareATarget(t *testing.T) {
 		requireCode(t, apierror.Resnapshot, consumer.readPage(long))
 	})
 }
+
+func TestRequestForZeroRootDoesNotReadSharedTarget(t *testing.T) {
+	runShard(t, Config{}, func(t *testing.T, s *testShard) {
+		initial := s.store.GetCurrentRoot().ToProto()
+		s.publishKeys(50, farDistance+1)
+		consumer := s.openConsumer()
+		require.False(t, consumer.readPage(&rootdiffv1.PageRead{From: initial, MaxBytes: 10 * valueBytes, AcceptsEarlierTo: true}).Done)
+		result := consumer.readPage(&rootdiffv1.PageRead{From: initial, To: wire.Root{}.ToProto(), MaxBytes: 10 * valueBytes})
+		requireCode(t, apierror.Resnapshot, result)
+	})
+}
