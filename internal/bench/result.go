@@ -92,6 +92,8 @@ type Target struct {
 	Actual     float64 `json:"actual"`
 	Unit       string  `json:"unit,omitempty"`
 	Met        bool    `json:"met"`
+	// isUnmeasured keeps the target out of the result, where its Actual of 0 would count as met.
+	isUnmeasured bool
 }
 
 // Result is the report of a run. The rates and latencies at its top level are the main phase's.
@@ -127,24 +129,27 @@ type Result struct {
 	WorkerMeasurement *Measurement `json:"worker_measurement,omitempty"`
 }
 
-func newCeiling(name string, actual, limit float64, unit string) Target {
-	return Target{name, "<=", limit, actual, unit, actual <= limit}
+func newCeiling(name string, actual, limit float64, unit string, isMeasured bool) Target {
+	return Target{name, "<=", limit, actual, unit, actual <= limit, !isMeasured}
 }
 
 func newFloor(name string, actual, limit float64, unit string) Target {
-	return Target{name, ">=", limit, actual, unit, actual >= limit}
+	return Target{name, ">=", limit, actual, unit, actual >= limit, false}
+}
+
+// newLatencyCeiling takes an actualMs of 0 to mean that there was no sample.
+func newLatencyCeiling(name string, actualMs, limitMs float64) Target {
+	return newCeiling(name, actualMs, limitMs, "ms", actualMs > 0)
 }
 
 func newMemoryTarget(result *Result) Target {
-	return newCeiling("node RSS beyond the cache budget", float64(max(result.PeakRSSBytes-result.CacheBytes, 0)>>20), 3<<10, "MiB")
+	excessMiB := max(result.PeakRSSBytes-result.CacheBytes, 0) >> 20
+	return newCeiling("node RSS beyond the cache budget", float64(excessMiB), 3<<10, "MiB", result.PeakRSSBytes > 0)
 }
 
-// newDetailCeiling returns no target if the run did not measure the detail.
-func (r *Result) newDetailCeiling(name string, limit float64) []Target {
-	if actual, found := r.Details[name]; found {
-		return []Target{newCeiling(name, actual, limit, "")}
-	}
-	return nil
+func (r *Result) newDetailCeiling(name string, limit float64) Target {
+	actual, isMeasured := r.Details[name]
+	return newCeiling(name, actual, limit, "", isMeasured)
 }
 
 // findPhase returns the zero value if the run has no phase with name.
@@ -219,7 +224,7 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 		r.addFailureIf(phase.IsSteady && phase.Doorbell.P999Ms >= syncBoundMs, "%s: doorbell p99.9 is %.0f ms, expected under %d", phase.Name, phase.Doorbell.P999Ms, syncBoundMs)
 	}
 	r.Passed = len(r.Failures) == 0
-	r.Targets = definition.listTargets(r)
+	r.Targets = slices.DeleteFunc(definition.listTargets(r), func(target Target) bool { return target.isUnmeasured })
 	for index := range r.Targets {
 		r.Targets[index].Met = r.Targets[index].Met && r.Completed
 	}

@@ -52,6 +52,22 @@ func TestCorrectStoreHasNoViolation(t *testing.T) {
 	}
 }
 
+func TestUnmeasuredTargetsAreLeftOut(t *testing.T) {
+	// The store has no doorbells, and the memory of its nodes is unknown.
+	phase := &phaseMeasurement{phaseSpec: phaseSpec{IsMain: true}, WorstShardP99Ms: 500}
+	measurement := &Measurement{Setup: Setup{Workload: "peak", CacheBytes: 1 << 30}, Phases: []*phaseMeasurement{phase}}
+	applyTarget := Target{Name: "apply p99", Comparison: "<=", Limit: 400, Actual: 500, Unit: "ms"}
+	result, err := summarizeMeasurement(measurement)
+	require.NoError(t, err)
+	require.Equal(t, []Target{applyTarget}, result.Targets)
+
+	measurement.PeakRSSBytes = 1 << 20
+	result, err = summarizeMeasurement(measurement)
+	require.NoError(t, err)
+	require.Len(t, result.Targets, 2)
+	require.True(t, result.Targets[1].Met, "an RSS below the cache budget is a measured 0")
+}
+
 func TestRunTimeoutKeepsFigures(t *testing.T) {
 	result := runOnMemoryStore(t, &memoryStore{}, newTestOptions(t, "quiet", "--duration", "1h", "--run-timeout", "2s"))
 	require.False(t, result.Completed)

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
@@ -29,11 +28,12 @@ var catchUpWorkload = workload{
 	getCluster: getPeakCluster,
 	execute:    (*run).runCatchUp,
 	listTargets: func(result *Result) []Target {
-		return slices.Concat(
+		return []Target{
 			result.newDetailCeiling("single_catch_up_seconds", 0.2),
 			result.newDetailCeiling(catchUpDetail, 9),
-			[]Target{newCeiling("write p99", result.WriteP99Ms, 50, "ms")},
-			result.newDetailCeiling("long_history_time_ratio", 1.2))
+			newLatencyCeiling("write p99", result.WriteP99Ms, 50),
+			result.newDetailCeiling("long_history_time_ratio", 1.2),
+		}
 	},
 }
 
@@ -43,10 +43,11 @@ var offlineHourWorkload = workload{
 	getCluster: func(*Options) ClusterSpec { return ClusterSpec{NodeCount: 3, ShardCount: 1, MaxRSSBytes: 512 << 20} },
 	execute:    (*run).runOfflineHour,
 	listTargets: func(result *Result) []Target {
-		return slices.Concat(
+		return []Target{
 			result.newDetailCeiling(catchUpDetail, 2),
 			result.newDetailCeiling("retained_bytes_per_write_per_replica", 700),
-			result.newDetailCeiling("restart_seconds", 3))
+			result.newDetailCeiling("restart_seconds", 3),
+		}
 	},
 }
 
@@ -121,7 +122,7 @@ func (r *run) runCatchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	single, crowd := consumers[:1], consumers[1:]
+	single, group := consumers[:1], consumers[1:]
 	writeCount := catchUpWritesPerRecord * r.options.RecordCount
 	if err := r.writeHistory(ctx, "backlog_", writeCount); err != nil {
 		return err
@@ -129,7 +130,7 @@ func (r *run) runCatchUp(ctx context.Context) error {
 	if err := r.measureCatchUp(ctx, phaseSpec{Name: "one consumer"}, "single_", single); err != nil {
 		return err
 	}
-	if err := r.measureCatchUp(ctx, phaseSpec{Name: "all consumers", IsMain: true}, "", crowd); err != nil || r.options.HistoryMultiple == 0 {
+	if err := r.measureCatchUp(ctx, phaseSpec{Name: "all consumers", IsMain: true}, "", group); err != nil || r.options.HistoryMultiple == 0 {
 		return err
 	}
 	if err := r.writeHistory(ctx, "long_history_backlog_", r.options.HistoryMultiple*writeCount); err != nil {

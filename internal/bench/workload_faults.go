@@ -15,9 +15,9 @@ const (
 	zoneLatestRootDetail  = "zone_latest_root_seconds"
 	// largeClusterRepairGrace replaces a default of minutes, during which the run would only wait.
 	largeClusterRepairGrace = 15 * time.Second
-	// faultDelay lets the previous phase's writes complete. If the fault delayed one of them, the write
+	// minFaultDelay lets the previous phase's writes complete. If the fault delayed one of them, the write
 	// gap would count toward that phase.
-	faultDelay = 500 * time.Millisecond
+	minFaultDelay = 500 * time.Millisecond
 )
 
 var faultNames = []string{"kill", "pause", "isolate"}
@@ -30,10 +30,12 @@ var stormWorkload = workload{
 		return r.runPeakTraffic(ctx, func() error { return r.runStormPhases(ctx) })
 	},
 	listTargets: func(result *Result) []Target {
-		return slices.Concat(
+		return []Target{
 			result.newDetailCeiling("first_doorbells_seconds", 2),
 			result.newDetailCeiling(catchUpDetail, 15),
-			[]Target{newCeiling("write p99", result.WriteP99Ms, 100, "ms"), newMemoryTarget(result)})
+			newLatencyCeiling("write p99", result.WriteP99Ms, 100),
+			newMemoryTarget(result),
+		}
 	},
 }
 
@@ -50,10 +52,9 @@ var failoverWorkload = workload{
 	},
 	listTargets: func(result *Result) (targets []Target) {
 		for index, limitMs := range []float64{500, 1200, 1200} {
-			if phase := result.findPhase(faultNames[index]); phase.Name != "" {
-				targets = append(targets, newCeiling("longest write gap after "+phase.Name, phase.LongestWriteGapMs, limitMs, "ms"))
-				targets = append(targets, result.newDetailCeiling(phase.Name+"_latest_root_seconds", 2)...)
-			}
+			name := faultNames[index]
+			targets = append(targets, newLatencyCeiling("longest write gap after "+name, result.findPhase(name).LongestWriteGapMs, limitMs),
+				result.newDetailCeiling(name+"_latest_root_seconds", 2))
 		}
 		return targets
 	},
@@ -70,15 +71,13 @@ var largeClusterWorkload = workload{
 	},
 	execute: (*run).runLargeCluster,
 	listTargets: func(result *Result) []Target {
-		targets := []Target{newCeiling("apply p99", result.ApplyP99Ms, syncBoundMs, "ms"), newCeiling("doorbell p99.9", result.DoorbellP999Ms, syncBoundMs, "ms")}
-		if _, isOwnCluster := result.Details["idle_node_rss_mb"]; isOwnCluster {
-			return slices.Concat(targets, result.newDetailCeiling("ready_seconds", 60), result.newDetailCeiling("idle_node_rss_mb", 50),
-				result.newDetailCeiling(zoneLatestRootDetail, 2))
+		return []Target{
+			newLatencyCeiling("apply p99", result.ApplyP99Ms, syncBoundMs),
+			newLatencyCeiling("doorbell p99.9", result.DoorbellP999Ms, syncBoundMs),
+			result.newDetailCeiling("ready_seconds", 60),
+			result.newDetailCeiling("idle_node_rss_mb", 50),
+			result.newDetailCeiling(zoneLatestRootDetail, 2),
 		}
-		if result.findPhase("zone").Name != "" {
-			return append(targets, result.newDetailCeiling(zoneLatestRootDetail, 2)...)
-		}
-		return targets
 	},
 }
 
@@ -173,11 +172,7 @@ func (r *run) runStormPhases(ctx context.Context) error {
 func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error) error {
 	return r.ignoreDisconnects(func() error {
 		return r.runPhase(ctx, phaseSpec{Name: name, HasFault: true}, func() error {
-			if err := wait.SleepOrError(ctx, faultDelay); err != nil {
-				return err
-			}
-			// A write gap counts in the phase of the write that ends it, so no earlier phase may have one in flight.
-			if err := wait.SleepOrError(ctx, min(time.Second, r.options.Duration/12)); err != nil {
+			if err := wait.SleepOrError(ctx, minFaultDelay+min(time.Second, r.options.Duration/12)); err != nil {
 				return err
 			}
 			if err := fault(); err != nil {

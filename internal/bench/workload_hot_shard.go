@@ -24,8 +24,8 @@ var hotShardWorkload = workload{
 	listTargets: func(result *Result) []Target {
 		baselineMs := result.findPhase(baselinePhaseName).Write.P99Ms
 		return []Target{
-			newCeiling("write p99, against that without subscribers", result.WriteP99Ms, max(1.2*baselineMs, baselineMs+2), "ms"),
-			newCeiling("doorbell p99.9", result.DoorbellP999Ms, 250, "ms"),
+			newLatencyCeiling("write p99, against that without subscribers", result.WriteP99Ms, max(1.2*baselineMs, baselineMs+2)),
+			newLatencyCeiling("doorbell p99.9", result.DoorbellP999Ms, 250),
 			newFloor("one shard's ceiling", result.Details["ceiling_writes_per_second"], 200_000, "writes/s"),
 		}
 	},

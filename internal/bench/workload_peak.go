@@ -26,9 +26,9 @@ var peakWorkload = workload{
 	},
 	listTargets: func(result *Result) []Target {
 		return []Target{
-			newCeiling("write p99", result.WriteP99Ms, 50, "ms"),
-			newCeiling("doorbell p99.9", result.DoorbellP999Ms, 250, "ms"),
-			newCeiling("apply p99", result.ApplyP99Ms, 400, "ms"),
+			newLatencyCeiling("write p99", result.WriteP99Ms, 50),
+			newLatencyCeiling("doorbell p99.9", result.DoorbellP999Ms, 250),
+			newLatencyCeiling("apply p99", result.ApplyP99Ms, 400),
 			newMemoryTarget(result),
 		}
 	},
@@ -40,9 +40,11 @@ var quietWorkload = workload{
 	getCluster: getPeakCluster,
 	execute:    (*run).runQuiet,
 	listTargets: func(result *Result) []Target {
-		return slices.Concat(
-			[]Target{newCeiling("write p99", result.WriteP99Ms, 5, "ms"), newCeiling("doorbell p99", result.DoorbellP99Ms, 10, "ms")},
-			result.newDetailCeiling("idle_server_cores", 0.5))
+		return []Target{
+			newLatencyCeiling("write p99", result.WriteP99Ms, 5),
+			newLatencyCeiling("doorbell p99", result.DoorbellP99Ms, 10),
+			result.newDetailCeiling("idle_server_cores", 0.5),
+		}
 	},
 }
 
