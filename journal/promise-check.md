@@ -122,6 +122,9 @@ Two tests failed on an idle 32-core machine, and repeating the suites on overloa
 The lost writes of `acknowledge_before_fsync` and `vote_from_old_disk` showed in `writes_durable` mainly through the final contents. That needs every shard to be readable
 after an aborted run, and the lost keys not to have been written again. Each read with a proof is now compared with the acknowledged writes as well.
 
+Each of the nine planted bugs was then run three times before that change and three times after it, four or five at a time on 8 to 10 busy cores. All 54 runs gave the required verdicts. The smallest counts were
+6 violations of `issue_order` (`generation_reset`) and 6 of the 8 shards for `linearizable` (`stale_read`). Run one after another the bugs take 686 s, so CI runs five at a time at a low priority.
+
 ## Scans and HTTP streams
 
 A scan does not name its roots, so they cannot be looked up. It covers only the pipelined writers' keys, whose order of writes is known: a shard's records must equal the contents after some write
