@@ -194,6 +194,10 @@ func TestLeaderWithoutQuorumAnswersNoRequestFromItsOwnState(t *testing.T) {
 			_, err := admin.Drain(ctx, &rootdiffv1.DrainRequest{NodeId: 2, Cancel: true})
 			return err
 		},
+		"list_tokens": func(ctx context.Context, admin adminService) error {
+			_, err := admin.ListTokens(ctx, &rootdiffv1.ListTokensRequest{})
+			return err
+		},
 		"revoke_unknown_token": func(ctx context.Context, admin adminService) error {
 			_, err := admin.RevokeToken(ctx, &rootdiffv1.RevokeTokenRequest{Name: "unknown"})
 			return err
@@ -209,7 +213,11 @@ func TestLeaderWithoutQuorumAnswersNoRequestFromItsOwnState(t *testing.T) {
 					}
 				}
 				require.NotNil(t, leader.agent.leader.Load())
-				require.ErrorIs(t, sendRequest(c.newContext(testTimeout), leader.getAdmin()), apierror.OutcomeUnknown)
+				expected := apierror.OutcomeUnknown
+				if name == "list_tokens" {
+					expected = apierror.Unavailable
+				}
+				require.ErrorIs(t, sendRequest(c.newContext(testTimeout), leader.getAdmin()), expected)
 			})
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -102,10 +103,19 @@ func (l *leader) createToken(ctx context.Context, request *rootdiffv1.CreateToke
 	return &rootdiffv1.CreateTokenResponse{Token: record.Token, Secret: secret}, nil
 }
 
-func (l *leader) listTokens(context.Context, *rootdiffv1.ListTokensRequest) (*rootdiffv1.ListTokensResponse, error) {
+// listTokens reads through mutate, because a deposed leader's own state may hold a revoked token.
+func (l *leader) listTokens(ctx context.Context, _ *rootdiffv1.ListTokensRequest) (*rootdiffv1.ListTokensResponse, error) {
 	response := &rootdiffv1.ListTokensResponse{}
-	for _, record := range l.agent.getState().Tokens.GetRecords() {
-		response.Tokens = append(response.Tokens, record.Token)
+	err := l.mutate(ctx, func(d *draft) error {
+		for _, record := range d.Tokens.GetRecords() {
+			response.Tokens = append(response.Tokens, record.Token)
+		}
+		return nil
+	})
+	if errors.Is(err, apierror.OutcomeUnknown) {
+		return nil, apierror.New(apierror.Unavailable, "the metadata leader could not confirm with a quorum that its tokens are current")
+	} else if err != nil {
+		return nil, err
 	}
 	return response, nil
 }
