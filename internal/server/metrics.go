@@ -94,6 +94,7 @@ func (n *node) collectStorage(output chan<- prometheus.Metric) {
 	emitCounter(output, "log_written_bytes", log.WrittenBytes, "Bytes written to the write-ahead log.")
 	emitGauge(output, "history_disk_bytes", diskBytes, "Size of the segment files.")
 	emitGauge(output, "history_memory_bytes", stores.MemoryBytes, "Memory of live trees and unflushed history.")
+	emitGauge(output, "cache_limit_bytes", n.config.CacheBytes, "The value of --cache-size in effect.")
 	emitGauge(output, "history_cache_bytes", stores.CacheBytes, "Memory of the history cache.")
 	emitCounter(output, "history_cache_hits", stores.CacheHits, "Hits of the history cache.")
 	emitCounter(output, "history_cache_misses", stores.CacheMisses, "Misses of the history cache.")

@@ -35,13 +35,13 @@ func (s *store) getHTTPClient() bench.HTTPClient {
 }
 
 // scrapeMetrics calls visit, never concurrently, with each sample of each node that answers.
-func (s *store) scrapeMetrics(ctx context.Context, visit func(name string, value float64)) error {
+func (s *store) scrapeMetrics(ctx context.Context, addresses []string, visit func(name string, value float64)) error {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var scrapers errgroup.Group
 	scrapers.SetLimit(scrapeConcurrency)
-	for _, address := range s.httpAddresses {
+	for _, address := range addresses {
 		scrapers.Go(func() error {
 			body, err := s.getHTTPClient().FetchPath(ctx, address, "/metrics")
 			mutex.Lock()
@@ -58,9 +58,20 @@ func (s *store) scrapeMetrics(ctx context.Context, visit func(name string, value
 	return scrapers.Wait()
 }
 
+// readCacheLimit returns the first node's cache budget. If that node does not answer the result is 0,
+// which only makes the memory target stricter.
+func (s *store) readCacheLimit(ctx context.Context) (limitBytes int64) {
+	_ = s.scrapeMetrics(ctx, s.httpAddresses[:1], func(metric string, value float64) {
+		if metric == "rootdiff_cache_limit_bytes" {
+			limitBytes = int64(value)
+		}
+	})
+	return limitBytes
+}
+
 func (s *store) ReadCounters(ctx context.Context) (map[string]float64, error) {
 	counters := map[string]float64{}
-	return counters, s.scrapeMetrics(ctx, func(metric string, value float64) {
+	return counters, s.scrapeMetrics(ctx, s.httpAddresses, func(metric string, value float64) {
 		if name, found := counterNames[metric]; found {
 			counters[name] += value
 		}
@@ -70,7 +81,7 @@ func (s *store) ReadCounters(ctx context.Context) (map[string]float64, error) {
 // ReadUsage reads a local cluster's from /proc, which is cheap and also covers paused and restarted nodes.
 func (s *store) ReadUsage(ctx context.Context) (usage bench.Usage, err error) {
 	if s.local == nil {
-		err = s.scrapeMetrics(ctx, func(metric string, value float64) {
+		err = s.scrapeMetrics(ctx, s.httpAddresses, func(metric string, value float64) {
 			switch metric {
 			case "process_cpu_seconds_total":
 				usage.CPUTime += time.Duration(value * float64(time.Second))

@@ -23,8 +23,6 @@ const (
 	// requestTimeout outlasts every fault that a workload injects.
 	requestTimeout = time.Minute
 	startTimeout   = 5 * time.Minute
-	// defaultCacheBytes is the default of "serve --cache-size".
-	defaultCacheBytes = 1 << 30
 	// maxEndpointCount bounds the seed addresses of each client.
 	maxEndpointCount = 8
 )
@@ -48,7 +46,7 @@ type store struct {
 // New returns the driver for config.
 func New(config Config) bench.Driver {
 	return func(ctx context.Context, spec bench.ClusterSpec) (bench.Store, error) {
-		s := &store{clientConfig: config.Client, info: bench.StoreInfo{Name: "rootdiff", HasDoorbells: true, HasNetDiffs: true, CacheBytes: defaultCacheBytes}}
+		s := &store{clientConfig: config.Client, info: bench.StoreInfo{Name: "rootdiff", HasDoorbells: true, HasNetDiffs: true}}
 		if len(spec.Endpoints) > 0 {
 			s.clientConfig.Endpoints = spec.Endpoints
 		} else if len(config.Client.Endpoints) == 0 {
@@ -59,6 +57,7 @@ func New(config Config) bench.Driver {
 		if err := s.loadTopology(ctx); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
+		s.info.CacheBytes = s.readCacheLimit(ctx)
 		s.clientConfig.Timeout, s.info.Endpoints = requestTimeout, s.clientConfig.Endpoints
 		return s, nil
 	}
@@ -73,7 +72,7 @@ func (s *store) startLocalCluster(ctx context.Context, config localcluster.Confi
 	if spec.MaxRSSBytes > 0 {
 		// The soft limit leaves room for the executable and for the garbage collector's overshoot.
 		softLimitBytes := spec.MaxRSSBytes * 13 / 16
-		config.MaxRSSBytes, s.info.CacheBytes = spec.MaxRSSBytes, softLimitBytes/3
+		config.MaxRSSBytes = spec.MaxRSSBytes
 		config.ExtraArguments = append([]string{"--memory-limit", fmt.Sprint(softLimitBytes)}, config.ExtraArguments...)
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)

@@ -28,6 +28,7 @@ func requireExactRun(t *testing.T, config Config, options bench.Options) {
 	require.Empty(t, result.Violations)
 	require.True(t, result.Completed, "%v", result.Failures)
 	require.NotZero(t, result.VerifiedCopyCount)
+	require.NotZero(t, result.CacheBytes)
 }
 
 func TestEveryWorkloadEndsWithExactCopies(t *testing.T) {
@@ -44,4 +45,12 @@ func TestRunsShareAnExistingCluster(t *testing.T) {
 	for runID := range uint32(2) {
 		requireExactRun(t, config, bench.Options{Workload: "peak", RunID: runID})
 	}
+}
+
+func TestCacheBudgetIsReadFromTheNode(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{ExtraArguments: []string{"--cache-size", "96MiB"}})
+	store, err := New(Config{})(t.Context(), bench.ClusterSpec{Endpoints: cluster.Endpoints()})
+	require.NoError(t, err)
+	defer store.Close()
+	require.EqualValues(t, 96<<20, store.GetInfo().CacheBytes)
 }
