@@ -55,12 +55,7 @@ type directory struct {
 	path string
 }
 
-func (d directory) create() error {
-	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
-		return err
-	}
-	return fsync.SyncDirectory(d.fs, d.fs.PathDir(d.path))
-}
+func (d directory) create() error { return fsync.CreateDirectory(d.fs, d.path) }
 
 // readFile leaves contents alone and returns false if the file does not exist.
 func (d directory) readFile(name string, contents message) (found bool, err error) {

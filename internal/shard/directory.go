@@ -33,7 +33,7 @@ func (m *Manager) renameDurably(oldPath, newPath string) error {
 // prepareDirectory creates the parent directory and finishes what a crash interrupted.
 func (m *Manager) prepareDirectory() error {
 	filesystem, parent := m.config.FS, m.config.Directory
-	if err := filesystem.MkdirAll(parent, 0o700); err != nil {
+	if err := fsync.CreateDirectory(filesystem, parent); err != nil {
 		return err
 	}
 	names, err := filesystem.List(parent)
@@ -44,7 +44,7 @@ func (m *Manager) prepareDirectory() error {
 			err = errors.Join(err, m.installSnapshot(livePath))
 		}
 	}
-	return errors.Join(err, fsync.SyncDirectory(m.config.FS, filesystem.PathDir(parent)))
+	return err
 }
 
 func (m *Manager) installSnapshot(livePath string) error {
