@@ -327,9 +327,9 @@ func (p *simulatedProcess) startTask(task func()) { p.schedule(0, task) }
 func (p *simulatedProcess) stop() {}
 
 // Send loses and delays packets, but keeps their order within a class.
-func (p *simulatedProcess) Send(to NodeID, class transport.Class, parts ...[]byte) bool {
+func (p *simulatedProcess) Send(to NodeID, class transport.Class, message []byte) bool {
 	s, from := p.simulator, p.node.id
-	receiver, packet := s.getNode(to).process, s.filterPacket(slices.Concat(parts...))
+	receiver, packet := s.getNode(to).process, s.filterPacket(slices.Clone(message))
 	if receiver == nil || len(packet) == 0 || s.blockedLinks[[2]NodeID{from, to}] || s.random.Float64() < s.lossRate {
 		return true
 	}

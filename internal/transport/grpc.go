@@ -156,8 +156,8 @@ func (t *GRPC) getPeer(id NodeID) *peer {
 }
 
 // Send implements Transport.
-func (t *GRPC) Send(to NodeID, class Class, parts ...[]byte) bool {
-	queued := t.getPeer(to).links[class].enqueueMessage(parts)
+func (t *GRPC) Send(to NodeID, class Class, message []byte) bool {
+	queued := t.getPeer(to).links[class].enqueueMessage(message)
 	if !queued {
 		t.counters.droppedMessages.Add(1)
 	}

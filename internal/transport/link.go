@@ -69,11 +69,8 @@ type link struct {
 	session *session
 }
 
-func (l *link) enqueueMessage(parts [][]byte) bool {
-	size := 0
-	for _, part := range parts {
-		size += len(part)
-	}
+func (l *link) enqueueMessage(message []byte) bool {
+	size := len(message)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queue := &l.queue
@@ -86,9 +83,7 @@ func (l *link) enqueueMessage(parts [][]byte) bool {
 		l.sealedQueues, l.sealedBytes = append(l.sealedQueues, *queue), queuedBytes
 		*queue = messageQueue{data: make([]byte, 0, max(size, maxQueueGrowthBytes))}
 	}
-	for _, part := range parts {
-		queue.data = append(queue.data, part...)
-	}
+	queue.data = append(queue.data, message...)
 	queue.endOffsets = append(queue.endOffsets, len(queue.data))
 	if wasEmpty && l.session != nil {
 		wait.Notify(l.session.writeSignal)

@@ -52,11 +52,11 @@ type Transport interface {
 	// Start installs the handler. Call it once, before the other methods.
 	Start(handler Handler)
 
-	// Send queues one message, the concatenation of parts, which it copies. It
-	// never blocks. The result is false if the message was dropped at once (full
-	// queue, oversized message, closed transport). A queued message may still be
-	// lost, but is never duplicated or reordered within its class.
-	Send(to NodeID, class Class, parts ...[]byte) bool
+	// Send queues a copy of message. It never blocks. The result is false if the
+	// message was dropped at once (full queue, oversized message, closed transport).
+	// A queued message may still be lost, but is never duplicated or reordered within
+	// its class.
+	Send(to NodeID, class Class, message []byte) bool
 
 	// SendSnapshot streams header and the output of writeBody to the peer's
 	// HandleSnapshot on a dedicated connection, and returns once that handler has.

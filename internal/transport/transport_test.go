@@ -50,8 +50,8 @@ func TestMessagesAreBatchedAndOrdered(t *testing.T) {
 		var expected [][]byte
 		for index := range 10000 {
 			body := fmt.Appendf(nil, "%d", index)
-			expected = append(expected, slices.Concat([]byte("prefix"), body))
-			require.True(t, sender.Send(2, Bulk, []byte("prefix"), body))
+			expected = append(expected, slices.Clone(body))
+			require.True(t, sender.Send(2, Bulk, body))
 			clear(body)
 		}
 		time.Sleep(time.Second)
