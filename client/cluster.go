@@ -45,7 +45,7 @@ type cluster struct {
 
 	mutex sync.RWMutex
 	nodes map[uint32]*node
-	// fallbackReplicas names, per shard, the replica that answered after the usual one had failed.
+	// fallbackReplicas names, per shard, the replica that answered after the primary one had failed.
 	fallbackReplicas map[fallbackKey]fallbackReplica
 }
 

@@ -67,8 +67,8 @@ type exchange struct {
 	silence                  silenceDetector
 	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
 	idleTickCount int
-	// isUsual is true if the last request was a write, or a page request to its shard's usual replica.
-	isUsual bool
+	// isPrimary is true if the last request was a write, or a page request to its shard's primary replica.
+	isPrimary bool
 }
 
 func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange {
@@ -82,7 +82,7 @@ func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange
 func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
 	e.mutex.Lock()
 	err, wasEmpty := e.err, len(e.queuedWriters)+len(e.queuedReads) == 0
-	e.idleTickCount, e.isUsual = 0, read == nil || e.lane == pageLane && !read.isFallback
+	e.idleTickCount, e.isPrimary = 0, read == nil || e.lane == pageLane && !read.isFallback
 	if err == nil && writer != nil {
 		e.queuedWriters = append(e.queuedWriters, writer)
 	} else if err == nil {

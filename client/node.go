@@ -12,11 +12,11 @@ import (
 const (
 	probeTimeout = time.Second
 	// A client with more than keptStreamCount streams closes the idle ones. One ListShards or one failover in
-	// a large cluster would otherwise leave it with hundreds of connections. The usual streams for writes and
+	// a large cluster would otherwise leave it with hundreds of connections. The primary streams for writes and
 	// pages stay much longer, since after a stall all clients would reopen them at the same moment.
-	keptStreamCount      = 16
-	idleStreamTicks      = 30
-	idleUsualStreamTicks = 600
+	keptStreamCount        = 16
+	idleStreamTicks        = 30
+	idlePrimaryStreamTicks = 600
 )
 
 var errIdleStream = apierror.New(apierror.Unavailable, "the stream was closed because it was idle")
@@ -134,8 +134,8 @@ func (n *node) closeIfIdle(stream *exchange) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	limit := idleStreamTicks
-	if stream.isUsual {
-		limit = idleUsualStreamTicks
+	if stream.isPrimary {
+		limit = idlePrimaryStreamTicks
 	}
 	if stream.idleTickCount >= limit && stream.err == nil && n.exchanges[stream.lane] == stream {
 		stream.err, n.exchanges[stream.lane] = errIdleStream, nil
@@ -158,5 +158,5 @@ func (n *node) runProbe() {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.downError, n.isProbing, n.nextProbe = err, false, getMonotonicTime()+wait.AddJitter(cluster.routing.Load().getRetryLimit())
+	n.downError, n.isProbing, n.nextProbe = err, false, getMonotonicTime()+wait.AddJitter(cluster.routing.Load().getMaxRetryDelay())
 }

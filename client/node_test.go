@@ -18,7 +18,7 @@ func TestWriteAfterIdleStreamClosedGoesToSameLeader(t *testing.T) {
 	leader.closeIfIdle(stream)
 	require.Len(t, leader.appendExchanges(nil), 1, "a stream in recent use stays open")
 
-	for range idleUsualStreamTicks {
+	for range idlePrimaryStreamTicks {
 		stream.handleTick(false)
 	}
 	leader.closeIfIdle(stream)

@@ -19,11 +19,11 @@ import (
 // fallbackLifetime is how long reads of a shard avoid a replica that failed one.
 const fallbackLifetime = 5 * time.Second
 
-// In a large cluster, a page request that a lagging replica refused is repeated there before the client
+// In a large cluster, a page request that a lagging replica refused is retried there before the client
 // dials another. When disks are slow many replicas lag, and each consumer would treble its connections.
 const (
-	maxRepeatCount = 3
-	repeatDelay    = 200 * time.Millisecond
+	maxSameReplicaRetries = 3
+	sameReplicaRetryDelay = 200 * time.Millisecond
 )
 
 type fallbackKey struct {
@@ -60,10 +60,10 @@ type readCall struct {
 
 	nodeID uint32
 	// isFallback is true if the attempt avoids a replica that failed.
-	isFallback   bool
-	failureCount int
-	repeatCount  int
-	lastError    atomic.Pointer[Error]
+	isFallback            bool
+	failureCount          int
+	sameReplicaRetryCount int
+	lastError             atomic.Pointer[Error]
 
 	result readResult
 	err    *Error
@@ -120,10 +120,10 @@ func (r *readCall) sendAttempt() {
 
 func (r *readCall) handleResult(result readResult) {
 	if message := result.GetError(); message != nil {
-		if err := apierror.FromProto(message); err.Code == apierror.Unavailable && r.shouldRepeat() {
+		if err := apierror.FromProto(message); err.Code == apierror.Unavailable && r.shouldRetrySameReplica() {
 			r.lastError.Store(err)
-			r.repeatCount++
-			time.AfterFunc(repeatDelay, r.sendAttempt)
+			r.sameReplicaRetryCount++
+			time.AfterFunc(sameReplicaRetryDelay, r.sendAttempt)
 		} else {
 			r.handleFailure(err)
 		}
@@ -138,11 +138,11 @@ func (r *readCall) handleResult(result readResult) {
 	r.finish(result, nil)
 }
 
-// shouldRepeat reports whether the first replica gets another attempt.
-func (r *readCall) shouldRepeat() bool {
+// shouldRetrySameReplica reports whether the first replica gets another attempt.
+func (r *readCall) shouldRetrySameReplica() bool {
 	cluster := r.cluster
 	routing := cluster.routing.Load()
-	if !routing.isLarge() || r.field != pagesField || r.isFallback || r.repeatCount >= maxRepeatCount || r.ctx.Err() != nil {
+	if !routing.isLarge() || r.field != pagesField || r.isFallback || r.sameReplicaRetryCount >= maxSameReplicaRetries || r.ctx.Err() != nil {
 		return false
 	}
 	replicas := routing.getReplicas(r.shard)

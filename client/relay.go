@@ -16,11 +16,11 @@ const (
 	relaySilenceTicks = 9
 	// In a large cluster, relays that are silent or stale one after another are short of CPU, and thousands of
 	// clients that change relay every second would keep them so. The limits therefore grow with each change,
-	// until there has been none for relayCalmTicks. TCP resumes a stream within about the length of a
+	// until there has been none for switchResetTicks. TCP resumes a stream within about the length of a
 	// partition, so maxRelaySilenceFactor keeps the delay after healing under 2 s.
 	maxRelayLimitFactor   = 10
 	maxRelaySilenceFactor = 3
-	relayCalmTicks        = 150
+	switchResetTicks      = 150
 	// A relay is left after it has reported stale shards for staleTimeout, less jitter. If the next one
 	// reports no more of them, the shards themselves are probably down, and the timeout doubles.
 	staleTimeout    = time.Second
@@ -53,7 +53,7 @@ type relayFeed struct {
 	// streamHasFrame is about the current stream.
 	streamHasFrame bool
 	// switchCount counts the relays that were recently left as silent or stale.
-	switchCount, calmTickCount int
+	switchCount, ticksSinceSwitch int
 
 	// staleSwitchCount counts the relays in a row that were left because of stale shards, the last of
 	// which reported lastStaleCount.
@@ -78,7 +78,7 @@ func (f *relayFeed) coversShards(shards []uint32) bool {
 }
 
 func (f *relayFeed) handleTick(isLate bool) {
-	if f.calmTickCount++; f.calmTickCount >= relayCalmTicks {
+	if f.ticksSinceSwitch++; f.ticksSinceSwitch >= switchResetTicks {
 		f.switchCount = 0
 	}
 	factor := f.getLimitFactor()
@@ -102,7 +102,7 @@ func (f *relayFeed) getLimitFactor() int {
 func (f *relayFeed) leaveRelay(cause error) {
 	if f.abortStream != nil {
 		f.abortStream(cause)
-		f.abortStream, f.switchCount, f.calmTickCount = nil, f.switchCount+1, 0
+		f.abortStream, f.switchCount, f.ticksSinceSwitch = nil, f.switchCount+1, 0
 	}
 }
 
@@ -158,7 +158,7 @@ func (f *relayFeed) run(ctx context.Context) {
 		}
 		cluster.client.refreshTopology()
 		failureCount++
-		wait.Sleep(ctx, wait.GetBackoff(failureCount, 10*time.Millisecond, cluster.routing.Load().getRetryLimit()))
+		wait.Sleep(ctx, wait.GetBackoff(failureCount, 10*time.Millisecond, cluster.routing.Load().getMaxRetryDelay()))
 	}
 }
 

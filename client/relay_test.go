@@ -80,7 +80,7 @@ func TestSilentRelaysRaiseTheLimitOnlyInLargeCluster(t *testing.T) {
 		for _, hasFrame := range []bool{true, true, true, true, false} {
 			actual = append(actual, countTicksUntilAbort(hasFrame))
 		}
-		for range relayCalmTicks {
+		for range switchResetTicks {
 			feed.handleTick(false)
 		}
 		require.Equal(t, expected, append(actual, countTicksUntilAbort(true)))

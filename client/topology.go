@@ -56,8 +56,8 @@ func (t *routingTable) getReplicas(shard uint32) []uint32 {
 
 func (t *routingTable) isLarge() bool { return len(t.nodeIDs) >= wire.LargeClusterNodeCount }
 
-// getRetryLimit returns the longest delay between two attempts to reach a relay, or a node that is down.
-func (t *routingTable) getRetryLimit() time.Duration {
+// getMaxRetryDelay returns the longest delay between two attempts to reach a relay, or a node that is down.
+func (t *routingTable) getMaxRetryDelay() time.Duration {
 	if t.isLarge() {
 		return 400 * time.Millisecond
 	}

@@ -12,11 +12,11 @@ const maxBatchEdits = 128
 
 // levelEdit is an edit of one level, viewed as a sorted map. Above the leaves it sets a child.
 type levelEdit struct {
-	key    []byte
-	value  *Value // nil for a delete and above the leaves
-	child  *Node
-	path   Path
-	delete bool
+	key      []byte
+	value    *Value // nil for a delete and above the leaves
+	child    *Node
+	path     Path
+	isDelete bool
 }
 
 // step is one element of a path from the anchor: a node and the index of one of its entries.
@@ -63,7 +63,7 @@ func (t *Tree) Apply(edits []Edit) error {
 		for unread := edits; len(unread) > 0; {
 			for e.edits = e.edits[:0]; len(unread) > 0 && len(e.edits) < maxBatchEdits; unread = unread[1:] {
 				if edit := &unread[0]; hasPath == (edit.Path.keysVersion == keysVersion && !edit.Delete) {
-					e.edits = append(e.edits, levelEdit{key: edit.Key, value: &edit.Value, path: edit.Path, delete: edit.Delete})
+					e.edits = append(e.edits, levelEdit{key: edit.Key, value: &edit.Value, path: edit.Path, isDelete: edit.Delete})
 				}
 			}
 			if err := e.applyBatch(hasPath); err != nil {
@@ -210,10 +210,10 @@ func (e *editor) editInPlace(path []step, edit *levelEdit, hasPath bool) bool {
 		found = node.hasKeyAt(index, edit.key)
 	}
 	switch {
-	case found == edit.delete:
+	case found == edit.isDelete:
 		e.tree.keysVersion++
 		return node.level == 0 && e.spliceLeaf(path, index, edit)
-	case edit.delete:
+	case edit.isDelete:
 		return true
 	case edit.child != nil:
 		node.children[index] = edit.child
@@ -237,7 +237,7 @@ func (e *editor) collectParentEdits() {
 			order = bytes.Compare(removed[0].getLastKey(), created[0].getLastKey())
 		}
 		if order < 0 {
-			e.edits = append(e.edits, levelEdit{key: removed[0].getLastKey(), delete: true})
+			e.edits = append(e.edits, levelEdit{key: removed[0].getLastKey(), isDelete: true})
 		} else {
 			e.edits = append(e.edits, levelEdit{key: created[0].getLastKey(), child: created[0]})
 			created = created[1:]

@@ -18,9 +18,6 @@ type builderLevel struct {
 	priorities []uint32
 }
 
-// NewBuilder returns an empty Builder.
-func NewBuilder() *Builder { return &Builder{} }
-
 // Add appends an entry. key must be greater than the previous key, and is not retained. An error
 // leaves the Builder unchanged.
 func (b *Builder) Add(key []byte, valueHash Hash) error {

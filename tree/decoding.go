@@ -10,14 +10,14 @@ import (
 
 // decoder consumes a byte slice. After a failure, all reads return zero values.
 type decoder struct {
-	data   []byte
-	offset int
-	failed bool
+	data      []byte
+	offset    int
+	hasFailed bool
 }
 
 func (d *decoder) getUnreadLength() int { return len(d.data) - d.offset }
 
-func (d *decoder) markFailed() { d.offset, d.failed = len(d.data), true }
+func (d *decoder) markFailed() { d.offset, d.hasFailed = len(d.data), true }
 
 func (d *decoder) readBytes(length int) []byte {
 	if length > d.getUnreadLength() {
@@ -29,7 +29,7 @@ func (d *decoder) readBytes(length int) []byte {
 }
 
 func (d *decoder) readByte() byte {
-	if result := d.readBytes(1); !d.failed {
+	if result := d.readBytes(1); !d.hasFailed {
 		return result[0]
 	}
 	return 0
@@ -48,7 +48,7 @@ func (d *decoder) readUvarint(limit uint64) uint64 {
 // readValue decodes the value of entry index into node.
 func (d *decoder) readValue(node *Node, index int, locator *Locator) {
 	hash := d.readBytes(HashSize)
-	if d.failed {
+	if d.hasFailed {
 		return
 	}
 	*node.getEntryHash(index) = Hash(hash)
@@ -139,7 +139,7 @@ func (d *nodeDecoder) applyDelta(node *Node, records RecordReader, delta []byte)
 		link.insertedMask, link.keptMask = input.readUvarint(math.MaxUint64), input.readUvarint(math.MaxUint64)
 		keyBytes = int(input.readUvarint(maxFanout * MaxKeyBytes))
 	}
-	if input.failed || link.changedMask|link.keptMask == 0 || link.insertedMask&^link.changedMask != 0 || delta[2] == keysDeltaKind && link.keptMask == 0 {
+	if input.hasFailed || link.changedMask|link.keptMask == 0 || link.insertedMask&^link.changedMask != 0 || delta[2] == keysDeltaKind && link.keptMask == 0 {
 		return fmt.Errorf("%w: invalid delta header %+v", ErrCorruptNode, link)
 	}
 	if !d.hasBase(link.locator) {
@@ -168,7 +168,7 @@ func (d *nodeDecoder) applyDelta(node *Node, records RecordReader, delta []byte)
 		node.resetEntries(base.level, count, keyBytes)
 		input.mergeEntries(node, base, link)
 	}
-	if input.failed || input.getUnreadLength() > 0 {
+	if input.hasFailed || input.getUnreadLength() > 0 {
 		return fmt.Errorf("%w: a delta is truncated, has a field out of range or has %d trailing bytes", ErrCorruptNode, input.getUnreadLength())
 	}
 	node.setBase(link)
@@ -179,7 +179,7 @@ func (d *nodeDecoder) applyDelta(node *Node, records RecordReader, delta []byte)
 func (d *decoder) mergeEntries(node, base *Node, link baseLink) {
 	var previousKey []byte
 	var previousLocator Locator
-	for index, unreadMask := 0, link.keptMask; index < node.getLength() && !d.failed; index++ {
+	for index, unreadMask := 0, link.keptMask; index < node.getLength() && !d.hasFailed; index++ {
 		if link.insertedMask>>index&1 != 0 {
 			previousKey = d.readKey(node, index, previousKey)
 			d.readValue(node, index, &previousLocator)
@@ -211,7 +211,7 @@ func (n *Node) hasKeySpace(index, length int) bool {
 func (d *decoder) readKey(node *Node, index int, previousKey []byte) []byte {
 	shared := int(d.readUvarint(uint64(len(previousKey))))
 	suffix := d.readBytes(int(d.readUvarint(uint64(MaxKeyBytes - shared))))
-	if d.failed || !node.hasKeySpace(index, shared+len(suffix)) ||
+	if d.hasFailed || !node.hasKeySpace(index, shared+len(suffix)) ||
 		index > 0 && (len(suffix) == 0 || shared < len(previousKey) && suffix[0] <= previousKey[shared]) {
 		d.markFailed()
 		return nil
@@ -224,7 +224,7 @@ func (d *decoder) readKey(node *Node, index int, previousKey []byte) []byte {
 
 // finishKeys completes node, or fails if its keys are shorter than the record stated.
 func (d *decoder) finishKeys(node *Node) {
-	if d.failed || node.getKeyOffset(node.getLength()) != len(node.data) {
+	if d.hasFailed || node.getKeyOffset(node.getLength()) != len(node.data) {
 		d.markFailed()
 		return
 	}
@@ -248,17 +248,17 @@ func readRecord(records RecordReader, locator Locator) ([]byte, error) {
 func (n *Node) decodeFullRecord(record []byte) error {
 	level, count, input := record[1], int(record[2]), decoder{data: record, offset: encodingHeaderBytes}
 	keyBytes := int(input.readUvarint(uint64(count * min(len(record), MaxKeyBytes))))
-	if input.failed || level > maxLevel || count == 0 || count > maxFanout {
+	if input.hasFailed || level > maxLevel || count == 0 || count > maxFanout {
 		return fmt.Errorf("%w: invalid header with level %d and entry count %d", ErrCorruptNode, level, count)
 	}
 	n.resetEntries(level, count, keyBytes)
 	var previousKey []byte
 	var previousLocator Locator
-	for index := 0; index < count && !input.failed; index++ {
+	for index := 0; index < count && !input.hasFailed; index++ {
 		previousKey = input.readKey(n, index, previousKey)
 		input.readValue(n, index, &previousLocator)
 	}
-	if input.finishKeys(n); input.failed || input.getUnreadLength() != 0 {
+	if input.finishKeys(n); input.hasFailed || input.getUnreadLength() != 0 {
 		return fmt.Errorf("%w: a record of %d entries is truncated, has a field out of range, keys out of order or %d trailing bytes",
 			ErrCorruptNode, count, input.getUnreadLength())
 	}

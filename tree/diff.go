@@ -17,7 +17,7 @@ type Diff struct {
 	beforeLeaf, afterLeaf Node
 	decoder               nodeDecoder
 	change                Change
-	started               bool
+	isStarted             bool
 	nodesRead             int
 	err                   error
 }
@@ -52,8 +52,8 @@ func (d *Diff) SetRange(keyRange Range) {
 
 // Next advances to the next change. It returns false at the end of the range or after an error.
 func (d *Diff) Next() bool {
-	if !d.started {
-		d.started = true
+	if !d.isStarted {
+		d.isStarted = true
 		if d.from.Hash != d.to.Hash {
 			d.openRoot(&d.before, d.from)
 			d.openRoot(&d.after, d.to)

@@ -81,7 +81,7 @@ func (e *evictor) visitLeaf(parent step, leaf *Node) error {
 	}
 	// The leaf is not in the CPU cache, and the next load reuses its memory.
 	e.tree.prefetchSum += readCacheLines(leaf.data)
-	if !leaf.dirty || !leaf.prefersDelta() {
+	if !leaf.isDirty || !leaf.prefersDelta() {
 		return e.dropChild(parent)
 	}
 	e.record = leaf.appendDeltaRecord(e.record[:0])
@@ -97,7 +97,7 @@ func (e *evictor) visitLeaf(parent step, leaf *Node) error {
 
 // dropChild releases a node without loaded children. It keeps a dirty one if there is no writer.
 func (e *evictor) dropChild(parent step) error {
-	if parent.getChild().dirty && e.writer == nil {
+	if parent.getChild().isDirty && e.writer == nil {
 		return nil
 	}
 	err := e.flushSubtree(parent.node, parent.index)

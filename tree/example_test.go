@@ -19,7 +19,7 @@ func Example() {
 	}
 
 	// A consumer verifies its whole copy by recomputing the root.
-	builder := tree.NewBuilder()
+	var builder tree.Builder
 	if err := builder.Add([]byte("parcels/1"), delivered); err != nil {
 		log.Fatal(err)
 	}

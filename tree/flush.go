@@ -62,7 +62,7 @@ func (f *flusher) release() {
 func (f *flusher) flushLowLevels(parent *Node, startKey []byte, targetDirtyBytes int) (nextKey []byte, err error) {
 	for index := parent.searchKey(startKey); index < parent.getLength() && nextKey == nil && err == nil; index++ {
 		switch child := parent.children[index]; {
-		case child == nil || !child.dirty:
+		case child == nil || !child.isDirty:
 		case child.level > 1:
 			nextKey, err = f.flushLowLevels(child, startKey, targetDirtyBytes)
 		case f.tree.dirtyBytes <= targetDirtyBytes:
@@ -77,13 +77,13 @@ func (f *flusher) flushLowLevels(parent *Node, startKey []byte, targetDirtyBytes
 // flushSubtree writes child index of parent and its descendants, if they are dirty.
 func (f *flusher) flushSubtree(parent *Node, index int) error {
 	node := parent.children[index]
-	if node == nil || !node.dirty {
+	if node == nil || !node.isDirty {
 		return nil
 	}
 	var buffer [maxFanout]*Node
 	dirtyChildren := buffer[:0]
 	for _, child := range node.children {
-		if child != nil && child.dirty {
+		if child != nil && child.isDirty {
 			dirtyChildren = append(dirtyChildren, child)
 		}
 	}
@@ -99,7 +99,7 @@ func (f *flusher) flushSubtree(parent *Node, index int) error {
 	}
 	parent.setLocator(index, locator)
 	parent.markChanged(index)
-	node.dirty = false
+	node.isDirty = false
 	if f.tree.dirtyBytes -= node.estimateEncodedSize(); node.isPendingDelta {
 		f.tree.removeChild(step{parent, index})
 	}

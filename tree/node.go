@@ -45,7 +45,7 @@ type Node struct {
 	// The remaining fields are used only in the private copies that a Tree owns.
 	hasKeysHash   bool // the image contains the keys hash
 	hasPriorities bool
-	dirty         bool // differs from storage; implies that the parent is dirty
+	isDirty       bool // differs from storage; implies that the parent is dirty
 	// isPendingDelta marks an evicted dirty leaf: count is 0, and data is its unwritten delta record.
 	isPendingDelta bool
 	useCount       uint8   // of a leaf: raised by lookups, lowered by Evict
@@ -55,10 +55,10 @@ type Node struct {
 
 // entry is the unpacked form of a node entry.
 type entry struct {
-	key   []byte
-	value Value
-	child *Node
-	stale bool // value.Hash is not the hash of child
+	key     []byte
+	value   Value
+	child   *Node
+	isStale bool // value.Hash is not the hash of child
 }
 
 func (n *Node) getLength() int           { return int(n.count) }
@@ -148,7 +148,7 @@ func (n *Node) setMetadata(index int, locator Locator, size uint32, depth uint8)
 }
 
 func (n *Node) getEntry(index int) entry {
-	return entry{key: n.getKey(index), value: n.getValue(index), child: n.getLoadedChild(index), stale: n.staleMask>>index&1 != 0}
+	return entry{key: n.getKey(index), value: n.getValue(index), child: n.getLoadedChild(index), isStale: n.staleMask>>index&1 != 0}
 }
 
 func (n *Node) getLoadedChild(index int) *Node {
@@ -243,7 +243,7 @@ func buildNode(level uint8, entries []entry) *Node {
 		if level > 0 {
 			node.children[index] = source.child
 		}
-		if source.stale {
+		if source.isStale {
 			node.staleMask |= 1 << index
 		}
 	}

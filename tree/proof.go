@@ -41,7 +41,7 @@ func VerifyProof(root Hash, key []byte, proof Proof) (valueHash Hash, found bool
 	}
 	for expected, depth := root, 0; ; depth++ {
 		level, entries := decodeProofNode(&input)
-		if input.failed {
+		if input.hasFailed {
 			return Hash{}, false, fmt.Errorf("%w: node %d is truncated or malformed", ErrInvalidProof, depth)
 		}
 		node := buildNode(level, entries)
@@ -63,7 +63,7 @@ func VerifyProof(root Hash, key []byte, proof Proof) (valueHash Hash, found bool
 	}
 }
 
-// decodeProofNode sets input.failed unless the node is complete and has ascending keys.
+// decodeProofNode sets input.hasFailed unless the node is complete and has ascending keys.
 func decodeProofNode(input *decoder) (level uint8, entries []entry) {
 	level = input.readByte()
 	entries = make([]entry, input.readByte())

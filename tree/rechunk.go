@@ -94,7 +94,7 @@ func (e *editor) appendCurrentNode(nextEdit int, atEnd bool) int {
 		}
 		end := node.searchKey(edit.key)
 		e.appendEntries(start, end)
-		if start = end; edit.delete {
+		if start = end; edit.isDelete {
 			start++
 		} else {
 			e.pending = append(e.pending, step{index: nextEdit})
@@ -134,7 +134,7 @@ func (e *editor) emitNode(level uint8, sources []step, priorities []uint32) {
 		if source.node != nil {
 			e.entries[index] = source.node.getEntry(source.index)
 		} else if edit := &e.edits[source.index]; edit.child != nil {
-			e.entries[index] = entry{key: edit.key, child: edit.child, stale: true}
+			e.entries[index] = entry{key: edit.key, child: edit.child, isStale: true}
 		} else {
 			e.entries[index] = entry{key: edit.key, value: *edit.value}
 		}

@@ -12,25 +12,25 @@ import (
 func (e *editor) spliceLeaf(path []step, index int, edit *levelEdit) bool {
 	leaf, ancestors := path[len(path)-1].node, path[:len(path)-1]
 	// Only a leaf that ends at a local minimum tells enough about the priorities that follow it.
-	if leaf.count == maxFanout || findBranchDepth(ancestors, +1) < 0 || edit.delete && index == leaf.getLength()-1 {
+	if leaf.count == maxFanout || findBranchDepth(ancestors, +1) < 0 || edit.isDelete && index == leaf.getLength()-1 {
 		return false
 	}
 	e.priorities = leaf.appendPriorities(e.priorities[:0], 0, leaf.getLength())
 	var priority uint32
-	if !edit.delete {
+	if !edit.isDelete {
 		priority = computePriority(0, edit.key)
 	}
 	// The previous leaf keeps its boundary if its last key is below every entry that it can compare with.
 	if depth := findBranchDepth(ancestors, -1); index < boundaryRadius && depth >= 0 {
 		limit := computePriority(0, ancestors[depth].node.getKey(ancestors[depth].index-1))
-		if edit.delete {
+		if edit.isDelete {
 			priority = e.priorities[boundaryRadius]
 		}
 		if limit >= min(priority, slices.Min(e.priorities[:boundaryRadius])) {
 			return false
 		}
 	}
-	if edit.delete {
+	if edit.isDelete {
 		e.priorities = slices.Delete(e.priorities, index, index+1)
 	} else {
 		e.priorities = slices.Insert(e.priorities, index, priority)
@@ -48,7 +48,7 @@ func (e *editor) spliceLeaf(path []step, index int, edit *levelEdit) bool {
 	parent := ancestors[len(ancestors)-1]
 	parent.node.children[parent.index], path[len(path)-1].node = leaf, leaf
 	e.tree.countMemory(leaf, +1)
-	leaf.dirty = false
+	leaf.isDirty = false
 	e.tree.markModified(path)
 	return true
 }
@@ -59,7 +59,7 @@ func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities 
 	old := Node{data: e.oldData, count: leaf.count, useCount: leaf.useCount}
 	// The old entries from oldTail on become the new entries from newTail on.
 	oldTail, newTail, keyBytes := index, index+1, keyLengthBytes+len(edit.key)
-	if edit.delete {
+	if edit.isDelete {
 		oldTail, newTail, keyBytes = index+1, index, -keyBytes
 	}
 	leaf.count = uint8(len(priorities))
@@ -88,12 +88,12 @@ func (e *editor) rewriteLeaf(leaf *Node, index int, edit *levelEdit, priorities 
 			binary.LittleEndian.PutUint32(offsets[4*entryIndex:], uint32(old.getKeyOffset(entryIndex+oldTail-newTail)+keysShift+keyBytes))
 		}
 	}
-	if !edit.delete {
+	if !edit.isDelete {
 		copy(leaf.allocateKey(index, len(edit.key)), edit.key)
 		leaf.setValue(index, edit.value)
 	}
 	leaf.setPriorities(priorities)
-	leaf.setBase(old.getBase().spliceEntry(old.getLength(), index, edit.delete))
+	leaf.setBase(old.getBase().spliceEntry(old.getLength(), index, edit.isDelete))
 	leaf.finishKeys()
 	return leaf
 }

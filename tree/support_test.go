@@ -288,7 +288,7 @@ func countLoadedBytes(counts *Tree, node *Node) {
 	if node == nil {
 		return
 	}
-	if counts.countMemory(node, +1); node.dirty {
+	if counts.countMemory(node, +1); node.isDirty {
 		counts.dirtyBytes += node.estimateEncodedSize()
 	}
 	for _, child := range node.children {

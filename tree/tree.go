@@ -87,14 +87,14 @@ func (t *Tree) removeChild(parent step) {
 // releaseNode subtracts node, without its children, from the byte counts.
 func (t *Tree) releaseNode(node *Node) {
 	t.countMemory(node, -1)
-	if node.dirty {
+	if node.isDirty {
 		t.dirtyBytes -= node.estimateEncodedSize()
 	}
 }
 
 func (t *Tree) markDirty(node *Node) {
-	if !node.dirty {
-		node.dirty = true
+	if !node.isDirty {
+		node.isDirty = true
 		t.dirtyBytes += node.estimateEncodedSize()
 	}
 }

@@ -123,7 +123,7 @@ func TestInvalidEditsLeaveTreeUnchanged(t *testing.T) {
 	f.tree = Open(f.flushTree(), f.store)
 	f.checkContents()
 
-	builder := NewBuilder()
+	var builder Builder
 	require.NoError(t, builder.Add(nil, Hash{}))
 	require.ErrorContains(t, builder.Add(nil, Hash{}), "keys out of order")
 }

@@ -193,8 +193,8 @@ func iterateSubsets(writes []*Write) iter.Seq[[]*Write] {
 		recent := writes[max(0, len(writes)-16):]
 		for mask := uint(1); mask < 1<<len(recent); mask++ {
 			var subset []*Write
-			for rest := mask; rest != 0; rest &= rest - 1 {
-				subset = append(subset, recent[bits.TrailingZeros(rest)])
+			for remainder := mask; remainder != 0; remainder &= remainder - 1 {
+				subset = append(subset, recent[bits.TrailingZeros(remainder)])
 			}
 			if !yield(subset) {
 				return
@@ -209,13 +209,13 @@ func iterateAssignments(lastWrites map[string][]keyWrite) iter.Seq[map[string]Ha
 		keys := slices.Sorted(maps.Keys(lastWrites))
 		assignment := make(map[string]Hash, len(keys))
 		for choice := 0; ; choice++ {
-			rest := choice
+			remainder := choice
 			for _, key := range keys {
 				alternatives := lastWrites[key]
-				assignment[key] = alternatives[rest%len(alternatives)].value
-				rest /= len(alternatives)
+				assignment[key] = alternatives[remainder%len(alternatives)].value
+				remainder /= len(alternatives)
 			}
-			if rest > 0 || !yield(assignment) {
+			if remainder > 0 || !yield(assignment) {
 				return
 			}
 		}
@@ -362,8 +362,8 @@ func (s *shardModel) computeDiff(from *Root, to Root, filter Filter) (changes []
 	return changes, true
 }
 
-// indexAcknowledgements returns a function that gives the highest position acknowledged before a time.
-func (s *shardModel) indexAcknowledgements() func(time.Duration) Position {
+// newAcknowledgedPositionLookup returns a function that gives the highest position acknowledged before a time.
+func (s *shardModel) newAcknowledgedPositionLookup() func(time.Duration) Position {
 	writes := slices.DeleteFunc(slices.Clone(s.writes), func(write *Write) bool { return !write.isAcknowledged() })
 	sort.Slice(writes, func(i, j int) bool { return writes[i].Return < writes[j].Return })
 	highest := []Position{s.roots[0].Position}

@@ -40,25 +40,25 @@ func (r *run) runProofReader(ctx context.Context) {
 }
 
 // parseProofNode reads the first node of proof. isValid is false if it is truncated.
-func parseProofNode(proof []byte) (level byte, entries []treeEntry, rest []byte, isValid bool) {
+func parseProofNode(proof []byte) (level byte, entries []treeEntry, remainder []byte, isValid bool) {
 	if len(proof) < 2 {
 		return 0, nil, nil, false
 	}
-	level, entries, rest = proof[0], make([]treeEntry, proof[1]), proof[2:]
+	level, entries, remainder = proof[0], make([]treeEntry, proof[1]), proof[2:]
 	for index := range entries {
-		if len(rest) < 2 || len(rest) < 2+int(binary.BigEndian.Uint16(rest)) {
+		if len(remainder) < 2 || len(remainder) < 2+int(binary.BigEndian.Uint16(remainder)) {
 			return 0, nil, nil, false
 		}
-		end := 2 + int(binary.BigEndian.Uint16(rest))
-		entries[index].key, rest = string(rest[2:end]), rest[end:]
+		end := 2 + int(binary.BigEndian.Uint16(remainder))
+		entries[index].key, remainder = string(remainder[2:end]), remainder[end:]
 	}
-	if len(rest) < len(entries)*len(Hash{}) {
+	if len(remainder) < len(entries)*len(Hash{}) {
 		return 0, nil, nil, false
 	}
 	for index := range entries {
-		rest = rest[copy(entries[index].hash[:], rest):]
+		remainder = remainder[copy(entries[index].hash[:], remainder):]
 	}
-	return level, entries, rest, true
+	return level, entries, remainder, true
 }
 
 // verifyProof follows docs/tree-format.md, and returns the value hash that proof gives key.
@@ -67,18 +67,18 @@ func verifyProof(expected Hash, key string, proof []byte) (value Hash, isValid b
 		return Hash{}, false
 	}
 	for proof = proof[1:]; ; {
-		level, entries, rest, isValid := parseProofNode(proof)
+		level, entries, remainder, isValid := parseProofNode(proof)
 		if !isValid || hashNode(level, entries) != expected {
 			return Hash{}, false
 		}
 		index := slices.IndexFunc(entries, func(entry treeEntry) bool { return entry.key >= key })
 		switch {
 		case index < 0 || level == 0 && entries[index].key != key:
-			return Hash{}, len(rest) == 0
+			return Hash{}, len(remainder) == 0
 		case level == 0:
-			return entries[index].hash, len(rest) == 0
+			return entries[index].hash, len(remainder) == 0
 		}
-		expected, proof = entries[index].hash, rest
+		expected, proof = entries[index].hash, remainder
 	}
 }
 

@@ -238,7 +238,7 @@ func validateFollowers(m *model, verdict *Verdict) {
 	resumedCount, httpCount := 0, 0
 	var getAcknowledged []func(time.Duration) Position
 	for _, s := range m.shards {
-		getAcknowledged = append(getAcknowledged, s.indexAcknowledgements())
+		getAcknowledged = append(getAcknowledged, s.newAcknowledgedPositionLookup())
 	}
 	for index, follower := range m.Followers {
 		for _, message := range follower.Errors {

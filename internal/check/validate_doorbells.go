@@ -95,7 +95,7 @@ func validateConvergence(m *model, verdict *Verdict) {
 		}
 	}
 	for _, s := range m.shards {
-		getAcknowledged := s.indexAcknowledgements()
+		getAcknowledged := s.newAcknowledgedPositionLookup()
 		for _, pause := range m.Pauses {
 			verdict.CheckedCount += m.WatcherCount
 			requireArrival(pause, s.shard, getAcknowledged(pause.HealedAt), pause.HealedAt)

@@ -57,7 +57,7 @@ func validateDurability(m *model, verdict *Verdict) {
 	}
 	for _, s := range m.shards {
 		s.validateReadsCoverWrites(verdict)
-		getAcknowledged := s.indexAcknowledgements()
+		getAcknowledged := s.newAcknowledgedPositionLookup()
 		for _, read := range m.RootReads {
 			if read.Shard != s.shard {
 				continue

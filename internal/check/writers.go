@@ -146,7 +146,7 @@ func (w *pipelinedWriter) buildRequest() (q *request, chainValue Hash) {
 		q.addOperation(Operation{Key: w.formatKey("large", w.writeCount)}, w.newValue(w.random, largeValueBytes))
 	case w.random.IntN(w.WriteRate) < largeWriteRate*len(w.shards):
 		q.addOperation(Operation{Key: w.formatKey("large", w.random.IntN(largeKeyCount))}, w.newValue(w.random, largeValueBytes))
-	case choice < 2: // This write mends a chain that a refusal broke.
+	case choice < 2: // This write repairs a chain that a refusal broke.
 		chainValue = q.addOperation(Operation{Key: w.formatKey("chain", 0)}, w.newValue(w.random, 0))
 	case choice < 40:
 		expected := w.chainValue

@@ -17,8 +17,8 @@ const (
 )
 
 var (
-	// Depots are the tags of the demo's keys, which have the form {depot}/parcels/ID.
-	Depots   = []string{"antwerp", "bremen", "felixstowe", "gdansk", "genoa", "hamburg", "le-havre", "piraeus", "rotterdam", "valencia"}
+	// depots are the tags of the demo's keys, which have the form {depot}/parcels/ID.
+	depots   = []string{"antwerp", "bremen", "felixstowe", "gdansk", "genoa", "hamburg", "le-havre", "piraeus", "rotterdam", "valencia"}
 	statuses = []string{"announced", "received", "in-customs", "sorted", "loaded"}
 )
 
@@ -51,13 +51,13 @@ func (t *traffic) recordResult(_ client.WriteResult, err error) {
 
 func (t *traffic) writeParcel(ctx context.Context) error {
 	index := t.random.IntN(parcelCount)
-	key := fmt.Sprintf("%sFW%06d", formatParcelPrefix(Depots[index%len(Depots)]), index)
+	key := fmt.Sprintf("%sFW%06d", formatParcelPrefix(depots[index%len(depots)]), index)
 	if t.random.IntN(10) == 0 {
 		delete(t.expected, key)
 		return t.client.DeleteAsync(ctx, []byte(key), t.recordResult)
 	}
 	value, err := json.Marshal(parcel{
-		Status: statuses[t.random.IntN(len(statuses))], Dock: 1 + t.random.IntN(12), Destination: Depots[(index/len(Depots))%len(Depots)],
+		Status: statuses[t.random.IntN(len(statuses))], Dock: 1 + t.random.IntN(12), Destination: depots[(index/len(depots))%len(depots)],
 		WeightGrams: 200 + index*37%20000, UpdatedAt: time.Now().UTC().Format(time.RFC3339Nano),
 	})
 	if err != nil {

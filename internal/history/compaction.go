@@ -52,7 +52,7 @@ func (s *Store) scheduleCompaction(now time.Time) {
 		case <-state.cancel:
 			return
 		}
-		if err := s.compact(); err != nil && !s.closed.Load() {
+		if err := s.compact(); err != nil && !s.isClosed.Load() {
 			s.environment.config.Logger.Warn("compaction failed", "directory", s.directory, "error", err)
 			state.retryAt = time.Now().Add(compactionRetryDelay)
 		}
@@ -173,7 +173,7 @@ func (c *liveRecordCollector) add(locator tree.Locator, size uint32) {
 }
 
 func (c *liveRecordCollector) ReadNode(ref tree.Ref) (*tree.Node, error) {
-	if c.reader.store.closed.Load() {
+	if c.reader.store.isClosed.Load() {
 		return nil, ErrClosed
 	}
 	return readVerifiedNode(c, ref)

@@ -252,7 +252,7 @@ func (b *pageBuilder) compareValues(first, second valueRef) (isEqual bool, err e
 	if first.size != second.size || first.fingerprint != second.fingerprint || first.isPresent() != second.isPresent() {
 		return false, nil
 	}
-	defer b.values.clear()
+	defer b.values.clearValues()
 	b.values.add(b.reader, first)
 	b.values.add(b.reader, second)
 	data, err := b.values.read(b.reader)

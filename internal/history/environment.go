@@ -68,6 +68,8 @@ type Environment struct {
 }
 
 // cacheKey names a stored record, or a merged block by its segment, first ordinal and size.
+// A storeID is never reused, so a closed store's entries are unreachable. They stay, within the
+// cache's budget, until they are evicted.
 type cacheKey struct {
 	storeID        uint64
 	locator        tree.Locator

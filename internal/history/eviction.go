@@ -32,7 +32,7 @@ func (s *Store) limitTreeMemory(writer tree.NodeWriter) error {
 
 // checkTreeGrowth limits the nodes that lookups load without a publish. It requires s.mutex.
 func (s *Store) checkTreeGrowth() error {
-	if s.loader.nonblocking || int64(s.tree.MemoryBytes()) <= s.treeBytes+maxUnreportedTreeBytes {
+	if s.loader.isNonblocking || int64(s.tree.MemoryBytes()) <= s.treeBytes+maxUnreportedTreeBytes {
 		return nil
 	}
 	return s.limitTreeMemory(nil)

@@ -21,7 +21,7 @@ type flush struct {
 // The I/O runs in the background, and done is then called on another goroutine. Flushes complete in
 // the order of their calls. After a failure the data stays in memory and the next Flush writes it.
 func (s *Store) Flush(state []byte, done func(error)) {
-	if s.closed.Load() {
+	if s.isClosed.Load() {
 		go done(ErrClosed)
 		return
 	}
@@ -127,7 +127,7 @@ func (m *memtable) writeSegment(writer *segment.Writer, description *metadata) e
 
 	roots, hashPrefixes := make(rootTable, 0, len(m.sets)*rootRecordBytes), make([]byte, 0, len(m.sets)*hashPrefixBytes)
 	for _, set := range m.sets {
-		roots, hashPrefixes = roots.append(set.from, set.supersededMs), append(hashPrefixes, set.from.Hash[:hashPrefixBytes]...)
+		roots, hashPrefixes = roots.appendRoot(set.from, set.supersededMs), append(hashPrefixes, set.from.Hash[:hashPrefixBytes]...)
 	}
 	description.Roots, description.HashPrefixes = writeSection(roots), writeSection(hashPrefixes)
 	description.PayloadBytes, description.ChangeCount = uint64(offset), uint64(len(groups.versions))

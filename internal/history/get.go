@@ -18,14 +18,14 @@ var errNodeNotLoaded = errors.New("tree node is not loaded")
 // records. For Get, which must not hold the mutex during I/O, it offers only the records that Get has
 // read already, and names the one that is missing.
 type nodeLoader struct {
-	store       *Store
-	nonblocking bool
-	prefetched  map[tree.Locator][]byte
-	missing     tree.Locator
+	store         *Store
+	isNonblocking bool
+	prefetched    map[tree.Locator][]byte
+	missing       tree.Locator
 }
 
 func (l *nodeLoader) ReadRecords(nodeCount int, read func(records tree.RecordReader, start, end int) error) error {
-	if l.nonblocking {
+	if l.isNonblocking {
 		return read(l, 0, nodeCount)
 	}
 	partCount := min(nodeCount/minNodesPerGoroutine, maxReadGoroutines)
@@ -56,7 +56,7 @@ func (s *Store) inspectTree(r *reader, inspect func() error) error {
 	for {
 		s.mutex.Lock()
 		r.view = s.view.Load()
-		s.loader.nonblocking, s.loader.prefetched = true, prefetched
+		s.loader.isNonblocking, s.loader.prefetched = true, prefetched
 		err := s.err
 		if err == nil {
 			err = inspect()

@@ -60,7 +60,7 @@ func (l *changeList) getMemoryBytes() int64 {
 	return int64(cap(l.entries))*int64(unsafe.Sizeof(changeEntry{})) + int64(cap(l.keys))
 }
 
-func (l *changeList) append(key []byte, t transition) {
+func (l *changeList) appendChange(key []byte, t transition) {
 	l.entries = append(l.entries, changeEntry{t.before, t.after, uint32(len(l.keys)), uint16(len(key)), t.depth})
 	l.keys = append(l.keys, key...)
 }
@@ -128,7 +128,7 @@ func mergeSets(sets []*changeSet) *changeList {
 	for _, index := range groups.keys.sortIndexes() {
 		group := &groups.groups[index]
 		last := &groups.versions[group.last]
-		list.append(groups.keys.getKey(index), transition{group.before, last.value, last.depth})
+		list.appendChange(groups.keys.getKey(index), transition{group.before, last.value, last.depth})
 	}
 	return list
 }

@@ -93,7 +93,7 @@ type segmentFile struct {
 // which that root was superseded.
 type rootTable []byte
 
-func (t rootTable) append(root wire.Root, supersededMs uint64) rootTable {
+func (t rootTable) appendRoot(root wire.Root, supersededMs uint64) rootTable {
 	for _, field := range [...]uint64{root.Epoch, root.Generation, supersededMs} {
 		t = binary.LittleEndian.AppendUint64(t, field)
 	}

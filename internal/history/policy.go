@@ -60,20 +60,6 @@ var defaultPolicy = policy{
 	compactionWindowBytes:   512 << 20,
 }
 
-// budget is a node-wide memory target. While usage exceeds it, the stores above their share release
-// memory, so one busy store can use what idle stores do not.
-type budget struct{ usedBytes, limitBytes, shareBytes int64 }
-
-func (b budget) isExceeded() bool { return b.usedBytes > b.limitBytes }
-
-func (e *Environment) getTreeBudget() budget {
-	return budget{e.treeBytes.Load(), e.config.TreeBytes, e.config.TreeBytes / max(e.storeCount.Load(), 1)}
-}
-
-func (e *Environment) getUnflushedBudget() budget {
-	return budget{e.unflushedBytes.Load(), e.config.UnflushedBytes, e.config.UnflushedBytes / max(e.storeCount.Load(), 1)}
-}
-
 // interval accumulates the segments since the last checkpoint, including the active memtable.
 type interval struct {
 	segmentCount              int
@@ -120,15 +106,4 @@ func (s *Store) isCheckpointDue() bool {
 	return s.hasManyChangesPerKey() ||
 		s.interval.changeCount >= limits.maxIntervalChanges || s.interval.segmentCount >= limits.maxIntervalSegments ||
 		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes())
-}
-
-// throttleWriter waits for this store's running flush while the disk is far behind the writes.
-func (s *Store) throttleWriter() {
-	if s.runningFlushCount.Load() == 0 {
-		return
-	}
-	if unflushed := s.environment.getUnflushedBudget(); unflushed.usedBytes > 3*unflushed.limitBytes ||
-		s.active.getMemoryBytes() > 2*s.environment.policy.maxMemtableBytes {
-		<-s.lastFlush.written
-	}
 }

@@ -78,7 +78,7 @@ func (s *Store) recordPendingWrites(list *changeList) {
 			active.KeyCount++
 			active.LiveBytes += uint64(len(key)) + uint64(write.after.Size)
 		}
-		list.append(key, transition{makeValueRef(write.before), makeValueRef(write.after), write.after.Depth})
+		list.appendChange(key, transition{makeValueRef(write.before), makeValueRef(write.after), write.after.Depth})
 		pending.edits = append(pending.edits, tree.Edit{Key: key, Value: write.after, Delete: write.isAbsent, Path: write.path})
 		s.interval.changeCount++
 		s.interval.payloadBytes += uint64(len(key)) + uint64(write.after.Size)

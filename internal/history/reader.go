@@ -42,12 +42,12 @@ func (r *reader) release() {
 // deletes one that it needs; read then repeats it on the new view. Files are immutable and their
 // names are not reused, so an operation that succeeds has read exactly the view that it was given.
 func (s *Store) read(operation func(*reader) error) error {
-	for !s.closed.Load() {
+	for !s.isClosed.Load() {
 		current := s.view.Load()
 		r := s.acquireReader(current)
 		err := operation(r)
 		r.release()
-		if s.closed.Load() {
+		if s.isClosed.Load() {
 			break
 		}
 		if err == nil || s.view.Load().compactionCount == current.compactionCount {

@@ -40,7 +40,7 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 	var hasher tree.ValueHasher
 	for tail.hasNext() {
 		keys, edits = keys[:0], edits[:0]
-		values.clear()
+		values.clearValues()
 		for tail.hasNext() && len(keys)+len(values.data) < replayBatchBytes {
 			next, err := tail.next(&keys)
 			if err != nil {

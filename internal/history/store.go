@@ -17,7 +17,7 @@ type Store struct {
 
 	view              atomic.Pointer[view] // replaced under viewMutex
 	horizonMs         atomic.Uint64
-	closed            atomic.Bool
+	isClosed          atomic.Bool
 	runningFlushCount atomic.Int32
 
 	// These fields belong to the writer.
@@ -97,7 +97,7 @@ func (s *Store) updateView(modify func(next *view)) {
 
 // Close waits for running flushes, including their callbacks, and discards unflushed writes.
 func (s *Store) Close() error {
-	if s.closed.Swap(true) {
+	if s.isClosed.Swap(true) {
 		return nil
 	}
 	s.environment.unregister(s)

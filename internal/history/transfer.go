@@ -33,7 +33,7 @@ func (s *Store) Export(w io.Writer) (state []byte, err error) {
 		s.exportCount--
 		s.viewMutex.Unlock()
 		// After Close the directory may hold another store's files under the same names.
-		if s.closed.Load() {
+		if s.isClosed.Load() {
 			state, err = nil, ErrClosed
 		}
 	}()
@@ -51,7 +51,7 @@ func (s *Store) Export(w io.Writer) (state []byte, err error) {
 		if err := segment.CopyVerified(w, s.environment.config.FS, file.GetPath(), file.fileBytes); err != nil {
 			return nil, err
 		}
-		if s.closed.Load() {
+		if s.isClosed.Load() {
 			return nil, ErrClosed
 		}
 	}

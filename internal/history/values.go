@@ -27,10 +27,10 @@ type valueRead struct {
 	offset, size int // in data
 }
 
-func (b *valueBatch) clear() { b.data, b.fileReads = b.data[:0], b.fileReads[:0] }
+func (b *valueBatch) clearValues() { b.data, b.fileReads = b.data[:0], b.fileReads[:0] }
 
 func (b *valueBatch) reset() {
-	b.clear()
+	b.clearValues()
 	b.bytesRead = 0
 }
 

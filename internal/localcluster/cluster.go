@@ -210,12 +210,12 @@ func (c *Cluster) startProcess(index int, hasSeeds bool) error {
 	node.Argv = c.buildArgv(index, true)
 	// The nodes share the machine, and each would otherwise size its runtime for all of the cores and half of the memory.
 	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
-	isCrowded := len(c.members) > 8*runtime.NumCPU()
-	if isCrowded {
+	isOversubscribed := len(c.members) > 8*runtime.NumCPU()
+	if isOversubscribed {
 		coreCount = 1 // A second thread would only spin for work; see journal/idle-cost.md.
 	}
 	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount), "ROOTDIFF_MEMORY_PERCENT=0"}, c.config.Environment...)
-	started, err := launchProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, isCrowded, func(cause error) { c.recordExit(index, cause) })
+	started, err := launchProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, isOversubscribed, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
 		return fmt.Errorf("starting the node at %s: %w", node.GRPCAddress, err)
 	}

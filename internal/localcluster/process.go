@@ -44,8 +44,8 @@ func StartProcess(argv, environment []string, logPath string, onUnexpectedExit f
 	return launchProcess(argv, environment, logPath, false, onUnexpectedExit)
 }
 
-// launchProcess is StartProcess. isCrowded is true if the machine has many more nodes than cores.
-func launchProcess(argv, environment []string, logPath string, isCrowded bool, onUnexpectedExit func(error)) (*Process, error) {
+// launchProcess is StartProcess. isOversubscribed is true if the machine has many more nodes than cores.
+func launchProcess(argv, environment []string, logPath string, isOversubscribed bool, onUnexpectedExit func(error)) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
 		return nil, err
@@ -61,8 +61,8 @@ func launchProcess(argv, environment []string, logPath string, isCrowded bool, o
 		// It stays locked, and ends with this goroutine.
 		runtime.LockOSThread()
 		defer close(p.exited)
-		if isCrowded {
-			prepareCrowdedThread()
+		if isOversubscribed {
+			prepareOversubscribedThread()
 		}
 		err := p.command.Start()
 		started <- err

@@ -15,10 +15,10 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// prepareCrowdedThread sets what a node inherits from the calling thread; see journal/scale.md.
+// prepareOversubscribedThread sets what a node inherits from the calling thread; see journal/scale.md.
 // The timer slack makes the runtime's monitor thread poll 30 times less often after each wake-up.
 // The priority keeps 1,000 nodes from starving the one process that runs all of their clients.
-func prepareCrowdedThread() {
+func prepareOversubscribedThread() {
 	// Neither call can fail for these arguments.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(2*time.Millisecond), 0, 0, 0)
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 19)

@@ -10,4 +10,4 @@ const markerParentDirectory = ""
 // newProcessAttributes keeps terminal signals from a node.
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func prepareCrowdedThread() {}
+func prepareOversubscribedThread() {}

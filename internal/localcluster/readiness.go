@@ -2,14 +2,11 @@ package localcluster
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"os/exec"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -86,31 +83,6 @@ func (c *Cluster) waitForPath(ctx context.Context, node Node, path string) error
 		_, err := node.Fetch(ctx, path)
 		return err
 	})
-}
-
-// initialize runs "rootdiff cluster init" once every started node listens.
-func (c *Cluster) initialize(ctx context.Context, startedNodes []Node) error {
-	nodes := c.Nodes()
-	for _, node := range startedNodes {
-		if err := c.waitForPath(ctx, node, "/livez"); err != nil {
-			return err
-		}
-	}
-	arguments := []string{"cluster", "init", "--endpoints", nodes[0].ListenAddress, "--timeout", "5m", "--nodes", strconv.Itoa(len(nodes)),
-		"--shards", strconv.Itoa(c.layout.ShardCount), "--replicas", strconv.Itoa(c.layout.ReplicaCount)}
-	if c.config.Retention != 0 {
-		arguments = append(arguments, "--retention", c.config.Retention.String())
-	}
-	if c.config.RepairGrace != 0 {
-		arguments = append(arguments, "--repair-grace", c.config.RepairGrace.String())
-	}
-	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
-	command.Env = GetEnvironment()
-	if output, err := command.CombinedOutput(); err != nil {
-		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err())
-	}
-	c.layout.Initialized = true
-	return c.saveLayout()
 }
 
 // listActiveNodes returns the nodes that run and are not paused. It fails if there is none, or one has crashed.
@@ -191,61 +163,4 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		return err
 	}
 	return c.saveClusterFile()
-}
-
-// GetLeaders asks the node at index for the index of each shard's leader.
-func (c *Cluster) GetLeaders(ctx context.Context, index int) ([]int, error) {
-	leaderIDs, err := fetchLeaders(ctx, c.Nodes()[index])
-	var indexes []int
-	for _, id := range leaderIDs {
-		indexes = append(indexes, c.FindNodeIndex(id))
-	}
-	return indexes, err
-}
-
-// fetchLeaders returns the node ID of each shard's leader, or an error if a shard has none.
-func fetchLeaders(ctx context.Context, node Node) ([]uint32, error) {
-	body, err := node.Fetch(ctx, "/v1/shards")
-	if err != nil {
-		return nil, err
-	}
-	var response struct{ Shards []struct{ Leader uint32 } }
-	if err := json.Unmarshal(body, &response); err != nil {
-		return nil, err
-	}
-	var leaderIDs []uint32
-	for shard, state := range response.Shards {
-		if state.Leader == 0 {
-			return nil, fmt.Errorf("shard %d has no leader", shard)
-		}
-		leaderIDs = append(leaderIDs, state.Leader)
-	}
-	return leaderIDs, nil
-}
-
-// loadNodeIDs sets every running node's ID from the topology that source has.
-func (c *Cluster) loadNodeIDs(ctx context.Context, source Node) error {
-	connection, err := source.dialListener()
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(ctx, &rootdiffv1.GetTopologyRequest{})
-	if err != nil {
-		return err
-	}
-	idsByAddress := map[string]uint32{}
-	for _, node := range topology.Nodes {
-		idsByAddress[node.GrpcAddress] = node.Id
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, node := range c.members {
-		if id, found := idsByAddress[node.GRPCAddress]; found {
-			node.ID = id
-		} else if node.ID == 0 && node.process.IsRunning() {
-			return fmt.Errorf("the node at %s is not in topology version %d", node.GRPCAddress, topology.Version)
-		}
-	}
-	return nil
 }

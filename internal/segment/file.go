@@ -51,13 +51,13 @@ func (c *FileCache) insert(file *File) {
 	file.element = c.openFiles.PushBack(file)
 	c.tableBytes += file.table.getMemoryBytes()
 	for attempts := 2 * c.openFiles.Len(); attempts > 0 && (c.openFiles.Len() > c.maxOpenFiles || c.tableBytes > c.maxTableBytes); attempts-- {
-		victim := c.openFiles.Front().Value.(*File)
-		if victim.referenced.Swap(false) || !victim.mutex.TryLock() {
-			c.openFiles.MoveToBack(victim.element)
+		candidate := c.openFiles.Front().Value.(*File)
+		if candidate.isReferenced.Swap(false) || !candidate.mutex.TryLock() {
+			c.openFiles.MoveToBack(candidate.element)
 			continue
 		}
-		c.evict(victim)
-		victim.mutex.Unlock()
+		c.evict(candidate)
+		candidate.mutex.Unlock()
 	}
 }
 
@@ -71,15 +71,15 @@ func (c *FileCache) evict(file *File) {
 
 // File is a finished file. It is safe for concurrent use.
 type File struct {
-	cache      *FileCache
-	path       string
-	referenced atomic.Bool
+	cache        *FileCache
+	path         string
+	isReferenced atomic.Bool
 
-	mutex   sync.RWMutex // held for reading during each read of handle
-	handle  vfs.File     // nil while evicted
-	table   blockTable
-	element *list.Element
-	closed  bool
+	mutex    sync.RWMutex // held for reading during each read of handle
+	handle   vfs.File     // nil while evicted
+	table    blockTable
+	element  *list.Element
+	isClosed bool
 }
 
 // GetPath returns the path that was passed to NewFile.
@@ -89,7 +89,7 @@ func (f *File) GetPath() string { return f.path }
 func (f *File) Close() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.closed = true
+	f.isClosed = true
 	if f.handle != nil {
 		f.cache.mutex.Lock()
 		defer f.cache.mutex.Unlock()
@@ -100,8 +100,8 @@ func (f *File) Close() {
 // acquire opens the file if necessary. On success it returns with mutex held for reading.
 func (f *File) acquire() error {
 	for {
-		if !f.referenced.Load() {
-			f.referenced.Store(true)
+		if !f.isReferenced.Load() {
+			f.isReferenced.Store(true)
 		}
 		f.mutex.RLock()
 		if f.handle != nil {
@@ -117,7 +117,7 @@ func (f *File) acquire() error {
 func (f *File) open() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.closed {
+	if f.isClosed {
 		return ErrClosed
 	}
 	if f.handle != nil {

@@ -29,13 +29,13 @@ var hookPatches = []Patch{
 // checkpoints, tree diffs, compactions, log truncations and snapshot transfers, which otherwise need
 // gigabytes of writes.
 var SmallLimits = []Patch{
-	{"internal/history/policy.go", "// budget is a node-wide", `func init() {
+	{"internal/history/policy.go", "// interval accumulates", `func init() {
 	p := &defaultPolicy
 	p.maxMemtableRoots, p.maxIntervalSegments, p.checkpointRatio = 24, 4, 1000
 	p.durableMemtableLifetime, p.compactedFileBytes, p.compactionWindowBytes = 100*time.Millisecond, 1<<20, 8<<20
 }
 
-// budget is a node-wide`},
+// interval accumulates`},
 	{"internal/raftlog/config.go", "(config.CacheBytes, 32<<20)", "(config.CacheBytes, 256<<10)"},
 	{"internal/raftlog/config.go", "(config.MaxFileBytes, 64<<20)", "(config.MaxFileBytes, 512<<10)"},
 	{"internal/raftlog/config.go", "(config.RetentionBytes, 512<<20)", "(config.RetentionBytes, 2<<20)"},

@@ -65,12 +65,12 @@ func (g *Group) canChange() bool {
 // isSettled reports whether the group's members are exactly the desired nodes.
 func (g *Group) isSettled() bool {
 	return g.canChange() && len(g.Leaving) == 0 && len(g.Report.Learners) == 0 &&
-		len(g.Report.Voters) == len(g.Nodes) && len(subtract(g.Nodes, g.Report.Voters)) == 0
+		len(g.Report.Voters) == len(g.Nodes) && len(subtractIDs(g.Nodes, g.Report.Voters)) == 0
 }
 
 // setNodes changes the desired nodes. The group takes no further change until its leader has reported again.
 func (g *Group) setNodes(nodes []uint32) {
-	g.Leaving = subtract(slices.Concat(g.Leaving, g.Nodes), nodes)
+	g.Leaving = subtractIDs(slices.Concat(g.Leaving, g.Nodes), nodes)
 	g.Nodes = nodes
 	if g.Report != nil {
 		report := *g.Report
@@ -89,8 +89,8 @@ type Cluster struct {
 	SubscriberCount int
 }
 
-// subtract returns the distinct elements of ids that are not in excluded, in their order.
-func subtract(ids, excluded []uint32) []uint32 {
+// subtractIDs returns the distinct elements of ids that are not in excluded, in their order.
+func subtractIDs(ids, excluded []uint32) []uint32 {
 	var result []uint32
 	for _, id := range ids {
 		if !slices.Contains(excluded, id) && !slices.Contains(result, id) {
@@ -100,6 +100,6 @@ func subtract(ids, excluded []uint32) []uint32 {
 	return result
 }
 
-func without(ids []uint32, id uint32) []uint32 { return subtract(ids, []uint32{id}) }
+func removeID(ids []uint32, id uint32) []uint32 { return subtractIDs(ids, []uint32{id}) }
 
-func moveToFront(ids []uint32, id uint32) []uint32 { return append([]uint32{id}, without(ids, id)...) }
+func moveToFront(ids []uint32, id uint32) []uint32 { return append([]uint32{id}, removeID(ids, id)...) }

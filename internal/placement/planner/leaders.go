@@ -45,7 +45,7 @@ func (p *plan) balanceLeaders(maxChanges int, hysteresis float64) {
 		for _, shard := range shards {
 			group, weight := &p.Shards[shard], p.leaderWeights[shard]
 			source, target := p.nodesByID[group.Nodes[0]], p.findLeaderCandidate(group)
-			if target == nil || !isWorthMoving(source.leaderLoad, target.leaderLoad, weight, hysteresis) {
+			if target == nil || !improvesBalance(source.leaderLoad, target.leaderLoad, weight, hysteresis) {
 				continue
 			}
 			if gain := weight * (source.leaderLoad - target.leaderLoad - weight); gain > bestGain {

@@ -163,7 +163,7 @@ func (p *plan) findReceiver(members []uint32) *nodeLoad {
 	return best
 }
 
-// findZoneImprovement returns a member in a crowded zone and a replacement in an emptier one.
+// findZoneImprovement returns a member, and a replacement in a zone with fewer members.
 func (p *plan) findZoneImprovement(members []uint32) (source uint32, target *nodeLoad) {
 	countPeers := func(id uint32) int { return p.countInZone(members, p.nodesByID[id].Zone) }
 	source = slices.MaxFunc(members, func(a, b uint32) int {
@@ -190,9 +190,9 @@ func (p *plan) updateLeaving(group *Group) {
 	if group.Report == nil || !group.Report.IsCurrent {
 		return
 	}
-	leaving := slices.DeleteFunc(subtract(slices.Concat(group.Report.Voters, group.Report.Learners), group.Nodes),
+	leaving := slices.DeleteFunc(subtractIDs(slices.Concat(group.Report.Voters, group.Report.Learners), group.Nodes),
 		func(id uint32) bool { return p.nodesByID[id] == nil })
-	if len(leaving) != len(group.Leaving) || len(subtract(leaving, group.Leaving)) > 0 {
+	if len(leaving) != len(group.Leaving) || len(subtractIDs(leaving, group.Leaving)) > 0 {
 		group.Leaving = leaving
 	}
 }

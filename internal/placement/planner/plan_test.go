@@ -57,7 +57,7 @@ func (s *simulation) runRound(isFinished func() bool) (isChanged bool) {
 		group := s.getGroup(index)
 		group.Report = nil
 		if running := s.selectRunning(s.voters[index]); len(running) > len(s.voters[index])/2 {
-			added := subtract(group.Nodes, s.voters[index])
+			added := subtractIDs(group.Nodes, s.voters[index])
 			if len(s.selectRunning(added)) == len(added) && isFinished() {
 				s.voters[index], added = group.Nodes, nil
 				running = s.selectRunning(group.Nodes)
@@ -78,9 +78,9 @@ func (s *simulation) runRound(isFinished func() bool) (isChanged bool) {
 		}
 		isChanged = true
 		require.NotNil(s.t, old.Report, "group %d changed without a leader", index)
-		require.Len(s.t, subtract(group.Nodes, nil), len(group.Nodes), "group %d has a node twice", index)
-		require.Empty(s.t, subtract(s.voters[index], slices.Concat(group.Nodes, group.Leaving)), "group %d has unlisted members", index)
-		added := subtract(group.Nodes, old.Nodes)
+		require.Len(s.t, subtractIDs(group.Nodes, nil), len(group.Nodes), "group %d has a node twice", index)
+		require.Empty(s.t, subtractIDs(s.voters[index], slices.Concat(group.Nodes, group.Leaving)), "group %d has unlisted members", index)
+		added := subtractIDs(group.Nodes, old.Nodes)
 		for _, id := range added {
 			require.True(s.t, s.getNode(id).canReceive() || index == len(s.Shards) && slices.Contains(s.voters[index], id), "group %d moves to unfit node %d", index, id)
 		}
@@ -277,7 +277,7 @@ func TestMoveToFailedTargetIsRedirected(t *testing.T) {
 			s.getNode(target).Health = targetHealth
 			s.runRound(func() bool { return true })
 			s.runRound(func() bool { return true })
-			require.ElementsMatch(t, without([]uint32{1, 2, 4, 5}, target), s.voters[0], "source %+v, target health %d", source, targetHealth)
+			require.ElementsMatch(t, removeID([]uint32{1, 2, 4, 5}, target), s.voters[0], "source %+v, target health %d", source, targetHealth)
 		}
 	}
 }
@@ -311,7 +311,7 @@ func TestDrainEmptiesNodeAndShrinksMetadataGroup(t *testing.T) {
 func TestDeadNodeDoesNotBlockDrainOfMetadataVoter(t *testing.T) {
 	s := newSimulation(t, 6, 1, 8, 3)
 	s.converge()
-	s.getNode(subtract([]uint32{1, 2, 3, 4, 5, 6}, s.Metadata.Nodes)[0]).Health = Dead
+	s.getNode(subtractIDs([]uint32{1, 2, 3, 4, 5, 6}, s.Metadata.Nodes)[0]).Health = Dead
 	s.getNode(1).IsDraining = true
 	s.converge()
 	require.Len(t, s.selectRunning(s.Metadata.Nodes), 3)
@@ -411,7 +411,7 @@ func TestRelaysFollowSubscriberCount(t *testing.T) {
 		s.SubscriberCount = step.subscribers
 		s.converge()
 		require.Len(t, s.Relays, step.relays)
-		require.Len(t, subtract(before, s.Relays), max(len(before)-step.relays, 0))
+		require.Len(t, subtractIDs(before, s.Relays), max(len(before)-step.relays, 0))
 	}
 }
 
@@ -420,7 +420,7 @@ func TestLargeClusterKeepsRelaysOffMetadataVoters(t *testing.T) {
 	s.converge()
 	s.Relays = slices.Clone(s.Metadata.Nodes)
 	s.converge()
-	require.Len(t, subtract(s.Relays, s.Metadata.Nodes), minimumRelayCount)
+	require.Len(t, subtractIDs(s.Relays, s.Metadata.Nodes), minimumRelayCount)
 	require.Len(t, s.Relays, minimumRelayCount)
 }
 

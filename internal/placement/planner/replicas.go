@@ -20,7 +20,7 @@ func (p *plan) countMoves() {
 	for _, group := range p.Shards {
 		if len(group.Leaving) > 0 && group.Report != nil {
 			p.moveCount++
-			for _, id := range subtract(group.Nodes, group.Report.Voters) {
+			for _, id := range subtractIDs(group.Nodes, group.Report.Voters) {
 				p.nodesByID[id].incomingMoveCount++
 			}
 		}
@@ -35,7 +35,7 @@ func (p *plan) canMoveTo(target *nodeLoad, divisor int) bool {
 // moveReplica puts target last, so that leadership goes to a replica that already has the data.
 func (p *plan) moveReplica(shard int, source uint32, target *nodeLoad) {
 	group := &p.Shards[shard]
-	remaining := without(group.Nodes, source)
+	remaining := removeID(group.Nodes, source)
 	if group.Nodes[0] == source {
 		slices.SortStableFunc(remaining, p.compareLeaderLoad)
 		if slices.Contains(remaining, group.Report.Leader) {
@@ -60,7 +60,7 @@ func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (sourc
 		node := p.nodesByID[id]
 		isFailedTarget := isMoving && node.Health == Down && !node.IsReconnecting && !slices.Contains(group.Report.Voters, id)
 		if isFailedTarget || mustEvict(node) && (node.Health == Dead || !isMoving) {
-			return id, p.findReceiver(without(group.Nodes, id))
+			return id, p.findReceiver(removeID(group.Nodes, id))
 		}
 	}
 	return 0, nil
@@ -84,13 +84,13 @@ func (p *plan) spreadZones() {
 	}
 }
 
-// isWorthMoving reports whether moving weight between two loads narrows their gap by a clear margin.
+// improvesBalance reports whether moving weight between two loads narrows their gap by a clear margin.
 // Each such move lowers the sum of the squared loads, so balancing terminates.
-func isWorthMoving(sourceLoad, targetLoad, weight, hysteresis float64) bool {
+func improvesBalance(sourceLoad, targetLoad, weight, hysteresis float64) bool {
 	return sourceLoad-targetLoad > 1.5*weight+hysteresis*sourceLoad
 }
 
-// balanceReplicas moves replicas off the most loaded nodes, never into a more crowded zone.
+// balanceReplicas moves replicas off the most loaded nodes, never into a zone with more replicas.
 func (p *plan) balanceReplicas() {
 	shardsByNode := map[*nodeLoad][]int{}
 	var sources []*nodeLoad
@@ -109,7 +109,7 @@ func (p *plan) balanceReplicas() {
 	compareLoad := func(a, b *nodeLoad) int { return cmp.Compare(b.replicaLoad, a.replicaLoad) }
 	slices.SortStableFunc(sources, compareLoad)
 	for len(sources) > 0 && p.moveCount < maxMoves/2 {
-		if p.shedReplica(sources[0], shardsByNode[sources[0]]) {
+		if p.moveReplicaOff(sources[0], shardsByNode[sources[0]]) {
 			slices.SortStableFunc(sources, compareLoad)
 		} else {
 			sources = sources[1:]
@@ -117,9 +117,9 @@ func (p *plan) balanceReplicas() {
 	}
 }
 
-// shedReplica moves one of shards off source, if that is worthwhile: the heaviest, and among equals
+// moveReplicaOff moves one of shards off source, if that improves the balance: the heaviest, and among equals
 // one that source does not lead, since that move needs no election.
-func (p *plan) shedReplica(source *nodeLoad, shards []int) bool {
+func (p *plan) moveReplicaOff(source *nodeLoad, shards []int) bool {
 	getCost := func(shard int) int {
 		if p.Shards[shard].Nodes[0] == source.ID {
 			return 1
@@ -134,9 +134,9 @@ func (p *plan) shedReplica(source *nodeLoad, shards []int) bool {
 		if !group.canChange() {
 			continue
 		}
-		remaining := without(group.Nodes, source.ID)
+		remaining := removeID(group.Nodes, source.ID)
 		for _, target := range p.receivers {
-			if !isWorthMoving(source.replicaLoad, target.replicaLoad, p.replicaWeights[shard], replicaHysteresis) {
+			if !improvesBalance(source.replicaLoad, target.replicaLoad, p.replicaWeights[shard], replicaHysteresis) {
 				break
 			}
 			if p.canMoveTo(target, 2) && !slices.Contains(group.Nodes, target.ID) &&

@@ -29,7 +29,7 @@ func (p *plan) planMetadata() {
 	}
 	nodes := p.chooseMetadataVoters()
 	if group.Report.Leader == founderID && len(p.Nodes) >= separateRolesNodeCount && len(nodes) > 1 && p.isHealthy(group) && slices.Equal(nodes, group.Nodes) {
-		if candidate := p.findLeaderCandidate(&Group{Nodes: without(nodes, founderID), Report: group.Report}); nodes[0] == founderID && candidate != nil {
+		if candidate := p.findLeaderCandidate(&Group{Nodes: removeID(nodes, founderID), Report: group.Report}); nodes[0] == founderID && candidate != nil {
 			nodes = moveToFront(nodes, candidate.ID)
 		}
 	} else if leader := p.nodesByID[group.Report.Leader]; slices.Contains(nodes, group.Report.Leader) && leader.canLead() {
@@ -62,10 +62,10 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 	}
 	mustEvict := func(n *nodeLoad) bool { return n.Health == Dead || n.IsDraining }
 	if source, target := p.findEviction(group, mustEvict); target != nil {
-		return append(without(group.Nodes, source), target.ID)
+		return append(removeID(group.Nodes, source), target.ID)
 	}
 	// A change that waits for such a node may never finish. Returning to the present voters keeps the quorum.
-	if slices.ContainsFunc(subtract(group.Nodes, group.Report.Voters), func(id uint32) bool { return mustEvict(p.nodesByID[id]) }) {
+	if slices.ContainsFunc(subtractIDs(group.Nodes, group.Report.Voters), func(id uint32) bool { return mustEvict(p.nodesByID[id]) }) {
 		return slices.DeleteFunc(slices.Clone(group.Report.Voters), func(id uint32) bool { return p.nodesByID[id] == nil })
 	}
 	if !group.isSettled() {
@@ -84,7 +84,7 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 		return grown[:oddCount]
 	}
 	if source, target := p.findZoneImprovement(group.Nodes); target != nil && p.isHealthy(group) {
-		return append(without(group.Nodes, source), target.ID)
+		return append(removeID(group.Nodes, source), target.ID)
 	}
 	return group.Nodes
 }
@@ -105,7 +105,7 @@ func (p *plan) dropMetadataVoter() []uint32 {
 		}
 		return p.countInZone(group.Nodes, node.Zone)
 	}
-	return without(group.Nodes, slices.MaxFunc(group.Nodes, func(a, b uint32) int { return cmp.Compare(getRank(a), getRank(b)) }))
+	return removeID(group.Nodes, slices.MaxFunc(group.Nodes, func(a, b uint32) int { return cmp.Compare(getRank(a), getRank(b)) }))
 }
 
 const (
@@ -147,7 +147,7 @@ func (p *plan) planRelays() {
 	}
 	if !hasUnknown {
 		if source, target := p.findZoneImprovement(relays); target != nil {
-			relays = append(without(relays, source), target.ID)
+			relays = append(removeID(relays, source), target.ID)
 		}
 	}
 	p.Relays = relays

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,4 +60,29 @@ func (c *Cluster) waitForIdentity(ctx context.Context, node Node) error {
 		}
 		return err
 	})
+}
+
+// initialize runs "rootdiff cluster init" once every started node listens.
+func (c *Cluster) initialize(ctx context.Context, startedNodes []Node) error {
+	nodes := c.Nodes()
+	for _, node := range startedNodes {
+		if err := c.waitForPath(ctx, node, "/livez"); err != nil {
+			return err
+		}
+	}
+	arguments := []string{"cluster", "init", "--endpoints", nodes[0].ListenAddress, "--timeout", "5m", "--nodes", strconv.Itoa(len(nodes)),
+		"--shards", strconv.Itoa(c.layout.ShardCount), "--replicas", strconv.Itoa(c.layout.ReplicaCount)}
+	if c.config.Retention != 0 {
+		arguments = append(arguments, "--retention", c.config.Retention.String())
+	}
+	if c.config.RepairGrace != 0 {
+		arguments = append(arguments, "--repair-grace", c.config.RepairGrace.String())
+	}
+	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
+	command.Env = GetEnvironment()
+	if output, err := command.CombinedOutput(); err != nil {
+		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err())
+	}
+	c.layout.Initialized = true
+	return c.saveLayout()
 }
