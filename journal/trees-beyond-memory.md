@@ -1,0 +1,123 @@
+# Trees beyond memory
+
+## Problem
+
+`bench peak --records 50000000` gave no figure. Each node had 30 million keys, 3.3 GB of trees, and a budget of 1.1 GiB. Loading fell to
+120,000–245,000 writes/s and filled 80 GB of disk. Only a checkpoint could release a modified leaf, so the budget forced one whenever the modified
+leaves filled it. By then most leaves had one change, and an insert forced a full record of 900 bytes.
+
+`BenchmarkBeyondMemory` is a twentieth of such a node: 15 stores of 100,000 keys. It loads them in random order, then writes as many Zipf and
+uniform updates with 8% inserts and 4% deletes. Its byte counts repeat within 1% (written) and 7% (read). Its CPU times come from single runs on a machine
+with a load average of 100 to 300, and vary by 20% or more.
+
+## Roofline
+
+| Resource | Floor for a write whose leaf is not in memory |
+|---|---|
+| Disk writes | The value, the change index and about 45 bytes for the entry: the in-memory figure. No more is needed while a change can wait in memory in that form |
+| Disk reads | One block, because the leaf's hash needs its other 14 value hashes. A record of 900 bytes crosses a block boundary 22% of the time |
+| CPU | `pread` from the page cache 2.5 µs, decoding 1, hashing 1 more: about 4.5 µs on top of a write in memory |
+| Memory | 7.5 bytes per key for the internal nodes, a fifteenth of the tree |
+
+## Design
+
+- **Pending deltas.** An evicted leaf with few changes becomes its delta record, about 200 bytes instead of 1,700, and stays in the tree. The next
+  write reads the base and applies it. The next checkpoint writes it as it is, without a read. Checkpoints no longer depend on the budget.
+- **Deltas with inserts and deletes.** Without them, a load would never qualify. The nodes of a split share one base.
+- **Eviction writes nodes by itself.** A leaf with more than 40% of changes is written in full, while it is still in memory. When pending deltas, and then
+  internal nodes, outgrow the budget, they are written too. So there is no budget at which the design stops working.
+- **A clock hand with use counts** replaces dropping all clean leaves at once.
+- **Batched loads.** All nodes that a batch of lookups lacks on one level are read together, in parallel from 48 on, and verified 16 at a time.
+- **Leaves are recycled** through pools by size class.
+
+## Results
+
+Each cell is load / Zipf / uniform, per write.
+
+| Trees ÷ budget | Bytes written before | Bytes written after | Bytes read before | Bytes read after | CPU µs before | CPU µs after |
+|--:|--:|--:|--:|--:|--:|--:|
+| 0.5 | 115 / 157 / 182 | 115 / 157 / 178 | 0 | 0 | 8.8 / 5.2 / 5.6 | 7.1 / 3.9 / 4.6 |
+| 3 | 676 / 303 / 454 | **212 / 162 / 254** | 2,665 / 3,354 / 6,138 | 2,607 / 2,437 / 4,054 | 20 / 16 / 23 | 20 / 14 / 18 |
+| 6 | 1,014 / 371 / 553 | 290 / 215 / 333 | 4,380 / 5,108 / 8,104 | 3,496 / 3,825 / 4,993 | 28 / 22 / 31 | 21 / 18 / 26 |
+| 12 | 1,230 / 430 / 624 | 397 / 312 / 464 | 7,122 / 9,094 / 12,738 | 3,945 / 4,939 / 6,308 | 43 / 35 / 46 | 32 / 26 / 31 |
+| 30 | not run | 587 / 429 / 596 | not run | 4,725 / 5,712 / 6,973 | not run | 32 / 29 / 33 |
+
+The difference in CPU in the first row is noise. Side by side, `BenchmarkBusyNode/diffs` took 42.8, 41.7 and 44.1 s of CPU before and 43.4, 41.6 and 46.0 after,
+and allocates 545 bytes per write instead of 618. `BenchmarkRandomLoad` (3.9 million keys in one shard) writes 331 bytes per key instead of 894, for
+99 s of CPU instead of 105.
+
+**The disk goal is met, and the CPU is not at its floor.** A miss costs about 15 µs. The profile at three times the budget is flat: `pread` 16%, eviction 12%,
+decoding 7%, the priorities of a loaded leaf 5%, block checksums and decompression 4%, verification 4%, and neighbors for moved boundaries 4%.
+
+Each change by itself, at three times the budget:
+
+| Variant | Bytes written | Bytes read | Other |
+|---|--:|--:|---|
+| **Final** | 209 / 160 / 253 | 2,170 / 2,340 / 3,950 | 840 bytes allocated per write |
+| Deltas are written at eviction, none is pending | 298 / 221 / 336 | 2,313 / 2,505 / 4,336 | |
+| No deltas with inserts or deletes | 611 / 235 / 325 | 1,002 / 1,829 / 3,490 | Full records are often still in a memtable |
+| No use counts | 209 / 164 / 254 | 2,429 / 2,564 / 4,104 | |
+| A loaded leaf starts with one use, not zero | 212 / 162 / 254 | 2,607 / 2,437 / 4,054 | |
+| The same, without recycling | 212 / 162 / 254 | 2,666 / 2,453 / 4,009 | 2,480 bytes allocated, and 3% to 9% more CPU side by side |
+| No prefetch of a leaf before its eviction | the same | the same | Eviction is 13.9% of the profile instead of 11.6% |
+| Deltas of up to 60% of the entries (rejected) | 207 / 149 / 220 | 2,922 / 2,658 / 4,354 | Reads, not writes, are the limit now |
+
+**Wrong guess:** that recency would matter most for Zipf keys. It saves 9% of the reads. Any eviction in key order reloads a hot leaf only once per pass, and the
+misses are the long tail.
+
+## The cluster
+
+`bench peak --records 50000000` at 300,000 writes/s on 32 cores, one run per row. Every copy was exact and no write failed.
+
+| Memory per node | Load, snapshots | Disk after the load | Writes/s | Write p50 / p99, ms | Worst apply p99, ms | Server µs per write | RSS, MiB | Within 1 s |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 3.5 GiB: trees three times their budget; 10 cores busy with other work | 160 s, 165 s | 38 GB | 299,209 for 30 s | 125 / 696 | 1,819 | 56 | 3,606 | **No** |
+| The same, without other work | 141 s, 125 s | 38 GB | 296,013 for 30 s | 98 / 745 | 1,999 | 71 | 3,631 | **No** |
+| `--memory-percent 10`, a fifth of the default: the trees fit | 111 s, 70 s | 28 GB | 298,857 for 15 s | 33 / 188 | 426 | 57 | 11,925 | Yes |
+
+**Beyond the budget, the bound of 1 s was missed at this rate.** The machine's CPU was saturated in both runs. Loading leaves and evicting them took 26% to 31% of the nodes'
+CPU, and garbage collection, with 2.1 GB live under a limit of 3.5 GiB, 9% or more. In the second run the worst class's apply p99 stayed at 0.7–0.9 s for 20 s, until one
+stall of 1.2 s whose cause was not found. The highest rate that passes was not measured.
+
+The consumers' initial snapshots read one block per value, 260 million times, and outlasted the benchmark's timeout of 2 minutes. That wait now grows with `--records`.
+
+## Restart
+
+A restart applies up to 262,144 changes to the last checkpoint. Uniform ones touch 160,000 leaves. One store of `offline-hour --uniform-keys`, with a cold page cache:
+
+| Changes since the checkpoint | Blocks requested | Read from disk | CPU with a warm cache |
+|--:|--:|--:|--:|
+| 250,908 | 634 MiB | 800 MiB | 2.3–2.6 s |
+| 130,677 | 495 MiB | 790 MiB | 1.9 s |
+| 59,009 | 339 MiB | 740 MiB | 1.0 s |
+
+The restart now reads leaves and internal nodes in parallel and hashes values in batches. `restart_seconds` of `offline-hour`, one run each on a busy machine:
+
+| Variant | Zipf | Uniform |
+|---|--:|--:|
+| Before | 2.8 | 3.1 |
+| Leaves in parallel, internal nodes one at a time | not run | 4.7 |
+| **Internal nodes in parallel too** | 2.1 | 1.3 |
+
+These runs do not isolate the gain, because the time depends on how long ago the last checkpoint was: a restart just after one took 0.5 to 1 s. The worst case,
+the first row of the table above, took 2.1 to 3.5 s for one store on 6 shared cores, and up to 7.6 s while other work loaded the disk. Three replicas on one disk of
+1 GB/s need 2.5 s for those reads alone, so **the target of 3 s is met in these runs but not assured for uniform keys**.
+
+- **Halving the checkpoint interval was rejected.** It would retain about 12% more, and hardly changes the reads: the current leaves are scattered among outdated
+  ones, and this machine's readahead of 8 MiB fetches nearly all of them either way.
+- **Disabling readahead was rejected:** 600 MiB instead of 800, but 7.6 and 7.7 s against 2.7 and 6.8, at twice the CPU.
+- **Replaying in the background was not built.** It would report readiness sooner while writes still wait, and a replica could become the leader in that state.
+- **A fault found by reasoning.** The forced checkpoints had also bounded a restart's memory. Without them, the changes since a checkpoint can modify every leaf of
+  every store. A restart now evicts to the free part of the budget and flushes the nodes that this writes (`TestRestartBeyondBudget`).
+
+## The default
+
+A fixed 3.5 GiB was too little for a large machine and too much for a small container. The limit is now half of the machine's or cgroup's memory. Only the
+trees get the addition: memtables and caches fill whatever they are given, so a small data set would otherwise grow with its machine. The nodes of a local
+cluster keep 3.5 GiB, because they share the machine with each other and with their load.
+
+## Not built
+
+- Rebuilding an evicted leaf from the change sets. They are sorted by key per segment, so one leaf would need a seek in each of up to 16 segments, and they lack the value hashes.
+- Smaller leaves in memory. Hashes are 32 of the 110 bytes per key and keys 26, so the gain is under 2×, at the cost of the in-memory path.
+- Smaller blocks for nodes, and hashing a leaf's priorities 16 at a time. The profile bounds each gain at under a tenth.
