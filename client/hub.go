@@ -122,7 +122,7 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, doorbells []byte, staleShards 
 		return
 	}
 	feed.silence.reset()
-	feed.streamHasFrame = true
+	feed.hasStreamFrame = true
 	h.recordDoorbells(doorbells, h.updateStaleShards(feed, staleShards))
 }
 

@@ -50,8 +50,8 @@ type relayFeed struct {
 	address     string
 	silence     silenceDetector
 	hasFrame    bool
-	// streamHasFrame is about the current stream.
-	streamHasFrame bool
+	// hasStreamFrame is true once the current stream has delivered a frame.
+	hasStreamFrame bool
 	// switchCount counts the relays that were recently left as silent or stale.
 	switchCount, ticksSinceSwitch int
 
@@ -82,7 +82,7 @@ func (f *relayFeed) handleTick(isLate bool) {
 		f.switchCount = 0
 	}
 	factor := f.getLimitFactor()
-	if f.streamHasFrame {
+	if f.hasStreamFrame {
 		factor = min(factor, maxRelaySilenceFactor)
 	}
 	if f.abortStream != nil && f.silence.countTick(factor*relaySilenceTicks, isLate, f.hub.cluster.client.pool, f.address) {
@@ -167,7 +167,7 @@ func (f *relayFeed) run(ctx context.Context) {
 func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHealthy bool, err error) {
 	defer stream.close()
 	f.hub.mutex.Lock()
-	f.abortStream, f.address, f.streamHasFrame = stream.abort, stream.address, false
+	f.abortStream, f.address, f.hasStreamFrame = stream.abort, stream.address, false
 	f.silence.reset()
 	factor := f.getLimitFactor()
 	f.hub.mutex.Unlock()

@@ -62,7 +62,7 @@ func (s *relayStream) receiveFrame() (err error) {
 	if err := s.stream.RecvMsg(&s.message); err != nil {
 		return err
 	}
-	return s.frame.parse(s.message.Data)
+	return s.frame.parseMessage(s.message.Data)
 }
 
 func (s *relayStream) close() {
@@ -78,8 +78,8 @@ type frame struct {
 	staleShards, relayIDs []uint32
 }
 
-// parse decodes data without allocating. doorbells aliases data.
-func (f *frame) parse(data []byte) (err error) {
+// parseMessage decodes data without allocating. doorbells aliases data.
+func (f *frame) parseMessage(data []byte) (err error) {
 	*f = frame{staleShards: f.staleShards[:0], relayIDs: f.relayIDs[:0]}
 	for len(data) > 0 && err == nil {
 		field, fieldType, tagSize := protowire.ConsumeTag(data)

@@ -70,7 +70,7 @@ func TestSilentRelaysRaiseTheLimitOnlyInLargeCluster(t *testing.T) {
 		c.routing.Store(&routingTable{nodeIDs: make([]uint32, nodeCount)})
 		feed := &relayFeed{hub: &doorbellHub{cluster: c}}
 		countTicksUntilAbort := func(hasFrame bool) (tickCount int) {
-			feed.abortStream, feed.streamHasFrame = func(error) {}, hasFrame
+			feed.abortStream, feed.hasStreamFrame = func(error) {}, hasFrame
 			for feed.silence.reset(); feed.abortStream != nil; tickCount++ {
 				feed.handleTick(false)
 			}

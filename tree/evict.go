@@ -4,7 +4,7 @@ package tree
 const maxUseCount = 3
 
 // Evict releases nodes until MemoryBytes is at most targetBytes. It passes over the keys like a clock
-// hand, continues where the previous call ended, and spares the leaves that lookups use often.
+// hand, continues where the previous call ended, and keeps the leaves that lookups use often.
 //
 // A modified leaf shrinks to its delta record, which stays in memory as a pending delta; a leaf with
 // too many changes for a delta is written instead. Pending deltas are written once they take two

@@ -34,7 +34,8 @@ func Merge(results []*Result) (*Result, error) {
 	return summarizeMeasurement(merged)
 }
 
-// addWorker keeps m's details, which describe the servers that all workers share, but for the latest root.
+// addWorker keeps m's details, which describe the servers that all workers share, except the time to the
+// latest root, which is the maximum over the workers.
 func (m *Measurement) addWorker(other *Measurement) {
 	for index, phase := range other.Phases {
 		if index < len(m.Phases) {

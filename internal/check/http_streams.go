@@ -23,7 +23,7 @@ import (
 const maxStreamSilence = time.Second
 
 // readEvents passes the data events of one node's stream to handler. It returns the handler's error or an
-// error that no retry can cure, and nil if the caller should reconnect, which it does after a random time.
+// error that is not retryable, and nil if the caller should reconnect, which it does after a random time.
 func (r *run) readEvents(ctx context.Context, random *rand.Rand, path string, query url.Values, cursors map[uint32]client.Cursor, handler func(*httpMessage) error) error {
 	query = maps.Clone(query)
 	var shards []string

@@ -48,7 +48,7 @@ func (r *Relay) planCollector(shard uint32, entry *tableEntry, now time.Time) bo
 func (r *Relay) startCollecting(shards []uint32) (roots rootReader, stop func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.table.prepare(r.config.GetTopology())
+	r.table.prepareEntries(r.config.GetTopology())
 	if r.table.collected == nil {
 		r.table.collected = NewSlots(uint32(len(r.table.entries)))
 		for shard := range r.table.entries {

@@ -164,6 +164,8 @@ func (r *Relay) getLagAllowance() time.Duration {
 	return 4 * r.frameDelay
 }
 
+// planRequest adds shard to the next request of the feed for key, and opens that feed if necessary.
+// The caller holds r.mutex.
 func (r *Relay) planRequest(key feedKey, shard uint32) {
 	f := r.feeds[key]
 	if f == nil {

@@ -100,7 +100,7 @@ func (r *Relay) addSubscriber(s *subscriber, shards []uint32, topology *rootdiff
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.table.prepare(topology)
+	r.table.prepareEntries(topology)
 	if s.selection = r.selections[string(key)]; s.selection == nil {
 		s.selection = &selection{key: string(key), shards: shards}
 		r.selections[s.selection.key] = s.selection

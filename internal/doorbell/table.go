@@ -91,8 +91,8 @@ func (e *tableEntry) isStale(now time.Time) bool {
 	return now.Sub(e.confirmedAt) > staleAge
 }
 
-// prepare allocates the entries, if that is not done.
-func (t *rootTable) prepare(topology *rootdiffv1.Topology) {
+// prepareEntries allocates the entries on first use, and adopts the retention period of topology.
+func (t *rootTable) prepareEntries(topology *rootdiffv1.Topology) {
 	if t.entries == nil {
 		t.entries = make([]tableEntry, topology.ShardCount)
 	}

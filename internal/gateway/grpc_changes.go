@@ -49,7 +49,7 @@ func appendChanges(buffer []byte, number protowire.Number, changes []client.Chan
 	return buffer
 }
 
-// columnsPool spares each of many open streams buffers of its own.
+// columnsPool lets the open streams share their buffers.
 var columnsPool = sync.Pool{New: func() any { return new(rootdiffv1.ChangeColumns) }}
 
 // appendColumns encodes changes as a ChangeColumns field.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxPendingWriteBytes bounds the requests that wait for room in the client's write buffer, or for their commit.
+	// maxPendingWriteBytes bounds the requests that wait for space in the client's write buffer, or for their commit.
 	maxPendingWriteBytes = 256 << 20
 	// maxScanCount bounds the scans of all shards, each of which buffers up to 32 MiB while its reader is slow.
 	maxScanCount    = 32

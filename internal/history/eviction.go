@@ -50,6 +50,7 @@ func (s *Store) shrinkTree() {
 	}
 }
 
+// reportTreeBytes requires s.mutex.
 func (s *Store) reportTreeBytes() {
 	if treeBytes := int64(s.tree.MemoryBytes()); treeBytes != s.treeBytes {
 		s.environment.treeBytes.Add(treeBytes - s.treeBytes)

@@ -15,7 +15,7 @@ const (
 )
 
 // restoreTree applies the segments after the last checkpoint to its tree, and verifies the root.
-// state is that of the last flush.
+// state is that of the last flush. The store is not shared yet, so s.mutex is not needed.
 func (s *Store) restoreTree(r *reader, state []byte) error {
 	s.isReplaying = true
 	checkpoint := r.view.findCheckpointBefore(s.active.Number)

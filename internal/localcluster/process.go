@@ -24,9 +24,9 @@ const (
 type Process struct {
 	command *exec.Cmd
 	exited  chan struct{}
-	// exitExpected is set before this package ends the process on request.
-	exitExpected atomic.Bool
-	paused       atomic.Bool
+	// isExitExpected is set before this package ends the process on request.
+	isExitExpected atomic.Bool
+	isPaused       atomic.Bool
 	// killReason is set before the process is killed for exceeding a limit.
 	killReason atomic.Pointer[error]
 }
@@ -72,7 +72,7 @@ func launchProcess(argv, environment []string, logPath string, isOversubscribed 
 		_ = p.command.Wait() // ProcessState describes the outcome.
 		if reason := p.killReason.Load(); reason != nil {
 			onUnexpectedExit(*reason)
-		} else if !p.exitExpected.Load() {
+		} else if !p.isExitExpected.Load() {
 			onUnexpectedExit(errors.New(p.command.ProcessState.String()))
 		}
 	}()
@@ -98,7 +98,7 @@ func (p *Process) IsRunning() bool {
 // Kill sends SIGKILL and waits for the exit.
 func (p *Process) Kill() {
 	if p.IsRunning() {
-		p.exitExpected.Store(true)
+		p.isExitExpected.Store(true)
 		_ = p.command.Process.Kill() // It fails only if the process has exited.
 		<-p.exited
 	}
@@ -106,13 +106,13 @@ func (p *Process) Kill() {
 
 // Pause sends SIGSTOP.
 func (p *Process) Pause() error {
-	p.paused.Store(true)
+	p.isPaused.Store(true)
 	return p.command.Process.Signal(syscall.SIGSTOP)
 }
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() error {
-	p.paused.Store(false)
+	p.isPaused.Store(false)
 	return p.command.Process.Signal(syscall.SIGCONT)
 }
 
@@ -121,7 +121,7 @@ func (p *Process) terminate() error {
 	if !p.IsRunning() {
 		return nil
 	}
-	p.exitExpected.Store(true)
+	p.isExitExpected.Store(true)
 	_ = p.command.Process.Signal(syscall.SIGTERM)
 	_ = p.command.Process.Signal(syscall.SIGCONT)
 	select {

@@ -88,7 +88,7 @@ func (c *Cluster) waitForPath(ctx context.Context, node Node, path string) error
 // listActiveNodes returns the nodes that run and are not paused. It fails if there is none, or one has crashed.
 func (c *Cluster) listActiveNodes() (active []Node, err error) {
 	for index, node := range c.Nodes() {
-		if p := c.getProcess(index); p.IsRunning() && !p.paused.Load() {
+		if p := c.getProcess(index); p.IsRunning() && !p.isPaused.Load() {
 			active = append(active, node)
 		}
 	}

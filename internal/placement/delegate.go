@@ -39,7 +39,7 @@ type heartbeatBatch struct {
 
 // heartbeatQueue holds the batch that a delegate is collecting.
 type heartbeatQueue struct {
-	mutex sync.Mutex
+	mutex sync.Mutex // Guards batch and its request. Precedes Agent.mutex.
 	batch *heartbeatBatch
 }
 

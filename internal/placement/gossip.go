@@ -25,7 +25,7 @@ const (
 // HasMemberContact reports whether the metadata leader or, within isolationTimeout, any other member
 // has told this node its state. It is meaningful only while the cluster has tokens.
 func (a *Agent) HasMemberContact() bool {
-	if a.HasCurrentTokens() {
+	if a.hasLeader() {
 		return true
 	}
 	lastContactAt := a.lastContactAt.Load()
@@ -41,7 +41,7 @@ func (a *Agent) runGossipLoop() {
 	for delay := time.Duration(0); wait.Sleep(a.ctx, delay); {
 		startedAt, state := time.Now(), a.getState()
 		switch {
-		case a.HasCurrentTokens():
+		case a.hasLeader():
 			a.lastContactAt.Store(&startedAt)
 		case len(state.Tokens.GetRecords()) == 0:
 		case sourceID != 0:
@@ -120,7 +120,7 @@ func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
 }
 
 func (a *Agent) answerFetchState(request *peerpb.FetchStateRequest) (*peerpb.FetchStateResponse, error) {
-	response := &peerpb.FetchStateResponse{HasLeader: a.HasCurrentTokens()}
+	response := &peerpb.FetchStateResponse{HasLeader: a.hasLeader()}
 	state := a.getState()
 	if getNode(state, request.NodeId).GetState() == nodeRemoved {
 		return nil, newRemovedError(request.NodeId)

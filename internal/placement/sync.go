@@ -75,7 +75,7 @@ func (a *Agent) syncThroughDelegate(delegateID uint32) {
 				continue
 			}
 			a.config.Logger.Debug("lost the delegate", "address", address, "error", err)
-			a.useLeaderConnection()()
+			a.useLeaderConnection()() // This starts directSyncDuration.
 		}
 		if a.needsLeaderConnection() {
 			a.closeConnection(address)
@@ -87,6 +87,9 @@ func (a *Agent) syncThroughDelegate(delegateID uint32) {
 		}
 	}
 }
+
+// hasLeader reports whether the metadata leader recorded this node's last heartbeat.
+func (a *Agent) hasLeader() bool { return a.leaderID.Load() != 0 }
 
 func (a *Agent) closeConnection(address string) {
 	if connection, err := a.pool.Get(address); err == nil {
@@ -232,23 +235,23 @@ func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, delegateID uint32,
 	l.recordConsumers(request.Consumers, now)
 }
 
-// markDisconnected records that a node's call broke off, if its latest heartbeat came with that call.
-func (l *leader) markDisconnected(nodeID uint32, isOfCall func(heartbeat) bool) {
+// markDisconnected records that a node's call was interrupted, if its latest heartbeat came with that call.
+func (l *leader) markDisconnected(nodeID uint32, isFromCall func(heartbeat) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if h := l.heartbeats[nodeID]; isOfCall(h) {
+	if h := l.heartbeats[nodeID]; isFromCall(h) {
 		l.heartbeats[nodeID] = heartbeat{report: h.report, receivedAt: h.receivedAt, isDisconnected: true}
 	}
 }
 
-// holdHeartbeat waits until there is something to send, interval has passed since receivedAt, or role
+// holdHeartbeat waits until there is something to send, interval has passed since receivedAt, or roleContext
 // ends. In a large cluster it waits for a while in any case, so that a burst of changes reaches each
 // node as one delta. It fails if ctx ends.
-func (a *Agent) holdHeartbeat(ctx, role context.Context, request *peerpb.SyncRequest, receivedAt time.Time, interval time.Duration) error {
+func (a *Agent) holdHeartbeat(ctx, roleContext context.Context, request *peerpb.SyncRequest, receivedAt time.Time, interval time.Duration) error {
 	current := a.view.Load()
 	busyInterval := getBusyInterval(current.state)
 	if request.Report.StateVersion < request.KnownVersion {
-		interval = busyInterval // The report predates a change, so the next one is news.
+		interval = busyInterval // The report predates a change, so the leader needs the next one soon.
 	}
 	if current.state.Version <= request.KnownVersion {
 		timer := time.NewTimer(interval - time.Since(receivedAt))
@@ -256,7 +259,7 @@ func (a *Agent) holdHeartbeat(ctx, role context.Context, request *peerpb.SyncReq
 		select {
 		case <-timer.C:
 		case <-current.superseded:
-		case <-role.Done():
+		case <-roleContext.Done():
 		case <-ctx.Done():
 		}
 	}

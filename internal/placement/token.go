@@ -51,9 +51,8 @@ func (a *Agent) LookupToken(secret string) (auth.Principal, bool) {
 	return principal, found
 }
 
-// HasCurrentTokens reports whether the metadata leader answered this node's last Sync. Otherwise
-// LookupToken may miss a new token.
-func (a *Agent) HasCurrentTokens() bool { return a.leaderID.Load() != 0 }
+// HasCurrentTokens is false while LookupToken may miss a new token.
+func (a *Agent) HasCurrentTokens() bool { return a.hasLeader() }
 
 func checkTokenRequest(request *rootdiffv1.CreateTokenRequest) error {
 	if !tokenNamePattern.MatchString(request.Name) {

@@ -8,7 +8,7 @@ import (
 
 // IsClosed reports whether this process has closed connection, which must be a socket. It makes no
 // system call. gRPC needs the socket itself for its timeouts and pooled read buffers, so a wrapper that
-// observes Close is no option.
+// observes Close cannot be used.
 func IsClosed(connection net.Conn) bool {
 	socket, err := connection.(syscall.Conn).SyscallConn()
 	return err != nil || socket.Control(func(uintptr) {}) != nil

@@ -11,6 +11,8 @@ import (
 const (
 	keptConnectionCount = 16
 	sweepInterval       = time.Second
+	// protectedSweepCount is 2 because the first sweep may follow a Get at once.
+	protectedSweepCount = 2
 )
 
 // protectFromSweep gives the caller of Get a sweepInterval to start its call, and schedules a sweep if
@@ -18,14 +20,15 @@ const (
 func (p *Pool) protectFromSweep(address string) {
 	if p.recentAddresses == nil && len(p.connections) >= keptConnectionCount {
 		p.recentAddresses = map[string]int{}
-		time.AfterFunc(sweepInterval, p.sweep)
+		time.AfterFunc(sweepInterval, p.closeIdleConnections)
 	}
 	if p.recentAddresses != nil {
-		p.recentAddresses[address] = 2
+		p.recentAddresses[address] = protectedSweepCount
 	}
 }
 
-func (p *Pool) sweep() {
+// closeIdleConnections is one sweep. It schedules the next while the pool stays large.
+func (p *Pool) closeIdleConnections() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for address, sweepCount := range p.recentAddresses {
@@ -39,7 +42,7 @@ func (p *Pool) sweep() {
 		}
 	}
 	if len(p.connections) > keptConnectionCount {
-		time.AfterFunc(sweepInterval, p.sweep)
+		time.AfterFunc(sweepInterval, p.closeIdleConnections)
 	} else {
 		p.recentAddresses = nil
 	}

@@ -29,7 +29,7 @@ func readMemoryUsage() memoryUsage {
 	return memoryUsage{samples[0].Value.Uint64() - samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
 }
 
-// idleMemory holds the readings of the last check and of the last release.
+// idleMemory holds the readings of the last check and of the last release. One goroutine uses it.
 type idleMemory struct{ checked, released memoryUsage }
 
 // isReleaseDue is true after the memory has grown by a fifth, or a third of the goroutines has ended.

@@ -61,9 +61,9 @@ type link struct {
 	sealedQueues []messageQueue
 	sealedBytes  int
 	queue        messageQueue
-	running      bool
-	// used is set by each use and cleared by each tick; idleTicks counts the rest.
-	used      bool
+	isRunning    bool
+	// isUsed is set by each use and cleared by each tick; idleTicks counts the rest.
+	isUsed    bool
 	idleTicks int
 	// session is the only session that may take from the queue; nil if none.
 	session *session
@@ -111,12 +111,12 @@ func (l *link) swapQueue(session *session, empty messageQueue) messageQueue {
 
 // activateLocked records a use and starts the link. It fails after Close.
 func (l *link) activateLocked() bool {
-	l.used = true
-	if !l.running && l.transport.beginTask() {
-		l.running = true
+	l.isUsed = true
+	if !l.isRunning && l.transport.beginTask() {
+		l.isRunning = true
 		go l.run()
 	}
-	return l.running
+	return l.isRunning
 }
 
 func (l *link) activate() {
@@ -153,13 +153,13 @@ func (l *link) discardQueueLocked() {
 func (l *link) stopIfIdle(tickCount int, timeout time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.idleTicks += tickCount; l.used {
-		l.used, l.idleTicks = false, 0
+	if l.idleTicks += tickCount; l.isUsed {
+		l.isUsed, l.idleTicks = false, 0
 	}
 	if l.idleTicks <= int(timeout/tickInterval) && l.transport.lifetime.Err() == nil {
 		return false
 	}
-	l.running, l.session = false, nil
+	l.isRunning, l.session = false, nil
 	l.discardQueueLocked()
 	return true
 }

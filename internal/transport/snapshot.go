@@ -55,7 +55,7 @@ func (t *GRPC) streamSnapshot(ctx context.Context, cancel context.CancelCauseFun
 	writer.Go(func() {
 		chunks := &chunkWriter{transport: t, stream: stream}
 		// If the stream itself failed, Recv reports the cause.
-		if err := chunks.writeSnapshot(to, header, writeBody); err != nil && !chunks.streamEnded {
+		if err := chunks.writeSnapshot(to, header, writeBody); err != nil && !chunks.hasStreamEnded {
 			cancel(err)
 		}
 	})
@@ -75,9 +75,9 @@ func (t *GRPC) streamSnapshot(ctx context.Context, cancel context.CancelCauseFun
 }
 
 type chunkWriter struct {
-	transport   *GRPC
-	stream      peerpb.Transport_StreamSnapshotClient
-	streamEnded bool
+	transport      *GRPC
+	stream         peerpb.Transport_StreamSnapshotClient
+	hasStreamEnded bool
 }
 
 func (w *chunkWriter) writeSnapshot(to NodeID, header []byte, writeBody func(io.Writer) error) error {
@@ -108,7 +108,7 @@ func (w *chunkWriter) Write(data []byte) (written int, err error) {
 func (w *chunkWriter) sendChunk(chunk *peerpb.TransportSnapshotChunk) error {
 	err := w.stream.Send(chunk)
 	if errors.Is(err, io.EOF) {
-		w.streamEnded = true
+		w.hasStreamEnded = true
 		return io.ErrClosedPipe
 	}
 	w.transport.counters.sentSnapshotBytes.Add(uint64(len(chunk.Data)))
@@ -120,16 +120,16 @@ type chunkReader struct {
 	stream peerpb.Transport_StreamSnapshotServer
 	data   []byte
 	err    error
-	// advanced is set by each chunk, and cleared by each progress report.
-	advanced atomic.Bool
-	// waiting is true while the next chunk is awaited.
-	waiting atomic.Bool
+	// hasAdvanced is set by each chunk, and cleared by each progress report.
+	hasAdvanced atomic.Bool
+	// isWaiting is true while the next chunk is awaited.
+	isWaiting atomic.Bool
 }
 
 func (r *chunkReader) receiveChunk() (*peerpb.TransportSnapshotChunk, error) {
-	r.waiting.Store(true)
-	defer r.waiting.Store(false)
-	defer r.advanced.Store(true)
+	r.isWaiting.Store(true)
+	defer r.isWaiting.Store(false)
+	defer r.hasAdvanced.Store(true)
 	return r.stream.Recv()
 }
 
@@ -192,7 +192,7 @@ func (t *GRPC) startProgressReports(body *chunkReader, cancel context.CancelCaus
 				return
 			case <-ticker.C:
 			}
-			if stalledTicks++; body.advanced.Swap(false) || !body.waiting.Load() {
+			if stalledTicks++; body.hasAdvanced.Swap(false) || !body.isWaiting.Load() {
 				stalledTicks = 0
 				// A broken stream also fails the handler's Read.
 				_ = body.stream.Send(&peerpb.TransportSnapshotProgress{})

@@ -63,7 +63,7 @@ func (r *ChangeReader) Next(change *Change) bool {
 	if change.Kind == 0 {
 		decoder.Fail()
 	}
-	return !decoder.failed
+	return !decoder.hasFailed
 }
 
 // Err returns ErrMalformed if Next stopped before the end.

@@ -25,8 +25,8 @@ func AppendUvarints(buffer []byte, values ...uint64) []byte {
 // Decoder reads packed fields. After the first failure every read returns a zero value, so callers
 // check Err once at the end.
 type Decoder struct {
-	data   []byte
-	failed bool
+	data      []byte
+	hasFailed bool
 }
 
 // NewDecoder returns a Decoder whose results alias data.
@@ -36,11 +36,11 @@ func NewDecoder(data []byte) Decoder { return Decoder{data: data} }
 func (d *Decoder) Len() int { return len(d.data) }
 
 // Fail marks the input as malformed.
-func (d *Decoder) Fail() { d.data, d.failed = nil, true }
+func (d *Decoder) Fail() { d.data, d.hasFailed = nil, true }
 
 // Err returns ErrMalformed after a failure.
 func (d *Decoder) Err() error {
-	if d.failed {
+	if d.hasFailed {
 		return ErrMalformed
 	}
 	return nil

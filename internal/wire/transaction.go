@@ -135,7 +135,7 @@ func (r *TransactionReader) Next() bool {
 		}
 		r.Operations = append(r.Operations, operation)
 	}
-	return !decoder.failed
+	return !decoder.hasFailed
 }
 
 // Err returns ErrMalformed if Next stopped before the end.

@@ -27,7 +27,7 @@ type Node struct {
 	Zone       string
 	Health     Health
 	IsDraining bool
-	// IsReconnecting marks a Down node whose connection broke only moments ago.
+	// IsReconnecting marks a Down node whose connection broke within the liveness timeout.
 	IsReconnecting bool
 	// IsDiskLow keeps new replicas away; IsDiskFull also moves leaders away.
 	IsDiskLow, IsDiskFull bool
