@@ -42,6 +42,8 @@ p99 of 22.5 ms**, against 28.9 with subscribers.
 With both, a phase of 20 s with subscribers had a p99 of 11.0 ms and a maximum of 37 ms, directly after one without them that had 28.9 and 68. A phase without
 subscribers in the same run had 31.7 ms even with both changes, from fsyncs of up to 139 ms with no flush in progress.
 
+The whole benchmark, run once on 26 cores while the disk was quiet, had a p99 of 7.1 ms without subscribers and **5.4 ms with them** (maxima 71 and 12 ms).
+
 ## Open
 
 - Computing a root takes 3 ms of every 25 on the apply path, and is most of the remaining distance between the median and p99.
