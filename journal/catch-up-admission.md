@@ -71,7 +71,7 @@ code, so the counts of entries read are the better evidence. One consumer reads 
 process's CPU, and Go fires timers on time while goroutines that wait for the network do not run. So the client judged healthy nodes silent, and
 read their pages again.
 
-- **Yielding eight times before the verdict** (`experiments/client-patches`) took 0.55 s, and cleared only 8% to 18% of the suspicions. Rejected.
+- **Yielding eight times before the verdict** (`experiments/latency-patches`) took 0.55 s, and cleared only 8% to 18% of the suspicions. Rejected.
 - **Unread bytes.** At the limit, the client peeks at the socket, and counts anew if there is data.
 - **A window that follows the rate.** A `Follow` keeps 1 MiB requested, plus what it has handled in the last 150 ms, up to the former 8 MiB. It converts that to
   pages by their mean size, so small live pages are not limited. The price is paid beyond a round trip of 150 ms: at 300 ms, the arithmetic gives 7 MB/s instead of 27.
@@ -112,6 +112,26 @@ busy process let its 400 ms dial timeout expire on connections that the kernel m
 every node. The dialer now asks the kernel before giving up, and the first request is hedged after 1 s. The next run, with about 17 cores,
 had first doorbells after 2.2 s, every consumer current after 3.5 s, and a write p99 of 442 ms (244 ms before the restart). The runs
 differ in load too, so they do not isolate the gain.
+
+Later, with the window and the peek, one cluster went through several storms from the same cursors, restarting before each. It had 26 cores, and used all of them.
+The variants are in `experiments/latency-patches`, or were a few lines.
+
+| Variant | Dropping out, s | First doorbells, s | Caught up, s | Write p99, ms |
+|---|--:|--:|--:|--:|
+| **Unchanged** | 40 | 1.36, 1.04 | 2.2, 3.0 | 94, 92 |
+| The last bulk worker pauses for up to three quarters of its time, and a new subscriber gets its first frame at once | 40 | 1.53, 1.47 | 3.1, 3.1 | 110, 133 |
+| Unchanged | 15 | 1.12 | 1.6 | 170 |
+| The benchmark starts each consumer on its own goroutine | 15 | 1.23 | 1.5 | 122 |
+| The pause alone | 15 | 1.21 | 1.9 | 98 |
+| The pause and the first frame (*) | 15 | 1.06 | 7.0 | 252 |
+| Those, and `Follow` waits for its first frame before it reads (*) | 15 | 1.44 | 9.5 | 221 |
+| Unchanged (*) | 15 | 2.26 | 5.7 | 242 |
+
+(*) The disk wrote up to 1 GB/s during these later storms, so they say little. None of the variants was kept. The immediate first frame also encodes a frame per
+subscription, which `TestScenarioHotFanOut` refuses.
+
+**Wrong guess: bulk reads cause the storm's write tail.** They are a fifth of the nodes' CPU. The slowest commits came 0.5 to 1 s into each storm, together with a
+garbage collection on a node and Raft rounds of up to 150 ms, while the machine had no idle core. Write p99 has little margin, and was as high before the restart.
 
 ## Bulk work
 
