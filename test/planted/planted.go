@@ -26,20 +26,41 @@ var hookPatches = []Patch{
 }
 
 // SmallLimits lowers thresholds that affect only cost. A short run then passes through many flushes,
-// checkpoints, tree diffs, compactions, log truncations and snapshot transfers, which otherwise need
-// gigabytes of writes.
+// checkpoints, evictions, tree diffs, compactions, log truncations and snapshot transfers, which otherwise
+// need gigabytes of writes.
 var SmallLimits = []Patch{
 	{"internal/history/policy.go", "// interval accumulates", `func init() {
 	p := &defaultPolicy
 	p.maxMemtableRoots, p.maxIntervalSegments, p.checkpointRatio = 24, 4, 1000
 	p.durableMemtableLifetime, p.compactedFileBytes, p.compactionWindowBytes = 100*time.Millisecond, 1<<20, 8<<20
+	p.checkpointStepBytes = 8 << 10
 }
 
 // interval accumulates`},
+	// Each start of a node draws a tree budget from 16 KiB, where even internal nodes are evicted, to 2 MiB, where the trees fit.
+	{"internal/history/environment.go", "\tconfig.UnflushedBytes = ", "\tconfig.TreeBytes = 16 << 10 << (config.JitterSeed % 8)\n\tconfig.UnflushedBytes = "},
+	{"internal/history/eviction.go", "maxUnreportedTreeBytes = 256 << 10", "maxUnreportedTreeBytes = 8 << 10"},
+	{"internal/history/get.go", "minNodesPerGoroutine = 24", "minNodesPerGoroutine = 2"},
+	{"internal/history/replay.go", "replayBatchBytes = 4 << 20", "replayBatchBytes = 64 << 10"},
+	{"internal/history/replay.go", "replayLookupCount = 2048", "replayLookupCount = 16"},
+	{"internal/history/replay.go", ">= s.environment.policy.maxMemtableBytes", ">= 16<<10"},
+	{"internal/raftlog/window.go", "windowBytes = 1 << 20", "windowBytes = 4 << 10"},
 	{"internal/raftlog/config.go", "(config.CacheBytes, 32<<20)", "(config.CacheBytes, 256<<10)"},
 	{"internal/raftlog/config.go", "(config.MaxFileBytes, 64<<20)", "(config.MaxFileBytes, 512<<10)"},
 	{"internal/raftlog/config.go", "(config.RetentionBytes, 512<<20)", "(config.RetentionBytes, 2<<20)"},
 	{"internal/multiraft/host.go", "(config.MaxLogBytes, defaultMaxLogBytes)", "(config.MaxLogBytes, 3<<20)"},
+}
+
+// LargeCluster makes four nodes and their clients behave as a hundred do: relays collect shards for each other,
+// heartbeats go through delegates, and clients close idle streams and connections. The patched binary
+// must also run the check, since that holds the clients.
+var LargeCluster = []Patch{
+	{"internal/wire/relay.go", "LargeClusterNodeCount = 100", "LargeClusterNodeCount = 4"},
+	{"internal/placement/delegate.go", "blockNodeCount = 32", "blockNodeCount = 2"},
+	{"internal/rpc/pool_sweep.go", "keptConnectionCount = 16", "keptConnectionCount = 1"},
+	{"client/node.go", "keptStreamCount        = 16", "keptStreamCount = 0"},
+	{"client/node.go", "idleStreamTicks        = 30", "idleStreamTicks = 2"},
+	{"client/node.go", "idlePrimaryStreamTicks = 600", "idlePrimaryStreamTicks = 2"},
 }
 
 // applyPatches returns the root of the module, and the contents of the changed files by absolute path.

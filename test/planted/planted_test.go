@@ -9,7 +9,7 @@ import (
 
 func TestPatchesApply(t *testing.T) {
 	for name, bug := range Bugs {
-		_, _, err := applyPatches(slices.Concat(bug.Patches, hookPatches, SmallLimits))
+		_, _, err := applyPatches(slices.Concat(bug.Patches, hookPatches, SmallLimits, LargeCluster))
 		assert.NoError(t, err, name)
 	}
 }

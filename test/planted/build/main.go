@@ -16,7 +16,8 @@ func main() {
 	names := slices.Sorted(maps.Keys(planted.Bugs))
 	output := flag.String("o", "rootdiff-faults", "path of the binary")
 	name := flag.String("bug", "", fmt.Sprintf("also plant one of %v", names))
-	hasSmallLimits := flag.Bool("small-limits", false, "flush, compact and truncate many times a second")
+	hasSmallLimits := flag.Bool("small-limits", false, "flush, evict, compact and truncate many times a second")
+	isLargeCluster := flag.Bool("large-cluster", false, "use the feeds, heartbeats and client limits of a large cluster from 4 nodes on")
 	flag.Parse()
 	bug, found := planted.Bugs[*name]
 	if !found && *name != "" {
@@ -24,6 +25,9 @@ func main() {
 	}
 	if *hasSmallLimits {
 		bug.Patches = append(bug.Patches, planted.SmallLimits...)
+	}
+	if *isLargeCluster {
+		bug.Patches = append(bug.Patches, planted.LargeCluster...)
 	}
 	path, err := filepath.Abs(*output)
 	if err == nil {
