@@ -60,6 +60,9 @@ type Entry struct {
 	Context any
 }
 
+// WakeAtOnce is the wakeAfter of a full proposal, after which the next one does not wait for the batch window.
+const WakeAtOnce = time.Nanosecond
+
 // StateMachine is the replicated state of one group on one node.
 type StateMachine interface {
 	// TakeProposal is called between SetLeader(true) and SetLeader(false): once
@@ -67,7 +70,7 @@ type StateMachine interface {
 	// wakeAfter from the previous call has passed, or up to 100 ms before the end
 	// of one of 400 ms or more. The host delays the call by
 	// its batch window and while too much is uncommitted. A machine that has
-	// more than fits in one proposal calls Wake again. It runs on a Raft worker,
+	// more than fits in one proposal returns WakeAtOnce. It runs on a Raft worker,
 	// so it must not block, and it may run concurrently with Apply.
 	TakeProposal(now time.Time) (proposal Proposal, wakeAfter time.Duration)
 	// Apply receives every committed entry after GetDurableIndex, in order. The

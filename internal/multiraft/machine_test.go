@@ -131,6 +131,8 @@ type testMachine struct {
 	// wakeAfter is returned by the next TakeProposal.
 	wakeAfter time.Duration
 	takeCount int
+	// hasFullWrites makes each write fill a proposal.
+	hasFullWrites bool
 }
 
 const retainedDigestCount = 256
@@ -168,12 +170,15 @@ func (m *testMachine) TakeProposal(time.Time) (Proposal, time.Duration) {
 	if len(m.queued) == 0 {
 		return Proposal{}, wakeAfter
 	}
+	writes := m.queued
+	if m.queued = nil; m.hasFullWrites && len(writes) > 1 {
+		writes, m.queued, wakeAfter = writes[:1], writes[1:], WakeAtOnce
+	}
 	var data []byte
-	for _, write := range m.queued {
+	for _, write := range writes {
 		data = append(data, write.data...)
 	}
-	writes := m.queued
-	m.proposed, m.queued = append(m.proposed, writes), nil
+	m.proposed = append(m.proposed, writes)
 	return Proposal{Data: data, Context: &writes[0]}, wakeAfter
 }
 

@@ -107,8 +107,12 @@ func (w *worker) collectProposals() {
 
 	proposalCount, sizeBytes := 0, 0
 	for _, r := range proposers {
-		if proposalBytes := r.takeProposal(); proposalBytes > 0 {
+		for proposalBytes := r.takeProposal(); proposalBytes > 0; proposalBytes = r.takeProposal() {
 			proposalCount, sizeBytes = proposalCount+1, sizeBytes+proposalBytes
+			// One entry per window would cap a shard at 1 MiB in 40 ms. See journal/scale.md.
+			if l := r.leadership; l == nil || l.wakeAt != w.now+timestamp(WakeAtOnce) || !r.canPropose() {
+				break
+			}
 		}
 	}
 	clear(proposers)

@@ -28,6 +28,9 @@ func TestBatchWindowFollowsLoad(t *testing.T) {
 
 	require.InDelta(t, 100*20, countProposals(100, time.Millisecond), 200, "every group proposes once per window")
 	require.Equal(t, 10*time.Millisecond, s.getStats(1).BatchWindow)
+	s.getNode(1).machines.getMachine(0).hasFullWrites = true
+	require.InDelta(t, 99*20+200, countProposals(100, time.Millisecond), 100, "a full proposal is followed by the next in the same round")
+	s.getNode(1).machines.getMachine(0).hasFullWrites = false
 	s.runFor(time.Second)
 	require.Zero(t, s.getStats(1).BatchWindow)
 

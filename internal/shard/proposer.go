@@ -146,7 +146,7 @@ func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *pro
 	}
 	switch {
 	case len(p.queue) > 0:
-		wakeAfter = time.Nanosecond
+		wakeAfter = multiraft.WakeAtOnce
 	case p.hasUnpublishedWrites:
 		wakeAfter = publishInterval - now.Sub(p.publishedAt)
 	default:
