@@ -95,7 +95,8 @@ Smaller changes, with only a profile as evidence:
 - A received message is copied without zeroing its buffer first, and a bulk request checks its root once instead of twice (4% of the nodes' CPU for both checks).
 - While pages wait for the handler, new requests wait until half of the window is free, so that they share messages.
 
-One consumer took 0.13 to 0.16 s in every run on this machine, also before these changes. Its earlier 0.23 s was not reproduced.
+With all of them, one run from cold caches on 26 cores took **7.0 s**, with a write p99 of 46 ms, no resubscription and 18.1 GB sent.
+One consumer took 0.13 to 0.18 s in the five runs on this machine, 0.16 s before any change. Its earlier 0.23 s was not reproduced, and nothing was done about it.
 
 ## A replica that is catching up
 
