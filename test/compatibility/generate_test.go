@@ -32,6 +32,8 @@ const (
 	// A small tree gets a checkpoint after 1,024 changes that are 3 s old.
 	roundsPerCheckpoint = 7
 	checkpointDelay     = 3500 * time.Millisecond
+	// sparseRoundCount rounds reach that number of changes twice, with a few keys.
+	sparseRoundCount = 200
 )
 
 var fixtureName = flag.String("generate", "", "write the fixture testdata/NAME.zip, which must not exist")
@@ -72,6 +74,31 @@ func (g *generator) writeRounds(roundCount, keyStride int) {
 	}
 }
 
+// writeSparseRounds changes so few keys that a checkpoint stores most nodes as deltas. The "dock/"
+// keys get updates, and those with tokenPrefix inserts and deletes.
+func (g *generator) writeSparseRounds() {
+	for round := range sparseRoundCount {
+		if round%5 == 0 {
+			g.writeKey(fmt.Sprintf("%s%04d/inserted", tokenPrefix, g.random.IntN(keyCount)), "inserted")
+			g.writeKey(fmt.Sprintf("%s%04d", tokenPrefix, 2*g.random.IntN(keyCount/2)), "")
+		}
+		for index := 1; index < keyCount; index += 16 {
+			g.writeKey(fmt.Sprintf("dock/%04d", index), fmt.Sprint("round ", round))
+		}
+		require.NoError(g.t, g.Client.Flush(g.t.Context()))
+		g.ListRoots()
+	}
+}
+
+// restartNodes makes each replica flush a segment that is no checkpoint, and starts a new epoch.
+func (g *generator) restartNodes() {
+	for index := range nodeCount {
+		require.NoError(g.t, g.Terminate(index))
+		g.StartNodes(index)
+		g.WaitUntilHealthy()
+	}
+}
+
 func (g *generator) recordState() {
 	var state []shardState
 	for shard, root := range g.ListRoots() {
@@ -106,7 +133,8 @@ func (g *generator) readFilteredSnapshot() resumption {
 	return result
 }
 
-// writeHistory leaves states before, between and after two checkpoints. The last are only in the log.
+// writeHistory leaves states before, between and after several checkpoints. The last are only in the log.
+// TestCompatibilityFixturesHaveEveryStoredForm in internal/history checks the segments.
 func (g *generator) writeHistory() {
 	g.IdempotentResult, g.SessionResult = sendIdempotentWrite(g.t, g.Cluster), sendSessionWrite(g.t, g.Cluster)
 	g.writeKey(idempotentKey, "overwritten")
@@ -121,8 +149,14 @@ func (g *generator) writeHistory() {
 		time.Sleep(checkpointDelay)
 		g.writeRounds(2, 20)
 	}
+	g.writeSparseRounds()
+	time.Sleep(checkpointDelay)
+	g.writeRounds(2, 20)
+	g.recordState()
 	g.recordInterruptedDiff("middle of a diff", g.States[0][0])
-	time.Sleep(time.Second) // The flush runs in the background.
+	g.writeRounds(2, 20)
+	g.recordState()
+	g.restartNodes()
 	for range 2 {
 		g.writeRounds(2, 20)
 		g.recordState()
@@ -152,11 +186,6 @@ func TestGenerateFixture(t *testing.T) {
 	encoded, err := json.Marshal(g.expectations)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, expectationsFileName), encoded, 0o600))
-	for _, node := range c.Nodes() {
-		metrics, err := node.Fetch(t.Context(), "/metrics")
-		require.NoError(t, err)
-		require.Regexp(t, fmt.Sprintf(`(?m)^rootdiff_\w*checkpoints_total [%d-9]$`, 2*shardCount), string(metrics), "expected two checkpoints per shard")
-	}
 	// SIGKILL leaves the last writes to be replayed from the log.
 	for index := range nodeCount {
 		c.Kill(index)
