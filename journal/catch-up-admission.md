@@ -104,6 +104,9 @@ A follower that lacked a delivered root held the request for 400 ms, and then fo
 A node that has just restarted, or is 0.9 s behind, passed that test. Now both waits together end after 250 ms, and the client asks the next replica. The leader
 always has the root. A healthy follower still answers `resnapshot` for a root that never existed, because its ReadIndex takes milliseconds.
 
+In `bench failover --faults kill` on 26 cores, the worst shard's apply p99 was 549 ms in the kill phase and 299 ms before it. The earlier 2.7 s was from another
+machine and an older build. A run during which other jobs took a third of the cores had 1,720 and 1,212 ms.
+
 Hedging in the client was not built: a client that is short of CPU would double its own requests.
 
 ## Reconnection storms
