@@ -119,6 +119,9 @@ Two tests failed on an idle 32-core machine, and repeating the suites on overloa
 | Operations under load | The stall of subscribers lasted until 22 s, into the fault window | The stall waits for 1,200 doorbells, whose rate falls with load, but the test began its procedure at a fixed time | The checker opens the window after the stall, and tells the test. The window's length is the same |
 | `TestTokensWithoutMetadataLeader` | `unavailable` from a restarted node | The test took `/livez` for the end of the start-up | It waits until an administrator is served |
 
+One more failure was the product's. `TestGracefulStopAnswersAcceptedRequests` had passed only because the local cluster's readiness probe went through the node that it stops. A gateway that had served no request
+knew no node but its own, whose listener was closed, so it could not answer a write that it had accepted (15 of 15 runs). A stopping node now loads the topology first.
+
 The lost writes of `acknowledge_before_fsync` and `vote_from_old_disk` showed in `writes_durable` mainly through the final contents. That needs every shard to be readable
 after an aborted run, and the lost keys not to have been written again. Each read with a proof is now compared with the acknowledged writes as well.
 

@@ -107,6 +107,11 @@ func (l *listeners) RegisterService(_ *grpc.ServiceDesc, service any) {
 // finish, so it usually takes that long.
 func (l *listeners) drain() {
 	l.health.Shutdown()
+	// The gateway's client knows only this node until its first request, so it needs the topology before
+	// the listener closes. Without it, accepted requests end at the timeout below.
+	topologyContext, cancelTopology := context.WithTimeout(context.Background(), drainTimeout)
+	_, _ = l.client.GetTopology(topologyContext)
+	cancelTopology()
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	isGRPCDrained := make(chan struct{})
