@@ -14,10 +14,9 @@ import (
 const minHeapBytes = 64 << 20
 
 // AdviseHeap asks the kernel to back up to byteCount bytes of heap growth with huge pages, once the
-// heap has outgrown minHeapBytes. It returns at once.
+// heap has outgrown minHeapBytes, and from then on populates them ahead of use. It returns at once.
 func AdviseHeap(byteCount int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	if metrics.Read(samples); samples[0].Value.Uint64() < minHeapBytes {
+	if readMetric("/gc/heap/live:bytes") < minHeapBytes {
 		// The cleanup of an unreachable object runs after the next garbage collection.
 		runtime.AddCleanup(new([32]byte), AdviseHeap, byteCount)
 		return
@@ -31,10 +30,43 @@ func AdviseHeap(byteCount int64) {
 	// The advice belongs to the mapping, which the runtime keeps and reuses after the slice is freed.
 	// A large slice is page-aligned. make would clear all of it if its first pages had been in use
 	// before, which takes seconds and makes it resident; a Builder does not clear its buffer.
+	earlierBytes := uintptr(readMetric("/memory/classes/total:bytes"))
 	var builder strings.Builder
 	builder.Grow(int(byteCount))
 	builder.WriteByte(0)
 	// The call fails only where the kernel has no transparent huge pages.
 	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(builder.String()), byteCount), unix.MADV_HUGEPAGE)
+	start := uintptr(unsafe.Pointer(unsafe.StringData(builder.String())))
 	debug.FreeOSMemory()
+	go advisedRange{start, start, start + uintptr(byteCount), earlierBytes}.populateToGoal()
+}
+
+// populateStepBytes is one huge page, which keeps the kernel's lock on the address space short.
+const populateStepBytes = 2 << 20
+
+// advisedRange is the part of the address space into which the heap grows, lowest address first.
+type advisedRange struct {
+	// next is the first address that is not populated.
+	start, next, end uintptr
+	// earlierBytes is the heap that lies below start.
+	earlierBytes uintptr
+}
+
+// populateToGoal makes the pages resident that the heap will reach before the next collection, and runs
+// again after that collection. On a virtual machine, a node whose threads all touch fresh memory can stall
+// for seconds. See journal/scale.md.
+func (r advisedRange) populateToGoal() {
+	// Spans take about an eighth more than their objects. Near the memory limit the runtime must decide.
+	heapBytes := min(uintptr(readMetric("/gc/heap/goal:bytes"))/8*9, (r.end-r.start)/4*3)
+	for limit := r.start + heapBytes - min(heapBytes, r.earlierBytes); r.next+populateStepBytes <= limit; r.next += populateStepBytes {
+		// The call changes no contents. It fails before Linux 5.14, where pages then fault on first use.
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.next, populateStepBytes, unix.MADV_POPULATE_WRITE)
+	}
+	runtime.AddCleanup(new([32]byte), func(r advisedRange) { go r.populateToGoal() }, r)
+}
+
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
