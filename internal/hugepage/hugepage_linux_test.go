@@ -1,8 +1,10 @@
 package hugepage
 
 import (
+	"bytes"
 	"runtime"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -22,4 +24,24 @@ func TestAdviceDoesNotMakeTheHeapResident(t *testing.T) {
 	var usage unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	require.Less(t, usage.Maxrss, int64(700<<10), "peak RSS in KiB")
+}
+
+func TestPopulationFollowsHeapGoalAndStopsBelowLimit(t *testing.T) {
+	// The mapping is never unmapped, because each collection populates it again.
+	mapping, err := unix.Mmap(-1, 0, 16*populateStepBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	require.NoError(t, err)
+	require.NoError(t, unix.Madvise(mapping, unix.MADV_NOHUGEPAGE))
+	mapping[0] = 7
+	liveBuffer := make([]byte, len(mapping))
+	runtime.GC()
+	start := uintptr(unsafe.Pointer(&mapping[0]))
+	advisedRange{start: start, next: start, end: start + uintptr(len(mapping))}.populateToGoal()
+	runtime.KeepAlive(liveBuffer)
+
+	residency := make([]byte, len(mapping)/unix.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, start, uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency[0])))
+	require.Zero(t, errno)
+	require.Equal(t, len(residency)*3/4, bytes.Count(residency, []byte{1}))
+	require.EqualValues(t, 7, mapping[0])
+	freedBuffer = liveBuffer // It must be on the heap.
 }
