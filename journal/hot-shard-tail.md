@@ -42,9 +42,17 @@ p99 of 22.5 ms**, against 28.9 with subscribers.
 With both, a phase of 20 s with subscribers had a p99 of 11.0 ms and a maximum of 37 ms, directly after one without them that had 28.9 and 68. A phase without
 subscribers in the same run had 31.7 ms even with both changes, from fsyncs of up to 139 ms with no flush in progress.
 
-The whole benchmark, run once on 26 cores while the disk was quiet, had a p99 of 7.1 ms without subscribers and **5.4 ms with them** (maxima 71 and 12 ms).
+The whole benchmark, three runs on 26 cores:
+
+| Other jobs | p99 without subscribers, ms | With subscribers | Target |
+|---|--:|--:|---|
+| Little disk traffic | 7.1 | 5.4 | Met |
+| 100–400 MB/s of writes, and over 50 runnable threads | 12.7 | 36.9 | **Missed** |
+| Present; the logging build | 14.3 | 19.7 | **Missed** |
+
+In the last run, every burst of writes over 18 ms coincided with slow log fsyncs on all three replicas, and none with a checkpoint step over 6 ms or a slow segment fsync.
 
 ## Open
 
 - Computing a root takes 3 ms of every 25 on the apply path, and is most of the remaining distance between the median and p99.
-- Two of the longest fsync stalls overlapped the log's file maintenance. Whether it caused them or waited behind them is not known.
+- Several of the longest fsync stalls overlapped the log's file maintenance. Whether it caused them or waited behind them is not known.
