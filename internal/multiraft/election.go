@@ -99,11 +99,12 @@ func (r *replica) restartElectionTimer(previousTerm uint64, previousLeader Repli
 
 // adoptTermOfRejection steps a rejected pre-vote that has a higher term. That term need not have a
 // candidate, since a recovering replica takes one for itself, so the vote timeout does not apply.
+// The rank has already delayed the pre-vote, and is not counted again.
 func (r *replica) adoptTermOfRejection(m *pb.Message) {
 	r.step(m)
 	r.handleReady()
 	if r.node != nil && r.leader == 0 {
-		r.setElectionTimer(1)
+		r.electionTicks, r.campaignTicks = 0, 1
 	}
 }
 

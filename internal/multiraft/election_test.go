@@ -82,25 +82,29 @@ func TestRestartElectsWithoutWaitingOrDisturbingLeader(t *testing.T) {
 }
 
 // Only node 1 can win, and it may first learn the term that node 2 has taken for its recovery.
+// Its rank may delay it once.
 func TestRecoveryTermDoesNotDelayElection(t *testing.T) {
-	var longestGap time.Duration
-	for seed := range uint64(40) {
-		s := newSimulator(t, seed, 3)
-		s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
-		s.write(0, 1)
-		loseMajorityCopy(s)
-		s.kill(1)
-		s.start(2)
-		s.start(3)
-		s.runFor(2*time.Second + s.drawDuration(time.Second))
-		s.isolate(1)
-		s.start(1)
-		s.runFor(s.drawDuration(300 * time.Millisecond))
-		s.heal()
-		longestGap = max(longestGap, s.write(0, 1))
+	for _, desiredNodes := range [][]NodeID{{1, 2, 3}, {3, 2, 1}} {
+		var longestGap time.Duration
+		for seed := range uint64(40) {
+			s := newSimulator(t, seed, 3)
+			s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+			s.write(0, 1)
+			loseMajorityCopy(s)
+			s.kill(1)
+			s.setDesiredNodes(0, desiredNodes...)
+			s.start(2)
+			s.start(3)
+			s.runFor(2*time.Second + s.drawDuration(time.Second))
+			s.isolate(1)
+			s.start(1)
+			s.runFor(s.drawDuration(300 * time.Millisecond))
+			s.heal()
+			longestGap = max(longestGap, s.write(0, 1))
+		}
+		t.Logf("longest gap with the order %v: %v", desiredNodes, longestGap)
+		require.Less(t, longestGap, 700*time.Millisecond)
 	}
-	t.Logf("longest gap: %v", longestGap)
-	require.Less(t, longestGap, 700*time.Millisecond)
 }
 
 func TestSlowDisksCauseNoElection(t *testing.T) {
