@@ -21,7 +21,7 @@ func TestEveryDiffEqualsModel(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			config := Config{FS: vfs.NewCrashableMem()}
+			config := Config{FS: vfs.NewCrashableMem(), JitterSeed: seed << 32}
 			if seed%2 == 1 {
 				// Evictions write internal nodes at the first budget, and keep pending deltas at the last.
 				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, []int64{2 << 10, 8 << 10, 20 << 10}[seed/2], 2

@@ -103,6 +103,7 @@ func (c *cluster) runUnderLoad(procedure func()) {
 		report, err = check.Run(c.t.Context(), options)
 	})
 	<-windowOpened
+	time.Sleep(time.Second)
 	startTime := time.Now()
 	stopWriters := c.startWriters()
 	procedure()

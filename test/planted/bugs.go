@@ -5,6 +5,8 @@ type Bug struct {
 	Patches  []Patch
 	Faults   []string
 	Promises []string
+	// ViolationPattern must match a violation of the first promise, where a timeout alone could violate it too.
+	ViolationPattern string
 }
 
 // Bugs holds the planted bugs by name.
@@ -31,7 +33,7 @@ var Bugs = map[string]Bug{
 		Patches: []Patch{
 			{"internal/history/diff.go", "\tif isEqual {\n", "\tif isEqual || len(b.changes) == 40 && !next.after.isPresent() {\n"},
 		},
-		Faults: []string{"kill"}, Promises: []string{"diffs_exact", "follow_exactly_once"},
+		Faults: []string{"kill"}, Promises: []string{"diffs_exact", "follow_exactly_once"}, ViolationPattern: `change \d+: expected|done after`,
 	},
 	"early_expiry": {
 		Patches: []Patch{{"internal/shard/proposer.go", "header.clockMs - retainedMs\n", "header.clockMs - retainedMs*2/3\n"}},
@@ -39,7 +41,7 @@ var Bugs = map[string]Bug{
 	},
 	"malformed_page": {
 		Patches: []Patch{{"internal/catchup/task.go", "uint32(page.ChangeCount)", "uint32(min(page.ChangeCount, 100))"}},
-		Faults:  []string{"kill"}, Promises: []string{"diffs_exact"},
+		Faults:  []string{"kill"}, Promises: []string{"diffs_exact"}, ViolationPattern: "malformed",
 	},
 	"no_expiry": {
 		Patches: []Patch{{"internal/shard/proposer.go", "header.clockMs - retainedMs\n", "0\n"}},
@@ -59,6 +61,6 @@ var Bugs = map[string]Bug{
 	"stale_read": {
 		Patches: []Patch{{"internal/multiraft/group.go", "func (g *Group) ReadIndex(done func(error)) {\n",
 			"func (g *Group) ReadIndex(done func(error)) {\n\tif g.id != MetadataGroup {\n\t\tgo done(nil)\n\t\treturn\n\t}\n"}},
-		Faults: []string{"partition"}, Promises: []string{"linearizable"},
+		Faults: []string{"partition"}, Promises: []string{"linearizable"}, ViolationPattern: "no linearization includes",
 	},
 }

@@ -47,6 +47,9 @@ func TestCheckFindsPlantedBugs(t *testing.T) {
 			for _, promise := range bug.Promises {
 				index := slices.IndexFunc(report.Verdicts, func(verdict check.Verdict) bool { return verdict.Promise == promise })
 				assert.Equal(t, check.StatusViolated, report.Verdicts[index].Status, promise)
+				if promise == bug.Promises[0] {
+					assert.Regexp(t, bug.ViolationPattern, strings.Join(report.Verdicts[index].Violations, "\n"))
+				}
 			}
 		})
 	}

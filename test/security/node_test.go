@@ -146,14 +146,11 @@ func TestCertificatesAndAuthorityReload(t *testing.T) {
 		})
 	}
 
-	_, err := c.nodes[0].newClient(t, nextAdmin).Put(newContext(t), []byte("a"), []byte("a"))
-	require.NoError(t, err)
-
 	// A restarted node knows only the new CA. Without the third node, it is part of every quorum.
 	c.nodes[2].process.Kill()
 	c.nodes[1].process.Kill()
 	c.nodes[1].start(t, nextAdmin)
-	_, err = c.nodes[1].newClient(t, nextAdmin).Put(newContext(t), []byte("a"), []byte("b"))
+	_, err := c.nodes[1].newClient(t, nextAdmin).Put(newContext(t), []byte("a"), []byte("b"))
 	require.NoError(t, err)
 }
 

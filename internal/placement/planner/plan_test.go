@@ -278,6 +278,8 @@ func TestMoveToFailedTargetIsRedirected(t *testing.T) {
 			s.runRound(func() bool { return true })
 			s.runRound(func() bool { return true })
 			require.ElementsMatch(t, removeID([]uint32{1, 2, 4, 5}, target), s.voters[0], "source %+v, target health %d", source, targetHealth)
+			s.converge()
+			require.Empty(t, s.Shards[0].Leaving)
 		}
 	}
 }
@@ -339,7 +341,7 @@ func TestMetadataGroupAbandonsChangeToDeadNode(t *testing.T) {
 			} else {
 				s.getNode(id).Health = Dead
 			}
-			s.converge()
+			require.LessOrEqual(t, s.converge(), 10, name)
 			require.NotContains(t, s.Metadata.Nodes, id, name)
 			require.Empty(t, s.Metadata.Leaving, name)
 			require.Len(t, s.voters[len(s.Shards)], 3, name)
