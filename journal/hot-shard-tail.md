@@ -52,7 +52,11 @@ The whole benchmark, three runs on 26 cores:
 
 In the last run, every burst of writes over 18 ms coincided with slow log fsyncs on all three replicas, and none with a checkpoint step over 6 ms or a slow segment fsync.
 
+With the data on a RAM disk, which removes the disk but not the other jobs' CPU use, one run had 5.3 ms without subscribers and 7.55 with them, 0.24 ms over the limit.
+So the subscribers do add up to about 2 ms, which is all that the target allows.
+
 ## Open
 
+- The comparison of slice sizes was dominated by the disk, and could not show a difference of 2 ms. It should be repeated on a RAM disk.
 - Computing a root takes 3 ms of every 25 on the apply path, and is most of the remaining distance between the median and p99.
 - Several of the longest fsync stalls overlapped the log's file maintenance. Whether it caused them or waited behind them is not known.
