@@ -134,6 +134,44 @@ A scan does not name its roots, so they cannot be looked up. It covers only the 
 between the last acknowledged before the call and the last issued before the return. Batches through HTTP come from the idempotent writer, which retries until it has an answer. Sent once, such a batch could apply
 during a later pause and move a position that `no_op_keeps_position` expects to stay. A follow event names its target only at the end of a diff, so the checker joins a diff's events into one batch.
 
+## Third check, after eviction, collectors and the windowed replay
+
+This section was written by an AI model that wrote none of the code or tests that it judges.
+
+### What the check did not reach
+
+A node binary with coverage counters, written out every 3 s because nodes are killed, showed which lines a run executes. The trees of a run take about 1 MB a node, against a budget of hundreds of MB,
+so by the thresholds no earlier run had evicted a leaf, written a checkpoint in steps, or used a collector. After the changes to `-small-limits` and with the new `-large-cluster`, one run made 26,000 evictions,
+127,000 pending deltas and 215 replays of a tree, in which it evicted 803 times and wrote 48 segments. It also ran the collectors, the moves between relays and the closing of idle streams.
+A smaller block size did not produce heartbeat delegates, since every node of a small cluster is a relay; that patch was dropped.
+
+Reading the same code found no further fault in the recycling of leaves, the pending deltas, the log's window, the collectors' confirmations or the closing of idle streams.
+
+### Verdicts on changed tests (judged by a model)
+
+| Change | Verdict | Action |
+|---|---|---|
+| `linearizable` bounds an unknown write by the first root with its receipt | Stricter, and sound: that root was committed when it was seen | |
+| Scans, HTTP streams and batches; proof reads in `writes_durable` | Stricter. The three Go watchers and followers remain, and the stall counts only their doorbells | |
+| `generation_reset` also removes the store's guard | As strict. The same verdicts are required | |
+| Planted bugs run concurrently, at low priority | **Looser.** Overload alone can violate `linearizable` and `diffs_exact`, so three bugs could count as found without being found | They must now produce the violation's own text |
+| The fault window of the operations tests opens after the stall | The stall's length is no promise, and the window is as long. **Looser** in one respect: the procedure began 1 s earlier in the window | The second is restored |
+| `TestScanAndLiveDiffReadLittle` excludes a second flush | As strict: the same limits, with its premise asserted | |
+| The flush jitter has a seed | **Looser** for `TestEveryDiffEqualsModel`, whose six seeds then shared one jitter seed | Each has its own |
+| That test's tree budgets are 2, 8 and 20 KiB instead of 8 | Broader, with the same seeds | |
+| `TestTokensWithoutMetadataLeader` waits for the start-up | As strict. It now also requires that a revoked token is refused | |
+| `TestCertificatesAndAuthorityReload` wrote once before it killed two nodes | **Looser:** the kill no longer met the elections that the new CA causes | The write is removed; 21 of 21 runs pass |
+| `TestMetadataGroupAbandonsChangeToDeadNode` waits for convergence instead of 10 rounds | **Looser:** up to 2,000 rounds | It must converge in 10 |
+| `TestMoveToFailedTargetIsRedirected` replaces the test of a dead target | More cases in fewer rounds, but it lost the assertion that the move ends | Restored |
+| Tests of `Transport.Call` and `Tree.Unload` are deleted | Their subjects are gone. Eviction has its own tests, and the order-independence test evicts at more points | |
+
+### Failures
+
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 603, at the lowest priority, load average 100 | `convergence`: 2.01 s after `old_disk_election` | With a 3 MiB log both other replicas need a snapshot before the new leader can commit. The run's log does not show that, so the fault was traced alone on an idle machine (613–616, 18 faults): up to 0.79 s for the election and 0.25 s for the snapshots, 1.06 s in all. The rest is attributed to the overload. The election was slow because a replica that learned a term from a rejected pre-vote waited for its rank a second time | It campaigns on the next tick. Simulated gap for the last rank: 720 ms before, 390 ms after; 3,000 schedules passed. The guarantee now names the snapshot |
+| 611, 612, load average 700 | `commits_unaffected` (6.4 s); `convergence` (3.4 s) | Traces for the row above, beside a cluster of 1,000 nodes. Each step that needs an fsync took about 0.3 s | None: the nodes had no spare CPU |
+
 ## Not covered
 
 Independent faults that overlap on one machine, full disks, failed syncs, TLS, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.

@@ -52,11 +52,10 @@ var SmallLimits = []Patch{
 }
 
 // LargeCluster makes four nodes and their clients behave as a hundred do: relays collect shards for each other,
-// heartbeats go through delegates, and clients close idle streams and connections. The patched binary
+// and clients close idle streams and connections. The patched binary
 // must also run the check, since that holds the clients.
 var LargeCluster = []Patch{
 	{"internal/wire/relay.go", "LargeClusterNodeCount = 100", "LargeClusterNodeCount = 4"},
-	{"internal/placement/delegate.go", "blockNodeCount = 32", "blockNodeCount = 2"},
 	{"internal/rpc/pool_sweep.go", "keptConnectionCount = 16", "keptConnectionCount = 1"},
 	{"client/node.go", "keptStreamCount        = 16", "keptStreamCount = 0"},
 	{"client/node.go", "idleStreamTicks        = 30", "idleStreamTicks = 2"},

@@ -17,7 +17,7 @@ func main() {
 	output := flag.String("o", "rootdiff-faults", "path of the binary")
 	name := flag.String("bug", "", fmt.Sprintf("also plant one of %v", names))
 	hasSmallLimits := flag.Bool("small-limits", false, "flush, evict, compact and truncate many times a second")
-	isLargeCluster := flag.Bool("large-cluster", false, "use the feeds, heartbeats and client limits of a large cluster from 4 nodes on")
+	isLargeCluster := flag.Bool("large-cluster", false, "use the feeds and client limits of a large cluster from 4 nodes on")
 	flag.Parse()
 	bug, found := planted.Bugs[*name]
 	if !found && *name != "" {
