@@ -8,13 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
-	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
+	"github.com/fourwinds-freight/rootdiff/internal/goheap"
 	"github.com/fourwinds-freight/rootdiff/internal/server"
-)
-
-const (
-	// garbageCollectionPercent trades memory, up to the limit, for fewer collections.
-	garbageCollectionPercent = 125
 )
 
 func init() { addCommand(newServeCommand) }
@@ -49,9 +44,9 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			debug.SetMemoryLimit(config.MemoryLimitBytes)
-			hugepage.AdviseHeap(config.MemoryLimitBytes)
+			goheap.AdviseHugePages(config.MemoryLimitBytes)
 			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(garbageCollectionPercent)
+				goheap.PaceCollections(config.MemoryLimitBytes)
 			}
 			config.TLS = global.tlsFiles
 			return server.Run(command.Context(), config)

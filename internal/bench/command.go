@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
-	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
+	"github.com/fourwinds-freight/rootdiff/internal/goheap"
 )
 
 const (
@@ -76,7 +76,7 @@ func (o *Options) ConfigureRuntime(sharesMachine bool) {
 	if os.Getenv("GOMAXPROCS") == "" && sharesMachine {
 		runtime.GOMAXPROCS(max(2, runtime.NumCPU()*3/8))
 	}
-	hugepage.AdviseHeap(hugePageHeapBytes)
+	goheap.AdviseHugePages(hugePageHeapBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}

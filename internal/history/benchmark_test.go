@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
+	"github.com/fourwinds-freight/rootdiff/internal/goheap"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -183,7 +183,7 @@ func BenchmarkLiveDiff(b *testing.B) {
 // BenchmarkLongDiff reads a diff over many checkpoints in pages of 1 MiB, and then times a restart.
 // The memory budget is that of a node limited to 448 MiB.
 func BenchmarkLongDiff(b *testing.B) {
-	hugepage.AdviseHeap(1 << 30)
+	goheap.AdviseHugePages(1 << 30)
 	for _, variant := range []struct {
 		name                      string
 		keyCount, writeCount      int

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
+	"github.com/fourwinds-freight/rootdiff/internal/goheap"
 )
 
 // BenchmarkBeyondMemory is a twentieth of a node of `bench peak --records 50000000`: 15 stores of
@@ -17,7 +17,7 @@ import (
 // the stores have: the load in random order, then Zipf and uniform updates with 8% inserts and 4% deletes.
 func BenchmarkBeyondMemory(b *testing.B) {
 	const storeCount, keyCount, treeBytesPerKey = 15, 100_000, 110
-	hugepage.AdviseHeap(1 << 30)
+	goheap.AdviseHugePages(1 << 30)
 	for _, multiple := range []float64{0.5, 3, 6, 12, 30} {
 		b.Run(fmt.Sprint(multiple, "x"), func(b *testing.B) {
 			config := Config{MemoryBytes: defaultMemoryBytes / 20, TreeBytes: int64(storeCount * keyCount * treeBytesPerKey / multiple)}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/hugepage"
+	"github.com/fourwinds-freight/rootdiff/internal/goheap"
 )
 
 // BenchmarkBusyNode measures one write on a node whose 300 stores of 10,000 keys take turns: Zipf
@@ -16,7 +16,7 @@ import (
 // include the flushes. The "diffs" variant reads every third store's changes with and without old values.
 // The "large" variant is a tenth of a node with ten times the keys, whose trees exceed their budget.
 func BenchmarkBusyNode(b *testing.B) {
-	hugepage.AdviseHeap(4 << 30)
+	goheap.AdviseHugePages(4 << 30)
 	const sampleCount = 1 << 12
 	for _, variant := range []struct {
 		name                       string
@@ -79,7 +79,7 @@ func BenchmarkBusyNode(b *testing.B) {
 // BenchmarkRandomLoad inserts 3.9 million keys in random order, with the budget of a node limited to 448 MiB.
 func BenchmarkRandomLoad(b *testing.B) {
 	const keyCount = 3_900_000
-	hugepage.AdviseHeap(1 << 30)
+	goheap.AdviseHugePages(1 << 30)
 	writes := make([]Write, 2000)
 	for b.Loop() {
 		w := newWorkload(b, newTestEnvironment(b, Config{MemoryBytes: 232 << 20}, defaultPolicy), b.TempDir(), keyCount)

@@ -1,4 +1,4 @@
-package hugepage
+package goheap
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ func TestAdviceDoesNotMakeTheHeapResident(t *testing.T) {
 	freedBuffer = make([]byte, 2*minHeapBytes)
 	freedBuffer = nil
 	runtime.GC()
-	AdviseHeap(1 << 30)
+	AdviseHugePages(1 << 30)
 	runtime.KeepAlive(liveBuffer)
 	var usage unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))

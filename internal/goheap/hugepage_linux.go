@@ -1,26 +1,20 @@
-package hugepage
+package goheap
 
 import (
-	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// minHeapBytes spares an idle process the rounding to 2 MiB pages and the runtime's bookkeeping.
-const minHeapBytes = 64 << 20
+// AdviseHugePages asks the kernel to back up to byteCount bytes of heap growth with transparent huge
+// pages, which most distributions grant only on request, and populates them ahead of use. It returns at once.
+func AdviseHugePages(byteCount int64) {
+	runWhenHeapIsLarge(func() { adviseHeapGrowth(byteCount) })
+}
 
-// AdviseHeap asks the kernel to back up to byteCount bytes of heap growth with huge pages, once the
-// heap has outgrown minHeapBytes, and from then on populates them ahead of use. It returns at once.
-func AdviseHeap(byteCount int64) {
-	if readMetric("/gc/heap/live:bytes") < minHeapBytes {
-		// The cleanup of an unreachable object runs after the next garbage collection.
-		runtime.AddCleanup(new([32]byte), AdviseHeap, byteCount)
-		return
-	}
+func adviseHeapGrowth(byteCount int64) {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
 		return
@@ -57,16 +51,10 @@ type advisedRange struct {
 // for seconds. See journal/scale.md.
 func (r advisedRange) populateToGoal() {
 	// Spans take about an eighth more than their objects. Near the memory limit the runtime must decide.
-	heapBytes := min(uintptr(readMetric("/gc/heap/goal:bytes"))/8*9, (r.end-r.start)/4*3)
+	heapBytes := min(uintptr(readMetric("/gc/heap/goal:bytes"))/8*9, min(r.end-r.start, uintptr(debug.SetMemoryLimit(-1)))/4*3)
 	for limit := r.start + heapBytes - min(heapBytes, r.earlierBytes); r.next+populateStepBytes <= limit; r.next += populateStepBytes {
 		// The call changes no contents. It fails before Linux 5.14, where pages then fault on first use.
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.next, populateStepBytes, unix.MADV_POPULATE_WRITE)
 	}
-	runtime.AddCleanup(new([32]byte), func(r advisedRange) { go r.populateToGoal() }, r)
-}
-
-func readMetric(name string) uint64 {
-	samples := []metrics.Sample{{Name: name}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()
+	runAfterNextCollection(func() { go r.populateToGoal() })
 }

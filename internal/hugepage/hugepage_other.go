@@ -1,6 +1,0 @@
-//go:build !linux
-
-package hugepage
-
-// AdviseHeap does nothing on this system.
-func AdviseHeap(int64) {}
