@@ -25,6 +25,8 @@ func (s *Store) Flush(state []byte, done func(error)) {
 		go done(ErrClosed)
 		return
 	}
+	environment, byteCount := s.environment, s.active.getMemoryBytes()
+	environment.flushPacer.sealedBytes.Add(byteCount)
 	number, err := s.sealMemtable(state)
 	previous, current := s.lastFlush, &flush{make(chan struct{}), make(chan struct{})}
 	s.lastFlush = current
@@ -35,8 +37,10 @@ func (s *Store) Flush(state []byte, done func(error)) {
 			<-previous.written
 		}
 		if err == nil {
+			environment.flushPacer.waitForTurn(byteCount, environment.config.UnflushedBytes, s.compaction.cancel)
 			err = s.writeSealedMemtables(number)
 		}
+		environment.flushPacer.sealedBytes.Add(-byteCount)
 		s.runningFlushCount.Add(-1)
 		close(current.written)
 		if previous != nil {
