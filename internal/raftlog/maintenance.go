@@ -21,7 +21,10 @@ const (
 	maxFreeFileCount    = 8
 	// maxRewriteBytes bounds the entries copied forward to release one file. The
 	// copy delays the batches in its frame, so the larger bound applies only once the
-	// log exceeds Config.RetentionBytes, as during a slow replica rebuild.
+	// log exceeds overdueRetentionFactor times Config.RetentionBytes, as during a slow
+	// replica rebuild. A busy log always exceeds RetentionBytes itself, until the
+	// flushes of its pinning groups have ended.
+	overdueRetentionFactor = 3
 	maxRewriteBytes        = 4 << 20
 	maxOverdueRewriteBytes = 64 << 20
 	maintenanceRetryDelay  = time.Second
@@ -205,7 +208,7 @@ func (log *Log) selectRewrites() []*Group {
 	}
 	retainedBytes := log.durablePosition - log.files[0].startPosition
 	limit := int64(maxRewriteBytes)
-	if retainedBytes > log.config.RetentionBytes {
+	if retainedBytes > overdueRetentionFactor*log.config.RetentionBytes {
 		limit = maxOverdueRewriteBytes
 	}
 	if liveBytes > retainedBytes/2 || selectedBytes > min(retainedBytes/16, limit) {
