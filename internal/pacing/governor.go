@@ -61,7 +61,7 @@ func (g *Governor) getLatency(now time.Time) time.Duration {
 // GetBatchWindow returns the longest time for which a busy node collects writes into one entry. It
 // is a multiple of 10 ms, so that the rounds of different nodes coincide.
 func (g *Governor) GetBatchWindow(now time.Time) time.Duration {
-	return min(max(g.getLatency(now).Round(10*time.Millisecond), 10*time.Millisecond), 40*time.Millisecond)
+	return min(g.getLatency(now).Round(10*time.Millisecond)+10*time.Millisecond, 40*time.Millisecond)
 }
 
 // GetLargeClusterWindow returns the time for which a node of a large cluster collects writes into one
@@ -77,10 +77,10 @@ func (g *Governor) GetLargeClusterWindow(now time.Time) time.Duration {
 
 // GetPublishInterval returns the least time between two roots of a busy shard.
 func (g *Governor) GetPublishInterval(now time.Time) time.Duration {
-	return min(max(4*g.getLatency(now), MinPublishInterval), 100*time.Millisecond)
+	return min(max(3*g.getLatency(now), MinPublishInterval), 100*time.Millisecond)
 }
 
 // GetMaxTickInterval returns the longest time between two doorbell frames of a subscriber.
 func (g *Governor) GetMaxTickInterval(now time.Time) time.Duration {
-	return min(max(11*g.getLatency(now), 100*time.Millisecond), MaxTickInterval)
+	return min(max(8*g.getLatency(now), 100*time.Millisecond), MaxTickInterval)
 }
