@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -132,9 +133,14 @@ type recorder struct {
 	// acknowledgements is indexed by shard.
 	acknowledgements  []queue[acknowledgement]
 	acknowledgedCount atomic.Uint64
+	// reportedUntilUs is the time up to which a writer process has reported its acknowledgements, or
+	// 0 if none is writing.
+	reportedUntilUs atomic.Int64
 
 	mutex         sync.Mutex // Guards the fields below.
 	arrivalQueues []*queue[arrival]
+	// heldArrivals are later than reportedUntilUs. Each observer's are in order.
+	heldArrivals []arrival
 	// applyTimelines start at the scheduled send and are indexed by getTimelineIndex.
 	applyTimelines []timeline
 	// doorbellTimelines start at the acknowledgement and are indexed by shard.
@@ -210,13 +216,27 @@ func (r *recorder) collect() {
 	for _, arrivals := range r.arrivalQueues {
 		arrivals.takeAll()
 	}
+	untilUs := cmp.Or(r.reportedUntilUs.Load(), math.MaxInt64)
 	r.collectAcknowledgements()
+	held := r.heldArrivals
+	r.heldArrivals = held[:0]
+	r.recordArrivals(held, untilUs)
 	for _, arrivals := range r.arrivalQueues {
-		for _, next := range arrivals.spare {
+		r.recordArrivals(arrivals.spare, untilUs)
+	}
+	r.forEachTimeline((*timeline).dropCoveredEntries)
+}
+
+// recordArrivals holds back those after untilUs. An observer remembers only its latest arrival, so a
+// write that is reported later would be timed by that one instead of the first that covered it.
+func (r *recorder) recordArrivals(arrivals []arrival, untilUs int64) {
+	for _, next := range arrivals {
+		if next.timeUs > untilUs {
+			r.heldArrivals = append(r.heldArrivals, next)
+		} else {
 			r.recordCoveredWrites(next.observer, next.generation, next.timeUs)
 		}
 	}
-	r.forEachTimeline((*timeline).dropCoveredEntries)
 }
 
 func (r *recorder) forEachTimeline(visit func(*timeline)) {

@@ -54,3 +54,20 @@ func TestOneSlowShardFailsTheRun(t *testing.T) {
 	require.Equal(t, 1500.0, result.ApplyP99Ms)
 	require.Equal(t, 77, result.Phases[0].WorstShard)
 }
+
+func TestLateReportIsTimedByTheFirstCoveringArrival(t *testing.T) {
+	r := newRecorder(1, 0)
+	phase, arrivals := r.addPhase(), r.addArrivalQueue()
+	subscriber := r.addObserver(classDoorbell, dataset.AllKeys, 0)
+	r.addReportedWrites(&reportedWrites{UntilUs: 1000}, phase)
+	arrivals.push(arrival{subscriber, 5, 9000}, arrival{subscriber, 6, 500_000})
+	r.collect()
+	r.addReportedWrites(&reportedWrites{
+		UntilUs: 10_000, Generations: []uint64{5}, ScheduledUs: []int64{1000}, AcknowledgedUs: []int64{2000},
+		Shards: []int{0}, Groups: []int{int(dataset.AllKeys)}, ChangesState: []bool{true},
+	}, phase)
+	r.collect()
+	actual := r.phases[phase].byClass[classDoorbell]
+	require.Equal(t, [2]int64{1, 7000}, [2]int64{int64(actual.Count), actual.MaxUs})
+	require.Len(t, r.heldArrivals, 1)
+}

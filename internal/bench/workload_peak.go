@@ -20,7 +20,7 @@ const (
 var peakWorkload = workload{
 	name: "peak", description: "300,000 writes/s on 512 shards, followed by 3,000 consumers",
 	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix,
-	getCluster: getPeakCluster,
+	getCluster: getPeakCluster, hasWriterProcess: true,
 	execute: func(r *run, ctx context.Context) error {
 		return r.runPeakTraffic(ctx, func() error { return r.runSteadyPhase(ctx) })
 	},

@@ -14,8 +14,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/bench/dataset"
 )
 
-// Consumers that catch up keep every core of their process busy, and a writer in that process would
-// wait seconds in the Go scheduler's queues. So some workloads send their scheduled writes from a
+// A writer in the consumers' process would wait in the Go scheduler's queues during their garbage
+// collections, and for seconds while they catch up. So some workloads send their scheduled writes from a
 // child process. A generator's state depends only on its operation count, so the two processes take
 // turns with equal generators and exchange the counts. The messages are gob values:
 //
@@ -25,7 +25,9 @@ import (
 type writerSetup struct {
 	Endpoints []string
 	RunID     uint32
-	Origin    time.Time
+	// Rate differs from the command line's in a capacity search.
+	Rate   float64
+	Origin time.Time
 }
 
 type loadRequest struct {
@@ -33,17 +35,19 @@ type loadRequest struct {
 	OperationCounts []uint64
 }
 
-type reportedWrite struct {
-	Generation                  uint64
-	ScheduledUs, AcknowledgedUs int64
-	Shard                       int
-	Group                       dataset.Group
-	ChangesState                bool
+// reportedWrites holds acknowledgements in columns, which gob encodes without reflection.
+type reportedWrites struct {
+	// UntilUs is a time up to which no acknowledgement is missing from this and earlier reports.
+	UntilUs                     int64
+	Generations                 []uint64
+	ScheduledUs, AcknowledgedUs []int64
+	Shards, Groups              []int
+	ChangesState                []bool
 }
 
 type loadReport struct {
 	StartUs int64
-	Writes  []reportedWrite
+	Writes  reportedWrites
 	// Outcome is set in the final report, which follows the last acknowledgement.
 	Outcome *loadOutcome
 }
@@ -74,7 +78,7 @@ func (r *run) startWriterProcess(ctx context.Context) (*writerProcess, error) {
 	}
 	p := &writerProcess{command, gob.NewEncoder(input), gob.NewDecoder(output)}
 	// If this fails, the child has exited, which the first load reports.
-	_ = p.encoder.Encode(writerSetup{r.info.Endpoints, r.options.RunID, r.recorder.origin})
+	_ = p.encoder.Encode(writerSetup{r.info.Endpoints, r.options.RunID, r.options.Rate, r.recorder.origin})
 	return p, nil
 }
 
@@ -87,13 +91,13 @@ func (p *writerProcess) startLoad(r *run, phase phaseIndex) (startUs int64, stop
 	}
 	startUs = report.StartUs
 	var receiver sync.WaitGroup
+	r.recorder.reportedUntilUs.Store(startUs)
 	receiver.Go(func() {
+		defer r.recorder.reportedUntilUs.Store(0)
 		for err == nil && report.Outcome == nil {
 			report = loadReport{}
 			err = p.decoder.Decode(&report)
-			for _, write := range report.Writes {
-				r.recorder.acknowledgements[write.Shard].push(acknowledgement{write.Generation, write.ScheduledUs, write.AcknowledgedUs, write.Group, phase, write.ChangesState})
-			}
+			r.recorder.addReportedWrites(&report.Writes, phase)
 		}
 		if err != nil {
 			r.abort(fmt.Errorf("the writer process failed: %w", err))
@@ -151,7 +155,7 @@ func serveWriters(ctx context.Context, options Options, driver Driver, input io.
 		return err
 	}
 	defer store.Close()
-	options.RunID = setup.RunID
+	options.RunID, options.Rate = setup.RunID, setup.Rate
 	r := newRun(options, store)
 	defer r.closeWriters()
 	if err := r.prepareWriters(definition); err != nil {
@@ -183,7 +187,7 @@ func (r *run) serveLoad(ctx context.Context, decoder *gob.Decoder, encoder *gob.
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
 		// An error recurs in the final report.
-		repeatUntilDone(reportContext, collectInterval, func() { _ = encoder.Encode(loadReport{Writes: r.takeWrites()}) })
+		repeatUntilDone(reportContext, collectInterval, func() { _ = encoder.Encode(loadReport{Writes: r.recorder.takeReportedWrites()}) })
 	})
 	var endUs int64
 	if err := decoder.Decode(&endUs); err != nil {
@@ -202,14 +206,26 @@ func (r *run) serveLoad(ctx context.Context, decoder *gob.Decoder, encoder *gob.
 			outcome.UncertainShards = append(outcome.UncertainShards, shard)
 		}
 	}
-	return encoder.Encode(loadReport{Writes: r.takeWrites(), Outcome: outcome})
+	return encoder.Encode(loadReport{Writes: r.recorder.takeReportedWrites(), Outcome: outcome})
 }
 
-func (r *run) takeWrites() (writes []reportedWrite) {
-	for shard := range r.recorder.acknowledgements {
-		for _, write := range r.recorder.acknowledgements[shard].takeAll() {
-			writes = append(writes, reportedWrite{write.generation, write.scheduledUs, write.acknowledgedUs, shard, write.group, write.changesState})
+func (r *recorder) takeReportedWrites() reportedWrites {
+	writes := reportedWrites{UntilUs: r.getTimeUs()}
+	for shard := range r.acknowledgements {
+		for _, write := range r.acknowledgements[shard].takeAll() {
+			writes.Generations, writes.ChangesState = append(writes.Generations, write.generation), append(writes.ChangesState, write.changesState)
+			writes.ScheduledUs, writes.AcknowledgedUs = append(writes.ScheduledUs, write.scheduledUs), append(writes.AcknowledgedUs, write.acknowledgedUs)
+			writes.Shards, writes.Groups = append(writes.Shards, shard), append(writes.Groups, int(write.group))
 		}
 	}
 	return writes
+}
+
+func (r *recorder) addReportedWrites(writes *reportedWrites, phase phaseIndex) {
+	for index, shard := range writes.Shards {
+		r.acknowledgements[shard].push(acknowledgement{
+			writes.Generations[index], writes.ScheduledUs[index], writes.AcknowledgedUs[index], dataset.Group(writes.Groups[index]), phase, writes.ChangesState[index],
+		})
+	}
+	r.reportedUntilUs.Store(writes.UntilUs)
 }
