@@ -22,7 +22,9 @@ Go does not request transparent huge pages, and most distributions grant them on
 untouched slice of the memory limit's size, advises it and frees it; the heap then grows into that mapping. A local cluster divides
 the cores among its processes. A node that has a machine to itself needs no setting.
 
-## The write tail is garbage collection
+## The write tail and garbage collection
+
+[write-latency.md](write-latency.md) later showed that collections explain less than half of the tail.
 
 A build that logged every slow fsync, apply, commit and timer, and every collection, showed that nearly all commits over 60 ms
 coincide with a collection on the leader or a follower. One cycle takes about 370 ms of CPU and 60 to 80 ms of wall time, in which the
