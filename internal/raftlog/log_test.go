@@ -248,3 +248,22 @@ func TestReadersNeverSeeHalfOfARewrite(t *testing.T) {
 	}
 	require.EqualValues(t, entryCount, lowestLastIndex)
 }
+
+func TestLargeGroupIsCopiedForwardOnlyInAnOverdueLog(t *testing.T) {
+	fs := vfs.NewMem()
+	config := newTestConfig(fs, fs)
+	config.MaxFileBytes, config.RetentionBytes = 4<<20, 40<<20
+	log := openLog(t, config)
+	// Group 1 has more than maxRewriteBytes and is never truncated. Group 2 only lengthens the log.
+	writeEntries(t, log, 1, 4400)
+	for log.Stats().RewrittenBytes == 0 {
+		require.Less(t, log.Stats().WrittenBytes, uint64(4*config.RetentionBytes))
+		writeEntries(t, log, 2, 1000)
+		last, _ := log.GetGroup(2).LastIndex()
+		var batch Batch
+		batch.Truncate(2, last)
+		require.NoError(t, log.Write(&batch))
+	}
+	require.Greater(t, log.Stats().WrittenBytes, uint64(overdueRetentionFactor*config.RetentionBytes))
+	require.NoError(t, log.Close())
+}
