@@ -1,6 +1,6 @@
 # Design review
 
-The findings are model-labelled: language models that had not written the code reviewed it in two passes, and no person has checked their judgement.
+The findings are model-labelled: language models that had not written the code reviewed it in three passes, and no person has checked their judgement.
 
 ## What was read
 
@@ -8,9 +8,11 @@ The findings are model-labelled: language models that had not written the code r
 |---|---|---|
 | First | `internal/{rpc,wire,transport,shard,server,backup,transfer}`, about half of `client` and of the CLI | Import graph, `deadcode` with and without tests, repeated lines, names used once |
 | Second | `internal/{multiraft,raftlog,history,segment,shard,catchup,doorbell,transport,placement,check,bench,gateway,auth,certificate,jsonform,localcluster,demo}`, the planner, `tree`, `mirror`, and the client's write, diff and follow paths | The same, except the import graph, which a test now enforces |
+| Third | Every line of non-test Go that was added after commit `cda9c89`: eviction and deltas, relay moves and collectors, delegates and gossip, revocation, limits, the CLI, the checker's HTTP clients, and the changes to the benchmarks and the etcd driver. Then `docs/`, except the two pages of figures | `deadcode` with and without tests, repeated lines, and a script that looks up the flags, metrics, names and links of every page |
 
-Neither pass read `bench/interfaces`, the etcd driver or the AVX-512 assembly for design.
-The search for repeated lines reported 170 pairs. Outside tests and generated code, the 40 largest are import lists, declarations and runs of at most 10 lines of the same shape.
+No pass read the AVX-512 assembly, or the older parts of `bench/interfaces` and the etcd driver, for design. The third searched the new tests only for vocabulary.
+Outside generated code, the last search for repeated lines reported 78 pairs. The 40 largest are import lists, declarations and short runs of the same shape.
+With the tests as roots, `deadcode` reports nothing in hand-written code.
 No hand-written file has more than 600 lines.
 
 ## A fault: the client never learnt a node's new address
@@ -23,6 +25,19 @@ A new topology now drops such a node and fails its streams, so that their reques
 without a silence check. 18 of 18 runs passed afterwards. `TestLeaderIsReachedAtItsNewAddress` hangs without the fix.
 
 The faults that the second pass found are in [library-review.md](library-review.md).
+
+## Small faults
+
+The second pass found the first five, and the third fixed them. None loses data.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A benchmark ceiling without a sample, such as doorbell latency on etcd or the RSS of an unreachable node, had the figure 0 and counted as met | The report leaves it out. A memory figure of 0 can be real, so that target asks whether the RSS was sampled | `TestUnmeasuredTargetsAreLeftOut` |
+| The cache stored a shared diff target under the page key with a zero target root. A request that named that root got an empty page instead of `resnapshot` | Page keys and target keys start with different bytes | `TestRequestForZeroRootDoesNotReadSharedTarget`, which fails without the fix |
+| A deposed metadata leader could list a revoked token | The list waits for a quorum. Without one it is `unavailable`, not `outcome_unknown`, since it changes nothing | `TestLeaderWithoutQuorumAnswersNoRequestFromItsOwnState` |
+| The memory target subtracted a copy of the default cache size, also with `--serve-flag=--cache-size` or an existing cluster | The driver reads `rootdiff_cache_limit_bytes`. Sharing the constant would have fixed neither case | `TestCacheBudgetIsReadFromTheNode` |
+| The checker has no validator for a doorbell within a second under load | Not added: its faults and its shared cores would make the bound a timing test. The manual says that the benchmarks check it | |
+| The compatibility fixture had only full node records, so it protected no delta encoding. Its generator rewrote every key between two checkpoints | The generator also changes a few keys many times, and restarts the nodes. Inserting and deleting only at the start of those rounds gave no delta with other keys, probably because that checkpoint still had rewritten leaves; they are now spread over the rounds | `TestCompatibilityFixturesHaveEveryStoredForm`, which fails with the earlier fixture |
 
 ## Changes that keep behaviour
 
@@ -39,6 +54,11 @@ The faults that the second pass found are in [library-review.md](library-review.
 | The `import` command's file held the input flags of three commands | `cmd/rootdiff/input.go` |
 | Metaphors and everyday words in names: detour, debt, victim, reluctance, orphan, useless | fallback replica, pending delay, target, extra campaign delay, leaderless, down or damaged |
 | Mutexes that did not say what they guard | Comments |
+| Two averages of commit latency, in `shard.Manager` and `pacing.Governor` | The governor keeps both, with their time constants. One average was not tried: the intervals need a steady, capped value, and catch-up's throttle a fast one |
+| The size of a large cluster, and durable creation of a directory, were each written again | `wire.LargeClusterNodeCount`, `fsync.CreateDirectory` |
+| `Transport.Send` took several parts and its caller passed one; `tree.NewBuilder` returned the zero value | One slice; removed |
+| Files with a second job: history's `policy.go`, placement's `agent.go` and `forward.go`, localcluster's `readiness.go` | `budget.go`, `call.go`, `leader_connection.go`, `start.go`, `topology.go` |
+| Booleans without `is` or `has`, methods named after builtins, and everyday words: calm, usual, crowded, worth, shed | Renamed |
 
 ## Left as it is
 
@@ -48,6 +68,8 @@ The faults that the second pass found are in [library-review.md](library-review.
 | `tree` has its own decoder beside `wire.Decoder` | `tree` is public and must not depend on gRPC |
 | `internal/check` has its own tree, proof parser and JSON types | It must not share a fault with what it checks |
 | `history.Store.Put` and `Delete`, and `wire.AppendChange`, are called only by tests | The tests of several packages share them |
+| A closed store's entries stay in the history cache | They are unreachable, within the cache's budget, and evicted in time. Invalidating them needs a pass over the whole cache for each replica that closes |
+| `client` and `tree` each have a loop that prefetches cache lines | `tree` must stay independent, and neither should export it |
 | `bench/histogram` instead of HdrHistogram | It has 72 lines, and merges as JSON across load processes |
 | `jsonform` writes JSON by hand, and `history` has its own merge heap and key table | They run once per change |
 | `catchup` has its own page cache, although `history` uses otter | It is two FIFO queues under the service's mutex |
