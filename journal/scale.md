@@ -57,7 +57,7 @@ Runs of about 50 s, with 100 nodes killed after 7 s and a repair grace of 15 s. 
 
 - **The metadata leader's 318 MB** was taken for per-connection buffers. The heap profile showed 105 MB of *encoded responses*: gRPC's default pool has no size between 32 KiB and 1 MiB, so
   each copy of the 80 KB state took 1 MiB. With a size for each power of two, the leader has 111–132 MB. The rest is its 1,000 connections and garbage from the joins.
-- **A node jumped from 200 MB to 3,430 MB.** `AdviseHeap` allocates a slice as large as the memory limit only to call `madvise` on it. If that slice begins on pages that were
+- **A node jumped from 200 MB to 3,430 MB.** `goheap.AdviseHugePages` allocates a slice as large as the memory limit only to call `madvise` on it. If that slice begins on pages that were
   used before, Go clears all of it. It now takes the buffer of a `strings.Builder`, which is not cleared. The first regression test passed with the old code too, because the collector's new goroutine stacks lay above the
   freed pages.
 
