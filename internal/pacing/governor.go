@@ -9,18 +9,42 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
 const (
 	// MinPublishInterval is the publish interval of a node that keeps up.
 	MinPublishInterval = 25 * time.Millisecond
 	// MaxTickInterval keeps a subscriber's frames within its heartbeat interval.
-	MaxTickInterval       = 230 * time.Millisecond
-	samplePeriod          = 250 * time.Millisecond
-	largeClusterNodeCount = 100
+	MaxTickInterval = 230 * time.Millisecond
+	samplePeriod    = 250 * time.Millisecond
 	// maxSample keeps the commits that waited out a failover from dominating the mean.
 	maxSample = 100 * time.Millisecond
+	// The recent latency averages about recentCommitCount commits, and expires after recentLatencyLifetime without one.
+	recentCommitCount     = 64
+	recentLatencyLifetime = time.Second
 )
+
+// movingAverage is a latency that expires. Reading it takes no lock.
+type movingAverage struct{ latency, updatedAtUnixMs atomic.Int64 }
+
+func (a *movingAverage) getAge(now time.Time) time.Duration {
+	return (time.Duration(now.UnixMilli()-a.updatedAtUnixMs.Load()) * time.Millisecond).Abs()
+}
+
+// getLatency returns 0 if the last update is older than lifetime.
+func (a *movingAverage) getLatency(now time.Time, lifetime time.Duration) time.Duration {
+	if a.getAge(now) > lifetime {
+		return 0
+	}
+	return time.Duration(a.latency.Load())
+}
+
+func (a *movingAverage) setLatency(now time.Time, latency time.Duration) {
+	a.latency.Store(int64(latency))
+	a.updatedAtUnixMs.Store(now.UnixMilli())
+}
 
 // Governor derives intervals from recent commit latencies. The zero value and nil report an idle
 // node. It is safe for concurrent use.
@@ -28,9 +52,11 @@ type Governor struct {
 	// GetNodeCount returns the size of the cluster. It is optional, and must be set before the first use.
 	GetNodeCount func() int
 
-	latency, sampledAtUnixMs atomic.Int64
+	// sampled changes once per samplePeriod, so that the intervals are steady. recent changes with every
+	// commit, so that bulk work yields at once.
+	sampled, recent movingAverage
 
-	mutex sync.Mutex
+	mutex sync.Mutex // Guards the fields below, and updates of the averages.
 	sum   time.Duration
 	count int
 }
@@ -39,23 +65,26 @@ type Governor struct {
 func (g *Governor) ObserveCommit(now time.Time, latency time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	recent := time.Duration(g.recent.latency.Load())
+	g.recent.setLatency(now, recent+(latency-recent)/recentCommitCount)
 	g.sum, g.count = g.sum+min(latency, maxSample), g.count+1
-	if g.getSampleAge(now) >= samplePeriod {
-		g.latency.Store(int64(g.getLatency(now)+g.sum/time.Duration(g.count)) / 2)
-		g.sampledAtUnixMs.Store(now.UnixMilli())
+	if g.sampled.getAge(now) >= samplePeriod {
+		g.sampled.setLatency(now, (g.getLatency(now)+g.sum/time.Duration(g.count))/2)
 		g.sum, g.count = 0, 0
 	}
 }
 
-func (g *Governor) getSampleAge(now time.Time) time.Duration {
-	return (time.Duration(now.UnixMilli()-g.sampledAtUnixMs.Load()) * time.Millisecond).Abs()
+// GetRecentLatency returns the mean latency of the last commits, or 0 after a second without one.
+// Unlike the latency behind the intervals, its samples have no upper bound. g must not be nil.
+func (g *Governor) GetRecentLatency(now time.Time) time.Duration {
+	return g.recent.getLatency(now, recentLatencyLifetime)
 }
 
 func (g *Governor) getLatency(now time.Time) time.Duration {
-	if g == nil || g.getSampleAge(now) > 8*samplePeriod {
+	if g == nil {
 		return 0
 	}
-	return time.Duration(g.latency.Load())
+	return g.sampled.getLatency(now, 8*samplePeriod)
 }
 
 // GetBatchWindow returns the longest time for which a busy node collects writes into one entry. It
@@ -69,7 +98,7 @@ func (g *Governor) GetBatchWindow(now time.Time) time.Duration {
 // each of its entries takes packets and fsyncs of its own. See journal/scale.md.
 func (g *Governor) GetLargeClusterWindow(now time.Time) time.Duration {
 	excess := g.getLatency(now) - 3*time.Millisecond
-	if excess <= 0 || g.GetNodeCount == nil || g.GetNodeCount() < largeClusterNodeCount {
+	if excess <= 0 || g.GetNodeCount == nil || g.GetNodeCount() < wire.LargeClusterNodeCount {
 		return 0
 	}
 	return min(6*excess, 80*time.Millisecond)

@@ -45,3 +45,16 @@ func TestOnlyALargeClusterWithSlowCommitsDelaysSmallEntries(t *testing.T) {
 		require.Equal(t, test.expected, governor.GetLargeClusterWindow(now).Round(time.Millisecond), "%+v", test)
 	}
 }
+
+func TestRecentLatencyReactsWithinOneSamplePeriod(t *testing.T) {
+	var governor Governor
+	now := time.Unix(1_800_000_000, 0)
+	governor.ObserveCommit(now, 0)
+	window := governor.GetBatchWindow(now)
+	for range recentCommitCount {
+		governor.ObserveCommit(now, time.Second)
+	}
+	require.Equal(t, window, governor.GetBatchWindow(now))
+	require.Equal(t, 635*time.Millisecond, governor.GetRecentLatency(now.Add(time.Second)).Round(time.Millisecond), "1 - (63/64)^64 of a second")
+	require.Zero(t, governor.GetRecentLatency(now.Add(time.Second+time.Millisecond)))
+}

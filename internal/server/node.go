@@ -248,7 +248,8 @@ func (n *node) startDataPath() (err error) {
 	n.addCleanup(n.relay.Close)
 	n.catchup = catchup.NewService(catchup.Config{
 		GetShard:         func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
-		GetCommitLatency: n.shards.GetCommitLatency, CacheBytes: n.config.CacheBytes / 4, Logger: n.logger,
+		GetCommitLatency: func() time.Duration { return n.governor.GetRecentLatency(time.Now()) },
+		CacheBytes:       n.config.CacheBytes / 4, Logger: n.logger,
 	})
 	n.addCleanup(n.catchup.Close)
 	return nil

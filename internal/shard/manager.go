@@ -41,8 +41,6 @@ type Manager struct {
 	config       Config
 	replicas     [wire.MaxShardCount]atomic.Pointer[Replica]
 	pendingBytes atomic.Int64
-	// commitLatency is a moving average in nanoseconds. Racing updates may lose a sample.
-	commitLatency, lastCommitUnixMs atomic.Int64
 }
 
 // NewManager prepares config.Directory.
@@ -106,22 +104,11 @@ func (m *Manager) ListReplicas() iter.Seq2[uint32, *Replica] {
 // GetPendingBytes returns the size of the writes that are queued or proposed on this node.
 func (m *Manager) GetPendingBytes() int64 { return m.pendingBytes.Load() }
 
-// GetCommitLatency returns the recent mean time from proposal to apply, or 0 after a second without commits.
-func (m *Manager) GetCommitLatency() time.Duration {
-	if time.Since(time.UnixMilli(m.lastCommitUnixMs.Load())) > time.Second {
-		return 0
-	}
-	return time.Duration(m.commitLatency.Load())
-}
-
 func (m *Manager) recordCommit(writes []Write, now time.Time, latency time.Duration) {
 	transactionCount := 0
 	for index := range writes {
 		transactionCount += writes[index].TransactionCount
 	}
-	average := m.commitLatency.Load()
-	m.commitLatency.Store(average + (int64(latency)-average)/64)
-	m.lastCommitUnixMs.Store(now.UnixMilli())
 	m.config.Governor.ObserveCommit(now, latency)
 	m.config.ObserveCommit(latency, transactionCount)
 }
