@@ -165,7 +165,7 @@ func (f *relayFeed) run(ctx context.Context) {
 // readRelay applies frames until the stream fails or should be left. wasHealthy is true if a frame
 // without stale shards arrived.
 func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHealthy bool, err error) {
-	defer stream.close()
+	defer stream.closeStream()
 	f.hub.mutex.Lock()
 	f.abortStream, f.address, f.hasStreamFrame = stream.abort, stream.address, false
 	f.silence.reset()

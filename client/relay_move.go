@@ -103,6 +103,6 @@ func (f *relayFeed) tryRelay(ctx, trialContext context.Context, relayID uint32) 
 			break
 		}
 	}
-	stream.close()
+	stream.closeStream()
 	return nil
 }

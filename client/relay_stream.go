@@ -65,7 +65,7 @@ func (s *relayStream) receiveFrame() (err error) {
 	return s.frame.parseMessage(s.message.Data)
 }
 
-func (s *relayStream) close() {
+func (s *relayStream) closeStream() {
 	if s.connection != nil && errors.Is(context.Cause(s.ctx), errSilentRelay) {
 		s.client.resetSilentConnection(s.address, s.connection)
 	}

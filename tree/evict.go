@@ -18,7 +18,7 @@ func (t *Tree) Evict(targetBytes int, writer NodeWriter) error {
 	}
 	t.rehashNodes()
 	e := evictor{flusher: newFlusher(t, writer), targetBytes: targetBytes}
-	defer e.release()
+	defer e.releaseToPool()
 	// The first pass is partial, and one more follows the last leaf's eviction.
 	for range maxUseCount + 3 {
 		if t.memoryBytes <= targetBytes {

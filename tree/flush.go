@@ -14,7 +14,7 @@ func (t *Tree) Flush(writer NodeWriter) (Ref, error) {
 	}
 	t.rehashNodes()
 	f := newFlusher(t, writer)
-	defer f.release()
+	defer f.releaseToPool()
 	if err := f.flushSubtree(t.anchor, 0); err != nil {
 		return Ref{}, t.discardContents(err)
 	}
@@ -30,7 +30,7 @@ func (t *Tree) FlushPart(writer NodeWriter, startKey []byte, byteCount int) (nex
 	}
 	t.rehashNodes()
 	root, f := t.anchor.children[0], newFlusher(t, writer)
-	defer f.release()
+	defer f.releaseToPool()
 	if root == nil || root.level < 2 {
 		return nil, nil
 	}
@@ -54,7 +54,7 @@ func newFlusher(t *Tree, writer NodeWriter) *flusher {
 	return f
 }
 
-func (f *flusher) release() {
+func (f *flusher) releaseToPool() {
 	f.tree, f.writer = nil, nil
 	flusherPool.Put(f)
 }

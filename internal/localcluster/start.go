@@ -31,7 +31,7 @@ func (c *Cluster) startNodes(ctx context.Context, firstOrderedIndex int) error {
 				return err
 			}
 		}
-		steps.Go(func() error { return c.initialize(ctx, nodes[:cmp.Or(firstOrderedIndex, 1)]) })
+		steps.Go(func() error { return c.initializeCluster(ctx, nodes[:cmp.Or(firstOrderedIndex, 1)]) })
 	}
 	steps.Go(func() error {
 		for index := max(firstOrderedIndex, 1); index < len(nodes); index++ {
@@ -62,8 +62,8 @@ func (c *Cluster) waitForIdentity(ctx context.Context, node Node) error {
 	})
 }
 
-// initialize runs "rootdiff cluster init" once every started node listens.
-func (c *Cluster) initialize(ctx context.Context, startedNodes []Node) error {
+// initializeCluster runs "rootdiff cluster init" once every started node listens.
+func (c *Cluster) initializeCluster(ctx context.Context, startedNodes []Node) error {
 	nodes := c.Nodes()
 	for _, node := range startedNodes {
 		if err := c.waitForPath(ctx, node, "/livez"); err != nil {
