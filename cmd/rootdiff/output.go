@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/goheap"
 )
 
 const bulkTimeout = time.Minute
@@ -29,7 +31,9 @@ type dataCommand struct {
 // newDataRunner returns a RunE function that gives run a client and buffered output.
 func newDataRunner(global *globalFlags, run func(ctx context.Context, command *dataCommand, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		setMinimumHeapGrowth()
+		if os.Getenv("GOGC") == "" {
+			goheap.SetMinimumGrowth()
+		}
 		store, err := global.newClient()
 		if err != nil {
 			return err

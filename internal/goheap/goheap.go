@@ -1,5 +1,5 @@
-// Package goheap tunes the Go runtime for a process with a large, fast-changing heap. Each setting
-// waits until the heap is large, so a small process pays nothing. See journal/runtime-tuning.md.
+// Package goheap tunes the Go runtime's heap. The settings for a large, fast-changing heap wait until
+// the heap is large, so they cost a small process nothing. See journal/runtime-tuning.md.
 package goheap
 
 import (
@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 )
 
-// minHeapBytes spares an idle process the rounding to 2 MiB pages and a larger heap.
+// minHeapBytes keeps an idle process from rounding to 2 MiB pages and from growing a larger heap.
 const minHeapBytes = 64 << 20
 
 const liveBytesMetric = "/gc/heap/live:bytes"

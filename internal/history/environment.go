@@ -122,7 +122,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 			MaximumWeight: uint64(config.CacheBytes),
 			Weigher:       weighCacheEntry,
 		}),
-		flushPacer:      flushPacer{turn: make(chan struct{}, 1)},
+		flushPacer:      flushPacer{startSlot: make(chan struct{}, 1)},
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, maxConcurrentCompactions),
 		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), partsPerPage)),

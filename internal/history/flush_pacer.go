@@ -19,8 +19,8 @@ const (
 type flushPacer struct {
 	// sealedBytes is the size of the memtables whose flush is waiting or running.
 	sealedBytes atomic.Int64
-	// turn holds a value from the start of one flush until the next may start.
-	turn chan struct{}
+	// startSlot holds a value from the start of one flush until the next may start.
+	startSlot chan struct{}
 }
 
 // getFlushSpacing returns the time from the start of a flush of byteCount bytes to that of the next.
@@ -32,11 +32,11 @@ func getFlushSpacing(byteCount, sealedBytes, budgetBytes int64) time.Duration {
 	return min(time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second)), maxFlushSpacing).Truncate(time.Millisecond)
 }
 
-// waitForTurn returns when a flush of byteCount bytes may start, or at once if cancel is closed.
-func (p *flushPacer) waitForTurn(byteCount, budgetBytes int64, cancel <-chan struct{}) {
+// acquireStartSlot returns when a flush of byteCount bytes may start, or at once if cancel is closed.
+func (p *flushPacer) acquireStartSlot(byteCount, budgetBytes int64, cancel <-chan struct{}) {
 	select {
-	case p.turn <- struct{}{}:
-		time.AfterFunc(getFlushSpacing(byteCount, p.sealedBytes.Load(), budgetBytes), func() { <-p.turn })
+	case p.startSlot <- struct{}{}:
+		time.AfterFunc(getFlushSpacing(byteCount, p.sealedBytes.Load(), budgetBytes), func() { <-p.startSlot })
 	case <-cancel:
 	}
 }

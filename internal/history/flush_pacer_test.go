@@ -21,14 +21,14 @@ func TestFlushPacerSpacesABurst(t *testing.T) {
 		{2, 129, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, start := flushPacer{turn: make(chan struct{}, 1)}, time.Now()
+			pacer, start := flushPacer{startSlot: make(chan struct{}, 1)}, time.Now()
 			pacer.sealedBytes.Store(test.sealedMiB << 20)
 			for range 11 {
-				pacer.waitForTurn(test.flushMiB<<20, budgetBytes, nil)
+				pacer.acquireStartSlot(test.flushMiB<<20, budgetBytes, nil)
 			}
 			closed := make(chan struct{})
 			close(closed)
-			pacer.waitForTurn(test.flushMiB<<20, budgetBytes, closed)
+			pacer.acquireStartSlot(test.flushMiB<<20, budgetBytes, closed)
 			require.Equal(t, 10*test.expected, time.Since(start), "%+v", test)
 		})
 	}

@@ -250,7 +250,7 @@ func TestScenarioPruneAfterReplay(t *testing.T) {
 }
 
 // TestEveryFailedOperationIsReported fails each write operation of a flush and of a compaction in
-// turn, as a full disk or a failed fsync would.
+// startSlot, as a full disk or a failed fsync would.
 func TestEveryFailedOperationIsReported(t *testing.T) {
 	var hook operationHook
 	memory := vfs.NewCrashableMem()

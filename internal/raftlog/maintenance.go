@@ -24,9 +24,9 @@ const (
 	// log exceeds overdueRetentionFactor times Config.RetentionBytes, as during a slow
 	// replica rebuild. A busy log always exceeds RetentionBytes itself, until the
 	// flushes of its pinning groups have ended.
-	overdueRetentionFactor = 3
 	maxRewriteBytes        = 4 << 20
 	maxOverdueRewriteBytes = 64 << 20
+	overdueRetentionFactor = 3
 	maintenanceRetryDelay  = time.Second
 )
 
