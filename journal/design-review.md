@@ -54,7 +54,8 @@ The second pass found the first five, and the third fixed them. None loses data.
 | The `import` command's file held the input flags of three commands | `cmd/rootdiff/input.go` |
 | Metaphors and everyday words in names: detour, debt, victim, reluctance, orphan, useless | fallback replica, pending delay, target, extra campaign delay, leaderless, down or damaged |
 | Mutexes that did not say what they guard | Comments |
-| Durable creation of a directory was written again in two packages | `fsync.CreateDirectory` |
+| Two averages of commit latency, in `shard.Manager` and `pacing.Governor` | The governor keeps both, with their time constants. One average was not tried: the intervals need a steady, capped value, and catch-up's throttle a fast one |
+| The size of a large cluster, durable creation of a directory, and running a function after each garbage collection were each written again | `wire.LargeClusterNodeCount`, `fsync.CreateDirectory`, `internal/goheap` |
 | `Transport.Send` took several parts and its caller passed one; `tree.NewBuilder` returned the zero value | One slice; removed |
 | Files with a second job: history's `policy.go`, placement's `agent.go` and `forward.go`, localcluster's `readiness.go` | `budget.go`, `call.go`, `leader_connection.go`, `start.go`, `topology.go` |
 | Booleans without `is` or `has`, methods named after builtins, and everyday words: calm, usual, crowded, worth, shed | Renamed |
