@@ -69,7 +69,7 @@ transfers took 30–400 ms, and the worst shard was not among them. Two other ca
 - **Packet loss.** Three clusters were run at once to save time. The 6-machine one then failed at 360,000 writes/s, with 180–1,000 TCP retransmission timeouts per machine. Alone, on other machines, it passed at 500,000. Those concurrent runs were discarded.
 - **The hottest shard.** Zipf 0.99 puts about 8% of all writes on one shard, at any cluster size. At 1,500,000 writes/s on 24 machines, the load process that owned it saw a write p99 of 1,327 ms, and the other 15 saw 105–430 ms.
 
-Neither explains every failure. In a run at 1,000,000 writes/s on 24 machines, one load process saw a write gap of 2.9 s, while no machine showed a slow fsync, dropped packets or a stalled peer stream. That is open.
+Neither explains every failure. In a run at 1,000,000 writes/s on 24 machines, one load process saw a write gap of 2.9 s, while no machine showed a slow fsync, dropped packets or a stalled peer stream. "Stalls of whole nodes" below has the likely cause.
 
 A profile of 6 nodes at 700,000 writes/s shows no CPU limit: 3.4 of 8 cores per node, of which 37% applied entries, 16% served requests, 9% ran Raft and 12% were in system calls. Each machine sent 450 MB/s through its tunnel.
 Total node CPU hardly depends on the rate (24 nodes: 61 cores at 1,000,000 writes/s, 67 at 1,500,000), because the pacing trades it for latency.
@@ -133,3 +133,31 @@ rendezvous hashing, and one that is not on its first choice reads both for a sec
 
 That alone did not meet the bound: apply p99 was 5.0 s. At 10 frames a second of 27 KB, each of 16 load machines had to receive about 160 MB/s of doorbells, and the one whose tunnel dropped packets had a write p50 of 1.7 s.
 Relays beyond 8 now share the message budget of 8, which gives a tick of 230 ms here.
+With that, apply p99 was 565, 1,130 and 2,097 ms in three runs.
+
+## Capacity per machine
+
+Node CPU was never the limit: at 2,400,000 writes/s on 24 servers a node used 3.1 of its 8 cores, of which 34% applied entries, 18% were system calls, 11% served requests and 10% ran Raft.
+
+**The hottest shard was capped at one entry of 1 MiB per batch window.** On a node that leads 40 shards the window reaches 30–40 ms, which allows 90,000–110,000 writes/s. At 1,400,000 writes/s on 12 servers,
+one load process had a write p99 of 10 s. I first blamed that shard's apply loop, but no node's profile stood out, and then the in-flight limits, which allow several times the rate. A full entry is now followed by the next
+in the same round. By itself this changed nothing at 1,300,000 (apply p99 1,786 ms with it and 1,425 without), just below the cap, because of the next cause.
+
+### Stalls of whole nodes
+
+Single nodes stopped for 1–3 s with no packet loss and with idle CPUs. Sampling their counters five times a second showed that nearly every stall ended as a garbage collection finished.
+
+- **Wrong guess: slow fsyncs behind a wave of checkpoints.** The metrics handler was as slow as the log.
+- **Wrong guess: mark assists.** `gctrace` showed no collection above 200 ms.
+- The stalls came *before* the collection, when the heap passes its earlier peak. In them, 15–64% of the node's samples were page faults that cleared huge pages. The first touch of memory is slow on these virtual machines.
+
+A goroutine now populates the pages up to the heap goal after each collection. In one pair of runs at 1,500,000 writes/s on 12 servers, stalled samples fell from 34 to 9 and write p99 from 1,049 to 532 ms. Both failed.
+The version that was kept also covers the eighth by which spans exceed the goal, and has no figure of its own. Together with paced flushes and rarer collections, that rate then passed, as did 2,700,000 on 24 servers.
+
+What remains is the worst machine. The same build failed at 1,600,000 on 24 other servers, one of which lost packets in each run.
+
+## Not done
+
+- The controller does not move leaders, reads or relays off a node that is slow but alive.
+- It does not know which nodes share a machine, so several relays can. That may be why three machines lost packets with 10,000 consumers on 1,000 nodes.
+- After a partition of 200 of 1,000 nodes, the latest root took 2.3 s. The time was not broken down; the longer retry delays of a large cluster may be part of it.
