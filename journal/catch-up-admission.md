@@ -96,7 +96,22 @@ Smaller changes, with only a profile as evidence:
 - While pages wait for the handler, new requests wait until half of the window is free, so that they share messages.
 
 With all of them, one run from cold caches on 26 cores took **7.0 s**, with a write p99 of 46 ms, no resubscription and 18.1 GB sent.
-One consumer took 0.13 to 0.18 s in the five runs on this machine, 0.16 s before any change. Its earlier 0.23 s was not reproduced, and nothing was done about it.
+One consumer took 0.13 to 0.18 s in the five runs on this machine, 0.16 s before any change.
+
+## One consumer
+
+It takes 0.23–0.24 s on a family 25 EPYC, against a target of 0.2. On a family 26 beside other jobs, with `--consumers 1`:
+
+| Variant | Seconds |
+|---|--:|
+| As it is | 0.24, 0.20, 0.18, 0.17 |
+| Twice the bulk workers | 0.16, 0.26 |
+| A first page of 128 KiB instead of 64, so that most shards need one request | 0.16 |
+| Both | 0.28 |
+
+None is outside the spread, so none was kept. The nodes spend 0.7 s of CPU on the diffs, two thirds of it merging the change sets at their edges, which ten workers
+could do in 0.07 s. The consumer's handler is busy for 0.025 s. Meanwhile the 2,000 live writes a second take 7 cores, because at that rate nearly every write has a Raft round
+of its own. Pages arrive quickly at first, and at a third of that rate from about 30 to 110 ms; that cause was not found.
 
 ## A replica that is catching up
 
