@@ -165,6 +165,18 @@ Reading the same code found no further fault in the recycling of leaves, the pen
 | `TestMoveToFailedTargetIsRedirected` replaces the test of a dead target | More cases in fewer rounds, but it lost the assertion that the move ends | Restored |
 | Tests of `Transport.Call` and `Tree.Unload` are deleted | Their subjects are gone. Eviction has its own tests, and the order-independence test evicts at more points | |
 
+### Runs
+
+| Commit | Run | Result |
+|---|---|---|
+| Before the election fix | Seeds 601–605, new limits, on a busy machine | 4 passed; see 603 below |
+| `53fbfab` | Seeds 620–623; 620 with `-race` in nodes and clients | Passed, with no data race |
+| `5460fde` | Seed 630, `--shared` beside `bench peak --scale 0.02` | Passed |
+| `847bcf9` | Seeds 701–714 | Passed: 327 faults, 2,566,190 writes, slowest doorbell 1.31 s |
+| `e9d0714` | Seeds 741–761 | Passed: 491 faults, 4,033,044 writes, slowest doorbell 1.02 s |
+| `e9d0714` | Seed 730, beside `bench peak` at 300,000 writes/s, with a kill and a pause | Passed. The benchmark had no violation or failed write, and reported failure for 596 disconnections, about the killed node's share of 3,000 consumers |
+| `e9d0714` | Seeds 800–840 on [separate machines](separate-machines.md) | 802, 803 and 840 failed |
+
 ### Failures
 
 | Seed | Failure | Cause | Fix |

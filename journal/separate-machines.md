@@ -36,6 +36,13 @@ The checker measures convergence only at the end of the window, so the schedules
 | 0c7b422 | A | 20–23 | 465,000 | Passed. Latest root within 0.29 s of the window's end |
 | 0c7b422 | B | 30–33 | 473,000 | **Seed 30 missed `convergence`: 4.1 s.** The others took 1.05–1.58 s |
 | 68f53bb | C | 40–43 | 850,000 | Passed |
+| e9d0714 | B | 800–803 | 455,000 | **802 and 803 failed**, since the window opened too early. Latest root within 1.38–1.68 s |
+| e9d0714 with an experimental checker | B, 20 s later | 810–813 | 554,000 | Passed, 1.08–1.69 s |
+| e9d0714 | B, 20 s later | 820–823 | 560,000 | Passed, 1.19–1.29 s |
+| e9d0714 | A, 20 s later | 830–833 | 526,000 | Passed, 0.47–0.75 s |
+| e9d0714 | 8 machines of 8 cores under `bench peak` at 300,000 writes/s: power loss of one, a partition, and last a power loss of all | 840 | 144,000, and the benchmark's | **Missed `convergence`: 4.43 s** |
+
+From seed 800 on, one of the two clusters with `-small-limits` also had `-large-cluster`, and the processes started exactly at the window's end, so the times include their start-up.
 
 No run lost an acknowledged write or returned a wrong answer.
 
@@ -49,3 +56,10 @@ No run lost an acknowledged write or returned a wrong answer.
   After a reboot a replica waits for *all* other voters (see [restart-recovery.md](restart-recovery.md)), so the slowest node delays each of its shards. The first roots followed 0.2 s after it
   was up, and the last 1.5 s after. Reading the log has since become about twice as fast ([library-review.md](library-review.md)), which was not measured on these machines.
   After a power loss of the whole cluster, the 2 s still hold only from the moment the last node has read its log.
+- **Seeds 802 and 803, `cluster_recovers`; seed 802, `stalled_disconnected`.** With eviction in two of the four clusters the machines ran at 85% CPU, and the stall of subscribers lasted until
+  30.4 s and 29.5 s, into the window. The first fault cut off, at about 29.6 s, the very node whose subscriber seemed still connected: the checker could not read its error.
+  The first guess was wrong: that a busy node sends fewer doorbells than the watchers see, so that its stream had not blocked. A checker that counted each node's bytes (810–813) showed all streams full within 0.4 s
+  of each other, and was discarded. The schedules now start 20 s later, with the same faults, gaps and window length.
+- **Seed 840, `convergence`.** Each node had 650–780 MB of log on a cold disk, and took 1.6–3.2 s to start. The last root followed 1.2 s after the last node. This is the limit that the guarantee names, and it is
+  **not fixed**: the bound would need a smaller log or a replay that reads less of it. Every other verdict held. The benchmark verified 10,960 shard copies with no violation and no failed write; it failed its latency limits and its
+  limit on disconnections, with a write gap of 12.4 s that includes 6 s without power.
