@@ -21,6 +21,12 @@ func adviseHeapGrowth(byteCount int64) {
 	}
 	// The kernel refuses a mapping that is larger than the machine's memory.
 	byteCount = min(byteCount, int64(system.Totalram)*int64(system.Unit)/2)
+	// With vm.overcommit_memory=2, RLIMIT_DATA or RLIMIT_AS it refuses smaller ones too, which is fatal in
+	// the runtime. The trial mapping is an eighth larger, for the runtime's metadata.
+	trialMapping, err := unix.Mmap(-1, 0, int(byteCount/8*9), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil || unix.Munmap(trialMapping) != nil {
+		return
+	}
 	// The advice belongs to the mapping, which the runtime keeps and reuses after the slice is freed.
 	// A large slice is page-aligned. make would clear all of it if its first pages had been in use
 	// before, which takes seconds and makes it resident; a Builder does not clear its buffer.

@@ -2,7 +2,10 @@ package goheap
 
 import (
 	"bytes"
+	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -24,6 +27,23 @@ func TestAdviceDoesNotMakeTheHeapResident(t *testing.T) {
 	var usage unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	require.Less(t, usage.Maxrss, int64(700<<10), "peak RSS in KiB")
+}
+
+// RLIMIT_DATA makes the kernel refuse a large mapping with ENOMEM, as vm.overcommit_memory=2 does.
+func TestAdviceIsSkippedIfTheKernelRefusesTheMapping(t *testing.T) {
+	statistics, err := os.ReadFile("/proc/self/statm")
+	require.NoError(t, err)
+	dataPageCount, err := strconv.ParseUint(strings.Fields(string(statistics))[5], 10, 64)
+	require.NoError(t, err)
+	var original unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_DATA, &original))
+	lowered := unix.Rlimit{Cur: dataPageCount*uint64(unix.Getpagesize()) + 256<<20, Max: original.Max}
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &lowered))
+	defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &original)) }()
+
+	mappedBytes := readMetric("/memory/classes/total:bytes")
+	adviseHeapGrowth(4 << 30)
+	require.Less(t, readMetric("/memory/classes/total:bytes"), mappedBytes+64<<20)
 }
 
 func TestPopulationFollowsHeapGoalAndStopsBelowLimit(t *testing.T) {
