@@ -96,3 +96,30 @@ Opening a log of 500 MiB, on 3 cores of a loaded machine, over 5 alternating run
 After the first pass, 2,500 further simulation seeds (1000 to 3499) passed, as did one 50 s `rootdiff check` (seed 9101).
 After the second, 8,000 seeds of a denser schedule passed: 50 faults each, with slow and low disks, drains and leader kills. That schedule found nothing,
 and is not in the repository.
+
+## Third pass: the calls added after cda9c89
+
+Model-labelled: Claude, a model that wrote none of this code, did this pass, and no person has checked it. It read the calls in the two tables below. The
+rest of that range was not read, including `tree`, `doorbell`, `bench`, `check`, and most of `placement` and `client`.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| The huge-page advice allocates the whole memory limit, by default half of the machine's memory. A refused mapping is fatal in the runtime, so with `vm.overcommit_memory=2` or `RLIMIT_DATA` a node could crash when its live heap reached 64 MiB | `TestAdviceIsSkippedIfTheKernelRefusesTheMapping` failed first, with `RLIMIT_DATA`. Strict overcommit was not run | A trial `mmap` precedes it. If that fails, there is no advice |
+| `NewSyncingFile` turns `Sync` into `SyncData`, so the hooks of the slow-disk and compaction crash tests in `history` saw only directory syncs | Read in Pebble's source | They match both operations, and still pass |
+
+| Read | No mismatch, because |
+|---|---|
+| `vfs.NewSyncingFile` | `Sync` always calls `fdatasync`, which covers the file's size; `waitingFile` passes it on and never retries it. `Write` returns a `sync_file_range` error, and the segment writer retains it. `Close` syncs only unsynced data |
+| Windowed replay | A read error is returned, not taken for a torn tail. Retained data is copied out of the window, and header searches overlap |
+| Several proposals per round | Each is followed by its `Ready`, so its index is right. Leadership and flow control are checked again before the next |
+| grpc-go's limits, the socket checks | Clients multiplex their requests, far below 1,024 streams. `IsClosed` gets only TCP sockets, and certificate records are pruned every second |
+| Revocation lists | The CA has the `crlSign` usage. `VerifyConnection` runs on every handshake |
+| `AddCleanup`, the GC settings, `MADV_POPULATE_WRITE` | The object is too large for the tiny allocator. Population changes no contents, and stops at 3/4 of the limit |
+| The flush pacer | A timer frees the slot within 40 ms, and `Close` cancels the wait before it waits for flushes |
+
+Lesser findings, not fixed:
+
+- `ApplyFallback` of automemlimit hides every cgroup error, so an unreadable limit silently selects the machine's memory. `--memory-limit` avoids that.
+- `Pool.HasUnreadBytes` is always false with a custom dialer.
+- `Revoke` takes no lock, so two concurrent calls can lose a revocation.
+- Under strict overcommit, another process can commit the memory between the trial mapping and the allocation, which still ends the node.

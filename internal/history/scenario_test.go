@@ -167,7 +167,7 @@ func TestScenarioGCRacesWrites(t *testing.T) {
 	h.expireBefore(len(h.roots) - 10)
 	var crashes []*vfs.MemFS
 	hook.set(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpFileSync {
+		if op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 			crashes = append(crashes, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 		}
 		return nil

@@ -336,7 +336,7 @@ func TestMemoryStaysNearBudgets(t *testing.T) {
 func TestMemoryStaysNearBudgetsOnSlowDisk(t *testing.T) {
 	t.Parallel()
 	checkMemoryBudgets(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSync {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 			time.Sleep(20 * time.Millisecond)
 		}
 		return nil
