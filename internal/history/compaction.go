@@ -20,7 +20,6 @@ const (
 )
 
 type compactionState struct {
-	cancel    chan struct{} // closed by Store.Close
 	isRunning atomic.Bool
 
 	// The fields below belong to the running compaction, or else to the maintenance goroutine.
@@ -49,7 +48,7 @@ func (s *Store) scheduleCompaction(now time.Time) {
 		select {
 		case s.environment.compactionSlots <- struct{}{}:
 			defer func() { <-s.environment.compactionSlots }()
-		case <-state.cancel:
+		case <-s.closed:
 			return
 		}
 		if err := s.compact(); err != nil && !s.isClosed.Load() {

@@ -37,7 +37,7 @@ func (s *Store) Flush(state []byte, done func(error)) {
 			<-previous.written
 		}
 		if err == nil {
-			environment.flushPacer.acquireStartSlot(byteCount, environment.config.UnflushedBytes, s.compaction.cancel)
+			environment.flushPacer.acquireStartSlot(byteCount, environment.config.UnflushedBytes, s.closed)
 			err = s.writeSealedMemtables(number)
 		}
 		environment.flushPacer.sealedBytes.Add(-byteCount)

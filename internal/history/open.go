@@ -23,7 +23,7 @@ func (e *Environment) Open(directory string) (store *Store, state []byte, err er
 		return nil, nil, err
 	}
 	store = &Store{environment: e, id: e.allocateStoreID(), directory: directory}
-	store.loader.store, store.compaction.cancel = store, make(chan struct{})
+	store.loader.store, store.closed = store, make(chan struct{})
 	if count := len(loaded.files); count > 0 {
 		store.startMemtable(loaded.files[count-1].End)
 	} else {

@@ -18,6 +18,7 @@ type Store struct {
 	view              atomic.Pointer[view] // replaced under viewMutex
 	horizonMs         atomic.Uint64
 	isClosed          atomic.Bool
+	closed            chan struct{} // closed by Close; ends the waits of flushes and compactions
 	runningFlushCount atomic.Int32
 
 	// These fields belong to the writer.
@@ -101,7 +102,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.environment.unregister(s)
-	close(s.compaction.cancel)
+	close(s.closed)
 	s.background.Wait()
 
 	s.mutex.Lock()
