@@ -9,6 +9,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
@@ -288,7 +289,7 @@ func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 	defer cancel()
 	silence := time.AfterFunc(feedSilenceTimeout, cancel)
 	defer silence.Stop()
-	stream, err := peerpb.NewRootFeedClient(connection).Feed(ctx)
+	stream, err := peerpb.NewRootFeedClient(connection).Feed(rpc.WithClusterID(ctx, r.config.GetTopology().GetClusterId()))
 	if err != nil {
 		return err
 	}

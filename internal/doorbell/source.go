@@ -9,6 +9,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -169,6 +170,9 @@ type feedServer struct {
 
 // Feed serves a remote relay.
 func (f feedServer) Feed(stream grpc.BidiStreamingServer[peerpb.FeedRequest, peerpb.FeedFrame]) error {
+	if err := rpc.CheckClusterID(stream.Context(), f.relay.config.GetTopology().GetClusterId()); err != nil {
+		return err
+	}
 	f.relay.outboundFeedCount.Add(1)
 	defer f.relay.outboundFeedCount.Add(-1)
 	ctx, cancel := context.WithCancelCause(stream.Context())

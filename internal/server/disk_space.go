@@ -12,6 +12,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
 const (
@@ -37,7 +38,6 @@ func (n *node) isDiskLow() bool {
 // fullDisks records which of this node and its shard peers are short of space. A shard refuses writes
 // only if its other replicas are no quorum, so one full disk costs no availability.
 type fullDisks struct {
-	peerpb.UnimplementedDiskSpaceServer
 	mutex sync.Mutex // Serializes writers of byNode.
 	// byNode is immutable, and nil until the first report.
 	byNode atomic.Pointer[map[uint32]fullDisk]
@@ -59,8 +59,17 @@ func (f *fullDisks) recordFullDisk(report *peerpb.FullDiskReport) {
 	f.byNode.Store(&next)
 }
 
-func (f *fullDisks) ReportFullDisk(_ context.Context, report *peerpb.FullDiskReport) (*peerpb.FullDiskResponse, error) {
-	f.recordFullDisk(report)
+// diskSpaceService implements the DiskSpace service.
+type diskSpaceService struct {
+	peerpb.UnimplementedDiskSpaceServer
+	node *node
+}
+
+func (s diskSpaceService) ReportFullDisk(ctx context.Context, report *peerpb.FullDiskReport) (*peerpb.FullDiskResponse, error) {
+	if err := rpc.CheckClusterID(ctx, s.node.identity.ClusterID[:]); err != nil {
+		return nil, err
+	}
+	s.node.fullDisks.recordFullDisk(report)
 	return &peerpb.FullDiskResponse{}, nil
 }
 
@@ -144,7 +153,7 @@ func (n *node) reportFullDisk(ctx context.Context) {
 		}
 	}
 	delete(peerIDs, ownID)
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(rpc.WithClusterID(ctx, n.identity.ClusterID[:]), reportTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	for id := range peerIDs {

@@ -80,7 +80,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	rootdiffv1.RegisterReplicaServer(l.grpc, &replicaService{node: n})
 	peerpb.RegisterTransportServer(l.grpc, &l.transport)
 	peerpb.RegisterRootFeedServer(l.grpc, &l.feed)
-	peerpb.RegisterDiskSpaceServer(l.grpc, &n.fullDisks)
+	peerpb.RegisterDiskSpaceServer(l.grpc, diskSpaceService{node: n})
 	publicAPI.Register(l.grpc)
 	n.agent.Register(l.grpc)
 
