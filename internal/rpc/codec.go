@@ -39,23 +39,28 @@ type codec struct {
 	maxNestedCount int
 }
 
-// countNestedMessages leaves malformed data to the decoder.
-func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescriptor) (count int) {
+// countNestedMessages refuses malformed data, because the generated decoder skips some malformed fields
+// and would then decode messages that were not counted.
+func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescriptor) (count int, _ error) {
 	for len(encoded) > 0 {
 		number, wireType, size := protowire.ConsumeField(encoded)
 		if size < 0 {
-			break
+			return 0, fmt.Errorf("%s: %w", descriptor.FullName(), protowire.ParseError(size))
 		}
 		if wireType == protowire.BytesType {
 			if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil {
 				_, _, tagSize := protowire.ConsumeTag(encoded)
 				nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
-				count += 1 + countNestedMessages(nested, field.Message())
+				nestedCount, err := countNestedMessages(nested, field.Message())
+				if err != nil {
+					return 0, err
+				}
+				count += 1 + nestedCount
 			}
 		}
 		encoded = encoded[size:]
 	}
-	return count
+	return count, nil
 }
 
 func (codec) Name() string { return grpcproto.Name }
@@ -110,7 +115,9 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	case fastMessage:
 		encoded := joinBuffers(data)
 		if c.maxNestedCount > 0 && len(encoded) > 2*c.maxNestedCount {
-			if count := countNestedMessages(encoded, message.ProtoReflect().Descriptor()); count > c.maxNestedCount {
+			if count, err := countNestedMessages(encoded, message.ProtoReflect().Descriptor()); err != nil {
+				return err
+			} else if count > c.maxNestedCount {
 				return fmt.Errorf("the request has %d nested messages, limit is %d", count, c.maxNestedCount)
 			}
 		}

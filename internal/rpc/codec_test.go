@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
@@ -26,4 +27,20 @@ func TestRequestWithTooManyNestedMessagesIsNotDecoded(t *testing.T) {
 	decodedCount, err = decodePages(51)
 	require.EqualError(t, err, "the request has 102 nested messages, limit is 100")
 	require.Zero(t, decodedCount)
+}
+
+// The generated decoder skips these fields, and would go on to messages that were not counted.
+func TestMalformedFieldDoesNotHideNestedMessages(t *testing.T) {
+	for name, malformed := range map[string][]byte{
+		"group with another end tag": protowire.AppendTag(protowire.AppendTag(nil, 15, protowire.StartGroupType), 14, protowire.EndGroupType),
+		"varint above 64 bits":       {15 << 3, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f},
+	} {
+		encoded := malformed
+		for range 101 {
+			encoded = AppendMessage(encoded, &rootdiffv1.Requests{Pages: []*rootdiffv1.PageRead{{}}})
+		}
+		var received rootdiffv1.Requests
+		require.Error(t, codec{maxNestedCount: 100}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &received), name)
+		require.Empty(t, received.Pages, name)
+	}
 }
