@@ -27,6 +27,8 @@ type memoryStore struct {
 	corruptDoorbell func(*client.Doorbell)
 	// refuseWrite returns an error for a write that must fail.
 	refuseWrite func() error
+	// readUsage, if set, implements ReadUsage.
+	readUsage func() (Usage, error)
 
 	mutex     sync.Mutex
 	values    map[string][]byte
@@ -39,8 +41,14 @@ func (s *memoryStore) GetInfo() StoreInfo {
 	return StoreInfo{Name: "memory", NodeCount: 1, ShardCount: memoryShardCount, ReplicaCount: 1, HasDoorbells: true, HasNetDiffs: true}
 }
 
+func (s *memoryStore) ReadUsage(context.Context) (Usage, error) {
+	if s.readUsage == nil {
+		return Usage{}, nil
+	}
+	return s.readUsage()
+}
+
 func (s *memoryStore) Connect(ConnectOptions) (Connection, error)                   { return s, nil }
-func (s *memoryStore) ReadUsage(context.Context) (Usage, error)                     { return Usage{}, nil }
 func (s *memoryStore) ReadCounters(context.Context) (map[string]float64, error)     { return nil, nil }
 func (s *memoryStore) CaptureProfiles(context.Context, string, time.Duration) error { return nil }
 func (s *memoryStore) GetCluster() Cluster                                          { return nil }

@@ -97,7 +97,7 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 	err := action()
 	endUs := r.recorder.getTimeUs()
 	sent, startServerTime := stopLoad(endUs), <-serverTime
-	phase.ServerCPUSeconds = max(r.readUsage(ctx).CPUTime-startServerTime, 0).Seconds()
+	phase.ServerCPUSeconds = subtractCPUTime(r.readUsage(ctx).CPUTime, startServerTime).Seconds()
 	phase.GeneratorCPUSeconds = (readProcessCPUTime() - generatorTime + sent.ChildCPUTime).Seconds()
 	phase.startUs, phase.GeneratorLag, phase.UnsentCount = startUs, sent.Lag, sent.UnsentCount
 	phase.Seconds = float64(endUs-phase.startUs) / 1e6

@@ -38,11 +38,22 @@ func (r *run) readUsage(ctx context.Context) Usage {
 	if r.options.WorkerIndex != 0 {
 		return Usage{}
 	}
-	usage, _ := r.store.ReadUsage(ctx)
+	usage, err := r.store.ReadUsage(ctx)
+	if err != nil {
+		usage.CPUTime = 0 // A sum over only some nodes would understate it.
+	}
 	for peak := r.peakRSSBytes.Load(); usage.MaxRSSBytes > peak && !r.peakRSSBytes.CompareAndSwap(peak, usage.MaxRSSBytes); {
 		peak = r.peakRSSBytes.Load()
 	}
 	return usage
+}
+
+// subtractCPUTime returns the time between two results of readUsage, or 0 if either is not measured.
+func subtractCPUTime(after, before time.Duration) time.Duration {
+	if before == 0 {
+		return 0
+	}
+	return max(after-before, 0)
 }
 
 // describeCurrentPhase returns the latest phase's p99 latencies so far.
@@ -76,7 +87,7 @@ func (r *run) newProgressReporter(ctx context.Context) func() {
 		seconds := now.Sub(lastTime).Seconds()
 		printProgress(&r.options, "%4.0fs %-26s %8.0f writes/s  cores %4.1f + load %4.1f  RSS %4d MiB%s",
 			time.Since(r.recorder.origin).Seconds(), *r.stage.Load(), float64(count-lastCount)/seconds,
-			max(usage.CPUTime-lastServerTime, 0).Seconds()/seconds, (generatorTime-lastGeneratorTime).Seconds()/seconds,
+			subtractCPUTime(usage.CPUTime, lastServerTime).Seconds()/seconds, (generatorTime-lastGeneratorTime).Seconds()/seconds,
 			usage.MaxRSSBytes>>20, r.recorder.describeCurrentPhase())
 		lastTime, lastCount, lastServerTime, lastGeneratorTime = now, count, usage.CPUTime, generatorTime
 	}

@@ -52,6 +52,16 @@ func TestCorrectStoreHasNoViolation(t *testing.T) {
 	}
 }
 
+func TestCPUTimeOfOnlySomeNodesIsNotReported(t *testing.T) {
+	var readCount atomic.Int64
+	store := &memoryStore{readUsage: func() (Usage, error) {
+		return Usage{CPUTime: time.Duration(readCount.Add(1)) * time.Millisecond}, errors.New("one node does not answer")
+	}}
+	result := runOnMemoryStore(t, store, newTestOptions(t, "quiet"))
+	require.Zero(t, result.ServerCPUUsPerWrite)
+	require.NotContains(t, result.Details, "idle_server_cores")
+}
+
 func TestUnmeasuredTargetsAreLeftOut(t *testing.T) {
 	// The store has no doorbells, and the memory of its nodes is unknown.
 	phase := &phaseMeasurement{phaseSpec: phaseSpec{IsMain: true}, WorstShardP99Ms: 500}
