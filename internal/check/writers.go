@@ -166,6 +166,12 @@ func (r *run) runPipelinedWriter(ctx context.Context, shard uint32) {
 	w := &pipelinedWriter{run: r, random: r.newRandom("pipelined writer", int(shard)), shard: shard}
 	store := r.clients[int(shard)%clientCount]
 	slots := make(chan struct{}, maxPipelineDepth)
+	// The callbacks of the writes that Close fails run after it returns, and must end before the validation.
+	defer func() {
+		for range cap(slots) {
+			slots <- struct{}{}
+		}
+	}()
 	interval := time.Second * time.Duration(len(r.shards)) / time.Duration(r.WriteRate)
 	for burst := 0; wait.Sleep(ctx, time.Duration(burst)*interval); {
 		burst = 1 + w.random.IntN(max(8, int(10*time.Millisecond/interval)))
