@@ -42,6 +42,9 @@ type Config struct {
 	Timeout time.Duration
 	// ConsumerName makes Follow report its lag under this name.
 	ConsumerName string
+	// Dial, if set, opens the connections. If they implement syscall.Conn, a process that is short of CPU
+	// can tell unread data from a silent node, which it cannot with grpc.WithContextDialer.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// DialOptions are applied last.
 	DialOptions []grpc.DialOption
 }
@@ -73,6 +76,9 @@ func New(config Config) (*Client, error) {
 	if config.Timeout < 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "Config.Timeout is %s: expected 0 or more", config.Timeout)
 	}
+	if err := rpc.ValidateToken(config.Token); err != nil {
+		return nil, err
+	}
 	config.Endpoints, config.Timeout = slices.Clone(config.Endpoints), cmp.Or(config.Timeout, defaultTimeout)
 	c := &Client{config: config}
 	for _, endpoint := range config.Endpoints {
@@ -86,6 +92,9 @@ func New(config Config) (*Client, error) {
 	}
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))
+	}
+	if config.Dial != nil {
+		options = append(options, rpc.WithDialer(config.Dial))
 	}
 	c.pool = rpc.NewPool(append(options, config.DialOptions...)...)
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())

@@ -55,7 +55,9 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 	var cursors map[uint32]Cursor
 	for {
 		if options.LoadCursors != nil {
-			if cursors, err = options.LoadCursors(ctx); err != nil {
+			if cursors, err = options.LoadCursors(ctx); errors.Is(err, errStopped) {
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("load cursors: %w", err)
 			}
 		}

@@ -165,6 +165,13 @@ func TestFollowIsExactUnderHandlerAndReadFailures(t *testing.T) {
 	}
 }
 
+func TestFirstLoadCursorsCanStopFollow(t *testing.T) {
+	t.Parallel()
+	client := startFakeCluster(t, 1).newClient(t, Config{})
+	options := FollowOptions{LoadCursors: func(context.Context) (map[uint32]Cursor, error) { return nil, StopFollow(nil) }}
+	require.NoError(t, client.Follow(t.Context(), options, nil))
+}
+
 func TestFollowFinishesStoredDiffFirst(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)

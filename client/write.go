@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,7 +78,7 @@ func (c *Client) Flush(ctx context.Context) error {
 }
 
 func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter) bool) error {
-	wait := func(done chan struct{}) error {
+	waitUntilClosed := func(done chan struct{}) error {
 		select {
 		case <-done:
 			return nil
@@ -97,13 +98,13 @@ func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter)
 		}
 	}
 	for _, barrier := range barriers {
-		if err := wait(barrier); err != nil {
+		if err := waitUntilClosed(barrier); err != nil {
 			return err
 		}
 	}
 	drained := make(chan struct{})
 	c.completions.push(completion{done: func(WriteResult, error) { close(drained) }})
-	if err := wait(drained); err != nil {
+	if err := waitUntilClosed(drained); err != nil {
 		return err
 	}
 	return c.completions.takeUnreportedError()
@@ -147,6 +148,17 @@ func (c *Client) write(ctx context.Context, operations []Operation, option *Writ
 	return waiter.result, waiter.err
 }
 
+// getWriteDeadline returns a time of getMonotonicTime. It goes through the remaining duration, because a
+// deadline without a monotonic reading cannot be compared with processStart after the wall clock has changed.
+func (c *Client) getWriteDeadline(ctx context.Context) time.Duration {
+	timeout := c.config.Timeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
+	}
+	now := getMonotonicTime()
+	return now + min(timeout, math.MaxInt64-now)
+}
+
 // submit validates a transaction and appends it to its shard's queue.
 func (c *Client) submit(ctx context.Context, operations []Operation, option *WriteOption, pending transaction) (*shardWriter, error) {
 	if err := ctx.Err(); err != nil {
@@ -155,11 +167,7 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	if err := wire.CheckSize("idempotency key size in bytes", len(option.idempotencyKey), wire.MaxIdempotencyKeyBytes); err != nil {
 		return nil, err
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		pending.deadline = deadline.Sub(processStart)
-	} else {
-		pending.deadline = getMonotonicTime() + c.config.Timeout
-	}
+	pending.deadline = c.getWriteDeadline(ctx)
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return nil, err

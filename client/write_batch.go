@@ -3,10 +3,8 @@ package client
 import (
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -116,100 +114,4 @@ func (b *writeBatch) convertToFence() {
 	reader.Next()
 	b.data = wire.AppendTransaction(nil, 0, []Operation{{Kind: OperationCheck, Key: reader.Operations[0].Key}})
 	b.transactions, b.idempotencyKey = nil, ""
-}
-
-// interpretOutcome returns the caller's view of one transaction of an applied batch.
-func interpretOutcome(result WriteResult, outcome wire.Outcome) (WriteResult, error) {
-	switch outcome {
-	case wire.OutcomeChanged, wire.OutcomeUnchanged:
-		result.Changed = outcome == wire.OutcomeChanged
-		return result, nil
-	case wire.OutcomeConditionFailed:
-		return result, apierror.New(apierror.ConditionFailed, "shard %d: a condition of the write does not hold", result.Shard)
-	case wire.OutcomeIdempotencyMismatch:
-		return result, apierror.New(apierror.InvalidArgument, "shard %d: the idempotency key was already used for a different write", result.Shard)
-	}
-	return result, apierror.New(apierror.OutcomeUnknown, "shard %d: the node reported the unknown outcome %d", result.Shard, outcome)
-}
-
-// completion is either an applied batch with its outcomes, or one callback with its error.
-type completion struct {
-	batch         *writeBatch
-	result        WriteResult
-	outcomes      []byte
-	bufferedBytes *atomic.Int64
-
-	done func(WriteResult, error)
-	err  error
-}
-
-// completionQueue runs the callbacks of asynchronous writes in order, on a goroutine that exists only
-// while there are any, so that a slow callback never delays a stream. The write buffer bounds the
-// batches in it.
-type completionQueue struct {
-	mutex           sync.Mutex // Guards the fields below.
-	queue, spare    []completion
-	isRunning       bool
-	unreportedError error
-}
-
-func (q *completionQueue) push(item completion) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.queue = append(q.queue, item)
-	if !q.isRunning {
-		q.isRunning = true
-		go q.runCallbacks()
-	}
-}
-
-func (q *completionQueue) runCallbacks() {
-	q.mutex.Lock()
-	for len(q.queue) > 0 {
-		items := q.queue
-		q.queue = q.spare
-		q.mutex.Unlock()
-		for index := range items {
-			q.complete(&items[index])
-		}
-		clear(items)
-		q.mutex.Lock()
-		q.spare = items[:0]
-	}
-	q.isRunning = false
-	q.mutex.Unlock()
-}
-
-func (q *completionQueue) complete(item *completion) {
-	if item.batch == nil {
-		q.invoke(item.done, item.result, item.err)
-		return
-	}
-	item.bufferedBytes.Add(-int64(item.batch.chargedBytes))
-	for index := range item.batch.transactions {
-		if pending := &item.batch.transactions[index]; !pending.isAbandoned && pending.waiter == nil {
-			result, err := interpretOutcome(item.result, item.outcomes[index])
-			q.invoke(pending.done, result, err)
-		}
-	}
-	item.batch.recycle()
-}
-
-func (q *completionQueue) invoke(done func(WriteResult, error), result WriteResult, err error) {
-	if done != nil {
-		done(result, err)
-	} else if err != nil {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		if q.unreportedError == nil {
-			q.unreportedError = err
-		}
-	}
-}
-
-func (q *completionQueue) takeUnreportedError() (err error) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	err, q.unreportedError = q.unreportedError, nil
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -85,7 +86,10 @@ func TestInvalidInputIsRefusedLocally(t *testing.T) {
 	fake.runLocked(func() { assert.Zero(t, fake.messageCount) })
 
 	// New does not dial.
-	for _, config := range []Config{{}, {Endpoints: []string{"localhost"}}, {Endpoints: []string{"node.invalid:7400"}, Token: "secret"}} {
+	for _, config := range []Config{
+		{}, {Endpoints: []string{"localhost"}}, {Endpoints: []string{"node.invalid:7400"}, Token: "secret"},
+		{Endpoints: []string{fake.nodes[0].address}, Token: "secret\n"},
+	} {
 		_, err := New(config)
 		require.ErrorIs(t, err, ErrInvalidArgument)
 	}
@@ -474,4 +478,13 @@ func TestCloseCompletesAsynchronousWrites(t *testing.T) {
 	require.NoError(t, client.PutAsync(t.Context(), testKey, []byte("second"), nil, IfAbsent()))
 	require.ErrorIs(t, client.Close(), ErrConditionFailed)
 	require.Equal(t, "first", fake.getContents()[string(testKey)])
+}
+
+func TestWriteDoesNotExpireUnderTheLargestTimeout(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{Timeout: math.MaxInt64})
+	fake.setWriteFault(refuseWrites(apierror.Overloaded))
+	time.AfterFunc(5*monitorInterval, func() { fake.setWriteFault(nil) })
+	putValue(t, client, "key", "value")
 }

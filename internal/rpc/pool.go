@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"google.golang.org/grpc"
 
@@ -14,6 +15,7 @@ import (
 
 // Pool shares one lazily dialled connection per address. It is safe for concurrent use.
 type Pool struct {
+	dial    Dialer
 	options []grpc.DialOption
 
 	mutex       sync.Mutex
@@ -24,21 +26,30 @@ type Pool struct {
 
 type pooledConnection struct {
 	*grpc.ClientConn
-	// socket is the latest one. It stays nil if the pool's options have a dialer of their own.
-	socket atomic.Pointer[net.TCPConn]
+	dial Dialer
+	// socket is the latest result of dial that has a file descriptor.
+	socket atomic.Pointer[syscall.Conn]
 }
 
 func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := NewDialer(nil)(ctx, address)
-	if err == nil {
-		c.socket.Store(socket.(*net.TCPConn))
+	connection, err := c.dial(ctx, address)
+	if socket, hasDescriptor := connection.(syscall.Conn); err == nil && hasDescriptor {
+		c.socket.Store(&socket)
 	}
-	return socket, err
+	return connection, err
 }
 
-// NewPool returns a pool that dials with NewDialOptions followed by options.
+// NewPool returns a pool that dials with NewDialOptions followed by options. Set a dialer with WithDialer.
 func NewPool(options ...grpc.DialOption) *Pool {
-	return &Pool{options: options, connections: map[string]*pooledConnection{}}
+	p := &Pool{dial: NewDialer(nil), connections: map[string]*pooledConnection{}}
+	for _, option := range options {
+		if dialer, isDialer := option.(dialerOption); isDialer {
+			p.dial = dialer.dial
+		} else {
+			p.options = append(p.options, option)
+		}
+	}
+	return p
 }
 
 // Get returns the connection to address (host:port) without waiting for it to be established.
@@ -52,7 +63,7 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	if connection := p.connections[address]; connection != nil {
 		return connection.ClientConn, nil
 	}
-	connection := &pooledConnection{}
+	connection := &pooledConnection{dial: p.dial}
 	options := slices.Concat(NewDialOptions(), []grpc.DialOption{grpc.WithContextDialer(connection.dialSocket)}, p.options)
 	var err error
 	if connection.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...); err != nil {
@@ -71,7 +82,7 @@ func (p *Pool) HasUnreadBytes(address string) bool {
 	if connection == nil || connection.socket.Load() == nil {
 		return false
 	}
-	socket, err := connection.socket.Load().SyscallConn()
+	socket, err := (*connection.socket.Load()).SyscallConn()
 	return err == nil && hasUnreadBytes(socket)
 }
 

@@ -1,40 +1,125 @@
 package rpc
 
 import (
+	"context"
+	"encoding/binary"
+	"fmt"
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/dns/dnsmessage"
 )
 
-func TestDialerGivesUpOnlyOnAnIncompleteHandshake(t *testing.T) {
+// startUnresponsiveListener returns an address that ignores handshakes, and the connection that fills its backlog.
+func startUnresponsiveListener(t *testing.T) (*net.TCPAddr, net.Conn) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	defer listener.Close()
+	t.Cleanup(func() { _ = listener.Close() })
 	listenerSocket, err := listener.SyscallConn()
 	require.NoError(t, err)
 	// With a backlog of 0, Linux completes one handshake and ignores further ones.
 	require.NoError(t, listenerSocket.Control(func(descriptor uintptr) { err = syscall.Listen(int(descriptor), 0) }))
 	require.NoError(t, err)
-
-	dial := NewDialer(nil)
-	connection, err := dial(t.Context(), listener.Addr().String())
+	connection, err := NewDialer(nil)(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
-	defer connection.Close()
+	t.Cleanup(func() { _ = connection.Close() })
+	return listener.Addr().(*net.TCPAddr), connection
+}
+
+func TestDialerGivesUpOnlyOnAnIncompleteHandshake(t *testing.T) {
+	address, connection := startUnresponsiveListener(t)
 	socket, err := connection.(*net.TCPConn).SyscallConn()
 	require.NoError(t, err)
 	require.False(t, isConnecting(socket))
 
-	_, err = dial(t.Context(), listener.Addr().String())
+	_, err = NewDialer(nil)(t.Context(), address.String())
 	require.ErrorIs(t, err, errConnectTimeout)
+}
+
+// installResolver makes every name resolve to ipAddresses, in memory, until the test ends.
+func installResolver(t *testing.T, ipAddresses ...[4]byte) {
+	const lengthBytes = 2
+	answerQuery := func(server net.Conn) {
+		defer server.Close()
+		var message dnsmessage.Message
+		query := make([]byte, 512)
+		if size, err := server.Read(query); err != nil || message.Unpack(query[lengthBytes:size]) != nil {
+			return
+		}
+		message.Response, message.Authoritative = true, true
+		if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
+			for _, ipAddress := range ipAddresses {
+				header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
+				message.Answers = append(message.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: ipAddress}})
+			}
+		}
+		if answer, err := message.Pack(); err == nil {
+			_, _ = server.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))
+		}
+	}
+	original := net.DefaultResolver
+	t.Cleanup(func() { net.DefaultResolver = original })
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		client, server := net.Pipe()
+		go answerQuery(server)
+		return client, nil
+	}}
+}
+
+func TestDialerTriesTheNextAddressOfAHost(t *testing.T) {
+	unresponsive, _ := startUnresponsiveListener(t)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: unresponsive.Port})
+	require.NoError(t, err)
+	defer listener.Close()
+	installResolver(t, [4]byte{127, 0, 0, 1}, [4]byte{127, 0, 0, 2})
+
+	connection, err := NewDialer(nil)(t.Context(), fmt.Sprint("nodes.test.:", unresponsive.Port))
+	require.NoError(t, err)
+	defer connection.Close()
+	require.Equal(t, listener.Addr().String(), connection.RemoteAddr().String())
+}
+
+// unreadSocket leaves its data in the kernel, like a process that is short of CPU.
+type unreadSocket struct {
+	*net.TCPConn
+	resume <-chan struct{}
+}
+
+func (s unreadSocket) Read(buffer []byte) (int, error) {
+	<-s.resume
+	return s.TCPConn.Read(buffer)
+}
+
+func TestPoolSeesUnreadBytesOfACustomDialer(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	pool := NewPool(WithDialer(func(context.Context, string) (net.Conn, error) {
+		socket, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+		return unreadSocket{socket, t.Context().Done()}, err
+	}))
+	t.Cleanup(pool.Close)
+	connection, err := pool.Get("node")
+	require.NoError(t, err)
+	connection.Connect()
+	server, err := listener.Accept()
+	require.NoError(t, err)
+	defer server.Close()
+	require.False(t, pool.HasUnreadBytes("node"))
+
+	_, err = server.Write([]byte("a"))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return pool.HasUnreadBytes("node") }, handshakeTimeout, time.Millisecond)
 }
 
 func TestPoolSeesUnreadBytesOnlyUntilTheyAreRead(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	address, connection := listener.Addr().String(), &pooledConnection{}
+	address, connection := listener.Addr().String(), &pooledConnection{dial: NewDialer(nil)}
 	pool := &Pool{connections: map[string]*pooledConnection{address: connection}}
 	require.False(t, pool.HasUnreadBytes(address))
 	socket, err := connection.dialSocket(t.Context(), address)

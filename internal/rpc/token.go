@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"strings"
 
 	"google.golang.org/grpc/credentials"
 
@@ -21,6 +22,14 @@ func (t tokenCredentials) GetRequestMetadata(context.Context, ...string) (map[st
 }
 
 func (tokenCredentials) RequireTransportSecurity() bool { return false }
+
+// ValidateToken refuses a token that gRPC cannot send, which would make every node seem unavailable.
+func ValidateToken(token string) error {
+	if index := strings.IndexFunc(token, func(character rune) bool { return character < ' ' || character > '~' }); index >= 0 {
+		return apierror.New(apierror.InvalidArgument, "byte %d of the token is %#02x: expected printable ASCII", index, token[index])
+	}
+	return nil
+}
 
 // ValidateTokenAddress refuses an address to which a token would travel over a network in plaintext.
 func ValidateTokenAddress(address string, hasTLS bool) error {

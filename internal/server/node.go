@@ -147,7 +147,7 @@ func (n *node) getPath(name string) string { return filepath.Join(n.config.DataD
 
 func (n *node) start(ctx context.Context) (err error) {
 	config := &n.config
-	n.dialOptions = []grpc.DialOption{grpc.WithContextDialer(rpc.NewDialer(config.SourceAddress))}
+	n.dialOptions = []grpc.DialOption{rpc.WithDialer(rpc.NewDialer(config.SourceAddress))}
 	if !config.TLS.IsEmpty() {
 		if n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost()); err != nil {
 			return newConfigError("%v", err)

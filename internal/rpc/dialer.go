@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+const (
+	// connectTimeout abandons a TCP handshake before the kernel's 1 s retransmission, so that a new
+	// attempt is under way soon after a partition heals.
+	connectTimeout = 400 * time.Millisecond
+	// handshakeTimeout covers TLS and HTTP/2 set-up on a node that thousands of clients dial at once.
+	handshakeTimeout = 10 * time.Second
+)
+
+var errConnectTimeout = fmt.Errorf("no TCP handshake within %s", connectTimeout)
+
+// Dialer opens a connection to address (host:port).
+type Dialer = func(ctx context.Context, address string) (net.Conn, error)
+
+// dialerOption lets a Pool find the dialer among its options, which gRPC keeps opaque.
+type dialerOption struct {
+	grpc.DialOption
+	dial Dialer
+}
+
+// WithDialer is grpc.WithContextDialer, except that Pool.HasUnreadBytes sees the sockets of dial.
+func WithDialer(dial Dialer) grpc.DialOption {
+	return dialerOption{grpc.WithContextDialer(dial), dial}
+}
+
+// NewDialer returns a Dialer of TCP connections from source, or from any local address if source is nil.
+// It tries a host's IP addresses in turn by itself, because net.Dialer can only be cancelled for all of them.
+func NewDialer(source net.IP) Dialer {
+	return func(ctx context.Context, address string) (connection net.Conn, err error) {
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		host, port, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		ipAddresses, err := net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
+		for _, ipAddress := range ipAddresses {
+			if connection, err = dialIPAddress(ctx, source, net.JoinHostPort(ipAddress, port)); err == nil {
+				break
+			}
+		}
+		return connection, err
+	}
+}
+
+// dialIPAddress gives up if the kernel has not completed the handshake after connectTimeout. A plain
+// timeout would also discard connections that a busy process has yet to notice, and the redialling would
+// keep it busy.
+func dialIPAddress(ctx context.Context, source net.IP, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		time.AfterFunc(connectTimeout, func() {
+			if isConnecting(socket) {
+				cancel(errConnectTimeout)
+			}
+		})
+		return nil
+	}}
+	if source != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: source}
+	}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil && errors.Is(context.Cause(ctx), errConnectTimeout) {
+		return nil, fmt.Errorf("dial tcp %s: %w", address, errConnectTimeout)
+	}
+	return connection, err
+}
