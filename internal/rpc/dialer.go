@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,7 +21,10 @@ const (
 	handshakeTimeout = 10 * time.Second
 )
 
-var errConnectTimeout = fmt.Errorf("no TCP handshake within %s", connectTimeout)
+var (
+	errConnectTimeout = fmt.Errorf("no TCP handshake within %s", connectTimeout)
+	errNoAddress      = errors.New("the host has no IP address")
+)
 
 // Dialer opens a connection to address (host:port).
 type Dialer = func(ctx context.Context, address string) (net.Conn, error)
@@ -39,7 +43,7 @@ func WithDialer(dial Dialer) grpc.DialOption {
 // NewDialer returns a Dialer of TCP connections from source, or from any local address if source is nil.
 // It tries a host's IP addresses in turn by itself, because net.Dialer can only be cancelled for all of them.
 func NewDialer(source net.IP) Dialer {
-	return func(ctx context.Context, address string) (connection net.Conn, err error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
 		host, port, err := net.SplitHostPort(address)
@@ -47,13 +51,30 @@ func NewDialer(source net.IP) Dialer {
 			return nil, err
 		}
 		ipAddresses, err := net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
-		for _, ipAddress := range ipAddresses {
-			if connection, err = dialIPAddress(ctx, source, net.JoinHostPort(ipAddress, port)); err == nil {
-				break
-			}
+		if err != nil {
+			return nil, err
 		}
-		return connection, err
+		var failures []error
+		for _, ipAddress := range ipAddresses {
+			connection, err := dialIPAddress(ctx, source, net.JoinHostPort(ipAddress, port))
+			if err == nil {
+				return connection, nil
+			}
+			failures = append(failures, err)
+		}
+		return nil, selectDialError(failures)
 	}
+}
+
+// selectDialError returns one of the failures of a host's addresses. Callers take a refusal to mean that
+// the process is gone, so it is returned only if no address timed out.
+func selectDialError(failures []error) error {
+	for _, cause := range []error{errConnectTimeout, syscall.ECONNREFUSED} {
+		if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, cause) }); index >= 0 {
+			return failures[index]
+		}
+	}
+	return cmp.Or(cmp.Or(failures...), errNoAddress)
 }
 
 // dialIPAddress gives up if the kernel has not completed the handshake after connectTimeout. A plain

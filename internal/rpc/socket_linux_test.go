@@ -80,6 +80,10 @@ func TestDialerTriesTheNextAddressOfAHost(t *testing.T) {
 	require.NoError(t, err)
 	defer connection.Close()
 	require.Equal(t, listener.Addr().String(), connection.RemoteAddr().String())
+
+	require.NoError(t, listener.Close())
+	_, err = NewDialer(nil)(t.Context(), fmt.Sprint("nodes.test.:", unresponsive.Port))
+	require.ErrorIs(t, err, errConnectTimeout, "a refusal at one address does not prove that the process is gone")
 }
 
 // unreadSocket leaves its data in the kernel, like a process that is short of CPU.
