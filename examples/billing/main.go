@@ -3,8 +3,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"flag"
 	"fmt"
@@ -91,13 +89,9 @@ func runCommand(ctx context.Context, arguments []string) error {
 func newStoreClient() (*client.Client, error) {
 	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("ROOTDIFF_TOKEN"), ConsumerName: "billing"}
 	if *caPath != "" {
-		certificate, err := os.ReadFile(*caPath)
-		if err != nil {
+		var err error
+		if config.TLS, err = client.LoadTLSConfig(*caPath); err != nil {
 			return nil, err
-		}
-		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !config.TLS.RootCAs.AppendCertsFromPEM(certificate) {
-			return nil, fmt.Errorf("-cacert %s contains no PEM certificate", *caPath)
 		}
 	}
 	return client.New(config)

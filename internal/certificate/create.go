@@ -19,6 +19,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/trust"
 )
 
 // Role is an organizational unit that grants rights.
@@ -102,7 +104,7 @@ func writeCertificate(directory, name string, template *x509.Certificate, lifeti
 		return err
 	}
 	certificatePath, keyPath := GetPaths(directory, name)
-	if err := writeNewPEM(certificatePath, 0o644, certificateBlockType, certificateBytes); err != nil {
+	if err := writeNewPEM(certificatePath, 0o644, trust.CertificateBlockType, certificateBytes); err != nil {
 		return err
 	}
 	if err := writeNewPEM(keyPath, 0o600, "PRIVATE KEY", keyBytes); err != nil {

@@ -3,6 +3,8 @@ package certificate
 import (
 	"crypto/tls"
 	"fmt"
+
+	"github.com/fourwinds-freight/rootdiff/internal/trust"
 )
 
 // Files names PEM files. Empty fields are not loaded.
@@ -18,12 +20,10 @@ func (f Files) IsEmpty() bool { return f == Files{} }
 func (f Files) Load() (*tls.Config, error) {
 	config := &tls.Config{MinVersion: tls.VersionTLS12}
 	if f.Authority != "" {
-		loaded, err := loadTrust(f.Authority)
-		if err != nil {
+		var err error
+		if config, err = trust.LoadClientConfig(f.Authority); err != nil {
 			return nil, err
 		}
-		config.RootCAs = loaded.newPool()
-		config.VerifyConnection = func(state tls.ConnectionState) error { return loaded.checkChains(state.VerifiedChains) }
 	}
 	if f.Certificate != "" || f.Key != "" {
 		pair, err := f.loadPair()

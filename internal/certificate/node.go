@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/trust"
 )
 
 // Node holds a node's TLS material. New handshakes use what Reload last loaded.
@@ -26,7 +27,7 @@ type Node struct {
 
 	mutex sync.Mutex // Guards the fields below.
 	// trusted has the authorities of config, and every revocation that this process has read.
-	trusted trust
+	trusted trust.Store
 	// chainsBySocket holds the connections whose other side presented a certificate.
 	chainsBySocket map[net.Conn][][]*x509.Certificate
 }
@@ -36,7 +37,7 @@ func LoadNode(files Files, host string) (*Node, error) {
 	if files.Authority == "" || files.Certificate == "" || files.Key == "" {
 		return nil, fmt.Errorf("a node needs all of a CA (%q), a certificate (%q) and a key (%q)", files.Authority, files.Certificate, files.Key)
 	}
-	node := &Node{files: files, host: host, trusted: trust{revoked: map[serialID]bool{}}, chainsBySocket: map[net.Conn][][]*x509.Certificate{}}
+	node := &Node{files: files, host: host, trusted: trust.Store{Revoked: map[trust.SerialID]bool{}}, chainsBySocket: map[net.Conn][][]*x509.Certificate{}}
 	return node, node.Reload()
 }
 
@@ -45,12 +46,12 @@ func LoadNode(files Files, host string) (*Node, error) {
 // but new revocations apply. Calls must not overlap.
 func (n *Node) Reload() error {
 	defer n.closeUntrustedConnections()
-	loaded, err := loadTrust(n.files.Authority)
+	loaded, err := trust.LoadStore(n.files.Authority)
 	if err != nil {
 		return err
 	}
 	n.mutex.Lock()
-	maps.Copy(n.trusted.revoked, loaded.revoked)
+	maps.Copy(n.trusted.Revoked, loaded.Revoked)
 	n.mutex.Unlock()
 	pair, err := n.files.loadPair()
 	if err != nil {
@@ -62,8 +63,8 @@ func (n *Node) Reload() error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.trusted.authorities = loaded.authorities
-	n.config.Store(&tls.Config{MinVersion: tls.VersionTLS12, RootCAs: loaded.newPool(), Certificates: []tls.Certificate{pair}})
+	n.trusted.Authorities = loaded.Authorities
+	n.config.Store(&tls.Config{MinVersion: tls.VersionTLS12, RootCAs: loaded.NewPool(), Certificates: []tls.Certificate{pair}})
 	n.expiry.Store(&expiry)
 	return nil
 }
@@ -72,7 +73,7 @@ func (n *Node) Reload() error {
 func (n *Node) admitConnection(socket net.Conn, chains [][]*x509.Certificate) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	err := n.trusted.checkChains(chains)
+	err := n.trusted.CheckChains(chains)
 	if err == nil && len(chains) > 0 {
 		n.chainsBySocket[socket] = chains
 	}
@@ -83,7 +84,7 @@ func (n *Node) closeUntrustedConnections() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for socket, chains := range n.chainsBySocket {
-		if rpc.IsClosed(socket) || n.trusted.checkChains(chains) != nil {
+		if rpc.IsClosed(socket) || n.trusted.CheckChains(chains) != nil {
 			_ = socket.Close()
 			delete(n.chainsBySocket, socket)
 		}
@@ -91,11 +92,11 @@ func (n *Node) closeUntrustedConnections() {
 }
 
 // verifyNodeCertificate returns the earliest expiry in the chain of pair.
-func verifyNodeCertificate(pair tls.Certificate, trusted *trust, host string) (time.Time, error) {
+func verifyNodeCertificate(pair tls.Certificate, trusted *trust.Store, host string) (time.Time, error) {
 	if err := checkNodeRole(pair.Leaf); err != nil {
 		return time.Time{}, err
 	}
-	options := x509.VerifyOptions{DNSName: host, Roots: trusted.newPool(), Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{DNSName: host, Roots: trusted.NewPool(), Intermediates: x509.NewCertPool()}
 	for _, encoded := range pair.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(encoded)
 		if err != nil {
@@ -105,7 +106,7 @@ func verifyNodeCertificate(pair tls.Certificate, trusted *trust, host string) (t
 	}
 	chains, err := pair.Leaf.Verify(options)
 	if err == nil {
-		err = trusted.checkChains(chains)
+		err = trusted.CheckChains(chains)
 	}
 	if err != nil {
 		return time.Time{}, err

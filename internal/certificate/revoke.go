@@ -9,48 +9,60 @@ import (
 	"encoding/pem"
 	"fmt"
 	"math/big"
+	"os"
+	"syscall"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/trust"
 )
 
 // Revoke adds the certificate in certificatePath to the revocation list in the CA file of directory.
-// Repeating it changes nothing.
+// Repeating it changes nothing. Concurrent calls, also from other processes, are serialized.
 func Revoke(directory, certificatePath string) error {
+	// The lock is on the directory, because each revocation replaces the CA file's inode.
+	lockedDirectory, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer lockedDirectory.Close()
+	if err := syscall.Flock(int(lockedDirectory.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", directory, err)
+	}
 	authorityPath, keyPath := GetPaths(directory, AuthorityName)
 	authority, err := tls.LoadX509KeyPair(authorityPath, keyPath)
 	if err != nil {
 		return fmt.Errorf("load the CA: %w", err)
 	}
-	current, err := loadTrust(authorityPath)
+	current, err := trust.LoadStore(authorityPath)
 	if err != nil {
 		return err
 	}
-	target, err := loadTrust(certificatePath)
+	target, err := trust.LoadStore(certificatePath)
 	if err != nil {
 		return err
 	}
-	leaf := target.authorities[0]
+	leaf := target.Authorities[0]
 	if leaf.IsCA {
 		return fmt.Errorf("%s is a CA, which must be replaced instead", certificatePath)
 	}
 	if err := leaf.CheckSignatureFrom(authority.Leaf); err != nil {
 		return fmt.Errorf("%s is not signed by %s: %w", certificatePath, authorityPath, err)
 	}
-	if current.revoked[getSerialID(leaf)] {
+	if current.Revoked[trust.GetSerialID(leaf)] {
 		return nil
 	}
 
 	var content []byte
-	for _, kept := range current.authorities {
-		content = append(content, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: kept.Raw})...)
+	for _, kept := range current.Authorities {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: trust.CertificateBlockType, Bytes: kept.Raw})...)
 	}
 	entries := []x509.RevocationListEntry{{SerialNumber: leaf.SerialNumber, RevocationTime: time.Now()}}
-	for _, list := range current.revocationLists {
+	for _, list := range current.RevocationLists {
 		if bytes.Equal(list.RawIssuer, leaf.RawIssuer) {
 			entries = append(entries, list.RevokedCertificateEntries...)
 		} else {
-			content = append(content, pem.EncodeToMemory(&pem.Block{Type: revocationListBlockType, Bytes: list.Raw})...)
+			content = append(content, pem.EncodeToMemory(&pem.Block{Type: trust.RevocationListBlockType, Bytes: list.Raw})...)
 		}
 	}
 	list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
@@ -59,6 +71,6 @@ func Revoke(directory, certificatePath string) error {
 	if err != nil {
 		return err
 	}
-	content = append(content, pem.EncodeToMemory(&pem.Block{Type: revocationListBlockType, Bytes: list})...)
+	content = append(content, pem.EncodeToMemory(&pem.Block{Type: trust.RevocationListBlockType, Bytes: list})...)
 	return atomicfile.Write(authorityPath, content, 0o644)
 }

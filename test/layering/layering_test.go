@@ -16,7 +16,7 @@ const modulePrefix = "github.com/fourwinds-freight/rootdiff/"
 // sharedPackages may be linked into a consumer. They import only each other.
 var sharedPackages = []string{
 	"api/rootdiff/v1", "client", "mirror", "tree",
-	"internal/apierror", "internal/batchhash", "internal/keyspace", "internal/rpc", "internal/wait", "internal/wire",
+	"internal/apierror", "internal/batchhash", "internal/keyspace", "internal/rpc", "internal/trust", "internal/wait", "internal/wire",
 }
 
 // nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.

@@ -1,15 +1,22 @@
 package security
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/certificate"
+	"github.com/fourwinds-freight/rootdiff/internal/localcluster/clustertest"
+	"github.com/fourwinds-freight/rootdiff/internal/trust"
 )
 
 func (a authority) revokeCertificate(t *testing.T, name string) {
@@ -115,4 +122,59 @@ func TestBadRevocationChangesNothing(t *testing.T) {
 	require.NoError(t, os.WriteFile(authorityPath, expected[:len(expected)-40], 0o600))
 	_, err = own.getFiles("").Load()
 	assert.ErrorContains(t, err, "only 0 of 1 revocation lists")
+}
+
+func TestConcurrentRevocationsAreAllKept(t *testing.T) {
+	t.Parallel()
+	own := createAuthority(t)
+	commands := make([]*exec.Cmd, 16)
+	for index := range commands {
+		name := fmt.Sprint("administrator", index)
+		require.NoError(t, certificate.Create(string(own), name, certificate.RoleAdmin, nil, time.Hour))
+		commands[index] = exec.CommandContext(newContext(t), clustertest.GetBinary(t), "cert", "revoke", own.getFiles(name).Certificate, "--dir", string(own), "--force")
+	}
+	for _, command := range commands {
+		require.NoError(t, command.Start())
+	}
+	for _, command := range commands {
+		assert.NoError(t, command.Wait())
+	}
+	store, err := trust.LoadStore(own.getFiles("").Authority)
+	require.NoError(t, err)
+	assert.Len(t, store.Revoked, len(commands))
+}
+
+func TestGoClientRefusesRevokedNode(t *testing.T) {
+	t.Parallel()
+	own := createAuthority(t)
+	// The node's copy of the CA file stays without the revocation.
+	admin, nodeFiles := credential{files: own.getFiles("operator")}, own.getFiles(nodeHost)
+	nodeFiles.Authority = filepath.Join(t.TempDir(), "ca.crt")
+	replaceFile(t, nodeFiles.Authority, admin.files.Authority)
+	c := &cluster{authority: own, nodes: []*node{newNode(t, formatFlags(nodeFiles)...)}, admin: admin}
+	c.nodes[0].start(t, admin)
+	c.runAsAdmin(t, "cluster", "init", "--shards", "1", "--replicas", "1")
+	token := c.createToken(t, "reader", "read").token
+
+	tlsConfig, err := client.LoadTLSConfig(admin.files.Authority)
+	require.NoError(t, err)
+	listShards := func(timeout time.Duration) error {
+		store, err := client.New(client.Config{Endpoints: []string{c.nodes[0].GRPCAddress}, TLS: tlsConfig, Token: token, Timeout: timeout})
+		require.NoError(t, err)
+		defer store.Close()
+		_, err = store.ListShards(t.Context())
+		return err
+	}
+	waitForRefusal := func() {
+		waitUntil(t, func(collect *assert.CollectT) {
+			err := listShards(time.Second)
+			assert.Error(t, err)
+			assert.ErrorContains(collect, err, "is revoked") // On a slow machine the timeout may precede the handshake.
+		})
+	}
+	require.NoError(t, listShards(waitTimeout))
+	own.revokeCertificate(t, nodeHost)
+	waitForRefusal()
+	replaceFile(t, admin.files.Authority, nodeFiles.Authority)
+	waitForRefusal()
 }
