@@ -36,7 +36,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 			default:
 				return newUsageError("--log-format is %q, expected text or json", logFormat)
 			}
-			availableBytes, err := server.GetAvailableMemory()
+			availableBytes, err := server.GetAvailableMemory(config.Logger)
 			if err != nil {
 				return err
 			}
@@ -63,7 +63,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 	flags.StringVar(&config.MarkerDirectory, "marker-dir", server.GetDefaultMarkerDirectory(), "tmpfs directory for the sync marker, which tells a restart from a restored disk")
 	flags.Var((*bytesize.Size)(&config.CacheBytes), "cache-size", "memory for tree nodes, values and diff pages; 0 means 1 GiB, and at most a third of the limit")
 	flags.Var((*bytesize.Size)(&config.MemoryLimitBytes), "memory-limit", "soft limit on the node's memory; 0 means that --memory-percent sets it")
-	flags.IntVar(&memoryPercent, "memory-percent", 50, "default limit as a percentage of the machine's or cgroup's memory; at least the cache size plus 2.5 GiB if that fits")
+	flags.IntVar(&memoryPercent, "memory-percent", goheap.DefaultMemoryPercent, "default limit as a percentage of the machine's or cgroup's memory; at least the cache size plus 2.5 GiB if that fits")
 	flags.BoolVar(&config.AllowInsecure, "insecure", false, "allow plaintext, unauthenticated listeners beyond loopback")
 	flags.StringSliceVar(&config.AllowedOrigins, "allow-origin", nil, "web origins that may use the HTTP API, such as https://docks.example.com")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fourwinds-freight/rootdiff/internal/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/goheap"
 )
 
 const (
@@ -200,9 +201,6 @@ func (c *Cluster) buildArgv(index int, hasSeeds bool) []string {
 	return append(argv, c.config.ExtraArguments...)
 }
 
-// clusterMemoryPercent is the part of the machine's memory that the nodes divide.
-const clusterMemoryPercent = 50
-
 func (c *Cluster) startNode(index int) error { return c.startProcess(index, true) }
 
 // startProcess runs the node's Argv, without its --join flags unless hasSeeds.
@@ -217,7 +215,7 @@ func (c *Cluster) startProcess(index int, hasSeeds bool) error {
 	if isOversubscribed {
 		coreCount = 1 // A second thread would only spin for work; see journal/idle-cost.md.
 	}
-	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount), fmt.Sprintf("ROOTDIFF_MEMORY_PERCENT=%d", clusterMemoryPercent/len(c.members))}, c.config.Environment...)
+	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount), fmt.Sprintf("ROOTDIFF_MEMORY_PERCENT=%d", goheap.DefaultMemoryPercent/len(c.members))}, c.config.Environment...)
 	started, err := launchProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, isOversubscribed, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
 		return fmt.Errorf("starting the node at %s: %w", node.GRPCAddress, err)

@@ -2,9 +2,7 @@ package server
 
 import (
 	"cmp"
-	"fmt"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
 	"github.com/fourwinds-freight/rootdiff/internal/history"
@@ -15,16 +13,6 @@ const (
 	// workingMemoryBytes is what a busy node needs beyond its cache, with trees of up to about 1 GiB.
 	workingMemoryBytes = 2560 << 20
 )
-
-// GetAvailableMemory returns the machine's memory, or the limit of this process's cgroup if that is less.
-func GetAvailableMemory() (byteCount int64, err error) {
-	machineBytes, err := memlimit.FromSystem()
-	if err != nil {
-		return 0, fmt.Errorf("read the machine's memory size: %w", err)
-	}
-	cgroupBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.Limit(machineBytes))()
-	return int64(min(machineBytes, cgroupBytes)), err
-}
 
 // ChooseMemorySizes sets CacheBytes and MemoryLimitBytes where they are 0, and validates both.
 // The limit is percent of availableBytes. It is at least the cache plus the working memory, unless
