@@ -8,13 +8,22 @@ Each node checks tokens against its own copy, so one that cannot reach the metad
 |---|---|
 | Ask the leader on every request | Puts the metadata group on the data path |
 | Refuse all tokens after a lease | Losing three metadata voters would stop every client of a 1,000-node cluster whose shards all have quorums |
-| Refuse tokens without contact with a majority of the nodes | The same, for the loss of three nodes of five. Not built |
+| Refuse tokens at once without contact with a majority of the nodes | The same, for even a short loss of three nodes of five. Not built |
 | Honour the copy, and alert | The first choice. A node that reached its shard peers but no voter served a revoked token until its search for a leader happened on one of them: one random member per cycle of up to eight timeouts. A node that was alone served it indefinitely |
 | Send the token version with every Raft message and forwarded request | No delay, but it touches every hot path for a rare case. Not built |
 | **Fetch the state from any member, and refuse tokens when alone** | Chosen. Every state is committed and versioned, so the source does not matter. It costs nothing while there is a leader or no token, and otherwise four short connections per node and second |
+| **Also a lease of 10 minutes, renewed by the leader or by a majority of all nodes** | Added later, because a zone that was cut off honoured a revoked token until it healed |
 
-What remains is a partition whose one side has not heard of the revocation. That side sees exactly what it would see if the other side were dead, so
-it cannot stop honouring tokens in one case and continue in the other. `token revoke` now names the nodes that did not confirm.
+One side of a partition sees exactly what it would see if the other side were dead, so it cannot stop honouring tokens in one case and continue in the other.
+The only choice is which side stops. With the majority rule, losing the metadata group still stops no client, unless half the nodes are lost too. By then about half
+the shards or more have no quorum, and with three equal zones the remaining zone has none. The price is highest on five nodes without zones: after the loss of three, the
+30% of shards that have a quorum on the other two refuse tokens after 10 minutes. That duration outlasts a reboot, and the alert fires after one minute.
+
+The existing state fetches renew the lease, so there is no new message. Their fan-out grows with the cluster, to 7 other members per round at 1,000 nodes, so that two
+cycles fit in the lease even if every round times out. That size was computed, not run.
+
+Two gaps remain. A revocation that commits on a minority of the nodes does not reach the majority, which must continue; `token revoke` names those nodes. And a start
+grants a lease, since a node that restarts among 1,000 without a metadata leader would otherwise refuse tokens for a minute while it leads shards.
 
 The opposite error was a bug. A node that was starting, or had been down while a token was created, answered `unauthenticated`. Clients take that as
 final, so one such node failed a valid client. It now answers `unavailable` for an unknown token unless the leader answered its last call. The cost is
@@ -32,6 +41,9 @@ A leaked certificate used to need a new CA and a rolling restart.
 
 Each reload also checks the chains of the open connections. The first draft applied the list together with the rest of a reload, so a node whose own key
 file was unusable would have ignored it. Revocations now apply whenever the CA file parses, and a process never forgets one.
+
+`cert revoke` rewrote the CA file without a lock, so concurrent commands lost revocations. It now locks the directory. The Go client took any `tls.Config`, and the
+billing example built one that ignored the list; `client.LoadTLSConfig` now shares the command line's code.
 
 ## Limits of the listeners
 
@@ -58,6 +70,7 @@ Found by rereading each caveat of the manual, and by following it on a local clu
 | `mirror.Get` reported a key as absent until its shard's snapshot had arrived | `ErrNoCopy` |
 | `EventSource` resumed a follow of several shards from the cursors in its URL, which misses the deletion of a key that was added since | The reconnect is refused |
 | A sync marker outside a tmpfs was restored with the disk, and vouched for it | Its name has the boot ID |
+| An unreadable cgroup limit selected the machine's memory | 4 GiB is assumed. Exiting was rejected, since a container need not mount the cgroup filesystem |
 | A consumer's name reached the administrator's terminal with its control characters | Quoted |
 
 A replacement of the CA under an import of 2,000 records/s, with open connections closed at step 4 and no restart, failed no write (three nodes, one run).

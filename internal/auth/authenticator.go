@@ -21,18 +21,22 @@ type Authenticator struct {
 	// HasCurrentTokens is false while LookupToken may miss a valid token. Clients retry the resulting
 	// unavailable on another node, whereas unauthenticated is final.
 	HasCurrentTokens func() bool
-	// IsIsolated, unless nil, is true while no revocation can reach this node. It then accepts no token.
-	IsIsolated func() bool
+	// CheckTokenState, unless nil, fails while LookupToken may have missed a revocation. No token is then accepted.
+	CheckTokenState func() error
 }
 
 var (
 	errUnknownToken    = apierror.New(apierror.Unauthenticated, "the token is unknown or revoked")
 	errUnverifiedToken = apierror.New(apierror.Unavailable, "this node does not know the token, and is starting or cannot reach the metadata leader")
-	errIsolated        = apierror.New(apierror.Unavailable, "this node reaches no other node, so it cannot tell whether the token was revoked")
 )
 
+// tokenRejectedError is the cause of a request's cancellation once its token is no longer accepted.
+type tokenRejectedError struct{ error }
+
+func (e tokenRejectedError) Unwrap() error { return e.error }
+
 // authenticate returns a context that carries the principal, and that is cancelled with
-// errUnknownToken or errIsolated when its token is no longer accepted. A token takes precedence over a certificate.
+// a tokenRejectedError when its token is no longer accepted. A token takes precedence over a certificate.
 func (a *Authenticator) authenticate(ctx context.Context, authorization string, connection *tls.ConnectionState) (context.Context, context.CancelFunc, error) {
 	if authorization == "" {
 		principal, err := a.findCertificatePrincipal(connection)
@@ -48,16 +52,16 @@ func (a *Authenticator) authenticate(ctx context.Context, authorization string, 
 		return nil, nil, errUnverifiedToken
 	} else if !found {
 		return nil, nil, errUnknownToken
-	} else if a.isIsolated() {
-		return nil, nil, errIsolated
+	} else if err := a.checkTokenState(); err != nil {
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancelCause(WithPrincipal(ctx, principal))
 	var checkToken func()
 	checkToken = func() {
 		if _, found := a.LookupToken(secret); !found {
-			cancel(errUnknownToken)
-		} else if a.isIsolated() {
-			cancel(errIsolated)
+			cancel(tokenRejectedError{errUnknownToken})
+		} else if err := a.checkTokenState(); err != nil {
+			cancel(tokenRejectedError{err})
 		} else if ctx.Err() == nil {
 			time.AfterFunc(revocationInterval, checkToken)
 		}
@@ -66,7 +70,12 @@ func (a *Authenticator) authenticate(ctx context.Context, authorization string, 
 	return ctx, func() { firstCheck.Stop(); cancel(nil) }, nil
 }
 
-func (a *Authenticator) isIsolated() bool { return a.IsIsolated != nil && a.IsIsolated() }
+func (a *Authenticator) checkTokenState() error {
+	if a.CheckTokenState == nil {
+		return nil
+	}
+	return a.CheckTokenState()
+}
 
 func (a *Authenticator) findCertificatePrincipal(connection *tls.ConnectionState) (Principal, error) {
 	if !a.IsRequired {

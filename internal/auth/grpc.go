@@ -103,8 +103,8 @@ func (s *authenticatedStream) checkToken() error {
 	if s.ctx.Err() == nil {
 		return nil
 	}
-	if cause := context.Cause(s.ctx); errors.Is(cause, errUnknownToken) || errors.Is(cause, errIsolated) {
-		return cause
+	if rejection, ok := errors.AsType[tokenRejectedError](context.Cause(s.ctx)); ok {
+		return rejection.error
 	}
 	return nil
 }

@@ -55,6 +55,7 @@ type Agent struct {
 	rates          rateTracker
 	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
 	lastContactAt atomic.Pointer[time.Time]
+	tokenLease    tokenLease
 
 	heartbeatQueue heartbeatQueue
 	leaderCalls    leaderCalls

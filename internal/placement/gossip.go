@@ -16,7 +16,7 @@ import (
 const (
 	gossipInterval = time.Second
 	gossipTimeout  = 2 * time.Second
-	// gossipFanOut is the number of shard peers, and of other members, that one round asks.
+	// gossipFanOut is the minimum number of shard peers, and of other members, that one round asks.
 	gossipFanOut = 2
 	// isolationTimeout is how long an answer from another member counts as contact with the cluster.
 	isolationTimeout = 10 * time.Second
@@ -76,20 +76,22 @@ func splitMembers(state *peerpb.ClusterState, self uint32) (peerIDs, otherIDs []
 	return peerIDs, otherIDs
 }
 
-// takeNextIDs removes up to gossipFanOut IDs from pendingIDs, which it refills with allIDs in random order when empty.
+// takeNextIDs removes one round's IDs from pendingIDs, which it refills with allIDs in random order when empty.
+// It returns each of allIDs within maxCycleRoundCount calls of a refill.
 func takeNextIDs(pendingIDs *[]uint32, allIDs []uint32) []uint32 {
 	if len(*pendingIDs) == 0 {
 		rand.Shuffle(len(allIDs), func(i, j int) { allIDs[i], allIDs[j] = allIDs[j], allIDs[i] })
 		*pendingIDs = allIDs
 	}
-	nextIDs := (*pendingIDs)[:min(gossipFanOut, len(*pendingIDs))]
+	fanOut := max(gossipFanOut, len(allIDs)/maxCycleRoundCount+1)
+	nextIDs := (*pendingIDs)[:min(fanOut, len(*pendingIDs))]
 	*pendingIDs = (*pendingIDs)[len(nextIDs):]
 	return nextIDs
 }
 
 // fetchStates adopts the newest state of the members nodeIDs, and returns one of them that has a leader, or 0.
 func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
-	base := a.getState()
+	base, sentAt := a.getState(), time.Now()
 	request := &peerpb.FetchStateRequest{ClusterId: base.ClusterId, NodeId: a.identity.Load().NodeID, KnownVersion: base.Version}
 	var sourceID atomic.Uint32
 	var calls sync.WaitGroup
@@ -110,6 +112,7 @@ func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
 				a.publishState(mergeDelta(base, response.Delta))
 			}
 			a.lastContactAt.Store(new(time.Now()))
+			a.tokenLease.recordAnswer(a.getState(), id, response.HasLeader, sentAt)
 			if response.HasLeader {
 				sourceID.Store(id)
 			}

@@ -64,7 +64,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	}
 	publicAPI := gateway.New(gateway.Config{Client: l.client, Logger: n.logger})
 	authenticator := &auth.Authenticator{
-		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, IsIsolated: n.isIsolated,
+		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
 	}
 
 	grpcListener, httpListener = limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)
@@ -173,7 +173,7 @@ func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.
 	operations.HandleFunc("GET /readyz", n.serveReadiness)
 	// Metrics hold no key or value, and the alert for an isolated node needs them.
 	metricsAuthenticator := *authenticator
-	metricsAuthenticator.IsIsolated = nil
+	metricsAuthenticator.CheckTokenState = nil
 	operations.Handle("GET /metrics", metricsAuthenticator.Authenticate(anyRight, n.metrics.newHandler()))
 	operations.Handle("/debug/pprof/", authenticator.Authenticate(auth.Admin, profiles))
 	publicAPI = authenticator.Authenticate(anyRight, publicAPI)

@@ -26,6 +26,14 @@ func (n *node) checkReadiness() error {
 	return nil
 }
 
+// checkTokenState returns unavailable if the node must accept no token, since it may have missed a revocation.
+func (n *node) checkTokenState() error {
+	if n.isIsolated() {
+		return apierror.New(apierror.Unavailable, "this node reaches no other node, so it cannot tell whether the token was revoked")
+	}
+	return n.agent.CheckTokenLease()
+}
+
 // isIsolated reports whether the node is in contact with no member and has no working replica.
 func (n *node) isIsolated() bool {
 	if n.agent.HasMemberContact() {
