@@ -86,7 +86,6 @@ Opening a log of 500 MiB, on 3 cores of a loaded machine, over 5 alternating run
 - On a disk that has room, a rebuild can still hold up to 64 GiB of log.
 - After a power loss of all machines, convergence waits for the slowest node to read its log. The faster replay was not measured on separate machines, so
   the 2 s bound is not shown to hold there.
-- `token list` needs no quorum, so a deposed metadata leader can list a revoked token for up to 2 s.
 - Crafted keys can make one insert rewrite many leaves ([tree-shape.md](tree-shape.md)). A secret boundary hash would prevent that, but roots would then
   differ between clusters. It costs work and never a wrong result.
 - With one replica per shard, a sole voter still trusts an old disk.
@@ -120,6 +119,37 @@ rest of that range was not read, including `tree`, `doorbell`, `bench`, `check`,
 Lesser findings, not fixed:
 
 - `ApplyFallback` of automemlimit hides every cgroup error, so an unreadable limit silently selects the machine's memory. `--memory-limit` avoids that.
-- `Pool.HasUnreadBytes` is always false with a custom dialer.
 - `Revoke` takes no lock, so two concurrent calls can lose a revocation.
 - Under strict overcommit, another process can commit the memory between the trial mapping and the allocation, which still ends the node.
+
+## Fourth pass: the remainder, up to 1e4f530
+
+Model-labelled: Claude, a model that wrote none of this code, did this pass and its fixes, and no person has checked them. It read all non-test code of
+`client`, `tree` and `internal/{doorbell,placement,bench,check,rpc,wire}`, with their subpackages. Of the other product packages it read every line added
+after cda9c89, as a diff. It did not read generated code beyond one decoder, the AVX-512 assembly, the examples or the etcd driver.
+The library source that it opened was grpc-go's streams, transports, target parsing and buffers, vtprotobuf's `Skip`, `net.Dialer` and Porcupine's checker.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| **A relay delivered another cluster's roots.** A root feed named no cluster, so a leader's address that had passed to a node of another cluster, in plaintext or with the same CA, fed foreign roots. Their higher positions then suppressed the real ones | `TestRelayGetsNoRootFromAnotherClusterAtTheLeadersAddress` failed first: generation 500 instead of 1 | Feeds carry the cluster ID, and the source checks it. So do full-disk reports, without a test of the refusal |
+| Two bytes disabled the limit on nested messages. The count stopped at a field that `protowire` rejects, which vtprotobuf skips | `TestMalformedFieldDoesNotHideNestedMessages` failed first | Such a request is refused |
+| The connect timeout cancelled `net.Dialer` for all of a host's addresses, so a name whose first address was silent never connected | `TestDialerTriesTheNextAddressOfAHost`, which fails if the name is passed to `net.Dialer` | Each address gets its own attempt |
+| `HasUnreadBytes` was always false with a custom dialer, which every gateway's client has | `TestPoolSeesUnreadBytesOfACustomDialer` | `rpc.WithDialer` and `Config.Dial`. A plain `grpc.WithContextDialer` stays opaque |
+| grpc-go refuses a token with a newline as `Internal`, which the client retried as `unavailable` | `TestInvalidInputIsRefusedLocally` failed first | `New` refuses it |
+| A write's deadline overflowed with the largest `Config.Timeout`, and one without a monotonic reading was off by any change of the wall clock | `TestWriteDoesNotExpireUnderTheLargestTimeout` failed first | It is computed from the remaining time, and saturates |
+| `StopFollow(nil)` from the first `LoadCursors` was returned as an error | `TestFirstLoadCursorsCanStopFollow` failed first | `Follow` returns nil |
+| With `--endpoints`, `bench` left a node that did not answer out of the CPU time per write | `TestCPUTimeOfOnlySomeNodesIsNotReported` failed first | The figure is then not measured |
+| After an aborted `check`, write callbacks could modify the history during its validation | Read in the code | Each writer waits for its callbacks |
+
+| Read | No mismatch, because |
+|---|---|
+| `ClientStream.Header`, `WithDisableRetry` | The header is nil only if none arrived. Transparent retries remain, but only for a stream that the server did not process |
+| A `SendMsg` that outlives its handler | The status cancels the stream's context, which ends the wait for write quota |
+| Shared frames and pooled leaves | A `SliceBuffer` is never returned to a pool. A leaf's only pointer is into its own allocation |
+| Porcupine | Calls sort before returns at equal times, `Step` copies the state that it changes, and a timeout counts as a violation |
+
+Not fixed:
+
+- The default dialer cannot connect over a round trip above 400 ms. A Go client can set `Config.Dial`.
+- An admin request whose connection breaks fails as `unavailable`, although it may have been applied. Repeating it is safe, but a lost `token create` needs a `token revoke` first.
+- The nested-message limit does not count repeated `bytes` fields, whose decoded form can be 12 times their size.
