@@ -106,6 +106,16 @@ func (c *Consumer) Release(results ...Result) {
 	}
 }
 
+// GetPendingBytes returns the memory that the consumer's unanswered requests take.
+func (c *Consumer) GetPendingBytes() int {
+	c.service.mutex.Lock()
+	defer c.service.mutex.Unlock()
+	if c.isClosed {
+		return 0
+	}
+	return c.pendingBytes
+}
+
 // Close drops the consumer's queued requests and releases its bytes.
 func (c *Consumer) Close() {
 	s := c.service

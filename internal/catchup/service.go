@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	defaultCacheBytes          = 64 << 20
-	defaultMaxUndeliveredBytes = 384 << 20
+	defaultCacheBytes = 64 << 20
+	// DefaultMaxUndeliveredBytes is the default of Config.MaxUndeliveredBytes.
+	DefaultMaxUndeliveredBytes = 384 << 20
 )
 
 // Shard is a local replica. Its callbacks may run on any goroutine; those of this package do not block.
@@ -78,7 +79,7 @@ type Service struct {
 // NewService returns an idle Service.
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.MaxUndeliveredBytes = cmp.Or(config.MaxUndeliveredBytes, defaultMaxUndeliveredBytes)
+	config.MaxUndeliveredBytes = cmp.Or(config.MaxUndeliveredBytes, DefaultMaxUndeliveredBytes)
 	s := &Service{config: config}
 	s.cache = pageCache{entries: map[string]*cacheEntry{}, maxBytes: cmp.Or(config.CacheBytes, defaultCacheBytes)}
 	s.throttle.maxWorkers = max(2, runtime.GOMAXPROCS(0)/4)

@@ -15,18 +15,22 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/sendlimit"
 )
 
 // Config configures a Gateway.
 type Config struct {
 	Client *client.Client
-	Logger *slog.Logger
+	// SendLimiter is required.
+	SendLimiter *sendlimit.Limiter
+	Logger      *slog.Logger
 }
 
 // Gateway is safe for concurrent use. Its streams end when their requests do, or when its client closes.
 type Gateway struct {
-	client *client.Client
-	logger *slog.Logger
+	client      *client.Client
+	sendLimiter *sendlimit.Limiter
+	logger      *slog.Logger
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
 	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
@@ -37,7 +41,7 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{client: config.Client, logger: cmp.Or(config.Logger, slog.Default()), scanSlots: make(chan struct{}, maxScanCount)}
+	return &Gateway{client: config.Client, sendLimiter: config.SendLimiter, logger: cmp.Or(config.Logger, slog.Default()), scanSlots: make(chan struct{}, maxScanCount)}
 }
 
 // Register registers rootdiff.v1.Store with a server that has rpc.NewServerOptions.

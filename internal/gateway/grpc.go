@@ -135,6 +135,7 @@ func (s storeServer) Locate(ctx context.Context, request *rootdiffv1.LocateReque
 }
 
 func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStreamingServer[rootdiffv1.ScanResponse]) error {
+	sendMessage := s.newSendFunction(stream, pagePolicy)
 	var response []byte
 	var message rootdiffv1.Record
 	err := s.gateway.scanRecords(stream.Context(), request, func(record client.Record) error {
@@ -144,21 +145,22 @@ func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStr
 		}
 		full := response
 		response = make([]byte, 0, streamChunkBytes*9/8)
-		return sendWithTimeout(stream, rpc.Raw(full), dataSendTimeout)
+		return sendMessage(full)
 	})
 	if err == nil && len(response) > 0 {
-		err = sendWithTimeout(stream, rpc.Raw(response), dataSendTimeout)
+		err = sendMessage(response)
 	}
 	return convertError(err)
 }
 
 func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStreamingServer[rootdiffv1.DiffResponse]) error {
+	sendMessage := s.newSendFunction(stream, pagePolicy)
 	return convertError(s.gateway.readDiff(stream.Context(), request, func(page client.Page) error {
 		response := &rootdiffv1.DiffResponse{Cursor: string(page.Cursor), Done: page.Done}
 		if page.Done {
 			response.Root = page.Root[:]
 		}
-		return sendWithTimeout(stream, rpc.Raw(diffFields.encodeMessage(response, page.Changes, request.UseColumns)), dataSendTimeout)
+		return sendMessage(diffFields.encodeMessage(response, page.Changes, request.UseColumns))
 	}))
 }
 
@@ -167,7 +169,7 @@ func (s storeServer) Watch(request *rootdiffv1.WatchRequest, stream grpc.ServerS
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return rpc.AppendMessage(buffer, &rootdiffv1.WatchResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
 		},
-		send: func(data []byte) error { return sendWithTimeout(stream, rpc.Raw(data), watchSendTimeout) },
+		send: s.newSendFunction(stream, watchPolicy),
 	}
 	return convertError(s.gateway.watchRoots(stream.Context(), request, sink, func(buffer []byte, doorbells []client.Doorbell) []byte {
 		response := &rootdiffv1.WatchResponse{Doorbells: make([]*rootdiffv1.Doorbell, len(doorbells))}
@@ -190,7 +192,7 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
 		},
-		send: func(data []byte) error { return sendWithTimeout(stream, rpc.Raw(data), dataSendTimeout) },
+		send: s.newSendFunction(stream, followPolicy),
 	}
 	return convertError(s.gateway.followChanges(stream.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {
 		message := &rootdiffv1.ChangeBatch{
@@ -205,14 +207,20 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 	}))
 }
 
-// sendWithTimeout sends message. After a timeout the handler must return, which ends the blocked send.
-func sendWithTimeout(stream grpc.ServerStream, message any, timeout time.Duration) error {
-	sent := make(chan error, 1)
-	go func() { sent <- stream.SendMsg(message) }()
-	select {
-	case err := <-sent:
-		return err
-	case <-time.After(timeout):
-		return newSlowReaderError(timeout)
+// newSendFunction returns a function that sends an encoded message on stream. After a timeout the handler
+// must return, which ends the blocked send.
+func (s storeServer) newSendFunction(stream grpc.ServerStream, policy sendPolicy) func([]byte) error {
+	writes := s.gateway.sendLimiter.NewStream(stream.Context(), nil)
+	return func(message []byte) error {
+		writes.BeginWrite(policy.readAheadBytes)
+		defer writes.EndWrite(policy.readAheadBytes)
+		sent := make(chan error, 1)
+		go func() { sent <- stream.SendMsg(writes.TrackMessage(rpc.Raw(message), nil)) }()
+		select {
+		case err := <-sent:
+			return err
+		case <-time.After(policy.timeout):
+			return newSlowReaderError(policy.timeout)
+		}
 	}
 }

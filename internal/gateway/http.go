@@ -10,6 +10,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/sendlimit"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 type exchange struct {
 	request  *http.Request
 	response http.ResponseWriter
+	writes   *sendlimit.Stream
 	query    query
 	// pathArgument is the key or the shard in the path.
 	pathArgument string
@@ -66,7 +68,7 @@ func findRoute(path string) (handlers handlersByMethod, pathArgument string) {
 func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
-	e := &exchange{request: request, response: response}
+	e := &exchange{request: request, response: response, writes: g.sendLimiter.NewStream(request.Context(), nil)}
 	var handlers handlersByMethod
 	handlers, e.pathArgument = findRoute(request.URL.Path)
 	if handlers == nil {
@@ -97,36 +99,39 @@ func (e *exchange) writeBody(status int, contentType string, body []byte) {
 	e.response.Header().Set("Content-Type", contentType)
 	e.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	e.response.WriteHeader(status)
-	_ = e.writeWithTimeout(body, dataSendTimeout) // Nothing can be reported to a reader that is gone.
+	_ = e.writeWithTimeout(body, bodyPolicy) // Nothing can be reported to a reader that is gone.
 }
 
 // writeError sends err with its status, or as the last item of a stream that has begun.
 func (e *exchange) writeError(err error) {
 	switch e.streamType {
 	case contentTypeLines:
-		_ = e.writeWithTimeout(append(jsonform.AppendError(nil, err), '\n'), watchSendTimeout)
+		_ = e.writeWithTimeout(append(jsonform.AppendError(nil, err), '\n'), watchPolicy)
 	case contentTypeEvents:
-		_ = e.writeWithTimeout(endEvent(jsonform.AppendError([]byte("event: error\ndata: "), err)), watchSendTimeout)
+		_ = e.writeWithTimeout(endEvent(jsonform.AppendError([]byte("event: error\ndata: "), err)), watchPolicy)
 	default:
 		apierror.WriteHTTP(e.response, err)
 	}
 }
 
 // writeStream sends a part of a streamed response, and before the first part the header.
-func (e *exchange) writeStream(contentType string, data []byte, timeout time.Duration) error {
+func (e *exchange) writeStream(contentType string, data []byte, policy sendPolicy) error {
 	if e.streamType == "" {
 		e.streamType = contentType
 		e.response.Header().Set("Content-Type", contentType)
 		e.response.Header().Set("X-Accel-Buffering", "no") // Reverse proxies must not hold events back.
 	}
-	return e.writeWithTimeout(data, timeout)
+	return e.writeWithTimeout(data, policy)
 }
 
 // writeWithTimeout writes and flushes data. After a timeout the connection is unusable.
-func (e *exchange) writeWithTimeout(data []byte, timeout time.Duration) error {
+func (e *exchange) writeWithTimeout(data []byte, policy sendPolicy) error {
+	heldBytes := cap(data) + policy.readAheadBytes
+	e.writes.BeginWrite(heldBytes)
+	defer e.writes.EndWrite(heldBytes)
 	controller := http.NewResponseController(e.response)
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
-		if err := controller.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+		if err := controller.SetWriteDeadline(time.Now().Add(policy.timeout)); err != nil {
 			return err
 		}
 		if _, err := e.response.Write(chunk); err != nil {

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -37,12 +36,12 @@ func (g *Gateway) serveScan(e *exchange) error {
 			return nil
 		}
 		defer func() { lines = lines[:0] }()
-		return e.writeStream(contentTypeLines, lines, dataSendTimeout)
+		return e.writeStream(contentTypeLines, lines, pagePolicy)
 	})
 	if err != nil {
 		return err
 	}
-	return e.writeStream(contentTypeLines, append(jsonform.AppendScanEnd(lines, recordCount), '\n'), dataSendTimeout)
+	return e.writeStream(contentTypeLines, append(jsonform.AppendScanEnd(lines, recordCount), '\n'), pagePolicy)
 }
 
 func (g *Gateway) serveDiff(e *exchange) error {
@@ -61,7 +60,7 @@ func (g *Gateway) serveDiff(e *exchange) error {
 			lines = append(jsonform.AppendChange(lines, &page.Changes[index], fields), '\n')
 		}
 		lines = append(jsonform.AppendPageEnd(lines, &page), '\n')
-		return e.writeStream(contentTypeLines, lines, dataSendTimeout)
+		return e.writeStream(contentTypeLines, lines, pagePolicy)
 	})
 }
 
@@ -123,12 +122,12 @@ func appendEventID(buffer []byte, cursor client.Cursor) []byte {
 
 func endEvent(buffer []byte) []byte { return append(buffer, '\n', '\n') }
 
-func (e *exchange) newEventSink(timeout time.Duration) streamSink {
+func (e *exchange) newEventSink(policy sendPolicy) streamSink {
 	return streamSink{
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return endEvent(jsonform.AppendHeartbeat(append(buffer, "event: heartbeat\ndata: "...), staleShards))
 		},
-		send: func(data []byte) error { return e.writeStream(contentTypeEvents, data, timeout) },
+		send: func(data []byte) error { return e.writeStream(contentTypeEvents, data, policy) },
 	}
 }
 
@@ -144,7 +143,7 @@ func (g *Gateway) serveWatch(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return g.watchRoots(e.request.Context(), request, e.newEventSink(watchSendTimeout), func(buffer []byte, doorbells []client.Doorbell) []byte {
+	return g.watchRoots(e.request.Context(), request, e.newEventSink(watchPolicy), func(buffer []byte, doorbells []client.Doorbell) []byte {
 		for index := range doorbells {
 			if hasEventIDs {
 				buffer = appendEventID(buffer, doorbells[index].Cursor())
@@ -176,7 +175,7 @@ func (g *Gateway) serveFollow(e *exchange) error {
 		return err
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
-	return g.followChanges(e.request.Context(), request, e.newEventSink(dataSendTimeout), func(buffer []byte, batch *client.Batch) []byte {
+	return g.followChanges(e.request.Context(), request, e.newEventSink(followPolicy), func(buffer []byte, batch *client.Batch) []byte {
 		if hasEventIDs {
 			buffer = appendEventID(buffer, batch.Cursor)
 		} else {

@@ -15,7 +15,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/auth"
-	"github.com/fourwinds-freight/rootdiff/internal/gateway"
 )
 
 // blockedStream is a Watch stream whose flow-control window is exhausted.
@@ -51,7 +50,7 @@ func (*pipeListener) Close() error   { return nil }
 func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func testNeverReadingWatcherIsDisconnected(t *testing.T, f *fixture) {
-	g, ctx := gateway.New(gateway.Config{Client: f.client}), auth.WithPrincipal(f.ctx, auth.Unrestricted)
+	g, ctx := newGateway(f.client), auth.WithPrincipal(f.ctx, auth.Unrestricted)
 	serverEnd, clientEnd := net.Pipe()
 	defer clientEnd.Close()
 	closed := make(chan struct{})
@@ -96,7 +95,7 @@ func testScansOfAllShardsAreLimited(t *testing.T, f *fixture) {
 	const maxScanCount = 32
 	f.putValue("slow-scan/1", strings.Repeat("v", 1<<20))
 	var store storeRegistrar
-	gateway.New(gateway.Config{Client: f.client}).Register(&store)
+	newGateway(f.client).Register(&store)
 	ctx := auth.WithPrincipal(f.ctx, auth.Unrestricted)
 	scanPrefix := func(ctx context.Context, prefix string, onBlock func()) error {
 		return store.Scan(&rootdiffv1.ScanRequest{Prefix: []byte(prefix)}, blockedScan{ctx: ctx, onBlock: onBlock})

@@ -14,16 +14,31 @@ import (
 const (
 	// streamChunkBytes is the size at which small results are sent without waiting for more.
 	streamChunkBytes = 256 << 10
-	// A reader that blocks one send for this long is disconnected. Reading data slowly is ordinary
-	// back-pressure, so that timeout only frees the pages of a reader that has stopped.
-	watchSendTimeout = doorbell.SlowSubscriberTimeout
-	dataSendTimeout  = 2 * time.Minute
 	// heartbeatInterval also delays the first heartbeat, so that an early failure gets its HTTP status.
 	heartbeatInterval = 400 * time.Millisecond
 	// After a send, a stream pauses for pausePerStream per open stream, which keeps the node's
 	// streams to about 4,000 messages per second, but never for longer than maxPause.
 	pausePerStream = 250 * time.Microsecond
 	maxPause       = 100 * time.Millisecond
+)
+
+// sendPolicy describes a kind of response whose reader may be slow.
+type sendPolicy struct {
+	// A reader that blocks one send for timeout is disconnected.
+	timeout time.Duration
+	// readAheadBytes estimates what the embedded client holds for the response while a send blocks.
+	readAheadBytes int
+}
+
+// Reading data slowly is ordinary back-pressure, so dataSendTimeout only ends a reader that has stopped.
+const dataSendTimeout = 2 * time.Minute
+
+var (
+	bodyPolicy  = sendPolicy{timeout: dataSendTimeout}
+	watchPolicy = sendPolicy{timeout: doorbell.SlowSubscriberTimeout}
+	// pagePolicy is that of diffs and scans. maxScanCount bounds what scans of all shards hold beyond it.
+	pagePolicy   = sendPolicy{timeout: dataSendTimeout, readAheadBytes: 3 << 20}
+	followPolicy = sendPolicy{timeout: dataSendTimeout, readAheadBytes: 8 << 20}
 )
 
 func newSlowReaderError(timeout time.Duration) error {

@@ -23,6 +23,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/localcluster/clustertest"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/sendlimit"
 )
 
 const shardCount = 4
@@ -64,8 +65,14 @@ func (s principalStream) Context() context.Context {
 	return auth.WithPrincipal(s.ServerStream.Context(), s.principal)
 }
 
+// newGateway returns a gateway whose limiter knows no connection. test/stalls tests the limit.
+func newGateway(embedded *client.Client) *gateway.Gateway {
+	limiter := sendlimit.NewLimiter(sendlimit.Config{FindConnection: func(_, _ net.Addr) net.Conn { return nil }})
+	return gateway.New(gateway.Config{Client: embedded, SendLimiter: limiter})
+}
+
 func newFixture(t *testing.T, embedded *client.Client, principal auth.Principal) *fixture {
-	g := gateway.New(gateway.Config{Client: embedded})
+	g := newGateway(embedded)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, client: embedded, server: httptest.NewUnstartedServer(g.Handler())}

@@ -65,8 +65,10 @@ func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescript
 
 func (codec) Name() string { return grpcproto.Name }
 
-func (codec) Marshal(message any) (mem.BufferSlice, error) {
+func (c codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch message := message.(type) {
+	case TrackedMessage:
+		return c.marshalTracked(message)
 	case Raw:
 		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
 	case RawParts:

@@ -1,8 +1,9 @@
 package rpc
 
 import (
+	"maps"
 	"net"
-	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -15,35 +16,56 @@ func IsClosed(connection net.Conn) bool {
 }
 
 // LimitConnections returns a TCP listener that calls onRefusal and closes a new connection while
-// maxCount others are open. Only one goroutine may call its Accept.
-func LimitConnections(listener net.Listener, maxCount int, onRefusal func()) net.Listener {
-	return &limitedListener{Listener: listener, maxCount: maxCount, onRefusal: onRefusal}
+// maxCount others are open.
+func LimitConnections(listener net.Listener, maxCount int, onRefusal func()) *LimitedListener {
+	return &LimitedListener{Listener: listener, maxCount: maxCount, onRefusal: onRefusal, connections: map[addressPair]net.Conn{}}
 }
 
-type limitedListener struct {
+type addressPair struct{ local, remote string }
+
+// LimitedListener is the listener of LimitConnections.
+type LimitedListener struct {
 	net.Listener
 	maxCount  int
 	onRefusal func()
+
+	mutex sync.Mutex // Guards the fields below.
 	// connections holds every open connection. Closed ones are removed when its length reaches pruneCount.
-	connections []net.Conn
+	connections map[addressPair]net.Conn
 	pruneCount  int
 }
 
-func (l *limitedListener) Accept() (net.Conn, error) {
+func (l *LimitedListener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if len(l.connections) >= l.pruneCount {
-			l.connections = slices.DeleteFunc(l.connections, IsClosed)
-			l.pruneCount = min(2*len(l.connections), l.maxCount)
-		}
-		if len(l.connections) < l.maxCount {
-			l.connections = append(l.connections, connection)
+		if l.addConnection(connection) {
 			return connection, nil
 		}
 		l.onRefusal()
 		_ = connection.Close()
 	}
+}
+
+func (l *LimitedListener) addConnection(connection net.Conn) (isAdded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.connections) >= l.pruneCount {
+		maps.DeleteFunc(l.connections, func(_ addressPair, connection net.Conn) bool { return IsClosed(connection) })
+		l.pruneCount = min(2*len(l.connections), l.maxCount)
+	}
+	if len(l.connections) >= l.maxCount {
+		return false
+	}
+	l.connections[addressPair{connection.LocalAddr().String(), connection.RemoteAddr().String()}] = connection
+	return true
+}
+
+// FindConnection returns the accepted connection with these addresses, which may be closed, or nil.
+func (l *LimitedListener) FindConnection(local, remote net.Addr) net.Conn {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connections[addressPair{local.String(), remote.String()}]
 }

@@ -41,7 +41,7 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 		node: node, principal: auth.GetPrincipal(stream.Context()), shardCount: shardCount,
 		readSlots: make(chan struct{}, maxUnsentReads), done: stream.Context().Done(),
 	}
-	e.outbox = newOutbox(stream, e.releaseResponses)
+	e.outbox = newOutbox(stream, node.sendLimiter.NewStream(stream.Context(), e.getQueuedBytes), e.prepareRelease)
 	e.consumer = node.catchup.OpenConsumer(e.completePage)
 	defer e.consumer.Close()
 	go e.outbox.runSender()
@@ -71,11 +71,22 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 	}
 }
 
-// releaseResponses frees what a sent message held.
-func (e *exchange) releaseResponses(sent *rootdiffv1.Responses) {
-	e.consumer.Release(sent.Pages...)
-	for _, read := range sent.Reads {
+func (e *exchange) getQueuedBytes() int {
+	return e.outbox.getQueuedBytes() + e.consumer.GetPendingBytes()
+}
+
+// prepareRelease returns a function that frees what message holds. It retains no value, since the encoding
+// has a copy.
+func (e *exchange) prepareRelease(message *rootdiffv1.Responses) func() {
+	pages, slotCount := message.Pages, 0
+	for _, read := range message.Reads {
 		if read.Error == nil {
+			slotCount++
+		}
+	}
+	return func() {
+		e.consumer.Release(pages...)
+		for range slotCount {
 			<-e.readSlots
 		}
 	}

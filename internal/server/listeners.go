@@ -62,13 +62,14 @@ func startListeners(n *node) (_ *listeners, err error) {
 	if l.client, err = client.New(client.Config{Endpoints: []string{n.config.AdvertiseAddress}, DialOptions: n.dialOptions}); err != nil {
 		return nil, err
 	}
-	publicAPI := gateway.New(gateway.Config{Client: l.client, Logger: n.logger})
+	limitedGRPC, limitedHTTP := limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)
+	grpcListener, httpListener, n.sendLimiter = limitedGRPC, limitedHTTP, n.newSendLimiter(limitedGRPC, limitedHTTP)
+	publicAPI := gateway.New(gateway.Config{Client: l.client, SendLimiter: n.sendLimiter, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
 	}
 
-	grpcListener, httpListener = limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)
-	options := slices.Concat(rpc.NewServerOptions(), newLimitOptions(), authenticator.NewServerOptions(), n.newStartupInterceptors())
+	options := slices.Concat(rpc.NewServerOptions(), n.newLimitOptions(), authenticator.NewServerOptions(), n.newStartupInterceptors())
 	if n.certificates != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
 		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())
@@ -87,6 +88,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	l.http = &http.Server{
 		Handler: n.newHTTPHandler(authenticator, publicAPI.Handler()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount}, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+		ConnContext: addPeer,
 	}
 	go func() { n.fail(fmt.Errorf("gRPC server stopped: %w", l.grpc.Serve(grpcListener))) }()
 	go func() { n.fail(fmt.Errorf("HTTP server stopped: %w", l.http.Serve(httpListener))) }()

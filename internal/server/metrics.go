@@ -112,6 +112,8 @@ func (n *node) collectConsumers(output chan<- prometheus.Metric) {
 	emitGauge(output, "doorbell_tick_seconds", relay.TickInterval.Seconds(), "Interval between doorbell frames.")
 	emitCounter(output, "doorbell_frames", relay.FramesSent, "Doorbell frames sent.")
 	emitCounter(output, "slow_subscriber_disconnects", relay.SlowSubscriberDisconnects, "Subscribers disconnected for not reading.")
+	emitGauge(output, "stalled_response_bytes", n.sendLimiter.GetStalledBytes(), "Memory held for responses that their clients are not reading.")
+	emitCounter(output, "stalled_reader_disconnects", n.sendLimiter.GetDisconnectCount(), "Connections closed to keep that memory within its limit.")
 	emitGauge(output, "diff_queued_requests", diffs.QueuedRequestCount, "Page requests that wait for a worker.")
 	emitGauge(output, "diff_undelivered_bytes", diffs.UndeliveredBytes, "Size of the pages that are computed and not yet sent.")
 	emitCounter(output, "diff_live_pages", diffs.LivePages, "Pages of short, recent diffs.")

@@ -27,6 +27,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/sendlimit"
 	"github.com/fourwinds-freight/rootdiff/internal/shard"
 	"github.com/fourwinds-freight/rootdiff/internal/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
@@ -68,6 +69,8 @@ type node struct {
 	host      *multiraft.Host
 	relay     *doorbell.Relay
 	catchup   *catchup.Service
+	// sendLimiter bounds the responses that clients do not read.
+	sendLimiter *sendlimit.Limiter
 	// reportPool carries the reports of a full disk.
 	reportPool *rpc.Pool
 
@@ -249,7 +252,7 @@ func (n *node) startDataPath() (err error) {
 	n.catchup = catchup.NewService(catchup.Config{
 		GetShard:         func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
 		GetCommitLatency: func() time.Duration { return n.governor.GetRecentLatency(time.Now()) },
-		CacheBytes:       n.config.CacheBytes / 4, Logger: n.logger,
+		CacheBytes:       n.config.CacheBytes / 4, MaxUndeliveredBytes: n.config.getMaxUndeliveredBytes(), Logger: n.logger,
 	})
 	n.addCleanup(n.catchup.Close)
 	return nil

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -10,6 +11,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/sendlimit"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
@@ -33,25 +35,37 @@ var (
 // receiving goroutine, which saves a wake-up and stops it from reading while the client does not;
 // later ones are sent by runSender.
 type outbox struct {
-	stream  grpc.ServerStream
-	onSent  func(*rootdiffv1.Responses)
-	wake    chan struct{}
-	drained chan struct{}
+	stream grpc.ServerStream
+	writes *sendlimit.Stream
+	// prepareRelease returns a function that must not block. It runs once gRPC has written the message,
+	// which may be long after SendMsg has returned.
+	prepareRelease func(*rootdiffv1.Responses) func()
+	wake           chan struct{}
+	drained        chan struct{}
+
+	// queuedBytes is the size of the messages that have not been passed to gRPC.
+	queuedBytes atomic.Int64
 
 	sendMutex sync.Mutex // Serializes SendMsg. Taken before mutex.
 
-	mutex            sync.Mutex // Guards the fields below.
-	messages         []*rootdiffv1.Responses
-	lastMessageBytes int
-	unansweredCount  int
-	isDispatching    bool
-	isHeartbeating   bool
-	isDraining       bool
+	mutex           sync.Mutex // Guards the fields below.
+	messages        []queuedMessage
+	unansweredCount int
+	isDispatching   bool
+	isHeartbeating  bool
+	isDraining      bool
 }
 
-func newOutbox(stream grpc.ServerStream, onSent func(*rootdiffv1.Responses)) *outbox {
-	return &outbox{stream: stream, onSent: onSent, wake: make(chan struct{}, 1), drained: make(chan struct{})}
+type queuedMessage struct {
+	responses *rootdiffv1.Responses
+	byteCount int
 }
+
+func newOutbox(stream grpc.ServerStream, writes *sendlimit.Stream, prepareRelease func(*rootdiffv1.Responses) func()) *outbox {
+	return &outbox{stream: stream, writes: writes, prepareRelease: prepareRelease, wake: make(chan struct{}, 1), drained: make(chan struct{})}
+}
+
+func (o *outbox) getQueuedBytes() int { return int(o.queuedBytes.Load()) }
 
 // beginRequests expects count more responses and returns how many are now unanswered.
 func (o *outbox) beginRequests(count int) int {
@@ -82,11 +96,13 @@ func (o *outbox) endRequests() error {
 func (o *outbox) addResponse(payloadBytes int, add func(*rootdiffv1.Responses)) {
 	o.mutex.Lock()
 	needsWake := len(o.messages) == 0 && !o.isDispatching
-	if len(o.messages) == 0 || o.lastMessageBytes >= maxResponseMessageBytes {
-		o.messages, o.lastMessageBytes = append(o.messages, &rootdiffv1.Responses{}), 0
+	if len(o.messages) == 0 || o.messages[len(o.messages)-1].byteCount >= maxResponseMessageBytes {
+		o.messages = append(o.messages, queuedMessage{responses: &rootdiffv1.Responses{}})
 	}
-	add(o.messages[len(o.messages)-1])
-	o.lastMessageBytes += responseOverheadBytes + payloadBytes
+	last, byteCount := &o.messages[len(o.messages)-1], responseOverheadBytes+payloadBytes
+	add(last.responses)
+	last.byteCount += byteCount
+	o.queuedBytes.Add(int64(byteCount))
 	o.unansweredCount--
 	o.mutex.Unlock()
 	if needsWake {
@@ -103,13 +119,14 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) (hasSent bool, err error) {
 	o.messages = nil
 	o.mutex.Unlock()
 	if len(messages) == 0 && isHeartbeatDue {
-		messages = append(messages, &rootdiffv1.Responses{})
+		messages = append(messages, queuedMessage{responses: &rootdiffv1.Responses{}})
 	}
 	for _, message := range messages {
-		if err := o.stream.SendMsg(encodeResponses(message)); err != nil {
+		o.queuedBytes.Add(int64(-message.byteCount))
+		tracked := o.writes.TrackMessage(encodeResponses(message.responses), o.prepareRelease(message.responses))
+		if err := o.stream.SendMsg(tracked); err != nil {
 			return false, err
 		}
-		o.onSent(message)
 	}
 	return len(messages) > 0, nil
 }

@@ -1,0 +1,44 @@
+# Stalled readers
+
+## Problem
+
+A client that requests data and never reads it was limited only by its connection's 1,024 streams. Reading the code found three holders:
+
+- The gateway's embedded client always reads, so the page budget of [catch-up admission](catch-up-admission.md) never saw a stalled `Store` or HTTP stream.
+- `SendMsg` returns once a message of any size is queued. The page budget released its bytes then, and values read through `Exchange` had no budget per node.
+- grpc-go keeps a finished stream's queue until the client reads or resets it. The 2-minute send timeout did not free it, and an unread `Get` stayed for ever.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A semaphore of streams per node | Stalled streams take every slot, which is the `diff-slot-hog` failure. Not built |
+| Smaller pages under pressure, as `Exchange` has | A page holds at least one change of up to 2 MiB, so it is no bound. Kept as the first stage |
+| End the streams that stalled first | Leaves gRPC's queue. Not built |
+| **Close the connections that stalled first** | Frees everything, the kernel's buffer too. Other calls on that connection fail with it |
+
+An empty buffer at the end of each encoding reports, through its pool, when gRPC has written the message. A stream counts only after 250 ms without
+progress: the gateway's read-ahead is a fixed estimate of 3 or 8 MiB, and charging it for every send would disconnect healthy followers of small batches.
+So the limit can be exceeded by what a node produces in 350 ms.
+
+## Measurements
+
+The load of `test/stalls`: one node with `--memory-limit 256MiB`, hence a limit of 64 MiB, and 200 connections with one unread request each.
+Growth of the live heap after 4 s, and a healthy consumer's small diff right after the last request. One run each, on six cores shared with compilers.
+
+| Unread request | Before, MiB | After, MiB | Small diff before: Go client, gateway, ms | After, ms |
+|---|--:|--:|--:|--:|
+| gRPC `Diff` | 416 | 24 | 35, 288 | 8, 8 |
+| gRPC `Follow` | 599 | 25 | 5, 190 | 11, 6 |
+| gRPC `Get` of 1 MiB | 202 | 65 | 1, 3 | 1, 3 |
+| HTTP diff | 229 | 19 | 1, 201 | 1, 24 |
+| HTTP follow | 240 | 31 | 17, 136 | 2, 70 |
+| `Exchange`, 8 pages and a value | 641 | 64 | 1, 10 | 1, 10 |
+
+The times follow the machine's load: another run of the new code had 566 ms through the gateway while the HTTP diffs were still filling their sockets,
+and 2 to 32 ms in all cases once they had stalled. `Exchange` first kept 128 MiB, because the release callback retained each value beside its encoded copy.
+
+## Open
+
+- All gateway streams of a node are one consumer to the page scheduler, so a small diff can wait behind the pages of large ones that are being read.
+- An idle stream holds no response and is not counted. Only the limits on connections and their streams bound its goroutines.
