@@ -171,16 +171,19 @@ func ExportFile(ctx context.Context, store *client.Client, path string, resume b
 	statePath := path + partialSuffix + stateSuffix
 	saved := state[exportJob, ExportProgress]{Version: stateVersion,
 		Job: exportJob{client.ClusterID(topology.ClusterId).String(), options.Format, fmt.Sprintf("%q", options.Prefixes)}}
-	if resume {
-		if _, err := saved.load(statePath); err != nil {
-			return nil, err
-		}
-	}
 	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	if err := lockPartialFile(file); err != nil {
+		return nil, err
+	}
+	if resume {
+		if _, err := saved.load(statePath); err != nil {
+			return nil, err
+		}
+	}
 	progress := &saved.Progress
 	if info, err := file.Stat(); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,6 +99,21 @@ func TestExportResumesTowardTheSameRoots(t *testing.T) {
 	entries, err := os.ReadDir(s.directory)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+func TestConcurrentExportToOneFileIsRefused(t *testing.T) {
+	s := newShell(t)
+	s.putRecords("concurrent/", 50)
+	arguments := []string{"export", "out.jsonl", "--prefix", "concurrent/"}
+	first := s.startStream(append(arguments, "--rate", "10")...)
+	s.waitUntil(func() bool { return s.readProgress("out.jsonl.partial.resume") != nil })
+	require.NoError(t, first.command.Process.Signal(syscall.SIGSTOP))
+	for _, flag := range []string{"--force", "--resume"} {
+		s.expectError(exitConditionFailed, "another export is writing out.jsonl.partial", append(arguments, flag)...)
+	}
+	require.NoError(t, first.command.Process.Signal(syscall.SIGCONT))
+	require.NoError(t, first.command.Wait())
+	require.Equal(t, s.runCommand("export", "--prefix", "concurrent/"), s.readFile("out.jsonl"))
 }
 
 func TestImportNamesTheAcknowledgedLineWhenTheClusterStops(t *testing.T) {
