@@ -42,7 +42,7 @@ A leaked certificate used to need a new CA and a rolling restart.
 Each reload also checks the chains of the open connections. The first draft applied the list together with the rest of a reload, so a node whose own key
 file was unusable would have ignored it. Revocations now apply whenever the CA file parses, and a process never forgets one.
 
-`cert revoke` rewrote the CA file without a lock, so concurrent commands lost revocations. It now locks the directory. The Go client took any `tls.Config`, and the
+`cert revoke` rewrote the CA file without a lock, so of 16 concurrent commands, 5 reported success and 4 revocations were kept. It now locks the directory. The Go client took any `tls.Config`, and the
 billing example built one that ignored the list; `client.LoadTLSConfig` now shares the command line's code.
 
 ## Limits of the listeners
@@ -71,6 +71,9 @@ Found by rereading each caveat of the manual, and by following it on a local clu
 | `EventSource` resumed a follow of several shards from the cursors in its URL, which misses the deletion of a key that was added since | The reconnect is refused |
 | A sync marker outside a tmpfs was restored with the disk, and vouched for it | Its name has the boot ID |
 | An unreadable cgroup limit selected the machine's memory | 4 GiB is assumed. Exiting was rejected, since a container need not mount the cgroup filesystem |
+| A second `export` to the same file truncated the first one's, and both appended: 60,122 lines for 40,000 records, and the first exited with 0 | The partial file is locked |
+| `cert revoke` of a file with two certificates revoked the first, and reported success | Refused |
+| `token create > FILE`, as in its help, left the secret readable by every user | The file is restricted to its owner |
 | A consumer's name reached the administrator's terminal with its control characters | Quoted |
 
 A replacement of the CA under an import of 2,000 records/s, with open connections closed at step 4 and no restart, failed no write (three nodes, one run).

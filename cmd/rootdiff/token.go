@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"time"
 
@@ -32,6 +33,9 @@ func newTokenCreateCommand(global *globalFlags) *cobra.Command {
 			for _, prefix := range prefixes {
 				request.Prefixes = append(request.Prefixes, []byte(prefix))
 			}
+			if err := restrictToOwner(command.OutOrStdout()); err != nil {
+				return fmt.Errorf("no token was created, because other users can read the output file: %w", err)
+			}
 			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.CreateToken, request)
 			if err != nil {
 				return err
@@ -42,6 +46,19 @@ func newTokenCreateCommand(global *globalFlags) *cobra.Command {
 	command.Flags().StringSliceVar(&request.Rights, "rights", []string{"read"}, "any of read, write and admin; none implies another")
 	command.Flags().StringArrayVar(&prefixes, "prefix", nil, "limit the token to keys with this prefix; repeatable (default: all keys)")
 	return command
+}
+
+// restrictToOwner removes the permissions of the group and of others, if output is a regular file that any user can read.
+func restrictToOwner(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Mode()&0o004 == 0 {
+		return err
+	}
+	return file.Chmod(info.Mode() &^ 0o077)
 }
 
 func newTokenListCommand(global *globalFlags) *cobra.Command {
@@ -88,7 +105,8 @@ func newTokenRevokeCommand(global *globalFlags) *cobra.Command {
 			return printResponse(command, global, response, func(output io.Writer) {
 				fmt.Fprintf(output, "Token %q is revoked.\n", name)
 				if len(response.UnconfirmedNodeIds) > 0 {
-					fmt.Fprintf(output, "Nodes %v have not confirmed it. Each applies it once it reaches a node that has.\n", response.UnconfirmedNodeIds)
+					fmt.Fprintf(output, "Nodes %v have not confirmed it. Each applies it once it reaches a node that has.\n"+
+						"Until then they accept it for up to 10 minutes, or indefinitely if they are a majority of the nodes.\n", response.UnconfirmedNodeIds)
 				}
 			})
 		},

@@ -46,6 +46,11 @@ func Revoke(directory, certificatePath string) error {
 	if leaf.IsCA {
 		return fmt.Errorf("%s is a CA, which must be replaced instead", certificatePath)
 	}
+	for _, other := range target.Authorities[1:] {
+		if !other.IsCA {
+			return fmt.Errorf("%s holds the certificates %q and %q, expected one; revoke each from its own file", certificatePath, leaf.Subject.CommonName, other.Subject.CommonName)
+		}
+	}
 	if err := leaf.CheckSignatureFrom(authority.Leaf); err != nil {
 		return fmt.Errorf("%s is not signed by %s: %w", certificatePath, authorityPath, err)
 	}

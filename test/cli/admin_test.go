@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -68,4 +69,22 @@ func TestOwnClusterIgnoresVariablesOfAnother(t *testing.T) {
 	output, _ := command.Output() // A busy machine may miss the run's targets.
 	require.Positive(t, s.parseObject(string(output))["writes_per_second"])
 	require.Equal(t, expected, s.listRoots())
+}
+
+func TestRedirectedTokenIsNotWorldReadable(t *testing.T) {
+	s := newShell(t).withEmptyCluster(1)
+	for initialMode, expectedMode := range map[os.FileMode]os.FileMode{0o644: 0o600, 0o640: 0o640} {
+		name := fmt.Sprintf("token%o", initialMode)
+		file, err := os.Create(s.getPath(name))
+		require.NoError(t, err)
+		require.NoError(t, file.Chmod(initialMode))
+		command := s.newCommand("token", "create", name)
+		command.Stdout = file
+		require.NoError(t, command.Run())
+		info, err := file.Stat()
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		require.Equal(t, expectedMode, info.Mode())
+		s.runCommand("scan", "--token-file", name)
+	}
 }

@@ -105,7 +105,10 @@ func TestBadRevocationChangesNothing(t *testing.T) {
 	expected, err := os.ReadFile(authorityPath)
 	require.NoError(t, err)
 	own.revokeCertificate(t, "operator")
+	bundlePath := filepath.Join(t.TempDir(), "bundle.crt")
+	replaceFile(t, bundlePath, own.getFiles("operator").Certificate, own.getFiles(nodeHost).Certificate)
 	for path, expectedMessage := range map[string]string{
+		bundlePath:                             "expected one",
 		authorityPath:                          "is a CA",
 		other.getFiles("operator").Certificate: "is not signed by",
 		own.getFiles("operator").Key:           "holds no PEM certificate",
