@@ -74,6 +74,8 @@ Found by rereading each caveat of the manual, and by following it on a local clu
 | A second `export` to the same file truncated the first one's, and both appended: 60,122 lines for 40,000 records, and the first exited with 0 | The partial file is locked |
 | `cert revoke` of a file with two certificates revoked the first, and reported success | Refused |
 | `token create > FILE`, as in its help, left the secret readable by every user | The file is restricted to its owner |
+| `verify --roots` took the length of the list as the shard count. With `/v1/shards?shards=0`, it confirmed the absence of a key that shard 3 held | Each source of roots states `shard_count`, and an incomplete list is refused |
+| A `PUT` with `Content-Range` replaced the value with the fragment. One with `Content-Encoding: gzip` stored the compressed bytes, and an empty `Idempotency-Key` deduplicated nothing | Refused |
 | A consumer's name reached the administrator's terminal with its control characters | Quoted |
 
 A replacement of the CA under an import of 2,000 records/s, with open connections closed at step 4 and no restart, failed no write (three nodes, one run).

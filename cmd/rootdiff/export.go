@@ -95,7 +95,7 @@ func runExport(ctx context.Context, command *dataCommand, path string, options e
 	case err != nil:
 		return err
 	case command.isJSON():
-		return writeJSON(command.stdout, map[string]any{"record_count": result.RecordCount, "file_bytes": result.FileBytes, "shards": result.Shards})
+		return writeJSON(command.stdout, map[string]any{"record_count": result.RecordCount, "file_bytes": result.FileBytes, "shard_count": len(result.Shards), "shards": result.Shards})
 	}
 	_, err = fmt.Fprintf(command.stdout, "exported %d records to %s in %s\n", result.RecordCount, path, formatElapsed(startedAt))
 	return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,8 @@ type expectedRoots struct {
 	shardCount uint32
 	shards     []uint32
 	roots      map[uint32]tree.Hash
+	// isShardCountAssumed is true if shardCount is only the length of a list that may be incomplete.
+	isShardCountAssumed bool
 }
 
 func newVerifyCommand(global *globalFlags) *cobra.Command {
@@ -66,7 +69,7 @@ func newVerifyCommand(global *globalFlags) *cobra.Command {
 	flags.StringVar(&options.root, "root", "", "the expected root of one shard, or a cursor that names it")
 	flags.StringVar(&options.rootsPath, "roots", "", "file with the expected roots: export's JSON summary, a backup's manifest, or the response of /v1/shards")
 	flags.StringSliceVar(&options.shardTexts, "shard", nil, "check only the records of these shards")
-	flags.Uint32Var(&options.shardCount, "shard-count", 0, "the cluster's shard count, for --root with --shard (default: ask the cluster)")
+	flags.Uint32Var(&options.shardCount, "shard-count", 0, "the cluster's shard count, for --root with --shard (default: ask the cluster), or for a --roots file without one")
 	flags.BoolVar(&options.isProof, "proof", false, `FILE is the output of "get --proof"`)
 	return command
 }
@@ -102,7 +105,7 @@ func loadExpectedRoots(ctx context.Context, command *dataCommand, options *verif
 			expected.shardCount, err = command.client.GetShardCount(ctx)
 		}
 	case command.Flags().Changed("roots"):
-		err = expected.readFile(options.rootsPath)
+		err = expected.readFile(options.rootsPath, options.shardCount)
 	default:
 		err = expected.readCluster(ctx, command.client)
 	}
@@ -128,13 +131,17 @@ func (e *expectedRoots) readCluster(ctx context.Context, store *client.Client) (
 	return err
 }
 
-func (e *expectedRoots) readFile(path string) error {
+// readFile reads the roots of every shard. flagShardCount, unless 0, applies to a file that has no shard count.
+func (e *expectedRoots) readFile(path string, flagShardCount uint32) error {
 	file, err := openInput(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	var decoded struct{ Shards []transfer.ExportedShard }
+	var decoded struct {
+		ShardCount uint32 `json:"shard_count"`
+		Shards     []transfer.ExportedShard
+	}
 	if err := json.NewDecoder(recordfile.DecodeText(file)).Decode(&decoded); err != nil {
 		return newUsageError("--roots: %s: %v", path, err)
 	}
@@ -146,6 +153,10 @@ func (e *expectedRoots) readFile(path string) error {
 	}
 	if e.shardCount = uint32(len(decoded.Shards)); e.shardCount == 0 {
 		return newUsageError(`--roots: %s has no list "shards"`, path)
+	}
+	declaredCount := cmp.Or(decoded.ShardCount, flagShardCount)
+	if e.isShardCountAssumed = declaredCount == 0; !e.isShardCountAssumed && declaredCount != e.shardCount {
+		return newUsageError("--roots: %s lists %d shards, expected all %d; select shards with --shard", path, e.shardCount, declaredCount)
 	}
 	return nil
 }
@@ -220,6 +231,9 @@ func verifyProof(command *dataCommand, path string, expected expectedRoots) erro
 	}
 	if err == nil && !saved.Found && command.Flags().Changed("root") && !command.Flags().Changed("shard") {
 		return newUsageError("the key is absent under --root, but that may be the root of another shard; pass --shard with the shard of --root")
+	}
+	if err == nil && !saved.Found && expected.isShardCountAssumed {
+		return newUsageError(`--roots has no "shard_count", so the key's shard is unknown and its absence is not proven; pass --shard-count`)
 	}
 	switch {
 	case command.isJSON():

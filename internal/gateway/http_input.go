@@ -126,8 +126,24 @@ func (q *query) finish() error {
 	return q.err
 }
 
+// checkBodyHeaders refuses a partial or encoded body, which would otherwise be stored as the whole value.
+func (e *exchange) checkBodyHeaders() error {
+	if ranges := e.request.Header.Values("Content-Range"); ranges != nil {
+		return newInvalidArgument("Content-Range is %q, expected none: a write replaces the whole value", ranges[0])
+	}
+	for _, encoding := range e.request.Header.Values("Content-Encoding") {
+		if encoding != "" && !strings.EqualFold(encoding, "identity") {
+			return newInvalidArgument("Content-Encoding is %q, expected none: a body is not decoded", encoding)
+		}
+	}
+	return nil
+}
+
 // readBody returns the request's body, or too_large without buffering more than limitBytes.
 func (e *exchange) readBody(subject string, limitBytes int) ([]byte, error) {
+	if err := e.checkBodyHeaders(); err != nil {
+		return nil, err
+	}
 	controller := http.NewResponseController(e.response)
 	if size := e.request.ContentLength; size > int64(limitBytes) {
 		if e.request.Header.Get("Expect") == "" {

@@ -103,6 +103,9 @@ func (e *exchange) parseCondition(operation *client.Operation) error {
 // parseWriteOptions reads the write headers and finishes the query.
 func (e *exchange) parseWriteOptions() (*rootdiffv1.WriteOptions, error) {
 	options := &rootdiffv1.WriteOptions{IdempotencyKey: e.request.Header.Get("Idempotency-Key")}
+	if keys := e.request.Header.Values("Idempotency-Key"); len(keys) > 1 || slices.Contains(keys, "") {
+		e.query.fail("Idempotency-Key is %q, expected one value that is not empty", keys)
+	}
 	if values := e.request.Header.Values(depthHeader); values != nil {
 		options.Depth = uint32(e.query.parseNumber("header "+depthHeader, strings.Join(values, ","), 32))
 	}
@@ -239,6 +242,10 @@ func (g *Gateway) serveShards(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	shardCount, err := g.client.GetShardCount(e.request.Context())
+	if err != nil {
+		return err
+	}
 	body := []byte(`{"shards":[`)
 	for index := range roots {
 		if index > 0 {
@@ -246,7 +253,7 @@ func (g *Gateway) serveShards(e *exchange) error {
 		}
 		body = jsonform.AppendShardRoot(body, &roots[index])
 	}
-	e.writeJSON(http.StatusOK, append(body, "]}"...))
+	e.writeJSON(http.StatusOK, fmt.Appendf(body, `],"shard_count":%d}`, shardCount))
 	return nil
 }
 

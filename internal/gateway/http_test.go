@@ -52,6 +52,9 @@ func testConditions(t *testing.T, f *fixture) {
 	f.send(put, "5", "Idempotency-Key", "once").requireError(400, "invalid_argument")
 	f.send(put, "5", "Rootdiff-Depth", "256").requireError(409, "write_loop")
 	f.send(put, "5", "Rootdiff-Depth", "-1").requireError(400, "invalid_argument")
+	for name, value := range map[string]string{"Idempotency-Key": "", "Content-Range": "bytes 1-1/2", "Content-Encoding": "gzip"} {
+		require.Contains(t, f.send(put, "5", name, value).requireError(400, "invalid_argument"), name)
+	}
 	require.Equal(t, "4", f.send(get, "").readText())
 }
 

@@ -95,3 +95,31 @@ func TestVerifyProof(t *testing.T) {
 	s.withStdin(foreign).expectError(exitFailure, "invalid proof", "verify", "--proof", "--root", foreignRoot, "--shard", foreignShard)
 	s.withStdin(absent).runCommand("verify", "--proof", "--root", root, "--shard", fmt.Sprint(shard))
 }
+
+func TestVerifyRefusesIncompleteRoots(t *testing.T) {
+	s := newShell(t).withEmptyCluster(shardCount)
+	presentKey, firstShardKey := "present", "absent"
+	for s.locateKey(presentKey) == 0 {
+		presentKey += "-"
+	}
+	for s.locateKey(firstShardKey) != 0 {
+		firstShardKey += "-"
+	}
+	s.runCommand("put", presentKey, "delivered")
+	for name, path := range map[string]string{"all.json": "/v1/shards", "first.json": "/v1/shards?shards=0"} {
+		body, err := s.cluster.Nodes()[0].Fetch(t.Context(), path)
+		require.NoError(t, err)
+		s.writeFile(name, string(body))
+		s.writeFile("uncounted-"+name, strings.Replace(string(body), `,"shard_count":4`, "", 1))
+	}
+	s.writeFile("export.json", s.runCommand("export", "all.jsonl", "-o", "json"))
+	absent := s.withStdin(s.runCommand("get", firstShardKey, "--proof"))
+	absent.runCommand("verify", "--proof", "--roots", "all.json")
+	absent.runCommand("verify", "--proof", "--roots", "export.json")
+	absent.runCommand("verify", "--proof", "--roots", "uncounted-all.json", "--shard-count", "4")
+
+	foreign := s.withStdin(strings.Replace(absent.stdin, firstShardKey, presentKey, 1))
+	foreign.expectError(exitUsage, "lists 1 shards, expected all 4", "verify", "--proof", "--roots", "first.json")
+	foreign.expectError(exitUsage, "pass --shard-count", "verify", "--proof", "--roots", "uncounted-first.json")
+	s.expectError(exitUsage, "lists 1 shards, expected all 4", "verify", s.writeFile("empty.jsonl", ""), "--roots", "first.json")
+}
