@@ -123,7 +123,7 @@ func (m *memtable) writeSegment(writer *segment.Writer, description *metadata) e
 	}
 	description.State = writeSection(m.state)
 
-	groups, changesOffset := groupByKey(m.sets), offset
+	groups, changesOffset := groupByKey(m.changeLog), offset
 	defer groups.release()
 	fences := encodeChangeIndex(groups, m.Number, func(group []byte) { writeSection(group) })
 	description.Changes = extent{uint32(changesOffset), uint32(offset - changesOffset)}

@@ -37,7 +37,7 @@ func FuzzChangeIndex(f *testing.F) {
 		h.publish()
 	}
 	var groups []byte
-	fences := encodeChangeIndex(groupByKey(h.store.active.sets), 1, func(group []byte) { groups = append(groups, group...) })
+	fences := encodeChangeIndex(groupByKey(h.store.active.changeLog), 1, func(group []byte) { groups = append(groups, group...) })
 	f.Add(fences, groups, uint32(1), uint32(4))
 	f.Fuzz(func(t *testing.T, fences, groups []byte, start, end uint32) {
 		source := indexSource{

@@ -8,7 +8,6 @@ import (
 	"unsafe"
 
 	"github.com/fourwinds-freight/rootdiff/internal/segment"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -25,22 +24,10 @@ type memtable struct {
 	records    segment.Buffer // values, and the nodes of a checkpoint
 	valueBytes int            // the prefix of records that holds all values; set when sealed
 	state      []byte         // set when sealed
-	sets       []*changeSet
-	setBytes   int64
+	changeLog
 }
 
 func (m *memtable) getMemoryBytes() int64 { return int64(m.records.Len()+len(m.state)) + m.setBytes }
-
-// changeSet is the diff from one root to the next.
-type changeSet struct {
-	changeList
-	from         wire.Root
-	supersededMs uint64 // of from
-}
-
-func (c *changeSet) getMemoryBytes() int64 {
-	return int64(unsafe.Sizeof(*c)) + c.changeList.getMemoryBytes()
-}
 
 // changeList is a sequence of changes in key order.
 type changeList struct {
@@ -101,14 +88,14 @@ func (l *listSource) next(current *change) (bool, error) {
 func (m *memtable) appendSources(r *reader, sources []listSource, start, end int) []listSource {
 	useBlocks := end-start > maxUnmergedSets
 	for ordinal := start; ordinal < end; {
-		list, setCount := &m.sets[ordinal].changeList, 1
+		list, setCount := m.getChanges(ordinal), 1
 		for _, blockSets := range mergedBlockSets {
 			if useBlocks && ordinal%blockSets == 0 && ordinal+blockSets <= end {
-				list, setCount = m.getMergedBlock(r, ordinal, blockSets), blockSets
+				list, setCount = *m.getMergedBlock(r, ordinal, blockSets), blockSets
 				break
 			}
 		}
-		sources, ordinal = append(sources, listSource{changeList: *list}), ordinal+setCount
+		sources, ordinal = append(sources, listSource{changeList: list}), ordinal+setCount
 	}
 	return sources
 }
@@ -116,13 +103,13 @@ func (m *memtable) appendSources(r *reader, sources []listSource, start, end int
 // getMergedBlock returns the composition of setCount change sets, through the shared cache.
 func (m *memtable) getMergedBlock(r *reader, ordinal, setCount int) *changeList {
 	entry, _ := r.readCached(cacheKey{locator: makeLocator(m.Number, ordinal), mergedSetCount: setCount}, func() (cacheEntry, error) {
-		return cacheEntry{merged: mergeSets(m.sets[ordinal:][:setCount])}, nil
+		return cacheEntry{merged: mergeSets(changeLog{sets: m.sets[ordinal:][:setCount], chunks: m.chunks})}, nil
 	})
 	return entry.merged
 }
 
-func mergeSets(sets []*changeSet) *changeList {
-	groups := groupByKey(sets)
+func mergeSets(log changeLog) *changeList {
+	groups := groupByKey(log)
 	defer groups.release()
 	list := &changeList{entries: make([]changeEntry, 0, groups.keys.getCount()), keys: make([]byte, 0, len(groups.keys.keys))}
 	for _, index := range groups.keys.sortIndexes() {
@@ -167,15 +154,16 @@ func (g *keyGroups) release() {
 }
 
 // groupByKey returns a result that the caller should release.
-func groupByKey(sets []*changeSet) *keyGroups {
+func groupByKey(log changeLog) *keyGroups {
 	entryCount := 0
-	for _, set := range sets {
-		entryCount += len(set.entries)
+	for _, set := range log.sets {
+		entryCount += int(set.end - set.start)
 	}
 	result := keyGroupsPool.Get().(*keyGroups)
 	result.versions, result.groups = slices.Grow(result.versions[:0], entryCount), slices.Grow(result.groups[:0], entryCount)
 	result.keys.reserve(entryCount)
-	for ordinal, set := range sets {
+	for ordinal := range log.sets {
+		set := log.getChanges(ordinal)
 		for entryIndex := range set.entries {
 			entry, versionIndex := &set.entries[entryIndex], int32(len(result.versions))
 			result.versions = append(result.versions, version{value: entry.after, ordinal: uint32(ordinal), depth: entry.depth})

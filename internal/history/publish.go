@@ -35,12 +35,10 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 	}
 
 	previousBytes := active.getMemoryBytes()
-	set := &changeSet{from: active.Root, supersededMs: max(clockMs, active.ClockMs)}
-	s.recordPendingWrites(&set.changeList)
-	active.sets = append(active.sets, set)
-	active.setBytes += set.getMemoryBytes()
+	supersededMs := max(clockMs, active.ClockMs)
+	active.appendSet(active.Root, supersededMs, len(s.staging.writes), len(s.staging.keys.keys), s.recordPendingWrites)
 	if err = s.tree.Apply(s.staging.edits); err == nil {
-		err = s.advanceCheckpoint(len(set.entries))
+		err = s.advanceCheckpoint(len(s.staging.edits))
 	}
 	if err == nil {
 		err = s.limitTreeMemory(nodeWriter{active})
@@ -50,7 +48,7 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 		s.err = classifyTreeError(err)
 		return root, 0, s.err
 	}
-	active.Root, active.ClockMs = wire.Root{Position: position, Hash: s.tree.Root()}, set.supersededMs
+	active.Root, active.ClockMs = wire.Root{Position: position, Hash: s.tree.Root()}, supersededMs
 	s.updateView(func(next *view) { next.active = *active })
 
 	minimumDepth = s.staging.minimumDepth
@@ -58,10 +56,9 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 	return active.Root, minimumDepth, nil
 }
 
-// recordPendingWrites stores the values of the net changes, and fills list and the edits in key order.
+// recordPendingWrites stores the values of the net changes, and appends them to list and the edits in key order.
 func (s *Store) recordPendingWrites(list *changeList) {
 	pending, active := s.staging, &s.active
-	list.entries, list.keys = make([]changeEntry, 0, len(pending.writes)), make([]byte, 0, len(pending.keys.keys))
 	pending.edits = pending.edits[:0]
 	for _, index := range pending.keys.sortIndexes() {
 		key, write := pending.keys.getKey(index), &pending.writes[index]
