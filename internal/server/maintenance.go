@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/goheap"
 )
 
 const maintenanceInterval = time.Second
@@ -12,10 +14,10 @@ func (n *node) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	hasReloadFailed := false
-	var memory idleMemory
+	var memory goheap.IdleReleaser
 	for {
 		n.updateHealth()
-		memory.releaseIfDue()
+		memory.ReleaseIfDue()
 		if n.measureDiskSpace(); n.isDiskFull.Load() {
 			n.reportFullDisk(ctx)
 			// Leaderships that no peer with space can take stay here, and keep serving reads.

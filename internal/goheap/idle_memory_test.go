@@ -1,4 +1,4 @@
-package server
+package goheap
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlySmallIdleNodeReleasesMemory(t *testing.T) {
+func TestOnlySmallIdleProcessReleasesMemory(t *testing.T) {
 	released := memoryUsage{retainedBytes: 30 << 20, allocatedBytes: 1 << 30, goroutineCount: 900}
 	for name, test := range map[string]struct {
 		usage memoryUsage
@@ -19,6 +19,6 @@ func TestOnlySmallIdleNodeReleasesMemory(t *testing.T) {
 		"large":              {memoryUsage{1 << 30, 1 << 30, 900}, false},
 		"small":              {memoryUsage{10 << 20, 1 << 30, 100}, false},
 	} {
-		require.Equal(t, test.isDue, (&idleMemory{checked: released, released: released}).isReleaseDue(test.usage), name)
+		require.Equal(t, test.isDue, (&IdleReleaser{checked: released, released: released}).isReleaseDue(test.usage), name)
 	}
 }
