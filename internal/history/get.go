@@ -28,13 +28,19 @@ func (l *nodeLoader) ReadRecords(nodeCount int, read func(records tree.RecordRea
 	if l.isNonblocking {
 		return read(l, 0, nodeCount)
 	}
+	readPart := func(start, end int) error {
+		return l.store.read(func(r *reader) error {
+			r.blocks.Prefetch = true // A checkpoint's nodes are adjacent, and writes soon load most of them.
+			return read(r, start, end)
+		})
+	}
 	partCount := min(nodeCount/minNodesPerGoroutine, maxReadGoroutines)
 	if partCount <= 1 {
-		return l.store.read(func(r *reader) error { return read(r, 0, nodeCount) })
+		return readPart(0, nodeCount)
 	}
 	var errs [maxReadGoroutines]error
 	l.store.environment.runInParallel(partCount, func(index int) {
-		errs[index] = l.store.read(func(r *reader) error { return read(r, index*nodeCount/partCount, (index+1)*nodeCount/partCount) })
+		errs[index] = readPart(index*nodeCount/partCount, (index+1)*nodeCount/partCount)
 	})
 	return cmp.Or(errs[:]...)
 }

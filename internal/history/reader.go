@@ -28,7 +28,7 @@ var readerPool = sync.Pool{New: func() any { return new(reader) }}
 
 func (s *Store) acquireReader(current *view) *reader {
 	r := readerPool.Get().(*reader)
-	r.store, r.view = s, current
+	r.store, r.view, r.blocks.Prefetch = s, current, false
 	return r
 }
 

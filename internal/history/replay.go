@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -14,10 +15,48 @@ const (
 	replayLookupCount = 2048
 )
 
+// replayBatch holds the edits of one step of restoreTree. A node opens hundreds of stores, which share a few batches.
+type replayBatch struct {
+	keys   []byte
+	values valueBatch
+	edits  []tree.Edit
+	hasher tree.ValueHasher
+}
+
+var replayBatchPool = sync.Pool{New: func() any {
+	return &replayBatch{values: valueBatch{data: make([]byte, 0, replayBatchBytes)}}
+}}
+
+// readEdits replaces the batch with the next changes of tail.
+func (b *replayBatch) readEdits(r *reader, tail *plan) error {
+	b.keys, b.edits = b.keys[:0], b.edits[:0]
+	b.values.clearValues()
+	for tail.hasNext() && len(b.keys)+len(b.values.data) < replayBatchBytes {
+		next, err := tail.next(&b.keys)
+		if err != nil {
+			return err
+		}
+		b.values.add(r, next.after)
+		value := tree.Value{Locator: next.after.locator, Size: next.after.size, Depth: next.depth}
+		b.edits = append(b.edits, tree.Edit{Key: next.key, Value: value, Delete: !next.after.isPresent()})
+	}
+	data, err := b.values.read(r)
+	if err != nil {
+		return err
+	}
+	for index := range b.edits {
+		value := &b.edits[index].Value
+		b.hasher.Add(data[:value.Size], &value.Hash)
+		data = data[value.Size:]
+	}
+	b.hasher.Finish()
+	return nil
+}
+
 // restoreTree applies the segments after the last checkpoint to its tree, and verifies the root.
 // state is that of the last flush. The store is not shared yet, so s.mutex is not needed.
 func (s *Store) restoreTree(r *reader, state []byte) error {
-	s.isReplaying = true
+	s.isReplaying, r.blocks.Prefetch = true, true
 	checkpoint := r.view.findCheckpointBefore(s.active.Number)
 	s.tree = tree.Open(checkpoint.getTreeRef(), &s.loader)
 	for _, file := range r.view.files[r.view.findFileIndex(checkpoint.Number+1):] {
@@ -34,35 +73,15 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 	if err := tail.seek(tree.Range{}); err != nil {
 		return err
 	}
-	var keys []byte
-	var values valueBatch
-	var edits []tree.Edit
-	var hasher tree.ValueHasher
 	for tail.hasNext() {
-		keys, edits = keys[:0], edits[:0]
-		values.clearValues()
-		for tail.hasNext() && len(keys)+len(values.data) < replayBatchBytes {
-			next, err := tail.next(&keys)
-			if err != nil {
-				return err
-			}
-			values.add(r, next.after)
-			value := tree.Value{Locator: next.after.locator, Size: next.after.size, Depth: next.depth}
-			edits = append(edits, tree.Edit{Key: next.key, Value: value, Delete: !next.after.isPresent()})
-		}
-		data, err := values.read(r)
-		if err != nil {
+		batch := replayBatchPool.Get().(*replayBatch)
+		if err := batch.readEdits(r, &tail); err != nil {
 			return err
 		}
-		for index := range edits {
-			value := &edits[index].Value
-			hasher.Add(data[:value.Size], &value.Hash)
-			data = data[value.Size:]
-		}
-		hasher.Finish()
-		if err := s.replayEdits(edits); err != nil {
+		if err := s.replayEdits(batch.edits); err != nil {
 			return classifyTreeError(err)
 		}
+		replayBatchPool.Put(batch)
 		if s.active.getMemoryBytes() >= s.environment.policy.maxMemtableBytes {
 			s.flushEvictedNodes(state)
 		}

@@ -22,7 +22,7 @@ const (
 	// maxVoteDoublings times, so that an election eventually outlasts a slow fsync.
 	voteTimeoutTicks = 8
 	maxVoteDoublings = 3
-	// extraCampaignDelayTicks delays the campaign of a replica that has no open machine or avoids leadership.
+	// extraCampaignDelayTicks delays the campaign of a replica that is damaged, restores a snapshot or avoids leadership.
 	extraCampaignDelayTicks = ticksPerSecond
 	// bootstrapTimeoutTicks leaves the first election to the preferred leader.
 	bootstrapTimeoutTicks = 3 * ticksPerSecond
@@ -76,8 +76,9 @@ func (r *replica) startElectionTimer() {
 	case isBootstrapping:
 		r.setElectionTimer(bootstrapTimeoutTicks)
 	default:
-		// There may be no leader to wait for, and a pre-vote does not disturb one.
-		r.setElectionTimer(1)
+		// There may be no leader to wait for, and a pre-vote does not disturb one. Peers that
+		// are still polling would drop it, and finish within a tick of this replica.
+		r.setElectionTimer(2)
 	}
 }
 
@@ -120,7 +121,7 @@ func (r *replica) tickElection() {
 	}
 	r.electionTicks++
 	timeout := r.campaignTicks
-	if r.electionTicks >= timeout && (!r.hasOpenMachine() || w.avoidsLeadership()) {
+	if r.electionTicks >= timeout && (!r.hasOpenMachine() && r.machineState != machineRestarting || w.avoidsLeadership()) {
 		timeout += extraCampaignDelayTicks
 	}
 	if r.electionTicks >= timeout && !r.isLeaderAlive() && !w.isDiskStalled() {

@@ -81,25 +81,26 @@ type Host struct {
 	}
 }
 
-// NewHost restarts the groups in the log, and returns once their machines are open.
+// NewHost restarts the groups in the log, and returns once the machine of MetadataGroup, if it has a
+// replica here, is open. The other machines open in the background.
 func NewHost(config Config) (*Host, error) {
 	live := newLiveScheduler(config.Transport)
 	workerCount := min(maxWorkerCount, (runtime.GOMAXPROCS(0)+coresPerWorker-1)/coresPerWorker)
-	opened := make(chan struct{})
-	host, err := newHost(config, live, workerCount, rand.Uint64(), func() { close(opened) })
+	restarted := make(chan struct{})
+	host, err := newHost(config, live, workerCount, rand.Uint64(), func() { close(restarted) })
 	if err != nil {
 		return nil, err
 	}
 	live.start(host.workers)
 	config.Transport.Start(peerHandler{host})
-	if err := host.waitFor(opened); err != nil {
+	if err := host.waitFor(restarted); err != nil {
 		_ = host.Close()
 		return nil, err
 	}
 	return host, nil
 }
 
-func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, onOpened func()) (*Host, error) {
+func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, onRestarted func()) (*Host, error) {
 	if config.NodeID == 0 || config.NodeID > MaxNodeID {
 		return nil, fmt.Errorf("node ID %d is outside [1, %d]", config.NodeID, MaxNodeID)
 	}
@@ -117,12 +118,12 @@ func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, o
 	for index := range workerCount {
 		h.workers = append(h.workers, newWorker(h, rand.New(rand.NewPCG(seed, uint64(index)))))
 	}
-	opening := newCountdown(onOpened)
+	restarting := newCountdown(onRestarted)
 	for _, id := range slices.Sorted(maps.Keys(records)) {
-		w, done := h.getWorker(id), opening.add()
+		w, done := h.getWorker(id), restarting.add()
 		w.post(func() { w.restartGroup(id, records[id], done) })
 	}
-	opening.finish()
+	restarting.finish()
 	return h, nil
 }
 

@@ -67,6 +67,7 @@ const (
 	machineOpen
 	// In the remaining states the replica still votes and stores entries, since its
 	// log is intact, but applies nothing.
+	machineRestarting
 	machineRestoring
 	machineDamaged
 )
@@ -75,7 +76,7 @@ const (
 type machineHandle struct {
 	// StateMachine is set by the queue. The worker uses it only in state machineOpen.
 	StateMachine
-	// These belong to the queue. isFailed is set after Apply has returned an error.
+	// These belong to the queue. isFailed is set once an entry could not be read or applied.
 	isFailed, isLeader bool
 	// closing is done before Close, which then waits on snapshotMutex for WriteSnapshot calls.
 	closing       context.Context
@@ -99,8 +100,10 @@ type applyState struct {
 	snapshotBody io.Closer
 	// machineIndex is the machine's index once its queue has drained.
 	machineIndex uint64
-	// appliedIndex is the index that Raft knows to be applied.
+	// appliedIndex is the index that Raft counts as applied. It is ahead of machineIndex during a replay.
 	appliedIndex uint64
+	// isReplayScheduled is true while the replica is in the replay queue or has a running step.
+	isReplayScheduled bool
 }
 
 // openMachine calls onFinished after the attempt, unless the host fails.
@@ -118,7 +121,7 @@ func (r *replica) openMachine(onFinished func()) {
 	host, handle := r.worker.host, &machineHandle{}
 	handle.closing, handle.beginClosing = context.WithCancel(context.Background())
 	r.machine = handle
-	r.slot.queue.push(func() {
+	r.slot.queue.pushTask(func() {
 		machine, err := host.config.Machines.Open(r.group)
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			host.fail(fmt.Errorf("group %d: open state machine: %w", r.slot.id, err))
@@ -133,7 +136,7 @@ func (r *replica) openMachine(onFinished func()) {
 			}
 			onFinished()
 		})
-	})
+	}, r.machineState == machineRestarting)
 }
 
 func (r *replica) finishOpening(err error) {
@@ -151,6 +154,7 @@ func (r *replica) finishOpening(err error) {
 	r.group.appliedIndex.Store(r.machineIndex)
 	r.publishStatus()
 	r.startNodeIfPossible()
+	r.scheduleReplay()
 }
 
 func (r *replica) closeMachine() {
@@ -211,7 +215,15 @@ func (r *replica) requestFlush() {
 	}
 }
 
-// applyEntries queues the entries of a MsgStorageApply.
+func convertEntry(entry *pb.Entry) Entry {
+	converted := Entry{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	if entry.GetType() == pb.EntryNormal && len(entry.Data) > 0 {
+		converted.Data = entry.Data
+	}
+	return converted
+}
+
+// applyEntries queues the entries of a MsgStorageApply, or leaves them to the replay.
 func (r *replica) applyEntries(m *pb.Message) {
 	generation := r.nodeGeneration
 	finish := func() {
@@ -219,8 +231,9 @@ func (r *replica) applyEntries(m *pb.Message) {
 			r.finishApply(m)
 		}
 	}
-	if !r.hasOpenMachine() {
+	if !r.hasOpenMachine() || m.Entries[0].GetIndex() > r.machineIndex+1 {
 		finish()
+		r.scheduleReplay()
 		return
 	}
 	entries := make([]Entry, 0, len(m.Entries))
@@ -228,9 +241,9 @@ func (r *replica) applyEntries(m *pb.Message) {
 		if entry.GetIndex() <= r.machineIndex {
 			continue
 		}
-		converted := Entry{Term: entry.GetTerm(), Index: entry.GetIndex()}
-		if entry.GetType() == pb.EntryNormal && len(entry.Data) > 0 {
-			converted.Data, converted.Context = entry.Data, r.takeProposalContext(entry)
+		converted := convertEntry(entry)
+		if converted.Data != nil {
+			converted.Context = r.takeProposalContext(entry)
 		}
 		entries, r.machineIndex = append(entries, converted), entry.GetIndex()
 	}

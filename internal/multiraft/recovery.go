@@ -122,6 +122,13 @@ func (r *replica) tickRecovery() {
 	if (r.worker.tickCount-r.recovery.startTick)%pollRetryTicks == 1 {
 		r.pollPeers(r.recovery.nonce)
 		r.finishPollingIfAnswered()
+		return
+	}
+	// Replicas that restart together must finish together, or the last one's term deposes the first leader.
+	for _, id := range r.listMissingAnswers() {
+		if id.GetNodeID() != r.id.GetNodeID() {
+			r.send(id, &poll{r.recovery.nonce})
+		}
 	}
 }
 

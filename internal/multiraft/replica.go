@@ -34,7 +34,7 @@ type replica struct {
 	logger *slog.Logger
 	replicaRecord
 
-	// node is nil while the replica takes no part in Raft: before its machine is
+	// node is nil while the replica takes no part in Raft: before a new machine is
 	// open, while it polls, and while its log is replaced by a snapshot.
 	node *raft.RawNode
 	// nodeGeneration changes when node stops, which invalidates work in flight for it.
@@ -92,9 +92,7 @@ func (r *replica) startNodeIfPossible() {
 	// The machine may be ahead of the durable commit index. That does not make the
 	// log's entries up to there committed: the machine may come from a snapshot.
 	r.appliedIndex = r.commitIndex
-	if r.machineState == machineOpen {
-		r.appliedIndex = max(r.getBaseIndex(), min(r.commitIndex, r.machineIndex))
-	}
+	r.scheduleReplay()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.id), Storage: raftStorage{r.log, r}, Applied: r.appliedIndex, Logger: raftLogger,
 		HeartbeatTick: 1, ElectionTick: checkQuorumHeartbeats,

@@ -158,8 +158,7 @@ func (f *faultSchedule) injectMinorityRollback(group GroupID) {
 	}
 }
 
-// runSchedule checks safety during random faults, then liveness after them.
-func runSchedule(t *testing.T, seed uint64) *simulator {
+func newFaultSchedule(t *testing.T, seed uint64) *faultSchedule {
 	f := &faultSchedule{replicaCount: 3, backups: map[NodeID]backup{}}
 	if seed%4 == 3 {
 		f.replicaCount = 5
@@ -168,6 +167,17 @@ func runSchedule(t *testing.T, seed uint64) *simulator {
 	if seed%2 == 0 {
 		f.retentionBytes, f.maxLogBytes = 2<<10, 8<<10
 	}
+	return f
+}
+
+func runSchedule(t *testing.T, seed uint64) *simulator {
+	f := newFaultSchedule(t, seed)
+	f.injectFaultsAndVerify()
+	return f.simulator
+}
+
+// injectFaultsAndVerify checks safety during random faults, then liveness after them.
+func (f *faultSchedule) injectFaultsAndVerify() {
 	f.bootstrap(map[GroupID][]NodeID{0: f.drawNodes(), 1: f.drawNodes()})
 	for _, node := range f.nodes {
 		f.takeBackup(node.id)
@@ -186,7 +196,6 @@ func runSchedule(t *testing.T, seed uint64) *simulator {
 	f.waitUntilHealthy()
 	stopLoad()
 	f.verifyConvergence()
-	return f.simulator
 }
 
 // TestSimulation runs one subtest per seed. To repeat one with logs:

@@ -61,6 +61,8 @@ type simulator struct {
 	blockedLinks     map[[2]NodeID]bool
 	linkBusyUntil    map[[3]uint32]time.Duration
 	snapshotDuration time.Duration
+	// longTaskDuration, unless 0, replaces maxDelay for the long tasks of a machine queue.
+	longTaskDuration time.Duration
 	// dropMessage, if set, filters every message.
 	dropMessage func(message) bool
 
@@ -316,7 +318,11 @@ func (p *simulatedProcess) scheduleSync() {
 }
 
 func (p *simulatedProcess) runQueue(queue *machineQueue) {
-	p.schedule(p.simulator.drawDuration(p.simulator.maxDelay), func() {
+	maxDelay := p.simulator.maxDelay
+	if queue.hasLongTask {
+		maxDelay = max(maxDelay, p.simulator.longTaskDuration)
+	}
+	p.schedule(p.simulator.drawDuration(maxDelay), func() {
 		tasks, _ := queue.takeTasks()
 		queue.runTasks(tasks)
 	})

@@ -35,12 +35,12 @@ func (w *worker) getSlot(id GroupID) *groupSlot {
 	return slot
 }
 
-func (w *worker) restartGroup(id GroupID, record replicaRecord, onOpened func()) {
+func (w *worker) restartGroup(id GroupID, record replicaRecord, onRestarted func()) {
 	slot, log := w.getSlot(id), w.host.config.Log.GetGroup(id)
 	hardState := log.GetHardState()
 	if record.isRemoved {
 		slot.tombstone = &tombstone{hardState.GetTerm(), record.configuration}
-		w.destroyMachine(slot, onOpened)
+		w.destroyMachine(slot, onRestarted)
 		return
 	}
 	r := w.addReplica(slot, record)
@@ -49,7 +49,15 @@ func (w *worker) restartGroup(id GroupID, record replicaRecord, onOpened func())
 	r.lastEntry.term, _ = log.Term(r.lastEntry.index)
 	r.commitIndex = max(hardState.GetCommit(), r.getBaseIndex())
 	r.durableConfigurationIndex = record.configuration.entry.index
-	r.openMachine(onOpened)
+	r.appliedIndex = r.commitIndex
+	if id == MetadataGroup {
+		r.openMachine(onRestarted)
+		return
+	}
+	r.machineState = machineRestarting
+	r.scheduleReplay()
+	r.startNodeIfPossible()
+	onRestarted()
 }
 
 // handleCreateRequest creates a replica that is not yet a member. The leader can

@@ -63,6 +63,10 @@ type worker struct {
 	writeStartTicks   []int64
 	slowDiskUntilTick int64
 
+	// replayQueue holds the replicas that wait for a step of their replay; replayStepCount steps are running.
+	replayQueue     []*replica
+	replayStepCount int
+
 	proposalState
 	backlogState
 }
@@ -129,6 +133,7 @@ func (w *worker) runRound() (deadline timestamp) {
 	}
 	w.collectProposals()
 	w.handleDirtyReplicas()
+	w.startReplaySteps()
 	w.sendBacklog()
 	w.sendPackets()
 	w.appendBatch()

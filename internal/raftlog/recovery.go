@@ -64,11 +64,17 @@ func (log *Log) recoverState() error {
 	if err != nil {
 		return err
 	}
+	prefetcher := filePrefetcher{log: log}
+	defer prefetcher.readers.Wait()
+	if len(numbers) > 1 && !log.config.ManualSync {
+		prefetcher.lastNumber = numbers[len(numbers)-1]
+	}
 	replay := recovery{log: log, marker: marker}
 	for i, number := range numbers {
 		if expected := numbers[0] + uint64(i); number != expected {
 			return fmt.Errorf("%w: file %d is missing", ErrDamaged, expected)
 		}
+		prefetcher.prefetchAfter(number)
 		if err := replay.replayFile(number); err != nil {
 			return fmt.Errorf("file %d: %w", number, err)
 		}

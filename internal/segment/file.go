@@ -14,7 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const copyBatchBytes = 256 << 10
+const (
+	copyBatchBytes = 256 << 10
+	// A virtual disk reads prefetchChunkBytes in about twice the time of one block.
+	prefetchChunkBytes = 128 << 10
+)
 
 // FileCache bounds the file descriptors and block tables of a set of Files. It evicts by the
 // second-chance algorithm. Lock order: File.mutex, then FileCache.mutex.
@@ -80,6 +84,8 @@ type File struct {
 	table    blockTable
 	element  *list.Element
 	isClosed bool
+	// prefetchedChunks has a bit for each prefetchChunkBytes of the file. It outlives evictions.
+	prefetchedChunks []atomic.Uint64
 }
 
 // GetPath returns the path that was passed to NewFile.
@@ -130,13 +136,26 @@ func (f *File) open() error {
 	if _, f.table, err = footer.readTable(handle); err != nil {
 		return errors.Join(err, handle.Close())
 	}
+	if f.prefetchedChunks == nil {
+		f.prefetchedChunks = make([]atomic.Uint64, footer.fileBytes/prefetchChunkBytes/64+1)
+	}
 	f.handle = handle
 	f.cache.insert(f)
 	return nil
 }
 
+// prefetchChunk has the kernel read the chunk around offset, once per chunk, so a file that does not
+// stay in the page cache is read at most once more. The caller holds mutex for reading.
+func (f *File) prefetchChunk(offset int64) {
+	index := offset / prefetchChunkBytes
+	if word, bit := &f.prefetchedChunks[index/64], uint64(1)<<(index%64); word.Load()&bit == 0 {
+		word.Or(bit)
+		_ = f.handle.Prefetch(index*prefetchChunkBytes, prefetchChunkBytes) // The read reports any error.
+	}
+}
+
 // readStoredBlock reads the stored form of one block into buffer.
-func (f *File) readStoredBlock(number uint64, buffer *[maxStoredBlockBytes]byte) ([]byte, error) {
+func (f *File) readStoredBlock(number uint64, buffer *[maxStoredBlockBytes]byte, withPrefetch bool) ([]byte, error) {
 	if err := f.acquire(); err != nil {
 		return nil, err
 	}
@@ -144,6 +163,9 @@ func (f *File) readStoredBlock(number uint64, buffer *[maxStoredBlockBytes]byte)
 	index, found := f.table.findIndex(number)
 	if !found {
 		return nil, fmt.Errorf("%w: block %#x is not stored", ErrCorrupt, number)
+	}
+	if withPrefetch {
+		f.prefetchChunk(int64(f.table.offsets[index]))
 	}
 	stored := buffer[:f.table.offsets[index+1]-f.table.offsets[index]]
 	f.cache.bytesRead.Add(uint64(len(stored)))

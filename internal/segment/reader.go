@@ -12,6 +12,9 @@ const (
 type Reader struct {
 	// BytesRead counts the stored bytes read from files since Reset.
 	BytesRead int
+	// Prefetch makes the kernel read the surrounding blocks too. It suits reads that will cover most
+	// of an area, in any order, and wastes disk bandwidth on isolated ones. See journal/restart-time.md.
+	Prefetch bool
 
 	slots  [readerSlotCount]readerSlot
 	stored [maxStoredBlockBytes]byte
@@ -52,7 +55,7 @@ func (r *Reader) ReadAt(file *File, address uint64, destination []byte) error {
 
 func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
 	slot.file = nil
-	stored, err := file.readStoredBlock(number, &r.stored)
+	stored, err := file.readStoredBlock(number, &r.stored, r.Prefetch)
 	if err != nil {
 		return err
 	}

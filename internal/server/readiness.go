@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 )
 
 // checkReadiness returns nil if the node has a shard map and is in touch with the cluster. Any node
@@ -47,9 +48,12 @@ func (n *node) isIsolated() bool {
 }
 
 func (n *node) countReplicas() (replicaCount, workingCount int) {
-	for _, replica := range n.shards.ListReplicas() {
+	for _, group := range n.host.ListGroups() {
+		if group.GetID() == multiraft.MetadataGroup {
+			continue
+		}
 		replicaCount++
-		if status := replica.GetStatus(); status.Serving && status.Leader != 0 {
+		if status := group.GetStatus(); status.Serving && status.Leader != 0 {
 			workingCount++
 		}
 	}

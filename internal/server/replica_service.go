@@ -10,6 +10,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/shard"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
@@ -82,10 +83,17 @@ func (s *replicaService) ReportConsumer(ctx context.Context, report *rootdiffv1.
 func (n *node) getServingReplica(shardIndex uint32) (*shard.Replica, error) {
 	replica := n.shards.GetReplica(shardIndex)
 	if replica == nil {
+		if group := n.host.GetGroup(shardIndex); group != nil && shardIndex != multiraft.MetadataGroup {
+			return nil, n.newStalledError(shardIndex, group.GetStatus())
+		}
 		return nil, apierror.New(apierror.NotLeader, "node %d has no replica of shard %d", n.identity.NodeID, shardIndex)
 	}
 	if status := replica.GetStatus(); !status.Serving {
-		return nil, apierror.New(apierror.Unavailable, "shard %d is not serving on node %d: %s", shardIndex, n.identity.NodeID, status.StalledReason)
+		return nil, n.newStalledError(shardIndex, status)
 	}
 	return replica, nil
+}
+
+func (n *node) newStalledError(shardIndex uint32, status multiraft.Status) error {
+	return apierror.New(apierror.Unavailable, "shard %d is not serving on node %d: %s", shardIndex, n.identity.NodeID, status.StalledReason)
 }

@@ -1,0 +1,103 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Replay. After a restart Raft runs at once, and counts every committed entry as applied. The
+// machines follow in steps, on other goroutines: the first opens a machine, and each later one
+// applies entries from the log. A worker therefore reads no old entries, elections do not wait for
+// the machines, and the third of them that will lead can go first. See journal/restart-time.md.
+
+const (
+	replayStepEntryCount = 128
+	// A worker starts a step while fewer than this many run. The lower limit leaves processors to the
+	// groups that already serve.
+	maxUrgentReplaySteps, maxBackgroundReplaySteps = 10, 5
+)
+
+// needsReplay reports whether the machine lacks entries that Raft will not deliver.
+func (r *replica) needsReplay() bool {
+	return !r.isClosed && (r.machineState == machineRestarting || r.hasOpenMachine() && r.machineIndex < r.appliedIndex)
+}
+
+// isReplayUrgent reports whether clients wait for this replica: it leads, or is expected to.
+func (r *replica) isReplayUrgent() bool {
+	desired := r.getDesiredNodes()
+	return r.leadership != nil || r.leader == 0 && len(desired) > 0 && desired[0] == r.id.GetNodeID()
+}
+
+// scheduleReplay must follow each change that can make needsReplay true.
+func (r *replica) scheduleReplay() {
+	if !r.isReplayScheduled && r.needsReplay() {
+		r.isReplayScheduled = true
+		r.worker.replayQueue = append(r.worker.replayQueue, r)
+	}
+}
+
+func (w *worker) startReplaySteps() {
+	w.startSelectedReplaySteps(maxUrgentReplaySteps, (*replica).isReplayUrgent)
+	w.startSelectedReplaySteps(maxBackgroundReplaySteps, func(*replica) bool { return true })
+}
+
+func (w *worker) startSelectedReplaySteps(maxStepCount int, isSelected func(*replica) bool) {
+	if w.replayStepCount >= maxStepCount {
+		return
+	}
+	w.replayQueue = slices.DeleteFunc(w.replayQueue, func(r *replica) bool {
+		if w.replayStepCount >= maxStepCount || !isSelected(r) {
+			return false
+		}
+		r.startReplayStep()
+		return true
+	})
+}
+
+func (r *replica) startReplayStep() {
+	if r.isReplayScheduled = r.needsReplay(); !r.isReplayScheduled {
+		return
+	}
+	w := r.worker
+	w.replayStepCount++
+	finishStep := func() {
+		w.post(func() {
+			w.replayStepCount--
+			r.isReplayScheduled = false
+			r.updateConfirmation()
+			r.scheduleReplay()
+		})
+	}
+	if r.machineState == machineRestarting {
+		r.openMachine(finishStep)
+		return
+	}
+	handle, firstIndex, lastIndex := r.machine, r.machineIndex+1, min(r.machineIndex+replayStepEntryCount, r.appliedIndex)
+	r.machineIndex = lastIndex
+	r.slot.queue.pushLong(func() {
+		r.replayEntries(handle, firstIndex, lastIndex)
+		finishStep()
+	})
+	r.activateLeaderIfApplied()
+	r.releaseReads()
+}
+
+// replayEntries runs on the machine queue. The entries are committed and past the machine's durable
+// index, so the log keeps them until the machine closes.
+func (r *replica) replayEntries(handle *machineHandle, firstIndex, lastIndex uint64) {
+	for firstIndex <= lastIndex && !handle.isFailed {
+		stored, err := r.log.Entries(firstIndex, lastIndex+1, maxApplyingBytes)
+		if err != nil {
+			if handle.isFailed = true; handle.closing.Err() == nil {
+				r.worker.host.fail(fmt.Errorf("group %d: read entries [%d, %d]: %w", r.slot.id, firstIndex, lastIndex, err))
+			}
+			return
+		}
+		entries := make([]Entry, len(stored))
+		for i, entry := range stored {
+			entries[i] = convertEntry(entry)
+		}
+		r.callApply(handle, entries)
+		firstIndex += uint64(len(entries))
+	}
+}

@@ -1,0 +1,95 @@
+package multiraft
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// slowDownReplay makes each step of a replay take up to stepDuration, and stops unrequested flushes.
+func (s *simulator) slowDownReplay(stepDuration time.Duration) {
+	s.longTaskDuration = stepDuration
+	for _, node := range s.nodes {
+		node.machines.flushInterval = math.MaxUint32
+	}
+}
+
+// countReplayedReplicas returns the number of replicas whose machine has reached index.
+func (s *simulator) countReplayedReplicas(index uint64) (count int) {
+	for _, group := range s.listGroups() {
+		for _, r := range s.listReplicas(group) {
+			if r.group.GetStatus().AppliedIndex >= index {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (s *simulator) checkAllLeaders(isExpected func(*replica) bool) bool {
+	for _, group := range s.listGroups() {
+		if leader := s.findLeader(group); leader == 0 || !isExpected(s.findReplica(leader, group)) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestLeadersReplayBeforeFollowers(t *testing.T) {
+	const groupCount, entryCount = 120, 2 * replayStepEntryCount
+	s := newSimulator(t, 1, 3)
+	groups := map[GroupID][]NodeID{}
+	for id := range GroupID(groupCount) {
+		groups[id] = []NodeID{1 + id%3, 1 + (id+1)%3, 1 + (id+2)%3}
+	}
+	s.bootstrap(groups)
+	s.slowDownReplay(200 * time.Millisecond)
+	for s.countReplayedReplicas(entryCount) < 3*groupCount {
+		for id := range GroupID(groupCount) {
+			s.submitWrite(id, func() {})
+		}
+		s.runFor(10 * time.Millisecond)
+	}
+	for _, node := range s.nodes {
+		s.cutPower(node.id)
+	}
+	for _, node := range s.nodes {
+		s.start(node.id)
+	}
+
+	s.runUntil(time.Minute, "leaders that accept proposals", func() bool {
+		return s.checkAllLeaders(func(r *replica) bool { return r.leadership.isAcceptingProposals })
+	})
+	require.Less(t, s.countReplayedReplicas(entryCount), groupCount*3/2)
+	s.verifyConvergence()
+}
+
+func TestReplicaVotesAndStoresEntriesBeforeItsMachineOpens(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.kill(1)
+	s.kill(3)
+	s.slowDownReplay(24 * time.Hour)
+	s.start(3)
+
+	s.write(0, 3)
+	require.Equal(t, "opening the state machine", s.getStatus(3).StalledReason)
+	var readError error
+	s.submitRead(s.findReplica(3, 0), func(err error) { readError = err })
+	s.runFor(time.Second)
+	require.ErrorIs(t, readError, ErrNoLeader)
+}
+
+// Faults and new entries arrive while machines open and replay.
+func TestSimulationWithSlowReplay(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+(*scheduleCount+1)/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFaultSchedule(t, seed)
+			f.slowDownReplay(600 * time.Millisecond)
+			f.injectFaultsAndVerify()
+		})
+	}
+}
