@@ -60,6 +60,6 @@ No run lost an acknowledged write or returned a wrong answer.
   30.4 s and 29.5 s, into the window. The first fault cut off, at about 29.6 s, the very node whose subscriber seemed still connected: the checker could not read its error.
   The first guess was wrong: that a busy node sends fewer doorbells than the watchers see, so that its stream had not blocked. A checker that counted each node's bytes (810–813) showed all streams full within 0.4 s
   of each other, and was discarded. The schedules now start 20 s later, with the same faults, gaps and window length.
-- **Seed 840, `convergence`.** Each node had 650–780 MB of log on a cold disk, and took 1.6–3.2 s to start. The last root followed 1.2 s after the last node. This is the limit that the guarantee names, and it is
-  **not fixed**: the bound would need a smaller log or a replay that reads less of it. Every other verdict held. The benchmark verified 10,960 shard copies with no violation and no failed write; it failed its latency limits and its
+- **Seed 840, `convergence`.** Each node had 650–780 MB of log on a cold disk, and took 1.6–3.2 s to start. The last root followed 1.2 s after the last node. The log's size was not the main cause;
+  [restart-time.md](restart-time.md) has the causes and the fix. Every other verdict held. The benchmark verified 10,960 shard copies with no violation and no failed write; it failed its latency limits and its
   limit on disconnections, with a write gap of 12.4 s that includes 6 s without power.

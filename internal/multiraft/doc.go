@@ -9,7 +9,8 @@
 // peer and one log batch. A worker never waits for an fsync or a state machine.
 //
 // Calls into a state machine that may block go through the group's machineQueue,
-// which runs them in order on a separate pool.
+// which runs them in order on a separate pool. After a restart, replay.go opens the
+// machines and brings them up to Raft's applied index.
 //
 // Time, randomness and goroutines come from a scheduler, so the same code runs in
 // a deterministic simulation. For that reason Raft is never ticked on a follower:
