@@ -46,6 +46,7 @@ const drainTimeout = 500 * time.Millisecond
 var errStarting = apierror.New(apierror.Unavailable, `this node is starting or has not joined a cluster; a new cluster needs "rootdiff cluster init"`)
 
 func startListeners(n *node) (_ *listeners, err error) {
+	go growDescriptorTable()
 	grpcListener, grpcErr := net.Listen("tcp", n.config.ListenAddress)
 	httpListener, httpErr := net.Listen("tcp", n.config.HTTPListenAddress)
 	defer func() {
