@@ -11,13 +11,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// Page sizes depend only on the position in a diff, so that the requests of all clients are identical.
-// The first page is small because Follow requests it for many shards at once.
-const (
-	firstPageBytes = 64 << 10
-	nextPageBytes  = 512 << 10
-)
-
 // rootKind says how much is known about one end of a diff.
 type rootKind uint8
 
@@ -52,6 +45,8 @@ type diffReader struct {
 	fromKind, toKind rootKind
 	from, to         wire.Root
 	lastKey          []byte
+	// pageBytes is the size of the next page.
+	pageBytes int
 	// acceptsEarlierTarget applies to the next page only; see PageRead.accepts_earlier_to.
 	acceptsEarlierTarget bool
 }
@@ -79,6 +74,7 @@ func (c *cluster) parseCursor(cursor Cursor) (CursorInfo, error) {
 // true if the cursor's filter is the reason for the error.
 func (r *diffReader) seek(cursor Cursor) (isTooNarrow bool, err error) {
 	r.fromKind, r.toKind, r.from, r.to, r.lastKey = rootUnset, rootUnset, wire.Root{}, wire.Root{}, nil
+	r.pageBytes = wire.FirstPageBytes
 	if cursor == "" {
 		return false, nil
 	}
@@ -99,18 +95,12 @@ func (r *diffReader) seek(cursor Cursor) (isTooNarrow bool, err error) {
 	}
 	if info.isMidDiff() {
 		r.toKind, r.to, r.lastKey = rootExact, wire.Root{Position: info.TargetPosition, Hash: info.TargetRoot}, info.LastKey
+		r.pageBytes = wire.FullPageBytes
 	}
 	return false, nil
 }
 
 func (r *diffReader) isMidDiff() bool { return len(r.lastKey) > 0 }
-
-func (r *diffReader) getPageBytes() uint32 {
-	if r.isMidDiff() {
-		return nextPageBytes
-	}
-	return firstPageBytes
-}
 
 // getCursor requires that a page has been read.
 func (r *diffReader) getCursor() Cursor {
@@ -154,7 +144,7 @@ func (r *diffReader) advance(page *rootdiffv1.PageReadResult) (target wire.Root,
 		return target, apierror.New(apierror.Resnapshot, "shard %d: cursor position %s is after the target position %s", r.shard, from.Position, to.Position)
 	}
 	if page.Done {
-		r.fromKind, r.from, r.toKind, r.lastKey = rootExact, to, rootUnset, nil
+		r.fromKind, r.from, r.toKind, r.lastKey, r.pageBytes = rootExact, to, rootUnset, nil, wire.FirstPageBytes
 		return to, nil
 	}
 	if bytes.Compare(page.LastKey, r.lastKey) <= 0 {
@@ -163,7 +153,7 @@ func (r *diffReader) advance(page *rootdiffv1.PageReadResult) (target wire.Root,
 	if r.fromKind == rootBare {
 		r.fromKind, r.from = rootExact, from
 	}
-	r.toKind, r.to, r.lastKey = rootExact, to, bytes.Clone(page.LastKey)
+	r.toKind, r.to, r.lastKey, r.pageBytes = rootExact, to, bytes.Clone(page.LastKey), wire.GetNextPageBytes(r.pageBytes)
 	return to, nil
 }
 
@@ -250,7 +240,7 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 		if !reader.isMidDiff() {
 			reader.toKind, reader.to = toKind, to
 		}
-		return reader.startPage(cluster.newRead(ctx, options.Shard, pagesField), reader.getPageBytes(), 0)
+		return reader.startPage(cluster.newRead(ctx, options.Shard, pagesField), uint32(reader.pageBytes), 0)
 	}
 	var page Page
 	for call := startPage(); !page.Done; {

@@ -256,7 +256,7 @@ func TestFollowSelectionAndFilter(t *testing.T) {
 
 func TestUnavailableShardsDoNotStarveOthers(t *testing.T) {
 	t.Parallel()
-	const shardCount = 2 * followBufferBytes / firstPageBytes
+	const shardCount = 2 * followBufferBytes / wire.FirstPageBytes
 	fake := startFakeCluster(t, shardCount)
 	fake.runLocked(func() {
 		fake.pageFault = func(_ *fakeNode, request *rootdiffv1.PageRead) *Error {

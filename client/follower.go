@@ -204,8 +204,8 @@ func (f *follower) requestPages() {
 		call.isSinglePass, call.onDone = true, func() { f.handleCallDone(shard, call) }
 		shard.call = call
 		f.callCount++
-		f.reserveBytes(shard, int(reader.getPageBytes()))
-		reader.startPage(call, reader.getPageBytes(), 0)
+		f.reserveBytes(shard, reader.pageBytes)
+		reader.startPage(call, uint32(reader.pageBytes), 0)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
 const (
@@ -34,7 +36,7 @@ func (w *readWindow) recordPage(now time.Duration, byteCount int) {
 	w.meanPageBytes = max(1, w.getMeanPageBytes()+(byteCount-w.getMeanPageBytes())/pageSizeWeight)
 }
 
-func (w *readWindow) getMeanPageBytes() int { return cmp.Or(w.meanPageBytes, firstPageBytes) }
+func (w *readWindow) getMeanPageBytes() int { return cmp.Or(w.meanPageBytes, wire.FirstPageBytes) }
 
 // getPageLimit returns how many pages may be requested or waiting. Each of handlerCount running
 // handlers may keep the next page of its shard waiting.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
 func TestWindowFollowsTheRateAndSizeOfPages(t *testing.T) {
@@ -15,11 +17,11 @@ func TestWindowFollowsTheRateAndSizeOfPages(t *testing.T) {
 		handlerCount       int
 		minLimit, maxLimit int
 	}{
-		{"slow consumer", firstPageBytes, time.Second, 0, 16, 17},
-		{"fast consumer", firstPageBytes, time.Millisecond, 0, 160, 170},
+		{"slow consumer", wire.FirstPageBytes, time.Second, 0, 16, 17},
+		{"fast consumer", wire.FirstPageBytes, time.Millisecond, 0, 160, 170},
 		{"small pages", 200, time.Second, 0, 5000, 5300},
 		{"empty pages", 0, time.Second, 0, 100_000, minWindowBytes},
-		{"large pages and blocked handlers", nextPageBytes, time.Second, 32, 40, 40},
+		{"large pages and blocked handlers", wire.FullPageBytes, time.Second, 32, 40, 40},
 	} {
 		var window readWindow
 		for index := range 2000 {

@@ -256,7 +256,7 @@ func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry, isLive bool) in
 func (s *Service) readAhead(query *pageQuery, page *history.DiffPage) {
 	if !page.Done && query.diff.MaxChanges == 0 {
 		next := *query
-		next.diff.AfterKey = page.LastKey
+		next.diff.AfterKey, next.diff.MaxBytes = page.LastKey, wire.GetNextPageBytes(query.diff.MaxBytes)
 		s.scheduleReadahead(next)
 	}
 }

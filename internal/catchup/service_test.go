@@ -255,6 +255,18 @@ func TestReplicaThatIsCatchingUpRefusesATargetThatItLacks(t *testing.T) {
 	})
 }
 
+func TestReadaheadPredictsTheClientsPageSizes(t *testing.T) {
+	runShard(t, Config{}, func(t *testing.T, s *testShard) {
+		consumer, to := s.openConsumer(), s.publishKeys(2000, 1)
+		var lastKey []byte
+		for _, pageBytes := range []uint32{64 << 10, 128 << 10, 512 << 10, 512 << 10} {
+			lastKey = consumer.readPage(&rootdiffv1.PageRead{To: to, AfterKey: lastKey, MaxBytes: pageBytes}).LastKey
+			synctest.Wait()
+		}
+		require.EqualValues(t, 3, s.service.Stats().SharedPages)
+	})
+}
+
 func TestIdenticalPagesAreReadOnce(t *testing.T) {
 	runShard(t, Config{}, func(t *testing.T, s *testShard) {
 		from, to := s.publishKeys(1, 1), s.publishKeys(3000, 10_000)

@@ -1,0 +1,21 @@
+package wire
+
+// The sizes of a diff's pages depend only on the position in the diff, so the requests of all clients are
+// identical and a node can read ahead. They start small because Follow reserves a whole page for each of
+// many shards at once. See journal/catch-up-admission.md.
+const (
+	FirstPageBytes  = 64 << 10
+	secondPageBytes = 128 << 10
+	FullPageBytes   = 512 << 10
+)
+
+// GetNextPageBytes returns the size of the page that follows one of pageBytes.
+func GetNextPageBytes(pageBytes int) int {
+	switch pageBytes {
+	case FirstPageBytes:
+		return secondPageBytes
+	case secondPageBytes:
+		return FullPageBytes
+	}
+	return pageBytes
+}
