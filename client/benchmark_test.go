@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -69,5 +70,16 @@ func BenchmarkFrame(b *testing.B) {
 		if doorbells, _ = w.collectDoorbells(hub.subscriptions[0], doorbells[:0]); len(doorbells) != shardCount {
 			b.Fatalf("expected %d doorbells, actual %d", shardCount, len(doorbells))
 		}
+	}
+}
+
+func BenchmarkParseChanges(b *testing.B) {
+	page := &rootdiffv1.PageReadResult{ChangeCount: 10_000}
+	for range page.ChangeCount {
+		page.Changes = wire.AppendChange(page.Changes, Change{Kind: ChangeAdd, Key: make([]byte, 17), Value: make([]byte, 16)})
+	}
+	var changes []Change
+	for b.Loop() {
+		changes, _ = new(diffReader).parseChanges(changes, page)
 	}
 }

@@ -3,10 +3,12 @@ package client
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -171,13 +173,16 @@ func prefetchBytes(data []byte) (sum byte) {
 
 // parseChanges decodes page in place into the capacity of changes.
 func (r *diffReader) parseChanges(changes []Change, page *rootdiffv1.PageReadResult) ([]Change, error) {
-	changes = changes[:0]
+	// A change takes several bytes, which bounds the allocation for a malformed count.
+	count := int(min(page.ChangeCount, uint32(len(page.Changes))))
+	changes = slices.Grow(changes[:0], count)[:count]
 	prefetchBytes(page.Changes)
 	reader := wire.NewChangeReader(page.Changes)
-	for change := (Change{}); reader.Next(&change); {
-		changes = append(changes, change)
+	parsedCount := 0
+	for parsedCount < count && reader.Next(&changes[parsedCount]) {
+		parsedCount++
 	}
-	if reader.Err() != nil || len(changes) != int(page.ChangeCount) {
+	if parsedCount != int(page.ChangeCount) || reader.Next(&Change{}) || reader.Err() != nil {
 		return changes, r.newMalformedPageError("its changes are truncated")
 	}
 	return changes, nil
@@ -254,6 +259,7 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 		}
 		page.Cursor, page.Position, page.Root = reader.getCursor(), target.Position, target.Hash
 		page.Done = result.Done && (toKind == rootUnset || target == to || toKind == rootBare && target.Hash == to.Hash)
+		buffer := call.buffer
 		if !page.Done {
 			call = startPage()
 		}
@@ -262,6 +268,9 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 		}
 		if err := handler(page); err != nil {
 			return err
+		}
+		if options.ReuseBytes {
+			rpc.RecycleBuffer(buffer)
 		}
 	}
 	return nil

@@ -174,9 +174,14 @@ func (e *exchange) getPacingInterval() time.Duration {
 
 func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Requests, rootdiffv1.Responses]) {
 	// A node checks the credential and the cluster ID, sends the header, and only then reads a request.
-	header, _ := stream.Header() // Recv returns the error.
+	header, _ := stream.Header() // RecvMsg returns the error.
 	for {
-		responses, err := stream.Recv()
+		var buffer rpc.Raw
+		var responses rootdiffv1.Responses
+		err := stream.RecvMsg(&buffer)
+		if err == nil {
+			err = responses.UnmarshalVTUnsafe(buffer)
+		}
 		if err != nil {
 			code := apierror.Convert(err).Code
 			wasRefused := header == nil && (isCredentialError(code) || code == apierror.Resnapshot)
@@ -192,15 +197,19 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 				request.writer.handleResult(result)
 			}
 		}
-		deliverReads(e, responses.Reads)
-		deliverReads(e, responses.Roots)
-		deliverReads(e, responses.Pages)
+		if len(responses.Writes)+len(responses.Reads)+len(responses.Roots)+len(responses.Pages) > 1 {
+			buffer = nil
+		}
+		deliverReads(e, responses.Reads, buffer)
+		deliverReads(e, responses.Roots, buffer)
+		deliverReads(e, responses.Pages, buffer)
 	}
 }
 
-func deliverReads[Result readResult](e *exchange, results []Result) {
+func deliverReads[Result readResult](e *exchange, results []Result, buffer []byte) {
 	for _, result := range results {
 		if request := e.takePending(result.GetId(), 0); request.read != nil {
+			request.read.buffer = buffer
 			request.read.handleResult(result)
 		}
 	}

@@ -66,6 +66,8 @@ type readCall struct {
 	lastError             atomic.Pointer[Error]
 
 	result readResult
+	// buffer holds the bytes of result and of no other, or is nil.
+	buffer []byte
 	err    *Error
 }
 

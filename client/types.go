@@ -154,10 +154,14 @@ type DiffOptions struct {
 	Prefixes  [][]byte
 	KeysOnly  bool
 	OldValues bool
+	// ReuseBytes makes a page's keys and values valid only until the handler returns, so that a long diff
+	// allocates almost nothing. It is off by default because a retained slice would be overwritten. Turn it
+	// on if the handler copies or encodes what it keeps. See journal/interfaces.md.
+	ReuseBytes bool
 }
 
 // Page is a part of a diff. The Changes slice is reused after the handler returns; the byte slices in
-// it stay valid, must not be modified, and keep their whole network message in memory.
+// it must not be modified, stay valid unless ReuseBytes is set, and keep their whole network message in memory.
 type Page struct {
 	// Changes is in key order, and may be empty.
 	Changes []Change

@@ -98,7 +98,7 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff diff 5\n  rootdiff diff 5 --from \"$ROOT\" --old-values -o json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) (err error) {
-			options := client.DiffOptions{From: client.Cursor(from), To: client.Cursor(to), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues}
+			options := client.DiffOptions{From: client.Cursor(from), To: client.Cursor(to), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues, ReuseBytes: true}
 			if options.Prefixes, err = command.parseArguments(filter.prefixes...); err != nil {
 				return err
 			}

@@ -154,7 +154,9 @@ func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStr
 }
 
 func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStreamingServer[rootdiffv1.DiffResponse]) error {
-	sendMessage := s.newSendFunction(stream, pagePolicy)
+	policy := pagePolicy
+	policy.recyclesMessages = true
+	sendMessage := s.newSendFunction(stream, policy)
 	return convertError(s.gateway.readDiff(stream.Context(), request, func(page client.Page) error {
 		response := &rootdiffv1.DiffResponse{Cursor: string(page.Cursor), Done: page.Done}
 		if page.Done {
@@ -203,19 +205,26 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 			message.Root = batch.Root[:]
 		}
 		encoded := batchFields.encodeMessage(message, batch.Changes, request.UseColumns)
+		defer rpc.RecycleBuffer(encoded)
 		return protowire.AppendBytes(protowire.AppendTag(buffer, followBatchesField, protowire.BytesType), encoded)
 	}))
 }
 
-// newSendFunction returns a function that sends an encoded message on stream. After a timeout the handler
-// must return, which ends the blocked send.
+// newSendFunction returns a function that takes ownership of an encoded message and sends it on stream.
+// After a timeout the handler must return, which ends the blocked send.
 func (s storeServer) newSendFunction(stream grpc.ServerStream, policy sendPolicy) func([]byte) error {
 	writes := s.gateway.sendLimiter.NewStream(stream.Context(), nil)
 	return func(message []byte) error {
 		writes.BeginWrite(policy.readAheadBytes)
 		defer writes.EndWrite(policy.readAheadBytes)
+		var onSent func()
+		if policy.recyclesMessages {
+			onSent = func() { rpc.RecycleBuffer(message) }
+		}
 		sent := make(chan error, 1)
-		go func() { sent <- stream.SendMsg(writes.TrackMessage(rpc.Raw(message), nil)) }()
+		go func() {
+			sent <- stream.SendMsg(writes.TrackMessage(rpc.Raw(message), onSent))
+		}()
 		select {
 		case err := <-sent:
 			return err

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
 func BenchmarkAppendChanges(b *testing.B) {
@@ -14,6 +16,6 @@ func BenchmarkAppendChanges(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		appendChanges(nil, diffFields.changes, changes)
+		rpc.RecycleBuffer(diffFields.encodeMessage(&rootdiffv1.DiffResponse{}, changes, false))
 	}
 }

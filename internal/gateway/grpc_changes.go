@@ -24,21 +24,21 @@ func getChangeFields(message proto.Message) changeFields {
 	return changeFields{rpc.GetFieldNumber(message, "changes"), rpc.GetFieldNumber(message, "change_columns")}
 }
 
-// encodeMessage returns message followed by changes in the requested form.
+// encodeMessage returns message followed by changes in the requested form, in a buffer to recycle.
 func (f changeFields) encodeMessage(message rpc.Encodable, changes []client.Change, useColumns bool) []byte {
-	if useColumns {
-		return appendColumns(rpc.AppendMessage(nil, message), f.columns, changes)
+	byteCount := message.SizeVT()
+	for index := range changes {
+		byteCount += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue) + changeOverheadBytes
 	}
-	return appendChanges(rpc.AppendMessage(nil, message), f.changes, changes)
+	buffer := rpc.AppendMessage(slices.Grow(rpc.TakeBuffer(byteCount), byteCount), message)
+	if useColumns {
+		return appendColumns(buffer, f.columns, changes)
+	}
+	return appendChanges(buffer, f.changes, changes)
 }
 
 // appendChanges encodes changes as a repeated field, without a message struct for each.
 func appendChanges(buffer []byte, number protowire.Number, changes []client.Change) []byte {
-	byteCount := 0
-	for index := range changes {
-		byteCount += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue) + changeOverheadBytes
-	}
-	buffer = slices.Grow(buffer, byteCount)
 	var message rootdiffv1.Change
 	for index := range changes {
 		change := &changes[index]

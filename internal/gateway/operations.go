@@ -118,11 +118,12 @@ func authorizeCursor(principal auth.Principal, cursor client.Cursor) error {
 	return principal.CheckFilter(auth.Read, info.Prefixes)
 }
 
+// readDiff requires that handle retains no key or value.
 func (g *Gateway) readDiff(ctx context.Context, request *rootdiffv1.DiffRequest, handle func(client.Page) error) error {
 	principal := auth.GetPrincipal(ctx)
 	options := client.DiffOptions{
 		Shard: request.Shard, From: client.Cursor(request.From), To: client.Cursor(request.To),
-		Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
+		Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
 	}
 	if err := principal.CheckFilter(auth.Read, options.Prefixes); err != nil {
 		return err

@@ -28,6 +28,8 @@ type sendPolicy struct {
 	timeout time.Duration
 	// readAheadBytes estimates what the embedded client holds for the response while a send blocks.
 	readAheadBytes int
+	// recyclesMessages is true if the gRPC messages come from rpc.TakeBuffer.
+	recyclesMessages bool
 }
 
 // Reading data slowly is ordinary back-pressure, so dataSendTimeout only ends a reader that has stopped.

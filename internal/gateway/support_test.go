@@ -41,7 +41,8 @@ func TestGateway(t *testing.T) {
 		"OversizedBodies": testOversizedBodies, "BatchScanAndProof": testBatchScanAndProof, "Diff": testDiff, "Watch": testWatch,
 		"FollowResumesInMidDiff": testFollowResumesInMidDiff, "GRPCRecords": testGRPCRecords, "GRPCStreams": testGRPCStreams,
 		"FollowRefusesAutomaticReconnect": testFollowRefusesAutomaticReconnect, "ScansOfAllShardsAreLimited": testScansOfAllShardsAreLimited,
-		"GRPCColumns": testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
+		"ConcurrentLongDiffsAreExact": testConcurrentLongDiffsAreExact,
+		"GRPCColumns":                 testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, embedded, auth.Unrestricted)) })
 	}

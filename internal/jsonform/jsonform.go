@@ -41,7 +41,8 @@ func AppendShardChange(buffer []byte, shard uint32, change *client.Change, field
 }
 
 func (o object) addChange(change *client.Change, fields Fields) object {
-	o = o.addString("kind", change.Kind.String()).addBytes("key", change.Key)
+	o = append(append(append(o.addName("kind"), '"'), change.Kind.String()...), '"')
+	o = o.addBytes("key", change.Key)
 	if !fields.KeysOnly && change.Kind != client.ChangeDelete {
 		o = o.addBytes("value", change.Value)
 	}

@@ -1,8 +1,10 @@
 package jsonform
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,5 +48,33 @@ func TestTextRefusesWhatWouldBeReplaced(t *testing.T) {
 	}
 	for _, encoded := range []string{`"\uFFFD"`, "\"\ufffd\"", `"\ud83d\ude00"`} {
 		require.NoError(t, json.Unmarshal([]byte(encoded), &text), encoded)
+	}
+}
+
+func TestEveryByteSurvivesAtEveryOffset(t *testing.T) {
+	for length := 1; length <= 25; length++ {
+		for offset := range length {
+			for character := range 256 {
+				expected := bytes.Repeat([]byte("a"), length)
+				expected[offset] = byte(character)
+				var record Record
+				require.NoError(t, json.Unmarshal(AppendRecord(nil, []byte("k"), expected, false), &record))
+				actual, err := record.GetValue()
+				require.NoError(t, err)
+				require.Equal(t, expected, actual)
+			}
+		}
+	}
+}
+
+func BenchmarkAppendChange(b *testing.B) {
+	for name, value := range map[string]string{"Plain": "0123456789abcdef", "JSON": strings.Repeat(`{"status":"in_transit","weight_grams":1250}`, 6)} {
+		b.Run(name, func(b *testing.B) {
+			change := client.Change{Kind: client.ChangeAdd, Key: []byte("{large}/000000001"), Value: []byte(value)}
+			var buffer []byte
+			for b.Loop() {
+				buffer = AppendChange(buffer[:0], &change, Fields{})
+			}
+		})
 	}
 }

@@ -2,7 +2,9 @@ package jsonform
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -52,6 +54,9 @@ func (o object) addString(name, value string) object {
 }
 
 func (o object) addBytes(name string, value []byte) object {
+	if isPlainASCII(value) {
+		return append(append(append(o.addName(name), '"'), value...), '"')
+	}
 	if utf8.Valid(value) {
 		return appendQuoted(o.addName(name), value)
 	}
@@ -62,25 +67,49 @@ func (o object) addBase64(name string, value []byte) object {
 	return append(base64.StdEncoding.AppendEncode(append(o.addName(name+"_base64"), '"'), value), '"')
 }
 
-// appendQuoted appends text, which must be UTF-8, as a JSON string.
+// isPlainASCII reports whether text is ASCII that needs no escaping. It tests eight bytes at a time, and
+// returns false for a shorter text.
+func isPlainASCII(text []byte) bool {
+	for offset := 0; offset+8 < len(text); offset += 8 {
+		if hasSpecialByte(binary.LittleEndian.Uint64(text[offset:])) {
+			return false
+		}
+	}
+	return len(text) >= 8 && !hasSpecialByte(binary.LittleEndian.Uint64(text[len(text)-8:]))
+}
+
+// hasSpecialByte reports whether word has a byte above 0x7f, a control character, a quote or a backslash.
+// In each subtraction, the lowest such byte borrows and sets its high bit.
+func hasSpecialByte(word uint64) bool {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	return (word|(word-' '*lowBits)|((word^'"'*lowBits)-lowBits)|((word^'\\'*lowBits)-lowBits))&highBits != 0
+}
+
+// backslashCounts is 1 for the printable characters that need a backslash.
+var backslashCounts = [256]uint8{'"': 1, '\\': 1}
+
+// appendQuoted appends text, which must be UTF-8, as a JSON string. Values are often JSON themselves, so
+// a quote costs no branch.
 func appendQuoted[Text string | []byte](buffer []byte, text Text) []byte {
 	const hexDigits = "0123456789abcdef"
 	buffer = append(buffer, '"')
-	start := 0
-	for index := range len(text) {
-		character := text[index]
-		if character >= ' ' && character != '"' && character != '\\' {
-			continue
+	for {
+		buffer = slices.Grow(buffer, 2*len(text))
+		output, length, index := buffer[:cap(buffer)], len(buffer), 0
+		for ; index < len(text) && text[index] >= ' '; index++ {
+			character := text[index]
+			output[length] = '\\'
+			length += int(backslashCounts[character]) + 1
+			output[length-1] = character
 		}
-		buffer, start = append(buffer, text[start:index]...), index+1
-		switch character {
-		case '"', '\\':
-			buffer = append(buffer, '\\', character)
-		case '\n':
+		switch buffer = output[:length]; {
+		case index == len(text):
+			return append(buffer, '"')
+		case text[index] == '\n':
 			buffer = append(buffer, '\\', 'n')
 		default:
-			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&0xf])
+			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[text[index]>>4], hexDigits[text[index]&0xf])
 		}
+		text = text[index+1:]
 	}
-	return append(append(buffer, text[start:]...), '"')
 }

@@ -106,7 +106,11 @@ func joinBuffers(data mem.BufferSlice) []byte {
 func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message := message.(type) {
 	case *Raw:
-		*message = joinBuffers(data)
+		if buffer := TakeBuffer(data.Len()); buffer != nil {
+			*message = buffer[:data.CopyTo(buffer[:data.Len()])]
+		} else {
+			*message = joinBuffers(data)
+		}
 		return nil
 	case *Reused:
 		message.Data = message.Data[:0]

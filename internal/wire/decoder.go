@@ -80,4 +80,12 @@ func (d *Decoder) ReadFixed(size uint64) []byte {
 }
 
 // ReadBytes reads what AppendBytes wrote.
-func (d *Decoder) ReadBytes() []byte { return d.ReadFixed(d.ReadUvarint()) }
+func (d *Decoder) ReadBytes() []byte {
+	// Most lengths take one byte.
+	if data := d.data; len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		d.data = d.data[end:]
+		return data[1:end:end]
+	}
+	return d.ReadFixed(d.ReadUvarint())
+}
