@@ -122,16 +122,18 @@ Lesser findings, not fixed:
 - `Revoke` takes no lock, so two concurrent calls can lose a revocation.
 - Under strict overcommit, another process can commit the memory between the trial mapping and the allocation, which still ends the node.
 
-## Fourth pass: the remainder, up to 1e4f530
+## Fourth pass: the remainder, up to 441e20a
 
 Model-labelled: Claude, a model that wrote none of this code, did this pass and its fixes, and no person has checked them. It read all non-test code of
 `client`, `tree` and `internal/{doorbell,placement,bench,check,rpc,wire}`, with their subpackages. Of the other product packages it read every line added
 after cda9c89, as a diff. It did not read generated code beyond one decoder, the AVX-512 assembly, the examples or the etcd driver.
 The library source that it opened was grpc-go's streams, transports, target parsing and buffers, vtprotobuf's `Skip`, `net.Dialer` and Porcupine's checker.
+For the replay after a restart it also opened raft's handling of the applied index and Pebble's `Prefetch`.
 
 | Finding | Evidence | Fix |
 |---|---|---|
 | **A relay delivered another cluster's roots.** A root feed named no cluster, so a leader's address that had passed to a node of another cluster, in plaintext or with the same CA, fed foreign roots. Their higher positions then suppressed the real ones | `TestRelayGetsNoRootFromAnotherClusterAtTheLeadersAddress` failed first: generation 500 instead of 1 | Feeds carry the cluster ID, and the source checks it. So do full-disk reports, without a test of the refusal |
+| Since Raft starts before the machines open, the log could grow past a machine that was ahead of it. The machine then served instead of being rebuilt | `TestMachineAheadOfLogIsRebuiltEvenIfTheLogGrowsBeforeItOpens` failed first: the replica diverged | The check uses the log's last index at the restart |
 | Two bytes disabled the limit on nested messages. The count stopped at a field that `protowire` rejects, which vtprotobuf skips | `TestMalformedFieldDoesNotHideNestedMessages` failed first | Such a request is refused |
 | The connect timeout cancelled `net.Dialer` for all of a host's addresses, so a name whose first address was silent never connected | `TestDialerTriesTheNextAddressOfAHost`, which fails if the name is passed to `net.Dialer` | Each address gets its own attempt |
 | `HasUnreadBytes` was always false with a custom dialer, which every gateway's client has | `TestPoolSeesUnreadBytesOfACustomDialer` | `rpc.WithDialer` and `Config.Dial`. A plain `grpc.WithContextDialer` stays opaque |
@@ -146,6 +148,8 @@ The library source that it opened was grpc-go's streams, transports, target pars
 | `ClientStream.Header`, `WithDisableRetry` | The header is nil only if none arrived. Transparent retries remain, but only for a stream that the server did not process |
 | A `SendMsg` that outlives its handler | The status cancels the stream's context, which ends the wait for write quota |
 | Shared frames and pooled leaves | A `SliceBuffer` is never returned to a pool. A leaf's only pointer is into its own allocation |
+| `Config.Applied` and the replay | It never exceeds the commit index. With asynchronous writes Raft delivers only stable entries, so the replay finds them in the log. Configurations are adopted at commit, not by the machine |
+| `TrackedMessage`'s empty trailer | `mem.Reader` frees it only after the buffers before it, and the writer discards those after the write |
 | Porcupine | Calls sort before returns at equal times, `Step` copies the state that it changes, and a timeout counts as a violation |
 
 Not fixed:

@@ -102,6 +102,8 @@ type applyState struct {
 	machineIndex uint64
 	// appliedIndex is the index that Raft counts as applied. It is ahead of machineIndex during a replay.
 	appliedIndex uint64
+	// restartLastIndex is the log's last index at the restart. The log may grow before the machine opens.
+	restartLastIndex uint64
 	// isReplayScheduled is true while the replica is in the replay queue or has a running step.
 	isReplayScheduled bool
 }
@@ -140,11 +142,15 @@ func (r *replica) openMachine(onFinished func()) {
 }
 
 func (r *replica) finishOpening(err error) {
+	lastIndex := r.lastEntry.index
+	if r.machineState == machineRestarting {
+		lastIndex = r.restartLastIndex
+	}
 	r.machineState = machineOpen
 	if err == nil {
 		r.machineIndex = r.machine.GetDurableIndex()
-		if base := r.getBaseIndex(); r.machineIndex < base || r.machineIndex > r.lastEntry.index && !r.hasBegunRestore {
-			err = fmt.Errorf("durable index %d is outside the log [%d, %d]", r.machineIndex, base, r.lastEntry.index)
+		if base := r.getBaseIndex(); r.machineIndex < base || r.machineIndex > lastIndex && !r.hasBegunRestore {
+			err = fmt.Errorf("durable index %d is outside the log [%d, %d]", r.machineIndex, base, lastIndex)
 		}
 	}
 	if err != nil || r.damage != nil {

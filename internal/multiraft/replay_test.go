@@ -82,6 +82,25 @@ func TestReplicaVotesAndStoresEntriesBeforeItsMachineOpens(t *testing.T) {
 	require.ErrorIs(t, readError, ErrNoLeader)
 }
 
+func TestMachineAheadOfLogIsRebuiltEvenIfTheLogGrowsBeforeItOpens(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.write(0, 40)
+	s.runFor(time.Second)
+	machineIndex := s.findReplica(2, 0).lastEntry.index + 2
+	s.kill(2)
+	s.getNode(2).machines.images[0] = machineImage{Index: machineIndex}
+	s.longTaskDuration = time.Minute
+	s.start(2)
+	s.write(0, 5)
+	s.runUntil(5*time.Second, "a longer log", func() bool { return s.findReplica(2, 0).lastEntry.index >= machineIndex })
+	require.Equal(t, machineRestarting, s.findReplica(2, 0).machineState)
+
+	s.longTaskDuration = 0
+	s.runFor(time.Minute)
+	s.verifyConvergence()
+	require.NotEqualValues(t, 2, s.findReplica(2, 0).id)
+}
+
 // Faults and new entries arrive while machines open and replay.
 func TestSimulationWithSlowReplay(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*scheduleCount+1)/2; seed++ {

@@ -54,7 +54,7 @@ func (w *worker) restartGroup(id GroupID, record replicaRecord, onRestarted func
 		r.openMachine(onRestarted)
 		return
 	}
-	r.machineState = machineRestarting
+	r.machineState, r.restartLastIndex = machineRestarting, r.lastEntry.index
 	r.scheduleReplay()
 	r.startNodeIfPossible()
 	onRestarted()
