@@ -25,19 +25,24 @@ import (
 
 var partitionDuration = flag.Duration("partition-duration", 5*time.Minute, "how long packets are dropped")
 
-// launcherScript makes the node with the data directory nodeN dial from 127.SUBNET.0.N, by which a
+// launcherScript makes the node with the data directory nodeN dial from 127.SUBNET.0.0 + N, by which a
 // packet filter tells the nodes apart.
 const launcherScript = `#!/bin/sh
-if [ "$1" = serve ]; then set -- "$@" --dial-from "127.%d.0.${3##*node}"; fi
+if [ "$1" = serve ]; then number=${3##*node}; set -- "$@" --dial-from "127.%d.$((number / 256)).$((number %% 256))"; fi
 exec %q "$@"
 `
 
-func startWithSourceAddresses(t *testing.T, subnet int) *scenarios.Cluster {
+// writeLauncher must precede t.Parallel, because a process that is forked while the script is open for
+// writing makes it busy.
+func writeLauncher(t *testing.T, subnet int) string {
 	launcher := filepath.Join(t.TempDir(), "rootdiff")
 	require.NoError(t, os.WriteFile(launcher, fmt.Appendf(nil, launcherScript, subnet, clustertest.GetBinary(t)), 0o700))
-	// A process that is forked while the script is open for writing makes it busy, so this precedes t.Parallel.
-	t.Parallel()
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: launcher, Temporary: true, ShardCount: 12, Environment: []string{"GOMAXPROCS=4"}})
+	return launcher
+}
+
+func startWithLauncher(t *testing.T, launcher string, config localcluster.Config) *scenarios.Cluster {
+	config.Binary, config.Temporary = launcher, true
+	cluster, err := localcluster.Start(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		assert.NoError(t, cluster.Err())
@@ -68,9 +73,15 @@ func matchAddress(address string) []string {
 	return []string{"ip saddr " + address, "ip daddr " + address}
 }
 
+// locateNode returns the address from which the node dials, and the port on which it listens.
+func locateNode(c *scenarios.Cluster, subnet, index int) (sourceAddress, port string) {
+	_, port, _ = net.SplitHostPort(c.Nodes()[index].ListenAddress)
+	return fmt.Sprintf("127.%d.%d.%d", subnet, (index+1)/256, (index+1)%256), port
+}
+
 func matchNode(c *scenarios.Cluster, subnet, index int) []string {
-	_, port, _ := net.SplitHostPort(c.Nodes()[index].ListenAddress)
-	return append(matchAddress(fmt.Sprintf("127.%d.0.%d", subnet, index+1)), "tcp sport "+port, "tcp dport "+port)
+	sourceAddress, port := locateNode(c, subnet, index)
+	return append(matchAddress(sourceAddress), "tcp sport "+port, "tcp dport "+port)
 }
 
 func startSubscribers(c *scenarios.Cluster, newClient func() *client.Client) (subscribers []*scenarios.Subscriber) {
@@ -85,10 +96,13 @@ func startSubscribers(c *scenarios.Cluster, newClient func() *client.Client) (su
 
 func TestScenarioLongOutageBackoff(t *testing.T) {
 	t.Parallel()
+	config := localcluster.Config{ShardCount: 12, Environment: []string{"GOMAXPROCS=4"}}
 	// One node and some subscribers are cut off while the majority takes writes.
 	t.Run("minority", func(t *testing.T) {
 		const subnet, subscriberAddress = 1, "127.1.1.1"
-		c := startWithSourceAddresses(t, subnet)
+		launcher := writeLauncher(t, subnet)
+		t.Parallel()
+		c := startWithLauncher(t, launcher, config)
 		connected := startSubscribers(c, func() *client.Client { return c.NewClient() })
 		cutOff := startSubscribers(c, func() *client.Client {
 			return c.NewClient(grpc.WithContextDialer(rpc.NewDialer(net.ParseIP(subscriberAddress))))
@@ -119,7 +133,9 @@ func TestScenarioLongOutageBackoff(t *testing.T) {
 	// Nobody reaches anybody, so healing needs redials, elections and resubscription at once.
 	t.Run("everyone", func(t *testing.T) {
 		const subnet = 2
-		c := startWithSourceAddresses(t, subnet)
+		launcher := writeLauncher(t, subnet)
+		t.Parallel()
+		c := startWithLauncher(t, launcher, config)
 		subscribers := startSubscribers(c, func() *client.Client { return c.NewClient() })
 		var rules []string
 		for index := range c.Nodes() {
