@@ -107,7 +107,7 @@ func (s *supervisor) connectSession() bool {
 // adjustBackoff doubles the acknowledgement timeout after a stall during which
 // the peer was reachable.
 func (s *supervisor) adjustBackoff(round *dialRound) {
-	if s.current != nil && !round.hasFailure {
+	if s.current != nil && !round.hasFailure && !s.isSuspect {
 		s.backoffShift = min(s.backoffShift+1, classLimits[s.class].backoffShift)
 	}
 }

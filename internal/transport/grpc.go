@@ -148,7 +148,7 @@ func (t *GRPC) getPeer(id NodeID) *peer {
 	if t.peers[id] == nil {
 		created := &peer{}
 		for class := range classCount {
-			created.links[class] = link{transport: t, peerID: id, class: class, redialSignal: make(chan struct{}, 1)}
+			created.links[class] = link{transport: t, peerID: id, class: class, redialSignal: make(chan struct{}, 1), suspectSignal: make(chan struct{}, 1)}
 		}
 		t.peers[id] = created
 	}

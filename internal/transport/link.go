@@ -54,6 +54,8 @@ type link struct {
 	class     Class
 	// redialSignal requests a connection attempt now, if the link is dialling.
 	redialSignal chan struct{}
+	// suspectSignal makes a connected link dial a replacement without waiting for its own timeout.
+	suspectSignal chan struct{}
 
 	// mutex precedes GRPC.mutex, and is never held during I/O or handler calls.
 	mutex sync.Mutex
@@ -172,7 +174,9 @@ type supervisor struct {
 	current *session
 	// backoffShift is the number of doublings of the acknowledgement timeout.
 	backoffShift uint
-	lastEvent    PeerEvent
+	// isSuspect is true if suspectSignal, and no timeout, started the dialling.
+	isSuspect bool
+	lastEvent PeerEvent
 }
 
 func (l *link) run() {
@@ -189,7 +193,7 @@ func (l *link) run() {
 	}
 }
 
-// watchSession returns true when the session has failed or stalled, and false
+// watchSession returns true when the session has failed, stalled or become suspect, and false
 // when the link has stopped.
 func (s *supervisor) watchSession() bool {
 	session, config := s.current, &s.transport.config
@@ -201,8 +205,17 @@ func (s *supervisor) watchSession() bool {
 		}
 	}
 	defer setTicksPerWake(1)
+	s.isSuspect = false
+	select {
+	case <-s.suspectSignal: // The session has answered since.
+	default:
+	}
 	for {
 		select {
+		case <-s.suspectSignal:
+			s.isSuspect = true
+			session.checkProgress() // Discards the acknowledgements of earlier probes.
+			return true
 		case <-session.ctx.Done():
 			s.dropSession(context.Cause(session.ctx))
 			time.Sleep(minSessionLifetime - time.Since(session.startTime))
@@ -277,6 +290,10 @@ func (s *supervisor) reportEvent(event PeerEvent, cause error) {
 	}
 	if event != PeerReachable {
 		t.config.Logger.Info("peer is unreachable", "peer", s.peerID, "class", s.class, "error", cause)
+		if s.class == Control {
+			// Bulk's connection may be in TCP's retransmission backoff, with no probe outstanding or a raised timeout.
+			wait.Notify(t.getPeer(s.peerID).links[Bulk].suspectSignal)
+		}
 	} else if s.lastEvent != 0 {
 		t.config.Logger.Info("peer is reachable", "peer", s.peerID, "class", s.class)
 	}

@@ -119,6 +119,22 @@ func TestScenarioLongOutageBackoff(t *testing.T) {
 	}
 }
 
+func TestBulkLinkWithoutOutstandingProbeIsReplacedAfterPartition(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 3 * time.Second, 20 * time.Second} {
+		runWithPair(t, func(t *testing.T, network *fakeNetwork, sender, receiver *testNode) {
+			var counter uint64
+			sendSequence(sender, Bulk, &counter, time.Second)
+			sendSequence(sender, Control, &counter, time.Second)
+			network.setConditions(networkConditions{partitioned: true})
+			sendSequence(sender, Control, &counter, outage)
+			network.setConditions(networkConditions{})
+			sendSequence(sender, Control, &counter, attemptInterval)
+			sendSequence(sender, Bulk, &counter, 50*time.Millisecond)
+			requireLatestReceivedInOrder(t, receiver, counter)
+		})
+	}
+}
+
 func TestRepeatedPausesCauseNoReconnectStorm(t *testing.T) {
 	runWithPair(t, func(t *testing.T, network *fakeNetwork, sender, receiver *testNode) {
 		var counter uint64
