@@ -33,10 +33,15 @@ func (r *Relay) assignCollectors(topology *rootdiffv1.Topology, now time.Time) {
 	}
 }
 
+// hasRemoteCollector reports whether this relay should get the shard of entry from another.
+func (r *Relay) hasRemoteCollector(entry *tableEntry) bool {
+	// Relays can disagree on the collector, and must then not wait for each other.
+	return entry.collector != 0 && entry.collector != r.config.NodeID && entry.collectedCount == 0
+}
+
 // planCollector requests shard from its collector, and reports whether that suffices.
 func (r *Relay) planCollector(shard uint32, entry *tableEntry, now time.Time) bool {
-	// Relays can disagree on the collector, and must then not wait for each other.
-	if entry.collector == 0 || entry.collector == r.config.NodeID || entry.collectedCount > 0 {
+	if !r.hasRemoteCollector(entry) {
 		return false
 	}
 	r.planRequest(feedKey{entry.collector, true}, shard)

@@ -90,6 +90,33 @@ func TestRelayAsksLeadersWhenCollectorIsSilent(t *testing.T) {
 	})
 }
 
+func TestCutOffRelayRecoversThroughCollectorsWithinOneConnectTimeout(t *testing.T) {
+	const nodeCount, shardCount, dialTimeout = 500, 490, 400 * time.Millisecond
+	runCluster(t, nodeCount, shardCount, func(t *testing.T, c *testCluster) {
+		c.topology.RelayNodeIds = []uint32{497, 498, 499, 500}
+		c.dialTimeout.Store(int64(dialTimeout))
+		subscriber := c.subscribe(500)
+		setCutOff := func(isCutOff bool) {
+			for _, node := range c.nodes {
+				node.isCutOff.Store(isCutOff)
+			}
+		}
+		// The outages end in different phases of the retry intervals.
+		for index, outage := range []time.Duration{4 * time.Second, 4250 * time.Millisecond, 4500 * time.Millisecond} {
+			time.Sleep(2 * idleTimeout)
+			setCutOff(true)
+			expected := map[uint32]uint64{}
+			for shard := range uint32(shardCount) {
+				expected[shard] = uint64(index + 2)
+			}
+			c.publishAll(uint64(index+2), 0)
+			time.Sleep(outage)
+			setCutOff(false)
+			subscriber.requireGenerations(dialTimeout+maxFeedFrameInterval+planInterval, expected)
+		}
+	})
+}
+
 func TestCollectorDoesNotRenewConfirmation(t *testing.T) {
 	runLargeCluster(t, func(t *testing.T, c *testCluster, subscribers []*testSubscriber) {
 		for _, node := range c.nodes[:3] {

@@ -28,7 +28,12 @@ const (
 	// maxFeedSilenceTimeout is its limit on a lagging relay of a large cluster. TCP resumes a stream within
 	// about the length of a partition, so this also fits.
 	maxFeedSilenceTimeout = 2500 * time.Millisecond
-	feedRetryDelay        = 100 * time.Millisecond
+	// Retry intervals count from the start of an attempt, so that no delay follows a connect timeout.
+	minFeedRetryInterval = 100 * time.Millisecond
+	// A relay that is cut off has a substitute feed to nearly every node. Their retry interval grows with
+	// the number of feeds, so that after healing the collectors answer first. See journal/partition-healing.md.
+	substituteRetryIntervalPerFeed = 2 * time.Millisecond
+	maxSubstituteRetryInterval     = 1200 * time.Millisecond
 	// A relay that lags finds all leaders late at once. Above manyFeedCount feeds, a plan opens at most
 	// maxFollowerFeedsPerPlan to followers, so that dialling does not make it lag further.
 	manyFeedCount           = 128
@@ -58,6 +63,10 @@ type feed struct {
 	shards, plannedShards []uint32
 	intervals             feedIntervals
 	neededAt, requestedAt time.Time
+	// isSubstitute is true if every shard of the feed is requested only because its collector is late.
+	isSubstitute bool
+	// isFailing is true from a failed attempt until the next frame.
+	isFailing bool
 }
 
 type feedIntervals struct{ frame, heartbeat time.Duration }
@@ -69,9 +78,14 @@ func (r *Relay) planFeeds(now time.Time) {
 	r.assignCollectors(topology, now)
 	earlierFeedCount, collectedCount := len(r.feeds), 0
 	r.silenceTimeout.Store(int64(min(feedSilenceTimeout+r.getLagAllowance(), maxFeedSilenceTimeout)))
-	for shard := range r.table.entries {
-		if r.planShard(uint32(shard), topology.GetShards(), earlierFeedCount, now); r.table.entries[shard].isCollected {
-			collectedCount++
+	// The shards that no other relay collects come first, because a plan opens a limited number of feeds.
+	for _, hasCollector := range []bool{false, true} {
+		for shard := range r.table.entries {
+			if entry := &r.table.entries[shard]; r.hasRemoteCollector(entry) == hasCollector {
+				if r.planShard(uint32(shard), topology.GetShards(), earlierFeedCount, now); entry.isCollected {
+					collectedCount++
+				}
+			}
 		}
 	}
 	r.sourceCount = min(len(r.feeds)+collectedCount, max(len(topology.GetNodes()), len(r.feeds)))
@@ -83,7 +97,8 @@ func (r *Relay) planFeeds(now time.Time) {
 	for key, feed := range r.feeds {
 		if len(feed.plannedShards) > 0 {
 			feed.neededAt = now
-		} else if now.Sub(feed.neededAt) > idleTimeout {
+			feed.isSubstitute = !key.isCollected && r.hasRemoteCollector(&r.table.entries[feed.plannedShards[0]])
+		} else if feed.isFailing || now.Sub(feed.neededAt) > idleTimeout {
 			feed.cancel()
 			delete(r.feeds, key)
 		}
@@ -186,6 +201,7 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 		receive = r.receiveLocalFrames
 	}
 	for {
+		startedAt := time.Now()
 		err := receive(ctx, f)
 		if ctx.Err() != nil {
 			return
@@ -200,10 +216,22 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 				r.schedulePlan()
 			}
 		}
-		delay := max(feedRetryDelay, 3*r.intervals.frame)
+		f.isFailing = true
+		interval := r.getRetryInterval(f)
 		r.mutex.Unlock()
-		wait.Sleep(ctx, delay)
+		if !wait.Sleep(ctx, interval-time.Since(startedAt)) {
+			return
+		}
 	}
+}
+
+// getRetryInterval returns the least time between the starts of two attempts of f. The caller holds r.mutex.
+func (r *Relay) getRetryInterval(f *feed) time.Duration {
+	interval := max(minFeedRetryInterval, 3*r.intervals.frame)
+	if f.isSubstitute {
+		return max(interval, min(time.Duration(len(r.feeds))*substituteRetryIntervalPerFeed, maxSubstituteRetryInterval))
+	}
+	return interval
 }
 
 // forgetLeader makes the relay ask all replicas if nodeID was its leader. The caller holds r.mutex.
@@ -311,6 +339,7 @@ func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	f.isFailing = false
 	previousVersion := r.table.version
 	if err := r.table.applyDoorbells(frame.Doorbells); err != nil {
 		return err

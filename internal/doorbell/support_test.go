@@ -36,6 +36,8 @@ type testCluster struct {
 	nodes    []*testNode
 	leaders  []atomic.Uint32
 	dials    atomic.Int64
+	// dialTimeout, unless 0, is the time after which a dial of a node that is cut off fails.
+	dialTimeout atomic.Int64
 }
 
 type testNode struct {
@@ -99,6 +101,10 @@ func (c *testCluster) newPool(options ...grpc.DialOption) *rpc.Pool {
 		c.dials.Add(1)
 		id, _ := strconv.Atoi(strings.TrimPrefix(address, "node"))
 		node := c.nodes[id-1]
+		if timeout := time.Duration(c.dialTimeout.Load()); timeout > 0 && node.isCutOff.Load() {
+			wait.Sleep(ctx, timeout)
+			return nil, context.DeadlineExceeded
+		}
 		connection, err := node.listener.DialContext(ctx)
 		return &testConnection{Conn: connection, node: node}, err
 	}))...)
