@@ -16,12 +16,15 @@ const (
 	relaySilenceTicks = 9
 	// In a large cluster, relays that are silent or stale one after another are short of CPU, and thousands of
 	// clients that change relay every second would keep them so. The limits therefore grow with each change,
-	// until there has been none for switchResetTicks. TCP resumes a stream within about the length of a
-	// partition, so maxRelaySilenceFactor keeps the delay after healing under 2 s.
+	// until there has been none for switchResetTicks. maxRelaySilenceFactor applies after a stream's first frame.
 	maxRelayLimitFactor   = 10
 	maxRelaySilenceFactor = 3
 	switchResetTicks      = 150
-	// A relay is left after it has reported stale shards for staleTimeout, less jitter. If the next one
+	// After a partition, TCP resumes a stream up to the length of the partition late. A raised silence limit
+	// therefore holds only if the relay's host accepts a connection. Such probes are relayProbeTicks apart,
+	// unless one fails. See journal/partition-healing.md.
+	relayProbeTicks = 150
+	// A relay is replaced after it has reported stale shards for staleTimeout, less jitter. If the next one
 	// reports no more of them, the shards themselves are probably down, and the timeout doubles.
 	staleTimeout    = time.Second
 	maxStaleTimeout = 16 * time.Second
@@ -44,6 +47,8 @@ type relayFeed struct {
 	// seed decides the feed's order of preference among the relays.
 	seed  uint64
 	mover relayMover
+	// candidates are the relays that have not been tried since the last frame without stale shards.
+	candidates []uint32
 
 	// The hub's mutex guards these. abortStream is nil between streams.
 	abortStream context.CancelCauseFunc
@@ -52,6 +57,9 @@ type relayFeed struct {
 	hasFrame    bool
 	// hasStreamFrame is true once the current stream has delivered a frame.
 	hasStreamFrame bool
+	// isConnectionReused is true if the current stream began on an open connection.
+	isConnectionReused bool
+	ticksUntilProbe    int
 	// switchCount counts the relays that were recently left as silent or stale.
 	switchCount, ticksSinceSwitch int
 
@@ -81,12 +89,34 @@ func (f *relayFeed) handleTick(isLate bool) {
 	if f.ticksSinceSwitch++; f.ticksSinceSwitch >= switchResetTicks {
 		f.switchCount = 0
 	}
+	f.ticksUntilProbe = max(f.ticksUntilProbe-1, 0)
 	factor := f.getLimitFactor()
 	if f.hasStreamFrame {
 		factor = min(factor, maxRelaySilenceFactor)
+	} else if f.isConnectionReused {
+		// It may still be in the retransmission backoff of a healed partition, which no probe would show.
+		factor = 1
 	}
-	if f.abortStream != nil && f.silence.countTick(factor*relaySilenceTicks, isLate, f.hub.cluster.client.pool, f.address) {
-		f.leaveRelay(errSilentRelay)
+	switch {
+	case f.abortStream == nil:
+	case f.silence.countTick(factor*relaySilenceTicks, isLate, f.hub.cluster.client.pool, f.address):
+		f.leaveSilentRelay()
+	case factor > 1 && f.silence.tickCount == relaySilenceTicks && f.ticksUntilProbe == 0:
+		f.ticksUntilProbe = relayProbeTicks
+		go f.probeRelay(f.address)
+	}
+}
+
+// probeRelay leaves the relay at address if it is unreachable and still silent.
+func (f *relayFeed) probeRelay(address string) {
+	if cluster := f.hub.cluster; !cluster.client.pool.IsUnreachable(cluster.lifetime, address) {
+		return
+	}
+	f.hub.mutex.Lock()
+	defer f.hub.mutex.Unlock()
+	f.ticksUntilProbe = 0
+	if f.abortStream != nil && f.address == address && f.silence.tickCount >= relaySilenceTicks {
+		f.leaveSilentRelay()
 	}
 }
 
@@ -98,13 +128,21 @@ func (f *relayFeed) getLimitFactor() int {
 	return min(1+f.switchCount, maxRelayLimitFactor)
 }
 
-// leaveRelay ends the current stream, if there is one. The caller holds the hub's mutex.
-func (f *relayFeed) leaveRelay(cause error) {
-	if f.abortStream != nil {
-		f.abortStream(cause)
-		f.abortStream, f.switchCount, f.ticksSinceSwitch = nil, f.switchCount+1, 0
-	}
+// leaveSilentRelay ends the current stream. The caller holds the hub's mutex.
+func (f *relayFeed) leaveSilentRelay() {
+	f.abortStream(errSilentRelay)
+	f.abortStream = nil
+	f.raiseLimitsLocked()
 }
+
+// raiseLimits counts a relay that was given up as silent or stale.
+func (f *relayFeed) raiseLimits() {
+	f.hub.mutex.Lock()
+	defer f.hub.mutex.Unlock()
+	f.raiseLimitsLocked()
+}
+
+func (f *relayFeed) raiseLimitsLocked() { f.switchCount, f.ticksSinceSwitch = f.switchCount+1, 0 }
 
 // listRelays returns the relays and then a few other nodes, each in the order that seed prefers, and lastID last.
 // All clients choose the same other nodes, because every node that relays opens a feed to every leader.
@@ -123,20 +161,26 @@ func (t *routingTable) listRelays(seed uint64, lastID uint32) []uint32 {
 	return relays
 }
 
+// takeCandidate returns the relay to try after currentID, or 0 if the routing table has no node.
+func (f *relayFeed) takeCandidate(currentID uint32) (relayID uint32) {
+	if len(f.candidates) == 0 {
+		f.candidates = f.hub.cluster.routing.Load().listRelays(f.seed, currentID)
+	}
+	if len(f.candidates) > 0 {
+		relayID, f.candidates = f.candidates[0], f.candidates[1:]
+	}
+	return relayID
+}
+
 func (f *relayFeed) run(ctx context.Context) {
 	cluster := f.hub.cluster
 	var (
-		relays       []uint32
 		relayID      uint32
 		failureCount int
 	)
 	for ctx.Err() == nil {
-		if len(relays) == 0 {
-			relays = cluster.routing.Load().listRelays(f.seed, relayID)
-		}
-		if len(relays) > 0 {
-			relayID, relays = relays[0], relays[1:]
-		}
+		relayID = f.takeCandidate(relayID)
+		startedAt := getMonotonicTime()
 		for stream := f.newStream(ctx, relayID); stream != nil; {
 			wasHealthy, err := f.readRelay(ctx, stream)
 			address := stream.address
@@ -144,7 +188,7 @@ func (f *relayFeed) run(ctx context.Context) {
 				return
 			}
 			if stream != nil {
-				relayID, relays, failureCount = stream.relayID, nil, 0
+				relayID, failureCount = stream.relayID, 0
 				continue
 			}
 			f.hub.markDisconnected(f)
@@ -153,21 +197,26 @@ func (f *relayFeed) run(ctx context.Context) {
 				return
 			}
 			if wasHealthy {
-				relays, failureCount = nil, 0
+				failureCount = 0
 			}
 		}
 		cluster.client.refreshTopology()
 		failureCount++
-		wait.Sleep(ctx, wait.GetBackoff(failureCount, 10*time.Millisecond, cluster.routing.Load().getMaxRetryDelay()))
+		// The backoff counts from the start of the attempt, so that none follows a connect timeout.
+		wait.Sleep(ctx, startedAt+wait.GetBackoff(failureCount, 10*time.Millisecond, cluster.routing.Load().getMaxRetryDelay())-getMonotonicTime())
 	}
 }
 
-// readRelay applies frames until the stream fails or should be left. wasHealthy is true if a frame
+// readRelay applies frames until the stream fails or is replaced. wasHealthy is true if a frame
 // without stale shards arrived.
 func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHealthy bool, err error) {
 	defer stream.closeStream()
+	isReused, err := stream.acquireConnection()
+	if err != nil {
+		return false, err
+	}
 	f.hub.mutex.Lock()
-	f.abortStream, f.address, f.hasStreamFrame = stream.abort, stream.address, false
+	f.abortStream, f.address, f.hasStreamFrame, f.isConnectionReused = stream.abort, stream.address, stream.stream != nil, isReused
 	f.silence.reset()
 	factor := f.getLimitFactor()
 	f.hub.mutex.Unlock()
@@ -175,6 +224,10 @@ func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHeal
 	var leaveAt time.Duration // 0 while no shard is stale.
 	for {
 		if err := stream.receiveFrame(); err != nil {
+			if errors.Is(context.Cause(stream.ctx), errStaleRelay) {
+				f.staleSwitchCount++
+				f.raiseLimits()
+			}
 			return wasHealthy, err
 		}
 		staleShards := stream.frame.staleShards
@@ -192,11 +245,7 @@ func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHeal
 		if deadline := now + wait.GetBackoff(f.staleSwitchCount+1, timeout, maxStaleTimeout); leaveAt == 0 || f.staleSwitchCount == 0 && leaveAt > now+timeout {
 			leaveAt = deadline
 		} else if now >= leaveAt {
-			f.staleSwitchCount++
-			f.hub.mutex.Lock()
-			f.leaveRelay(errStaleRelay)
-			f.hub.mutex.Unlock()
-			return wasHealthy, errStaleRelay
+			f.planReplacement(ctx, stream, time.Duration(factor)*relaySilenceTicks*monitorInterval)
 		}
 	}
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // A feed that is not on its preferred relay, because relays were added or it failed over, moves there.
-// It reads both relays during a trial and leaves the old one only afterwards, so no doorbell is late.
+// A feed whose relay reports stale shards moves to a replacement. It reads both relays during a trial and
+// leaves the old one only afterwards, so an unreachable relay delays no doorbell.
 const (
 	// moveDelay, less jitter, spreads the moves of many clients. It doubles after each attempt, up to
 	// maxMoveDelay, until the relays change.
@@ -35,6 +36,9 @@ type relayMover struct {
 	// trial is not nil while an attempt runs. It yields the new stream, or nil.
 	trial       chan *relayStream
 	cancelTrial context.CancelFunc
+	// isReplacement is true if the trial is of a replacement, which passes with its first frame.
+	isReplacement     bool
+	nextReplacementAt time.Duration
 }
 
 // planMove runs after each frame of current, and starts a trial when one is due.
@@ -48,6 +52,8 @@ func (f *relayFeed) planMove(ctx context.Context, current *relayStream) {
 	case m.trial != nil:
 		if len(m.trial) > 0 && current.ctx.Err() == nil {
 			m.finishTrial()
+		} else if m.isReplacement && len(current.frame.staleShards) == 0 {
+			m.cancelTrial()
 		}
 	case m.preferredID == 0 || m.preferredID == current.relayID:
 		m.dueAt = 0
@@ -55,17 +61,41 @@ func (f *relayFeed) planMove(ctx context.Context, current *relayStream) {
 		m.attemptCount++
 		m.dueAt = now + wait.GetBackoff(m.attemptCount, moveDelay, maxMoveDelay)
 	case now >= m.dueAt:
-		trialContext, cancel := context.WithTimeout(ctx, trialTimeout)
-		trial, relayID := make(chan *relayStream, 1), m.preferredID
-		m.dueAt, m.trial, m.cancelTrial = 0, trial, cancel
-		go func() {
-			next := f.tryRelay(ctx, trialContext, relayID)
-			if next != nil {
-				current.abort(errMovedRelay)
-			}
-			trial <- next
-		}()
+		m.dueAt = 0
+		f.startTrial(ctx, current, m.preferredID, trialTimeout, errMovedRelay)
 	}
+}
+
+// planReplacement runs after each frame of a relay that has been stale for too long, and tries the next
+// candidate for at most timeout.
+func (f *relayFeed) planReplacement(ctx context.Context, current *relayStream, timeout time.Duration) {
+	switch m, now := &f.mover, getMonotonicTime(); {
+	case m.trial != nil:
+		if !m.isReplacement {
+			m.cancelTrial()
+		}
+	case now >= m.nextReplacementAt:
+		cluster := f.hub.cluster
+		cluster.client.refreshTopology()
+		m.nextReplacementAt = now + wait.AddJitter(cluster.routing.Load().getMaxRetryDelay())
+		f.startTrial(ctx, current, f.takeCandidate(current.relayID), timeout, errStaleRelay)
+	}
+}
+
+// startTrial tries relayID in the background, and ends current with reason if it passes.
+func (f *relayFeed) startTrial(ctx context.Context, current *relayStream, relayID uint32, timeout time.Duration, reason error) {
+	trialContext, cancel := context.WithTimeout(ctx, timeout)
+	trial, isReplacement := make(chan *relayStream, 1), errors.Is(reason, errStaleRelay)
+	f.mover.trial, f.mover.cancelTrial, f.mover.isReplacement = trial, cancel, isReplacement
+	go func() {
+		next := f.tryRelay(ctx, trialContext, relayID, isReplacement)
+		if next != nil {
+			current.abort(reason)
+		} else if isReplacement && errors.Is(trialContext.Err(), context.DeadlineExceeded) {
+			f.raiseLimits()
+		}
+		trial <- next
+	}()
 }
 
 // finishTrial ends the trial, if there is one, and returns its stream if it had succeeded.
@@ -80,24 +110,25 @@ func (m *relayMover) finishTrial() *relayStream {
 }
 
 // tryRelay returns a stream of relayID, which lasts until ctx ends, if that relay has all shards current.
-func (f *relayFeed) tryRelay(ctx, trialContext context.Context, relayID uint32) *relayStream {
+// A replacement only has to answer.
+func (f *relayFeed) tryRelay(ctx, trialContext context.Context, relayID uint32, isReplacement bool) *relayStream {
 	stream := f.newStream(ctx, relayID)
 	if stream == nil {
 		f.hub.cluster.client.refreshTopology()
 		return nil
 	}
 	detach := context.AfterFunc(trialContext, func() {
-		if errors.Is(trialContext.Err(), context.DeadlineExceeded) {
+		if errors.Is(trialContext.Err(), context.DeadlineExceeded) && !stream.client.pool.HasUnreadBytes(stream.address) {
 			stream.abort(errSilentRelay)
 		}
 		stream.abort(nil)
 	})
 	for endAt := time.Duration(0); stream.receiveFrame() == nil; {
 		f.hub.applyDoorbells(f, stream.frame.doorbells)
-		if now := getMonotonicTime(); endAt == 0 {
+		if now := getMonotonicTime(); endAt == 0 && !isReplacement {
 			endAt = now + trialDuration
 		} else if now >= endAt {
-			if len(stream.frame.staleShards) == 0 && detach() {
+			if (isReplacement || len(stream.frame.staleShards) == 0) && detach() {
 				return stream
 			}
 			break

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -31,7 +32,7 @@ type relayStream struct {
 	ctx     context.Context
 	abort   context.CancelCauseFunc
 
-	// connection and stream are set by the first receiveFrame.
+	// connection and stream are set by the first receiveFrame at the latest.
 	connection *grpc.ClientConn
 	stream     grpc.ClientStream
 	message    rpc.Reused
@@ -50,9 +51,17 @@ func (f *relayFeed) newStream(ctx context.Context, relayID uint32) *relayStream 
 	return s
 }
 
+// acquireConnection sets s.connection unless it is set, and reports whether it is open already.
+func (s *relayStream) acquireConnection() (isOpen bool, err error) {
+	if s.connection == nil {
+		s.connection, err = s.client.getConnection(s.address)
+	}
+	return err == nil && s.connection.GetState() == connectivity.Ready, err
+}
+
 func (s *relayStream) receiveFrame() (err error) {
 	if s.stream == nil {
-		if s.connection, err = s.client.getConnection(s.address); err != nil {
+		if _, err = s.acquireConnection(); err != nil {
 			return err
 		}
 		if s.stream, err = rootdiffv1.NewReplicaClient(s.connection).WatchFrames(s.ctx, &rootdiffv1.WatchFramesRequest{Shards: s.shards}); err != nil {

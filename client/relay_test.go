@@ -1,12 +1,17 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strconv"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
@@ -64,8 +69,53 @@ func TestWatchesSpreadOverAddedRelay(t *testing.T) {
 	}
 }
 
+func TestStaleRelayIsReadUntilReplacementAnswers(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	watch := startWatch(t, fake.newClient(t, Config{}), WatchOptions{})
+	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
+	fake.runLocked(func() { fake.nodes[0].isStale, fake.nodes[1].isSilent, fake.nodes[2].isSilent = true, true, true })
+	for _, candidate := range fake.nodes[1:] {
+		waitUntil(t, "the stale relay is read while a silent one is tried", func() (isTried bool) {
+			fake.runLocked(func() { isTried = candidate.watchCount == 1 })
+			return isTried
+		})
+		// The pause lets the server notice a stream that the client has ended.
+		time.Sleep(monitorInterval)
+		fake.runLocked(func() { assert.Positive(t, fake.nodes[0].watchCount) })
+	}
+
+	fake.runLocked(func() { fake.nodes[2].isSilent = false })
+	waitUntil(t, "the stale relay is left", func() (isLeft bool) {
+		fake.runLocked(func() { isLeft = fake.nodes[0].watchCount == 0 && fake.nodes[2].watchCount == 1 })
+		return isLeft
+	})
+}
+
+func TestProbeLeavesOnlyUnreachableRelay(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	var isUnreachable atomic.Bool
+	client := fake.newClient(t, Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		if isUnreachable.Load() {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return rpc.NewDialer(nil)(ctx, address)
+	}})
+	watch := startWatch(t, client, WatchOptions{})
+	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
+	for _, expected := range []error{nil, errSilentRelay} {
+		var actual error
+		feed := &relayFeed{hub: &doorbellHub{cluster: client.cluster.Load()}, address: fake.nodes[0].address,
+			abortStream: func(cause error) { actual = cause }, silence: silenceDetector{relaySilenceTicks}}
+		isUnreachable.Store(expected != nil)
+		feed.probeRelay(feed.address)
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestSilentRelaysRaiseTheLimitOnlyInLargeCluster(t *testing.T) {
-	for nodeCount, expected := range map[int][]int{5: {9, 9, 9, 9, 9, 9}, wire.LargeClusterNodeCount: {9, 18, 27, 27, 45, 9}} {
+	for nodeCount, expected := range map[int][]int{5: {9, 9, 9, 9, 9, 9, 9}, wire.LargeClusterNodeCount: {9, 18, 27, 27, 45, 9, 9}} {
 		c := &cluster{client: &Client{pool: rpc.NewPool()}}
 		c.routing.Store(&routingTable{nodeIDs: make([]uint32, nodeCount)})
 		feed := &relayFeed{hub: &doorbellHub{cluster: c}}
@@ -80,6 +130,8 @@ func TestSilentRelaysRaiseTheLimitOnlyInLargeCluster(t *testing.T) {
 		for _, hasFrame := range []bool{true, true, true, true, false} {
 			actual = append(actual, countTicksUntilAbort(hasFrame))
 		}
+		feed.isConnectionReused = true
+		actual = append(actual, countTicksUntilAbort(false))
 		for range switchResetTicks {
 			feed.handleTick(false)
 		}

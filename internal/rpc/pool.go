@@ -76,14 +76,23 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 // HasUnreadBytes reports whether the kernel holds bytes from address that this process has yet to read.
 // In a process that is short of CPU they can wait for seconds, while its timers fire on time.
 func (p *Pool) HasUnreadBytes(address string) bool {
+	connection := p.getSocket(address)
+	if connection == nil {
+		return false
+	}
+	socket, err := connection.SyscallConn()
+	return err == nil && hasUnreadBytes(socket)
+}
+
+// getSocket returns the latest socket of the connection to address, or nil.
+func (p *Pool) getSocket(address string) syscall.Conn {
 	p.mutex.Lock()
 	connection := p.connections[address]
 	p.mutex.Unlock()
 	if connection == nil || connection.socket.Load() == nil {
-		return false
+		return nil
 	}
-	socket, err := (*connection.socket.Load()).SyscallConn()
-	return err == nil && hasUnreadBytes(socket)
+	return *connection.socket.Load()
 }
 
 // Reset closes connection, which Get returned for address, so that the next Get dials anew. Call it
