@@ -78,8 +78,28 @@ type latestRoots struct {
 	receivedAt []time.Time
 }
 
+func newLatestRoots(shardCount int) *latestRoots {
+	return &latestRoots{positions: make([]client.Position, shardCount), receivedAt: make([]time.Time, shardCount)}
+}
+
+// followLatestRoots records a root once its diff has been delivered.
+func followLatestRoots(c *scenarios.Cluster, consumer *client.Client) *latestRoots {
+	latest := newLatestRoots(c.ShardCount())
+	c.RunInBackground(func(ctx context.Context) error {
+		return consumer.Follow(ctx, client.FollowOptions{}, func(_ context.Context, batch *client.Batch) error {
+			latest.mutex.Lock()
+			defer latest.mutex.Unlock()
+			if batch.Done && latest.positions[batch.Shard] != batch.Position {
+				latest.positions[batch.Shard], latest.receivedAt[batch.Shard] = batch.Position, time.Now()
+			}
+			return nil
+		})
+	})
+	return latest
+}
+
 func watchLatestRoots(c *scenarios.Cluster, consumer *client.Client) *latestRoots {
-	latest := &latestRoots{positions: make([]client.Position, c.ShardCount()), receivedAt: make([]time.Time, c.ShardCount())}
+	latest := newLatestRoots(c.ShardCount())
 	c.RunInBackground(func(ctx context.Context) error {
 		return consumer.Watch(ctx, client.WatchOptions{}, func(_ context.Context, doorbells []client.Doorbell) error {
 			latest.mutex.Lock()
@@ -146,8 +166,12 @@ func TestLargeClusterConvergesAfterPartition(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+	var followers []*latestRoots
+	for _, source := range []net.IP{nil, nil, net.ParseIP(minorityClientAddress), net.ParseIP(minorityClientAddress)} {
+		followers = append(followers, followLatestRoots(c, c.NewClient(rpc.WithDialer(rpc.NewDialer(source)))))
+	}
 	c.WriteEveryShard()
-	listConvergenceDelays(t, slices.Concat(majoritySubscribers, minoritySubscribers), c.ListRoots(), time.Now())
+	listConvergenceDelays(t, slices.Concat(majoritySubscribers, minoritySubscribers, followers), c.ListRoots(), time.Now())
 
 	random := rand.New(rand.NewPCG(1, 0))
 	for text := range strings.SplitSeq(*largeOutages, ",") {
@@ -167,7 +191,7 @@ func TestLargeClusterConvergesAfterPartition(t *testing.T) {
 		for _, side := range []struct {
 			name        string
 			subscribers []*latestRoots
-		}{{"majority", majoritySubscribers}, {"minority", minoritySubscribers}} {
+		}{{"majority", majoritySubscribers}, {"minority", minoritySubscribers}, {"followers", followers}} {
 			delays := listConvergenceDelays(t, side.subscribers, expectedRoots, healedAt)
 			t.Logf("outage of %s, %s: latest roots after a median of %s, at most %s", outage, side.name, delays[len(delays)/2], slices.Max(delays))
 			assert.LessOrEqual(t, slices.Max(delays), scenarios.ConvergenceBound)
