@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
@@ -143,9 +145,10 @@ func (n *node) closeIfIdle(stream *exchange) {
 	}
 }
 
+// runProbe waits for gRPC's own redialling, so that no retry delay is added to gRPC's backoff.
 func (n *node) runProbe() {
-	cluster := n.cluster
-	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, cluster.routing.Load().version, probeTimeout)
+	cluster, startedAt := n.cluster, getMonotonicTime()
+	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, cluster.routing.Load().version, probeTimeout, grpc.WaitForReady(true))
 	switch {
 	case err != nil && isCredentialError(err.Code):
 		err = nil
@@ -158,5 +161,5 @@ func (n *node) runProbe() {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.downError, n.isProbing, n.nextProbe = err, false, getMonotonicTime()+wait.AddJitter(cluster.routing.Load().getMaxRetryDelay())
+	n.downError, n.isProbing, n.nextProbe = err, false, startedAt+wait.AddJitter(cluster.routing.Load().getMaxRetryDelay())
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
@@ -257,7 +259,7 @@ func measureSchedulingDelay() time.Duration {
 }
 
 // requestTopology asks one node and validates its answer.
-func (c *Client) requestTopology(parent context.Context, address string, knownVersion uint64, timeout time.Duration) (*rootdiffv1.Topology, *Error) {
+func (c *Client) requestTopology(parent context.Context, address string, knownVersion uint64, timeout time.Duration, options ...grpc.CallOption) (*rootdiffv1.Topology, *Error) {
 	connection, err := c.getConnection(address)
 	if err != nil {
 		return nil, apierror.Convert(err)
@@ -265,7 +267,7 @@ func (c *Client) requestTopology(parent context.Context, address string, knownVe
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	start := getMonotonicTime()
-	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(ctx, &rootdiffv1.GetTopologyRequest{KnownVersion: knownVersion})
+	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(ctx, &rootdiffv1.GetTopologyRequest{KnownVersion: knownVersion}, options...)
 	if err != nil {
 		// Much more than timeout has passed if this process was paused, which is not the node's fault.
 		if elapsed := getMonotonicTime() - start; elapsed >= timeout && elapsed < timeout+monitorInterval {
