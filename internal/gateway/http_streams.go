@@ -15,9 +15,9 @@ import (
 // maxFormBytes bounds the parameters in a POST body, which are mostly cursors.
 const maxFormBytes = 8 << 20
 
-// severalShardsID is the ID of every event in a follow of several shards. EventSource reconnects by itself
-// with the cursors in its URL, and a diff from those would miss the deletion of a key that was delivered
-// since. The ID comes back as Last-Event-ID, which identifies such a reconnect.
+// severalShardsID is the ID of every event in a watch or follow of several shards. EventSource reconnects
+// by itself with the cursors in its URL. A watch from those would repeat or lower positions, and a diff would miss
+// the deletion of a key that was delivered since. The ID comes back as Last-Event-ID, which identifies such a reconnect.
 const severalShardsID = "several-shards"
 
 func (g *Gateway) serveScan(e *exchange) error {
@@ -139,6 +139,9 @@ func (g *Gateway) serveWatch(e *exchange) error {
 	if err := e.query.finish(); err != nil {
 		return err
 	}
+	if e.request.Header.Get("Last-Event-ID") == severalShardsID {
+		return newInvalidArgument("Last-Event-ID cannot resume several shards; open a new stream with the last cursor of each")
+	}
 	hasEventIDs, err := g.coversOneShard(e.request.Context(), request.Shards, nil)
 	if err != nil {
 		return err
@@ -147,6 +150,8 @@ func (g *Gateway) serveWatch(e *exchange) error {
 		for index := range doorbells {
 			if hasEventIDs {
 				buffer = appendEventID(buffer, doorbells[index].Cursor())
+			} else {
+				buffer = appendEventID(buffer, severalShardsID)
 			}
 			buffer = endEvent(jsonform.AppendDoorbell(append(buffer, "data: "...), &doorbells[index]))
 		}

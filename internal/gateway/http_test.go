@@ -173,7 +173,7 @@ func testWatch(t *testing.T, f *fixture) {
 	all, seenShards := f.send("GET /v1/watch", ""), map[any]bool{}
 	for len(seenShards) < shardCount {
 		id, doorbell := all.readEvent("")
-		require.Empty(t, id, "one cursor cannot resume several shards")
+		require.Contains(t, f.send("GET /v1/watch", "", "Last-Event-ID", id).requireError(400, "invalid_argument"), "cannot resume several shards")
 		seenShards[doorbell["shard"]] = true
 	}
 }
