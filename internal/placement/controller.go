@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -109,8 +110,9 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 			h = heartbeat{receivedAt: now}
 			l.heartbeats[id] = h
 		}
+		host, _, _ := net.SplitHostPort(record.Node.GrpcAddress)
 		node := planner.Node{
-			ID: id, Zone: record.Node.Zone, IsDraining: record.State != nodeActive,
+			ID: id, Zone: record.Node.Zone, Host: host, IsDraining: record.State != nodeActive,
 			Health:    h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond),
 			IsDiskLow: h.report.GetFreeDiskBytes() < h.report.GetTotalDiskBytes()/lowDiskDivisor, IsDiskFull: h.report.GetIsDiskFull(),
 		}

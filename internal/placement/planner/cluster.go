@@ -23,8 +23,10 @@ const (
 
 // Node is a member of the cluster.
 type Node struct {
-	ID         uint32
-	Zone       string
+	ID   uint32
+	Zone string
+	// Host is equal for the nodes of one machine.
+	Host       string
 	Health     Health
 	IsDraining bool
 	// IsReconnecting marks a Down node whose connection broke within the liveness timeout.

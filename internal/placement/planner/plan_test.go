@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -414,6 +415,24 @@ func TestRelaysFollowSubscriberCount(t *testing.T) {
 		s.converge()
 		require.Len(t, s.Relays, step.relays)
 		require.Len(t, subtractIDs(before, s.Relays), max(len(before)-step.relays, 0))
+	}
+}
+
+func TestRelaysSpreadOverHosts(t *testing.T) {
+	const nodesPerHost = 40
+	s := newSimulation(t, 1000, 10, 512, 3)
+	for index := range s.Nodes {
+		s.Nodes[index].Host = fmt.Sprint("host", index/nodesPerHost)
+	}
+	for _, step := range []struct{ subscribers, hosts, zones int }{{3000, 8, 8}, {10_000, 25, 10}} {
+		s.SubscriberCount = step.subscribers
+		s.converge()
+		relayCounts := map[string]int{}
+		for _, id := range s.Relays {
+			relayCounts[s.getNode(id).Host]++
+		}
+		assert.Len(t, relayCounts, step.hosts)
+		assert.Len(t, s.countPerZone(s.Relays), step.zones)
 	}
 }
 

@@ -114,7 +114,7 @@ const (
 	separateRolesNodeCount = 100
 )
 
-// planRelays keeps the relays that work and fills up with lightly loaded nodes, spread over zones. It is the
+// planRelays keeps the relays that work and fills up with lightly loaded nodes, spread over hosts and then zones. It is the
 // last step of a plan, and may shorten p.receivers.
 func (p *plan) planRelays() {
 	relayCount := max(minimumRelayCount, (p.SubscriberCount+subscribersPerRelay-1)/subscribersPerRelay)
@@ -135,7 +135,9 @@ func (p *plan) planRelays() {
 	if !hasUnknown && len(relays) > 2*relayCount {
 		relays = relays[:relayCount]
 	}
+	candidates := p.receivers
 	for len(relays) < relayCount {
+		p.receivers = p.selectLeastUsedHosts(candidates, relays)
 		target := p.findReceiver(relays)
 		if target == nil {
 			break
@@ -146,9 +148,25 @@ func (p *plan) planRelays() {
 		return
 	}
 	if !hasUnknown {
+		p.receivers = p.selectLeastUsedHosts(candidates, relays)
 		if source, target := p.findZoneImprovement(relays); target != nil {
 			relays = append(removeID(relays, source), target.ID)
 		}
 	}
 	p.Relays = relays
+}
+
+// selectLeastUsedHosts returns candidates without those whose host has more relays than that of some candidate
+// that is no relay. A relay sends tens of MB/s, and the nodes of a machine share its network interface.
+func (p *plan) selectLeastUsedHosts(candidates []*nodeLoad, relays []uint32) []*nodeLoad {
+	relayCounts, lowestCount := map[string]int{}, len(relays)
+	for _, id := range relays {
+		relayCounts[p.nodesByID[id].Host]++
+	}
+	for _, node := range candidates {
+		if !slices.Contains(relays, node.ID) {
+			lowestCount = min(lowestCount, relayCounts[node.Host])
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(n *nodeLoad) bool { return relayCounts[n.Host] > lowestCount })
 }
