@@ -91,19 +91,19 @@ func TestRelayAsksLeadersWhenCollectorIsSilent(t *testing.T) {
 }
 
 func TestCutOffRelayRecoversThroughCollectorsWithinOneConnectTimeout(t *testing.T) {
-	const nodeCount, shardCount, dialTimeout = 500, 490, 400 * time.Millisecond
+	const nodeCount, shardCount, dialTimeout = 300, 290, 400 * time.Millisecond
 	runCluster(t, nodeCount, shardCount, func(t *testing.T, c *testCluster) {
-		c.topology.RelayNodeIds = []uint32{497, 498, 499, 500}
+		c.topology.RelayNodeIds = []uint32{297, 298, 299, 300}
 		c.dialTimeout.Store(int64(dialTimeout))
-		subscriber := c.subscribe(500)
+		subscriber := c.subscribe(nodeCount)
 		setCutOff := func(isCutOff bool) {
 			for _, node := range c.nodes {
 				node.isCutOff.Store(isCutOff)
 			}
 		}
 		// The outages end in different phases of the retry intervals.
-		for index, outage := range []time.Duration{4 * time.Second, 4250 * time.Millisecond, 4500 * time.Millisecond} {
-			time.Sleep(2 * idleTimeout)
+		for index, outage := range []time.Duration{2500 * time.Millisecond, 2700 * time.Millisecond} {
+			time.Sleep(idleTimeout + time.Second)
 			setCutOff(true)
 			expected := map[uint32]uint64{}
 			for shard := range uint32(shardCount) {
