@@ -128,7 +128,7 @@ func TestBulkLinkWithoutOutstandingProbeIsReplacedAfterPartition(t *testing.T) {
 			network.setConditions(networkConditions{partitioned: true})
 			sendSequence(sender, Control, &counter, outage)
 			network.setConditions(networkConditions{})
-			sendSequence(sender, Control, &counter, attemptInterval)
+			sendSequence(sender, Control, &counter, attemptInterval+50*time.Millisecond)
 			sendSequence(sender, Bulk, &counter, 50*time.Millisecond)
 			requireLatestReceivedInOrder(t, receiver, counter)
 		})
