@@ -84,6 +84,9 @@ func dialIPAddress(ctx context.Context, source net.IP, address string) (net.Conn
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		if source != nil {
+			deferPortSelection(socket)
+		}
 		time.AfterFunc(connectTimeout, func() {
 			if isConnecting(socket) {
 				cancel(errConnectTimeout)

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package rpc
+
+import "syscall"
+
+// deferPortSelection needs Linux.
+func deferPortSelection(syscall.RawConn) {}
