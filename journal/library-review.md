@@ -122,13 +122,14 @@ Lesser findings, not fixed:
 - `Revoke` takes no lock, so two concurrent calls can lose a revocation.
 - Under strict overcommit, another process can commit the memory between the trial mapping and the allocation, which still ends the node.
 
-## Fourth pass: the remainder, up to 441e20a
+## Fourth pass: the remainder, up to 06c4823
 
 Model-labelled: Claude, a model that wrote none of this code, did this pass and its fixes, and no person has checked them. It read all non-test code of
 `client`, `tree` and `internal/{doorbell,placement,bench,check,rpc,wire}`, with their subpackages. Of the other product packages it read every line added
 after cda9c89, as a diff. It did not read generated code beyond one decoder, the AVX-512 assembly, the examples or the etcd driver.
 The library source that it opened was grpc-go's streams, transports, target parsing and buffers, vtprotobuf's `Skip`, `net.Dialer` and Porcupine's checker.
 For the replay after a restart it also opened raft's handling of the applied index and Pebble's `Prefetch`.
+The commits after 441e20a (buffer recycling and relay replacement) got one quick reading, without tests.
 
 | Finding | Evidence | Fix |
 |---|---|---|
@@ -150,6 +151,7 @@ For the replay after a restart it also opened raft's handling of the applied ind
 | Shared frames and pooled leaves | A `SliceBuffer` is never returned to a pool. A leaf's only pointer is into its own allocation |
 | `Config.Applied` and the replay | It never exceeds the commit index. With asynchronous writes Raft delivers only stable entries, so the replay finds them in the log. Configurations are adopted at commit, not by the machine |
 | `TrackedMessage`'s empty trailer | `mem.Reader` frees it only after the buffers before it, and the writer discards those after the write |
+| Recycled diff buffers | A read has one attempt at a time, only a message with a single result is recycled, and the reader copies the last key |
 | Porcupine | Calls sort before returns at equal times, `Step` copies the state that it changes, and a timeout counts as a violation |
 
 Not fixed:
