@@ -136,6 +136,7 @@ The commits after 441e20a (buffer recycling and relay replacement) got one quick
 | **A relay delivered another cluster's roots.** A root feed named no cluster, so a leader's address that had passed to a node of another cluster, in plaintext or with the same CA, fed foreign roots. Their higher positions then suppressed the real ones | `TestRelayGetsNoRootFromAnotherClusterAtTheLeadersAddress` failed first: generation 500 instead of 1 | Feeds carry the cluster ID, and the source checks it. So do full-disk reports, without a test of the refusal |
 | Since Raft starts before the machines open, the log could grow past a machine that was ahead of it. The machine then served instead of being rebuilt | `TestMachineAheadOfLogIsRebuiltEvenIfTheLogGrowsBeforeItOpens` failed first: the replica diverged | The check uses the log's last index at the restart |
 | Two bytes disabled the limit on nested messages. The count stopped at a field that `protowire` rejects, which vtprotobuf skips | `TestMalformedFieldDoesNotHideNestedMessages` failed first | Such a request is refused |
+| That limit did not count repeated `bytes` fields, whose decoded form can be 12 times their size | `TestRepeatedBytesCountAsNestedMessages` | Each element counts |
 | The connect timeout cancelled `net.Dialer` for all of a host's addresses, so a name whose first address was silent never connected | `TestDialerTriesTheNextAddressOfAHost`, which fails if the name is passed to `net.Dialer` | Each address gets its own attempt |
 | `HasUnreadBytes` was always false with a custom dialer, which every gateway's client has | `TestPoolSeesUnreadBytesOfACustomDialer` | `rpc.WithDialer` and `Config.Dial`. A plain `grpc.WithContextDialer` stays opaque |
 | grpc-go refuses a token with a newline as `Internal`, which the client retried as `unavailable` | `TestInvalidInputIsRefusedLocally` failed first | `New` refuses it |
@@ -158,4 +159,3 @@ Not fixed:
 
 - The default dialer cannot connect over a round trip above 400 ms. A Go client can set `Config.Dial`.
 - An admin request whose connection breaks fails as `unavailable`, although it may have been applied. Repeating it is safe, but a lost `token create` needs a `token revoke` first.
-- The nested-message limit does not count repeated `bytes` fields, whose decoded form can be 12 times their size.

@@ -39,8 +39,9 @@ type codec struct {
 	maxNestedCount int
 }
 
-// countNestedMessages refuses malformed data, because the generated decoder skips some malformed fields
-// and would then decode messages that were not counted.
+// countNestedMessages counts each element of a repeated string or bytes field as a message too. It refuses
+// malformed data, because the generated decoder skips some malformed fields and would then decode
+// messages that were not counted.
 func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescriptor) (count int, _ error) {
 	for len(encoded) > 0 {
 		number, wireType, size := protowire.ConsumeField(encoded)
@@ -56,6 +57,8 @@ func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescript
 					return 0, err
 				}
 				count += 1 + nestedCount
+			} else if field != nil && field.IsList() {
+				count++
 			}
 		}
 		encoded = encoded[size:]

@@ -29,6 +29,13 @@ func TestRequestWithTooManyNestedMessagesIsNotDecoded(t *testing.T) {
 	require.Zero(t, decodedCount)
 }
 
+func TestRepeatedBytesCountAsNestedMessages(t *testing.T) {
+	encoded, err := (&rootdiffv1.PageRead{Prefixes: make([][]byte, 101)}).MarshalVT()
+	require.NoError(t, err)
+	err = codec{maxNestedCount: 100}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &rootdiffv1.PageRead{})
+	require.EqualError(t, err, "the request has 101 nested messages, limit is 100")
+}
+
 // The generated decoder skips these fields, and would go on to messages that were not counted.
 func TestMalformedFieldDoesNotHideNestedMessages(t *testing.T) {
 	for name, malformed := range map[string][]byte{
