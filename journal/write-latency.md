@@ -72,5 +72,5 @@ and the recorder timed such a write by a consumer's *latest* doorbell. It now ho
 ## What is left
 
 Collections alone make about 1% of the writes slow, so the p99 sits at the edge of their episodes: 50–70 ms, depending on the host. Removing them needs fewer
-objects to mark (leaves in slabs or outside the Go heap) or fewer goroutines per connection, neither of which was built. Outside collections the p99 is 43–51 ms
+objects to mark or fewer goroutines per connection; [garbage-collection.md](garbage-collection.md) continues from here. Outside collections the p99 is 43–51 ms
 with five nodes and the load on one machine that is 75% busy.
