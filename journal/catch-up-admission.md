@@ -111,7 +111,38 @@ It takes 0.23–0.24 s on a family 25 EPYC, against a target of 0.2. On a family
 
 None is outside the spread, so none was kept. The nodes spend 0.7 s of CPU on the diffs, two thirds of it merging the change sets at their edges, which ten workers
 could do in 0.07 s. The consumer's handler is busy for 0.025 s. Meanwhile the 2,000 live writes a second take 7 cores, because at that rate nearly every write has a Raft round
-of its own. Pages arrive quickly at first, and at a third of that rate from about 30 to 110 ms; that cause was not found.
+of its own. Pages arrive quickly at first, and at a third of that rate from about 30 to 110 ms.
+
+Execution traces of the five nodes and the consumer, with a log event per page, then gave the causes. The roofline is 0.57 s of page reads on ten bulk workers, or
+57 ms. The traced run took 157 ms, and 61 ms after the changes below.
+
+- **For 22 to 25 ms no node delivered a page, because every worker was in `openat`.** Linux doubles a process's descriptor table on demand, and waits for an RCU grace period
+  each time. The nodes open their segment files at the same rate, so they all stopped together. With 300 consumers, `accept` blocked for 21 ms and `openat` for 30 ms.
+  A node now grows the table once, at its start, and the next trace had no such gap.
+- **The second half ran with 14 to 16 requests in flight instead of 125.** A shard's 110 KB needs a second page, for which `Follow` reserved 512 KiB of its 8 MiB. So few requests
+  over five nodes left the workers idle for two thirds of the time. Pages now grow from 64 to 128 to 512 KiB, which costs a long diff one round trip.
+- The node read ahead with the first page's size, which no client requests for the second. Both now use one sequence of sizes.
+
+Whole runs on a family 26 EPYC whose speed varied twofold within the hour. Each column is a round of adjacent runs.
+
+| One consumer, ms | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| Before | 136 | 142 | 114 | 143 | 173 |
+| Descriptor table alone | 152 | 115 | 84 | | |
+| **With the page sizes** | 127 | 98 | 74 | 82 | 94 |
+
+With 300 consumers the same runs took 5.0, 7.2, 5.8, 7.8 and 6.0 s before, and 6.6, 8.6, 5.0, 7.5 and 6.9 s after. Their write p99 was 12, 38, 35, 46 and 22 ms before, and
+27, 38, 44, 37 and 23 ms after. To remove the drift, one cluster then alternated the variants six times, from the same cursors and with no page cached:
+
+| Cumulative change | One consumer, ms | 300 consumers, s | Write p99, ms |
+|---|--:|--:|--:|
+| Descriptor table | 68–92, median 81 | 3.9–4.6, median 4.1 | 22–31 |
+| **Page sizes** | 62–78, median 64 | 3.3–4.8, median 3.8 | 20–31 |
+| Not kept: no ReadIndex for a request that adopts a shared target (`experiments/latency-patches`) | 56–71, median 59 | 3.6–5.2, median 4.3 | 23–36 |
+
+**The write p99 beside 300 consumers did not change.** The guess was their 60,000 ReadIndex calls a second, but removing half of all calls gained nothing. The traces show no lock
+on the commit path: fsyncs take up to 20 ms, and Raft workers and senders are runnable or descheduled for up to 19 ms. The throttle hardly acts, since commit
+latency averages under its 15 ms, and one worker can still send more cached pages than the consumers read.
 
 ## A replica that is catching up
 

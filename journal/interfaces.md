@@ -45,8 +45,32 @@ option because a list of messages is what `grpcurl` and a first program need. `b
 | Diff, 1.5 s per case | 70, 103, 99 | 221, 328, 315 | 101, 143, 123 | 172, 250, 209 |
 | Snapshot, 0.5 s per case | 120, 109, 103 | 340, 291, 307 | 129, 137, 133 | 207, 231, 252 |
 
-With 0.5 s per case, the diff with columns had only two calls per run, right after the load, and took 164, 397 and 344 ms. The cause was not isolated.
+With 0.5 s per case, the diff with columns had only two calls per run, right after the load, and took 164, 397 and 344 ms. The next section has the likely cause.
 Scans have no columns: they take 1.3 times the client's time.
+
+## Large diffs over HTTP
+
+HTTP took five times the client's time. Timing each call showed that calls through the gateway became three times slower at one moment, whatever their protocol. From then on
+35% of the node's CPU was the copy of a received page into new memory, at 270 MB/s: the speed of first page faults on this virtual machine. Each diff left 36 MB or
+more of garbage. Another quarter was JSON encoding.
+
+| Change | Its own gain, on busy cores |
+|---|---|
+| `DiffOptions.ReuseBytes` recycles a page's message after the handler. The gateway and `rootdiff diff` set it | The slowdown no longer appeared. Not timed alone |
+| A gRPC diff's message is recycled once gRPC has written it | 10,000 changes: 1.0–1.3 ms and 483 KB, now 0.27–0.45 ms and 1 KB |
+| Text without special characters is recognized eight bytes at a time | A small change: 70–163 ns, now 41–56 |
+| Quotes are escaped without a branch | A change with 258 bytes of JSON: 307–383 ns, now 230–267 |
+| Changes are decoded in place, with a fast path for lengths of one byte | 12–20 ns per change. The client's total is within the noise |
+
+`bench interfaces --operations diff --duration 1500ms`, three alternating runs, median milliseconds. The machine was twice as fast during the first new run.
+
+| 1,000,000 records | Go client | gRPC | gRPC with columns | HTTP | CLI |
+|---|--:|--:|--:|--:|--:|
+| Before | 110, 89, 101 | 291, 270, 291 | 162, 124, 176 | 211, 373, 406 | 377, 360, 377 |
+| **After** | 44, 123, 96 | 141, 279, 332 | 67, 141, 135 | 73, 168, 170 | 137, 303, 266 |
+
+Plain gRPC is unchanged, because its caller's decoder is busy for the whole call. The CLI decodes, encodes and writes to a pipe on one goroutine; overlapping them was not tried.
+`Follow` and `Scan` do not recycle their pages.
 
 ## Start-up of the command line
 
