@@ -140,6 +140,8 @@ With 300 consumers the same runs took 5.0, 7.2, 5.8, 7.8 and 6.0 s before, and 6
 | **Page sizes** | 62–78, median 64 | 3.3–4.8, median 3.8 | 20–31 |
 | Not kept: no ReadIndex for a request that adopts a shared target (`experiments/latency-patches`) | 56–71, median 59 | 3.6–5.2, median 4.3 | 23–36 |
 
+Three whole runs of the last variant took 60, 52 and 84 ms for one consumer and 4.2, 3.6 and 6.8 s for 300. The old code between them took 105, 87 and 136 ms, and 3.8, 3.3 and 5.0 s.
+
 **The write p99 beside 300 consumers did not change.** The guess was their 60,000 ReadIndex calls a second, but removing half of all calls gained nothing. The traces show no lock
 on the commit path: fsyncs take up to 20 ms, and Raft workers and senders are runnable or descheduled for up to 19 ms. The throttle hardly acts, since commit
 latency averages under its 15 ms, and one worker can still send more cached pages than the consumers read.
