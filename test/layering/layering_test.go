@@ -28,7 +28,7 @@ var nodeLayers = [][]string{
 	{"internal/multiraft"},
 	{"internal/raftlog", "internal/history", "internal/transport", "internal/auth"},
 	{"internal/segment"},
-	{"internal/certificate", "internal/fsync", "internal/jsonform", "internal/pacing", "internal/peerpb", "internal/placement/planner", "internal/sendlimit"},
+	{"internal/certificate", "internal/fsync", "internal/goheap", "internal/jsonform", "internal/pacing", "internal/peerpb", "internal/placement/planner", "internal/sendlimit"},
 	{"internal/atomicfile"},
 }
 
