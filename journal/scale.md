@@ -159,5 +159,4 @@ What remains is the worst machine. The same build failed at 1,600,000 on 24 othe
 ## Not done
 
 - The controller does not move leaders, reads or relays off a node that is slow but alive.
-- It does not know which nodes share a machine, so several relays can. That may be why three machines lost packets with 10,000 consumers on 1,000 nodes.
-- After a partition of 200 of 1,000 nodes, the latest root took 2.3 s. The time was not broken down; the longer retry delays of a large cluster may be part of it.
+- Two runs on 25 machines have not been repeated since [their likely causes](partition-healing.md) were fixed: 10,000 consumers, and the partition after which the latest root took 2.3 s.
