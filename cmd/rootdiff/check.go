@@ -49,6 +49,9 @@ func newCheckCommand(global *globalFlags) *cobra.Command {
 					return err
 				}
 			}
+			if options.Binary == "" {
+				options.Binary, _ = os.Executable() // The start of the cluster reports the same error.
+			}
 			report, err := check.Run(command.Context(), options)
 			if report == nil {
 				return err

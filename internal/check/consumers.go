@@ -83,6 +83,9 @@ func (r *run) runWatcher(ctx context.Context, index int) {
 		}
 		restartAt := r.getTime() + drawDuration(random, 0, 4*time.Second)
 		options := client.WatchOptions{Shards: r.shards, Cursors: slices.Collect(maps.Values(cursors))}
+		options.OnHeartbeat = func(staleShards []uint32) {
+			r.recordHeartbeat("watcher", staleShards, func(shard uint32) (Position, bool) { return r.watched[index][shard], cursors[shard] != "" })
+		}
 		err = store.Watch(ctx, options, func(_ context.Context, doorbells []client.Doorbell) error {
 			now := r.getTime()
 			r.mutex.Lock()
@@ -194,12 +197,20 @@ func (r *run) followUntilError(ctx context.Context, random *rand.Rand, follower 
 		return store.Follow(ctx, options, handler)
 	}
 	hasCrashed, hasBatch, call := false, map[uint32]bool{}, r.getTime()
+	// caughtUp has the shards whose last batch had CaughtUp and succeeded.
+	caughtUp := map[uint32]Position{}
 	return follow(ctx, client.FollowOptions{
 		Shards: r.shards, Prefixes: convertPrefixes(follower.Filter.Prefixes), KeysOnly: follower.Filter.KeysOnly, OldValues: follower.Filter.OldValues,
 		AllowResnapshot: true, Concurrency: 1 + random.IntN(4), OnError: func(error) {},
 		LoadCursors: func(context.Context) (loaded map[uint32]client.Cursor, _ error) {
 			r.record(func(*History) { loaded = maps.Clone(cursors) })
 			return loaded, nil
+		},
+		OnHeartbeat: func(staleShards []uint32) {
+			r.recordHeartbeat("follower", staleShards, func(shard uint32) (Position, bool) {
+				position, found := caughtUp[shard]
+				return position, found
+			})
 		},
 	}, func(_ context.Context, batch *client.Batch) error {
 		changes := convertChanges(batch.Changes, follower.Filter)
@@ -218,6 +229,9 @@ func (r *run) followUntilError(ctx context.Context, random *rand.Rand, follower 
 				Target: convertRoot(batch.Position, batch.Root), Changes: changes, IsAfterCrash: !hasBatch[batch.Shard], At: r.getTime(),
 			})
 			cursors[batch.Shard], hasBatch[batch.Shard] = batch.Cursor, true
+		}
+		if delete(caughtUp, batch.Shard); batch.CaughtUp && !hasCrashed && !fails {
+			caughtUp[batch.Shard] = Position(batch.Position)
 		}
 		if hasCrashed = hasCrashed || fails && random.IntN(3) > 0; hasCrashed {
 			return client.StopFollow(errInjected)

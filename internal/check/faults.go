@@ -34,6 +34,7 @@ var faultKinds = []faultKind{
 	{name: "reboot", inject: (*injection).rebootNode, needsSettling: true},
 	{name: "cluster_restart", inject: func(f *injection) error { return f.restartNodes(f.listMembers(), false) }},
 	{name: "cluster_reboot", inject: func(f *injection) error { return f.restartNodes(f.listMembers(), true) }, needsSettling: true},
+	{name: "interrupted_recovery", inject: (*injection).interruptRecovery, needsWrites: true, needsSettling: true},
 	{name: "power_loss", inject: func(f *injection) error { return f.cutPower(f.drawNodes(1)) }, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "cluster_power_loss", inject: func(f *injection) error { return f.cutPower(f.listMembers()) }, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "isolation", inject: (*injection).isolateNode},
@@ -132,6 +133,16 @@ func (f *injection) rebootNode() error {
 	}
 	f.sleepBetween(0, 300*time.Millisecond)
 	return f.startNodes(indexes...)
+}
+
+// interruptRecovery restarts or reboots all nodes, and then any of them again while they elect leaders and replay their logs.
+func (f *injection) interruptRecovery() error {
+	err := f.restartNodes(f.listMembers(), f.random.IntN(2) == 0)
+	for range 4 {
+		f.sleepBetween(0, 600*time.Millisecond)
+		err = errors.Join(err, f.startNodes(f.drawNodes(1+f.random.IntN(len(f.listMembers())))...))
+	}
+	return err
 }
 
 func (f *injection) pauseNode() error {

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const historyVersion = 3
+const historyVersion = 4
 
 // Hash is a root or a value hash. The zero value stands for an absent value.
 type Hash [32]byte
@@ -180,6 +180,14 @@ type Doorbell struct {
 	At        time.Duration
 }
 
+// FreshnessClaim is a consumer's position in a shard when a heartbeat did not list that shard as stale.
+type FreshnessClaim struct {
+	Consumer string
+	Shard    uint32
+	Position Position
+	At       time.Duration
+}
+
 // Change is a line of a diff. Kind is "add", "update" or "delete". Values that were not requested,
 // and arrived empty, are zero.
 type Change struct {
@@ -305,6 +313,7 @@ type History struct {
 	Scans           []*Scan
 	RootReads       []RootRead
 	Doorbells       []Doorbell
+	FreshnessClaims []FreshnessClaim
 	Diffs           []*Diff
 	Followers       []*Follower
 	Faults          []Fault

@@ -70,6 +70,7 @@ var validators = []struct {
 	{"doorbell_order", validateDoorbellOrder},
 	{"roots_committed", validateRoots},
 	{"convergence", validateConvergence},
+	{"staleness_reported", validateStaleness},
 	{"diffs_exact", validateDiffs},
 	{"roots_retained", validateRetention},
 	{"roots_expire", validateExpiry},

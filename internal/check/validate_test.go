@@ -78,6 +78,7 @@ func newSample() *sample {
 		prior = s.roots[generation].Hash
 	}
 	s.Doorbells = append(s.Doorbells, Doorbell{1, 0, Hash{}, s.roots[0], millisecond}, Doorbell{1, 0, s.roots[0].Hash, s.roots[1], 16 * millisecond})
+	s.FreshnessClaims = []FreshnessClaim{{"watcher", 0, s.roots[2].Position, 3600 * millisecond}, {"follower", 0, s.roots[3].Position, time.Minute}}
 	s.Scans = []*Scan{
 		{Prefix: "p/", UsesHTTP: true, Records: []ScanRecord{{"p/a", a1}, {"p/b", b1}}, Call: 16 * millisecond, Return: 20 * millisecond},
 		{Prefix: "p/", Limit: 1, KeysOnly: true, Records: []ScanRecord{{Key: "p/a"}}, Call: 50 * millisecond, Return: 60 * millisecond},
@@ -229,6 +230,10 @@ var invalidHistories = map[string]map[string]func(*sample){
 			s.Doorbells[4].At = 3001 * millisecond
 		},
 	},
+	"staleness_reported": {
+		"listed too late": func(s *sample) { s.FreshnessClaims[0].At += 10 * millisecond },
+		"never listed":    func(s *sample) { s.FreshnessClaims[1].Position = s.roots[2].Position },
+	},
 	"diffs_exact": {
 		"missing key":  func(s *sample) { s.Diffs[0].Changes = s.Diffs[0].Changes[:1] },
 		"repeated key": func(s *sample) { s.Diffs[0].Changes = append(s.Diffs[0].Changes, s.Diffs[0].Changes[1]) },
@@ -325,7 +330,7 @@ func TestSavedHistoryKeepsItsVerdicts(t *testing.T) {
 	s.Version++
 	require.NoError(t, s.Save(path))
 	_, err = LoadHistory(path)
-	require.ErrorContains(t, err, "expected history version 3, actual 4")
+	require.ErrorContains(t, err, "expected history version 4, actual 5")
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {

@@ -2,12 +2,15 @@ package planted
 
 // Bug is a defect, the faults that expose it, and the promises that the check must then report violated.
 type Bug struct {
-	Patches  []Patch
+	Patches []Patch
+	// Faults is empty if the defect shows in the fault-free start of a run.
 	Faults   []string
 	Promises []string
-	// ViolationPattern must match a violation of the first promise, where a timeout alone could violate it too.
-	ViolationPattern string
+	// ViolationPatterns is indexed like Promises. Each must match a violation, where a timeout alone could cause another.
+	ViolationPatterns []string
 }
+
+const wrongDiffPattern = `change \d+: expected|done after`
 
 // Bugs holds the planted bugs by name.
 var Bugs = map[string]Bug{
@@ -33,7 +36,7 @@ var Bugs = map[string]Bug{
 		Patches: []Patch{
 			{"internal/history/diff.go", "\tif isEqual {\n", "\tif isEqual || len(b.changes) == 40 && !next.after.isPresent() {\n"},
 		},
-		Faults: []string{"kill"}, Promises: []string{"diffs_exact", "follow_exactly_once"}, ViolationPattern: `change \d+: expected|done after`,
+		Faults: []string{"kill"}, Promises: []string{"diffs_exact", "follow_exactly_once"}, ViolationPatterns: []string{wrongDiffPattern},
 	},
 	"early_expiry": {
 		Patches: []Patch{{"internal/shard/proposer.go", "header.clockMs - retainedMs\n", "header.clockMs - retainedMs*2/3\n"}},
@@ -41,7 +44,7 @@ var Bugs = map[string]Bug{
 	},
 	"malformed_page": {
 		Patches: []Patch{{"internal/catchup/task.go", "uint32(page.ChangeCount)", "uint32(min(page.ChangeCount, 100))"}},
-		Faults:  []string{"kill"}, Promises: []string{"diffs_exact"}, ViolationPattern: "malformed",
+		Faults:  []string{"kill"}, Promises: []string{"diffs_exact"}, ViolationPatterns: []string{"malformed"},
 	},
 	"no_expiry": {
 		Patches: []Patch{{"internal/shard/proposer.go", "header.clockMs - retainedMs\n", "0\n"}},
@@ -61,6 +64,33 @@ var Bugs = map[string]Bug{
 	"stale_read": {
 		Patches: []Patch{{"internal/multiraft/group.go", "func (g *Group) ReadIndex(done func(error)) {\n",
 			"func (g *Group) ReadIndex(done func(error)) {\n\tif g.id != MetadataGroup {\n\t\tgo done(nil)\n\t\treturn\n\t}\n"}},
-		Faults: []string{"partition"}, Promises: []string{"linearizable"}, ViolationPattern: "no linearization includes",
+		Faults: []string{"partition"}, Promises: []string{"linearizable"}, ViolationPatterns: []string{"no linearization includes"},
+	},
+	// Each page of a scan is read at the current root. Small, slow pages make nearly every scan span several writes.
+	"scan_mixes_roots": {
+		Patches: []Patch{
+			{"client/scan.go", "\t\"math\"\n", "\t\"math\"\n\t\"time\"\n"},
+			{"client/scan.go", "startPage() {\n", "startPage() {\n\ts.reader.toKind, s.pageChanges = rootUnset, 4\n\ttime.Sleep(2 * time.Millisecond)\n"},
+		},
+		Promises: []string{"scans_exact"}, ViolationPatterns: []string{"match no contents"},
+	},
+	// Three defects share a run, since each has its own verdict.
+	"http_drops_events": {
+		Patches: []Patch{
+			{"internal/gateway/http_streams.go", "range page.Changes {", "range len(page.Changes) - 1 {"},
+			{"internal/gateway/http_streams.go", "batch *client.Batch) []byte {\n", "batch *client.Batch) []byte {\n\tbatch.Changes = batch.Changes[len(batch.Changes)/2:]\n"},
+			{"internal/gateway/http_streams.go", "range doorbells {\n", "range doorbells {\n\tif doorbells[index].Root[0] < 32 {\n\t\tcontinue\n\t}\n"},
+		},
+		Promises:          []string{"diffs_exact", "follow_exactly_once", "doorbell_order"},
+		ViolationPatterns: []string{wrongDiffPattern, wrongDiffPattern, "expected prior root"},
+	},
+	"http_ignores_idempotency_key": {
+		Patches:  []Patch{{"internal/gateway/http_records.go", `{IdempotencyKey: e.request.Header.Get("Idempotency-Key")}`, "{}"}},
+		Promises: []string{"repeats_idempotent"},
+	},
+	// For 6 s of every 8 the relays withhold the doorbells of shard 0, and do not list it as stale.
+	"unreported_staleness": {
+		Patches:  []Patch{{"internal/doorbell/table.go", "\treturn entry.confirmedAt.After(", "\treturn (entry != &t.entries[0] || now.Unix()%8 < 2) && entry.confirmedAt.After("}},
+		Promises: []string{"staleness_reported"}, ViolationPatterns: []string{"omits shard 0"},
 	},
 }

@@ -4,6 +4,7 @@ package planted
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,10 +17,13 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/check"
 )
 
-// runCheck builds a node binary with patches and checks it.
-func runCheck(t *testing.T, directory string, duration time.Duration, faults []string, patches ...Patch) *check.Report {
+func buildBinary(t *testing.T, patches []Patch) string {
 	binary := filepath.Join(t.TempDir(), "rootdiff")
 	require.NoError(t, Build(binary, patches...))
+	return binary
+}
+
+func runCheck(t *testing.T, binary, directory string, duration time.Duration, faults []string) *check.Report {
 	report, err := check.Run(t.Context(), check.Options{
 		Seed: 1, Duration: duration, Directory: directory, Binary: binary, Faults: faults,
 		NodeCount: 4, ReplicaCount: 3, ShardCount: 8, WriteRate: 2000, Retention: 8 * time.Second,
@@ -34,7 +38,10 @@ func runCheck(t *testing.T, directory string, duration time.Duration, faults []s
 // TestPromisesHold keeps the history and the logs of a failed run.
 func TestPromisesHold(t *testing.T) {
 	faults := []string{"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump"}
-	require.True(t, runCheck(t, os.TempDir(), 50*time.Second, faults, SmallLimits...).Passed)
+	binary := buildBinary(t, SmallLimits)
+	output, _ := exec.CommandContext(t.Context(), binary, "check", "--faults", "power_loss,flood").CombinedOutput()
+	require.Contains(t, string(output), `unknown fault "flood"`, "without --binary the check must find the hooks of its own executable")
+	require.True(t, runCheck(t, binary, os.TempDir(), 50*time.Second, faults).Passed)
 }
 
 // TestCheckFindsPlantedBugs needs about 2 cores per bug. The flag -parallel bounds the concurrent bugs.
@@ -42,13 +49,17 @@ func TestCheckFindsPlantedBugs(t *testing.T) {
 	for name, bug := range Bugs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := runCheck(t, t.TempDir(), 35*time.Second, bug.Faults, bug.Patches...)
+			duration, faults := 35*time.Second, bug.Faults
+			if len(faults) == 0 {
+				duration, faults = check.MinDuration, []string{"kill"}
+			}
+			report := runCheck(t, buildBinary(t, bug.Patches), t.TempDir(), duration, faults)
 			assert.False(t, report.Passed)
-			for _, promise := range bug.Promises {
+			for promiseIndex, promise := range bug.Promises {
 				index := slices.IndexFunc(report.Verdicts, func(verdict check.Verdict) bool { return verdict.Promise == promise })
 				assert.Equal(t, check.StatusViolated, report.Verdicts[index].Status, promise)
-				if promise == bug.Promises[0] {
-					assert.Regexp(t, bug.ViolationPattern, strings.Join(report.Verdicts[index].Violations, "\n"))
+				if promiseIndex < len(bug.ViolationPatterns) {
+					assert.Regexp(t, bug.ViolationPatterns[promiseIndex], strings.Join(report.Verdicts[index].Violations, "\n"))
 				}
 			}
 		})

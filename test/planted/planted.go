@@ -26,7 +26,7 @@ var hookPatches = []Patch{
 }
 
 // SmallLimits lowers thresholds that affect only cost. A short run then passes through many flushes,
-// checkpoints, evictions, tree diffs, compactions, log truncations and snapshot transfers, which otherwise
+// checkpoints, evictions, tree diffs, compactions, log truncations, snapshots and replay steps, which otherwise
 // need gigabytes of writes.
 var SmallLimits = []Patch{
 	{"internal/history/policy.go", "// interval accumulates", `func init() {
@@ -49,6 +49,8 @@ var SmallLimits = []Patch{
 	{"internal/raftlog/config.go", "(config.MaxFileBytes, 64<<20)", "(config.MaxFileBytes, 512<<10)"},
 	{"internal/raftlog/config.go", "(config.RetentionBytes, 512<<20)", "(config.RetentionBytes, 2<<20)"},
 	{"internal/multiraft/host.go", "(config.MaxLogBytes, defaultMaxLogBytes)", "(config.MaxLogBytes, 3<<20)"},
+	{"internal/multiraft/replay.go", "replayStepEntryCount = 128", "replayStepEntryCount = 3"},
+	{"internal/multiraft/replay.go", "maxBackgroundReplaySteps = 10, 5", "maxBackgroundReplaySteps = 2, 1"},
 }
 
 // LargeCluster makes four nodes and their clients behave as a hundred do: relays collect shards for each other,
