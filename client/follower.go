@@ -20,8 +20,6 @@ const (
 	// The backoff between a handler error and the reload of the cursors.
 	initialReloadDelay = 100 * time.Millisecond
 	maxReloadDelay     = 5 * time.Second
-	// staleLag is how far behind a shard whose reads fail must be for OnHeartbeat to list it.
-	staleLag = 1500 * time.Millisecond
 )
 
 // follower is the state of Follow on one cluster. It has no dispatcher: each of Concurrency workers takes
@@ -77,6 +75,7 @@ type followedShard struct {
 
 	isBehind    bool
 	behindSince time.Duration
+	shardStaleness
 }
 
 // shardQueue is a FIFO queue that reuses its capacity.
@@ -276,18 +275,6 @@ func (f *follower) runNextJob(w *worker) bool {
 	return true
 }
 
-// addUnreadableShards adds the shards whose diffs fail, even if their doorbells arrive, to the sorted staleShards.
-func (f *follower) addUnreadableShards(staleShards []uint32) []uint32 {
-	now := getMonotonicTime()
-	for index, shardID := range f.shardIDs {
-		if shard := &f.shards[index]; shard.readFailureCount > 0 && shard.isBehind && now-shard.behindSince >= staleLag {
-			staleShards = append(staleShards, shardID)
-		}
-	}
-	slices.Sort(staleShards)
-	return slices.Compact(staleShards)
-}
-
 // sendNotifications calls OnError and OnHeartbeat, on one worker at a time, and reports whether it did.
 func (f *follower) sendNotifications(w *worker) bool {
 	if f.isNotifying {
@@ -296,7 +283,7 @@ func (f *follower) sendNotifications(w *worker) bool {
 	var isHeartbeatDue bool
 	if f.options.OnHeartbeat != nil {
 		if w.staleShards, isHeartbeatDue = f.subscription.takeHeartbeat(w.staleShards); isHeartbeatDue {
-			w.staleShards = f.addUnreadableShards(w.staleShards)
+			w.staleShards = f.addOutdatedShards(w.staleShards)
 		}
 	}
 	retriedErrors := f.errors
@@ -366,6 +353,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	shard.cursor, shard.handlerFailureCount = cursor, 0
 	if page.Done {
 		shard.isBehind, shard.behindSince = shard.hasUnreadChanges(), startedAt
+		shard.storedPosition = target.Position
 	}
 	f.enqueueShard(shard)
 }

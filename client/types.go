@@ -204,7 +204,8 @@ type FollowOptions struct {
 	// ConsumerName overrides Config.ConsumerName.
 	ConsumerName string
 	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler, and also
-	// lists the shards that are at least 1.5 s behind and whose last read failed.
+	// lists the shards that are at least 1.5 s behind and whose last read failed. After an outage a shard
+	// stays listed until the handler has the changes that were made during it.
 	OnHeartbeat func(staleShards []uint32)
 	// OnError receives each handler, LoadCursors or internal server error that Follow is about to
 	// retry. If it is nil, they are logged with log/slog.
