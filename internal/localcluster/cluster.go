@@ -180,11 +180,25 @@ func (c *Cluster) addMember() (index int, err error) {
 	return index, nil
 }
 
+// selectSeeds returns the members that a node joins through. Stopped ones come last, since they may
+// have been removed from the cluster. It needs c.mutex.
+func (c *Cluster) selectSeeds() []*member {
+	var seeds, stopped []*member
+	for _, node := range c.members {
+		if node.process != nil && !node.process.IsRunning() {
+			stopped = append(stopped, node)
+		} else {
+			seeds = append(seeds, node)
+		}
+	}
+	return append(seeds, stopped...)[:min(len(c.members), joinAddressCount)]
+}
+
 // buildArgv needs c.mutex.
 func (c *Cluster) buildArgv(index int, hasSeeds bool) []string {
 	node := c.members[index]
 	argv := []string{c.config.Binary, "serve", "--data-dir", node.DataDirectory, "--listen", node.ListenAddress, "--http-listen", node.HTTPAddress}
-	for _, seed := range c.members[:min(len(c.members), joinAddressCount)] {
+	for _, seed := range c.selectSeeds() {
 		if hasSeeds && seed != node {
 			argv = append(argv, "--join", seed.GRPCAddress)
 		}

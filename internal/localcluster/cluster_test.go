@@ -130,3 +130,14 @@ func TestDevNodeIDsMatchDirectories(t *testing.T) {
 		require.NoError(t, cluster.Stop())
 	}
 }
+
+func TestNewNodeGetsTheAddressOfARunningNode(t *testing.T) {
+	const stoppedCount = 5
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: stoppedCount + 1})
+	for index := range stoppedCount {
+		cluster.Kill(index)
+	}
+	added, err := cluster.AddNode()
+	require.NoError(t, err)
+	require.Contains(t, cluster.Nodes()[added].Argv, cluster.Nodes()[stoppedCount].GRPCAddress)
+}
