@@ -49,6 +49,8 @@ type fakeCluster struct {
 	extraNodeCount int
 	// frameRelayIDs are the relays that frames name.
 	frameRelayIDs []uint32
+	// unlistedFrameCount is how many first frames of a stream list no stale shard. listingStreamCount streams got past them.
+	unlistedFrameCount, listingStreamCount int
 
 	writeFault writeFault
 	pageFault  func(*fakeNode, *rootdiffv1.PageRead) *Error
@@ -410,16 +412,20 @@ func (n *fakeNode) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream gr
 	f := n.cluster
 	f.runLocked(func() { n.watchCount++ })
 	defer f.runLocked(func() { n.watchCount-- })
-	for {
+	for frameIndex := 0; ; frameIndex++ {
 		if err := n.admit(stream.Context(), true); err != nil {
 			return err
 		}
 		frame := new(rootdiffv1.Frame)
 		f.runLocked(func() {
 			frame.RelayNodeIds = f.frameRelayIDs
+			if frameIndex == f.unlistedFrameCount {
+				f.listingStreamCount++
+			}
 			for index, shard := range f.shards {
 				switch current := shard.getCurrent(); {
 				case len(request.Shards) > 0 && !slices.Contains(request.Shards, uint32(index)):
+				case n.isStale && frameIndex < f.unlistedFrameCount:
 				case n.isStale:
 					frame.StaleShards = append(frame.StaleShards, uint32(index))
 				default:

@@ -122,8 +122,10 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, doorbells []byte, staleShards 
 		return
 	}
 	feed.silence.reset()
-	feed.hasStreamFrame = true
-	h.recordDoorbells(doorbells, h.updateStaleShards(feed, staleShards))
+	if feed.hasStreamFrame = true; feed.firstFrameAt == 0 {
+		feed.firstFrameAt = getMonotonicTime()
+	}
+	h.recordDoorbells(doorbells, h.updateStaleShards(feed, doorbells, staleShards))
 }
 
 // applyDoorbells records the doorbells of a relay that feed is trying.
@@ -163,21 +165,36 @@ func (h *doorbellHub) recordDoorbells(doorbells []byte, isStalenessChanged bool)
 }
 
 // updateStaleShards reports whether the number of stale shards changed.
-func (h *doorbellHub) updateStaleShards(feed *relayFeed, staleShards []uint32) bool {
+func (h *doorbellHub) updateStaleShards(feed *relayFeed, doorbells []byte, staleShards []uint32) bool {
 	previousCount := h.staleCount
-	if h.staleCount = len(staleShards); previousCount == 0 && h.staleCount == 0 && feed.hasFrame {
+	if previousCount == 0 && len(staleShards) == 0 && feed.hasFrame {
 		return false
 	}
-	// The shards outside the feed stay stale.
-	if feed.hasFrame = true; feed.shards == nil {
+	switch feed.hasFrame = true; {
+	case getMonotonicTime()-feed.firstFrameAt < trialDuration:
+		// The relay may not yet list a shard that it has never heard of, but it sends only confirmed roots.
+		var doorbell wire.Doorbell
+		for ; len(doorbells) >= wire.DoorbellBytes; doorbells = doorbells[wire.DoorbellBytes:] {
+			if doorbell.Decode(doorbells); int(doorbell.Shard) < len(h.isStale) {
+				h.isStale[doorbell.Shard] = false
+			}
+		}
+	case feed.shards == nil:
 		clear(h.isStale)
-	}
-	for _, shard := range feed.shards {
-		h.isStale[shard] = false
+	default: // The shards outside the feed stay stale.
+		for _, shard := range feed.shards {
+			h.isStale[shard] = false
+		}
 	}
 	for _, shard := range staleShards {
 		if int(shard) < len(h.isStale) {
 			h.isStale[shard] = true
+		}
+	}
+	h.staleCount = 0
+	for shard, isStale := range h.isStale {
+		if isStale && feed.coversShards([]uint32{uint32(shard)}) {
+			h.staleCount++
 		}
 	}
 	return h.staleCount != previousCount

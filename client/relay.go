@@ -57,6 +57,8 @@ type relayFeed struct {
 	hasFrame    bool
 	// hasStreamFrame is true once the current stream has delivered a frame.
 	hasStreamFrame bool
+	// firstFrameAt is when the hub applied the first frame of the current stream, or 0.
+	firstFrameAt time.Duration
 	// isConnectionReused is true if the current stream began on an open connection.
 	isConnectionReused bool
 	ticksUntilProbe    int
@@ -217,6 +219,7 @@ func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHeal
 	}
 	f.hub.mutex.Lock()
 	f.abortStream, f.address, f.hasStreamFrame, f.isConnectionReused = stream.abort, stream.address, stream.stream != nil, isReused
+	f.firstFrameAt = 0
 	f.silence.reset()
 	factor := f.getLimitFactor()
 	f.hub.mutex.Unlock()
