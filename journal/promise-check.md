@@ -184,8 +184,63 @@ Reading the same code found no further fault in the recycling of leaves, the pen
 | 603, at the lowest priority, load average 100 | `convergence`: 2.01 s after `old_disk_election` | With a 3 MiB log both other replicas need a snapshot before the new leader can commit. The run's log does not show that, so the fault was traced alone on an idle machine (613–616, 18 faults): up to 0.79 s for the election and 0.25 s for the snapshots, 1.06 s in all. The rest is attributed to the overload. The election was slow because a replica that learned a term from a rejected pre-vote waited for its rank a second time | It campaigns on the next tick. Simulated gap for the last rank: 720 ms before, 390 ms after; 3,000 schedules passed. The guarantee now names the snapshot |
 | 611, 612, load average 700 | `commits_unaffected` (6.4 s); `convergence` (3.4 s) | Traces for the row above, beside a cluster of 1,000 nodes. Each step that needs an fsync took about 0.3 s | None: the nodes had no spare CPU |
 
+## Fourth check, after the background replay
+
+This section was written by an AI model that wrote none of the code or tests that it judges. It did write the fixes below, and nobody else has reviewed them.
+
+### What the check missed
+
+| Gap | Change |
+|---|---|
+| A shard that a heartbeat does not list is current. Scenarios checked only that a cut-off shard is listed at some time | `staleness_reported`. Its 3.5 s are the documented 1.5 s plus the 2 s for a delivery, and were set before the first run. It found two product faults |
+| Only one node was ever killed during its recovery, but Raft now commits before the shards open | The fault `interrupted_recovery` |
+| Without `--binary`, the documented `./rootdiff-faults check` did not find its own hooks, and left out power loss and clock jumps | Fixed. The report did list them as not injected |
+| Scans and HTTP had no planted bug | `scan_mixes_roots` (55 violations in its first run), `http_drops_events` (40 in diffs, 238 in doorbells, 2,017 in follows) and `http_ignores_idempotency_key` (382) |
+| With `-small-limits` a replay took one step | Steps of 3 entries, and 2 urgent steps or 1 background step at a time |
+
+Temporary counters showed what the replay reaches. The "slow" build also slept up to 200 ms before opening a shard and up to 1 ms in each step. It is not kept, since the sleeps count against `convergence`.
+
+| Build | Shards opened | Steps that left entries | Steps as the leader | Steps during which a snapshot began |
+|---|--:|--:|--:|--:|
+| Earlier `-small-limits`, one run | 384 | 1 | 0 | 0 |
+| New `-small-limits`, two runs | 514 | 8,041 | 57 | 0 |
+| Slow, two runs | 443 | 15,022 | 823 | 9 |
+
+### Verdicts on changed tests (judged by a model)
+
+No test was loosened from `1e4f530` to `ea02200`. The simulation's split keeps its seeds, faults and assertions. The gateway's fixture has a limiter that closes no connection, which `test/stalls` covers.
+`testWatch` now requires a refusal where it required an empty event ID. The benchmark omits a partial CPU time instead of understating it.
+
+### Runs
+
+Each ran for 2 minutes with `-small-limits`, up to three on 6 shared cores, at load averages of 70 to 600. None lost a write or returned a wrong root, diff or scan.
+Seeds 901, 903, 905 and 906 first refused to start, which exposed the `--binary` fault.
+
+| Code | Seeds | Faults | Result |
+|---|---|---|---|
+| `441e20a` | 901, 903 (earlier limits), 906 (slow) | Restarts, reboots, power losses | Passed; slowest doorbell 0.59 s |
+| `441e20a` | 902 (slow), 904 | Old, empty and damaged disks, drains, reboots | Passed |
+| `441e20a` | 905 (slow) | Removals, drains, restarts, power losses, damage | **Failed** `cluster_recovers` |
+| With the new validator | 907, 908 | Network faults; interrupted recoveries, old disks, damage | Passed, with unlisted lags of 3.10 and 3.21 s |
+| The same | 909 | `old_disk_election`, `interrupted_recovery`, `partition` | **Failed** `staleness_reported`: 4.91 s |
+| `06c4823` and the first fixes | 910 | The same | **Failed** `staleness_reported`: 4.53 s |
+| The same | 911 (slow, `-large-cluster`), 912 | Any kind; 9 removals, damage, power losses | Passed |
+| `ea02200` and all fixes | 913, 914 (slow, `-large-cluster`), 915 | `old_disk_election`; as 909; network faults | Passed: lags of 1.78, 1.63 and 2.10 s, slowest doorbell 1.07 s |
+| `9c7ed2a` and all fixes | 916 | Any kind | Passed: lag 1.44 s, slowest doorbell 0.49 s |
+
+### Failures
+
+Each fix has a test that failed before it.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 905 | Local cluster. A new node joined through the first five nodes, which had all been removed | Running nodes come first |
+| 909, a follower | Product. After an outage `Follow` stopped listing a shard as soon as its doorbell returned. Until the diff arrived, a copy as old as the outage met the documented test for being current | The shard stays listed until the handler has reached that doorbell |
+| 909, watchers | Product. A relay does not list a newly requested shard for 500 ms. A client leaves a relay that lists shards, so a shard without a quorum could look current after each move | In a stream's first second, only a doorbell ends a shard's staleness |
+| 910 | The fix above was incomplete: it missed streams that take over from a stale relay, which had been added in the meantime | Each stream has its own first second |
+
 ## Not covered
 
 Independent faults that overlap on one machine, full disks, failed syncs, TLS, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.
-The Go client drops doorbells that do not advance, and the gateway uses it, so `doorbell_order` tests what a consumer sees and not the relay's own filter. The validators of the second check and of scans have
-invalid histories as tests, but no planted bugs.
+The Go client drops doorbells that do not advance, and the gateway uses it, so `doorbell_order` tests what a consumer sees and not the relay's own filter. The validators of no-ops, proofs and write-backs have
+invalid histories as tests, but no planted bugs. Heartbeats through HTTP are not validated.
