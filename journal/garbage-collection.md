@@ -52,9 +52,17 @@ With the smaller heap, a quiet run had 0.73% of its writes over 50 ms: 0.19% dur
 that episode. The log asks a group to flush once its oldest entry is 512 MiB behind, so groups that had flushed together in the initial load
 were asked together again. Their backlog exceeded a quarter of the memtable budget, which turns flush pacing off.
 
-Each group now has its own distance, from 384 to 512 MiB. In one run each, the largest flush backlog of a node fell from 166 to 75 MiB, and the busiest second from
-113 to 68 MiB of flushes per node. The wave now lasts 3 s and starts earlier, so two thirds of the first one fall into the benchmark's warm-up; the later ones are
-measured. The price is up to a seventh more flushes, where the log and not the memtable budget causes them.
+`experiments/latency-patches/pinning-distance-by-group.patch` gives each group its own distance, from 384 to 512 MiB. The largest flush backlog of a node fell from
+166 MiB to 75 and 85, and the busiest second from 113 MiB of flushes per node to 68 and 65. The wave lasts 3 s and starts earlier, so two thirds of the first one fall into
+the benchmark's warm-up. The price is up to a seventh more flushes, where the log causes them.
+
+| On the shared machine | Without both changes | With both |
+|---|--:|--:|
+| Write p99 at 300,000/s, ms | 89, 126, 104 | 93, 79, 55 |
+| Apply p99 at 1,000,000/s, ms | 827, 1,343 | 26,739, 1,458, 9,568 |
+
+The other load differed between runs, and all five at 1,000,000/s failed, so neither row is conclusive. **The patch is not applied**, because a loss of capacity is
+not ruled out. It needs the same comparison on a quiet machine. With the shared chunks alone, the one quiet run had a write p99 of 46 ms.
 
 ## Other attempts and causes
 
