@@ -181,6 +181,27 @@ func TestScanMergesShardsInKeyOrder(t *testing.T) {
 	}
 }
 
+func TestScanRequestsThePageSizeThatANodeReadsAhead(t *testing.T) {
+	t.Parallel()
+	for _, shardCount := range []int{1, 128, 256, 512} {
+		fake := startFakeCluster(t, shardCount)
+		var pageBytes int
+		fake.runLocked(func() {
+			fake.pageFault = func(_ *fakeNode, request *rootdiffv1.PageRead) *Error {
+				pageBytes = int(request.MaxBytes)
+				return nil
+			}
+		})
+		for _, err := range fake.newClient(t, Config{}).Scan(t.Context(), ScanOptions{}) {
+			require.NoError(t, err)
+		}
+		fake.runLocked(func() {
+			assert.Positive(t, pageBytes)
+			assert.Equal(t, pageBytes, wire.GetNextPageBytes(pageBytes), "%d shards", shardCount)
+		})
+	}
+}
+
 func TestLaggingReplicaIsAskedAgainOnlyInLargeCluster(t *testing.T) {
 	t.Parallel()
 	for extraNodeCount, expected := range map[int][]uint32{0: {2, 3}, wire.LargeClusterNodeCount: {2, 2, 2, 2, 3}} {

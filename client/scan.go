@@ -42,7 +42,7 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 	if err != nil {
 		return err
 	}
-	pageBytes := uint32(min(scanBufferBytes/len(shards), wire.FullPageBytes))
+	pageBytes := uint32(wire.GetConstantPageBytes(scanBufferBytes / len(shards)))
 	// Twice a shard's expected share of the limit makes a second page rare.
 	pageChanges := uint32(min(options.Limit, options.Limit/uint64(len(shards))*2+8, math.MaxUint32))
 	scanners := make([]shardScanner, len(shards))

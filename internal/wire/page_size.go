@@ -19,3 +19,12 @@ func GetNextPageBytes(pageBytes int) int {
 	}
 	return pageBytes
 }
+
+// GetConstantPageBytes returns the largest size up to limitBytes for a reader whose pages all have one size,
+// such as a scan. It avoids the sizes after which a node reads a larger page ahead.
+func GetConstantPageBytes(limitBytes int) int {
+	if GetNextPageBytes(limitBytes) != limitBytes {
+		return limitBytes - 1
+	}
+	return min(limitBytes, FullPageBytes)
+}
