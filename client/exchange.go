@@ -198,7 +198,7 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 			}
 		}
 		if len(responses.Writes)+len(responses.Reads)+len(responses.Roots)+len(responses.Pages) > 1 {
-			buffer = nil
+			buffer = nil // No single result may recycle it.
 		}
 		deliverReads(e, responses.Reads, buffer)
 		deliverReads(e, responses.Roots, buffer)

@@ -171,8 +171,8 @@ func (h *doorbellHub) updateStaleShards(feed *relayFeed, doorbells []byte, stale
 		return false
 	}
 	switch feed.hasFrame = true; {
-	case getMonotonicTime()-feed.firstFrameAt < trialDuration:
-		// The relay may not yet list a shard that it has never heard of, but it sends only confirmed roots.
+	case !feed.isStaleListComplete():
+		// A relay sends only confirmed roots, so only a doorbell shows that an unlisted shard is current.
 		var doorbell wire.Doorbell
 		for ; len(doorbells) >= wire.DoorbellBytes; doorbells = doorbells[wire.DoorbellBytes:] {
 			if doorbell.Decode(doorbells); int(doorbell.Shard) < len(h.isStale) {

@@ -47,7 +47,7 @@ type relayFeed struct {
 	// seed decides the feed's order of preference among the relays.
 	seed  uint64
 	mover relayMover
-	// candidates are the relays that have not been tried since the last frame without stale shards.
+	// candidates are the relays that have not been tried since the last complete and empty list of stale shards.
 	candidates []uint32
 
 	// The hub's mutex guards these. abortStream is nil between streams.
@@ -57,7 +57,7 @@ type relayFeed struct {
 	hasFrame    bool
 	// hasStreamFrame is true once the current stream has delivered a frame.
 	hasStreamFrame bool
-	// firstFrameAt is when the hub applied the first frame of the current stream, or 0.
+	// firstFrameAt is when the hub applied the first frame of the current stream, or 0. Only the feed's goroutine sets it.
 	firstFrameAt time.Duration
 	// isConnectionReused is true if the current stream began on an open connection.
 	isConnectionReused bool
@@ -85,6 +85,12 @@ func (f *relayFeed) coversShards(shards []uint32) bool {
 		_, found := slices.BinarySearch(f.shards, shard)
 		return !found
 	})
+}
+
+// isStaleListComplete is false while the relay may not yet list a shard that it has never heard of.
+// It runs on the feed's goroutine.
+func (f *relayFeed) isStaleListComplete() bool {
+	return getMonotonicTime()-f.firstFrameAt >= trialDuration
 }
 
 func (f *relayFeed) handleTick(isLate bool) {
@@ -238,6 +244,9 @@ func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHeal
 		f.planMove(ctx, stream)
 		if len(staleShards) == 0 {
 			wasHealthy, leaveAt, f.staleSwitchCount, f.lastStaleCount = true, 0, 0, 0
+			if f.isStaleListComplete() {
+				f.candidates = nil
+			}
 			continue
 		}
 		now := getMonotonicTime()

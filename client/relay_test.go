@@ -92,6 +92,32 @@ func TestStaleRelayIsReadUntilReplacementAnswers(t *testing.T) {
 	})
 }
 
+func TestSecondFailoverTriesTheRelaysBeforeOtherNodes(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{})
+	watch := startWatch(t, client, WatchOptions{})
+	// forceFailover makes only current stale, once it has been healthy for trialDuration, and returns its replacement.
+	forceFailover := func(current *fakeNode) (replacement *fakeNode) {
+		watch.waitForWrite(t, putValue(t, client, "key", "before"))
+		time.Sleep(trialDuration)
+		watch.waitForWrite(t, putValue(t, client, "key", "after"))
+		waitUntil(t, "the stale relay is left", func() bool {
+			fake.runLocked(func() {
+				for _, node := range fake.nodes {
+					if node.isStale = node == current; current.watchCount == 0 && node.watchCount == 1 {
+						replacement = node
+					}
+				}
+			})
+			return replacement != nil
+		})
+		return replacement
+	}
+	relay := fake.nodes[0]
+	require.Equal(t, relay.id, forceFailover(forceFailover(relay)).id)
+}
+
 func TestProbeLeavesOnlyUnreachableRelay(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
