@@ -129,7 +129,7 @@ Model-labelled: Claude, a model that wrote none of this code, did this pass and 
 after cda9c89, as a diff. It did not read generated code beyond one decoder, the AVX-512 assembly, the examples or the etcd driver.
 The library source that it opened was grpc-go's streams, transports, target parsing and buffers, vtprotobuf's `Skip`, `net.Dialer` and Porcupine's checker.
 For the replay after a restart it also opened raft's handling of the applied index and Pebble's `Prefetch`.
-The commits after 441e20a (buffer recycling and relay replacement) got one quick reading, without tests.
+It read the commits after 441e20a only quickly; the fifth pass covers them.
 
 | Finding | Evidence | Fix |
 |---|---|---|
@@ -159,3 +159,23 @@ Not fixed:
 
 - The default dialer cannot connect over a round trip above 400 ms. A Go client can set `Config.Dial`.
 - An admin request whose connection breaks fails as `unavailable`, although it may have been applied. Repeating it is safe, but a lost `token create` needs a `token revoke` first.
+
+## Fifth pass: 441e20a to 0a5598a
+
+Model-labelled: Claude, a model that wrote none of this code, did this pass and its fixes, and no person has checked them. It read the non-test Go lines of those commits outside `test/`,
+and grpc-go 1.86's `SendMsg`, server writer and `mem.Reader`. It also read most of the product diff from 1e4f530 against the design criteria. A search for repeated blocks found only import lists.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| A client never reset its list of relay candidates. A later failover therefore went to nodes that are no relays, each of which opens a feed to every leader, while relays were healthy | `TestSecondFailoverTriesTheRelaysBeforeOtherNodes` failed first | The list restarts when a stream that is at least 1 s old lists no stale shard. The partition measurements predate this |
+| With 128 or 256 shards, a scan's page size equalled one of a diff's first two. After each page the node read a larger one ahead, which nobody requested | `TestScanRequestsThePageSizeThatANodeReadsAhead` failed first. The cost was not measured | A scan avoids those two sizes |
+
+| Read | No mismatch, because |
+|---|---|
+| A sent diff message is recycled | The writer copies or writes a frame before `Discard`, and only that frees the trailer. `SendMsg` holds a reference until it returns. A stream's clean-up runs on the writer's goroutine |
+| A received page is recycled | The codec copies it out of gRPC's buffers. Cursors, roots and the last key are copies. The three users of `ReuseBytes` encode a page before they return, and the page cache never enters the pool |
+
+Not fixed; read in the code and not reproduced:
+
+- After a relay replacement, an idle shard that was stale stays listed for up to 1.25 s more, because the trial consumed its doorbell. One that was current stays unlisted for the new relay's first 0.5 s.
+- Each loss of the control connection can also replace the bulk connection, and so restart a large message on a slow, lossy network.
