@@ -52,7 +52,7 @@ With the smaller heap, a quiet run had 0.73% of its writes over 50 ms: 0.19% dur
 that episode. The log asks a group to flush once its oldest entry is 512 MiB behind, so groups that had flushed together in the initial load
 were asked together again. Their backlog exceeded a quarter of the memtable budget, which turns flush pacing off.
 
-`experiments/latency-patches/pinning-distance-by-group.patch` gives each group its own distance, from 384 to 512 MiB. The largest flush backlog of a node fell from
+Each group now has its own distance, from 384 to 512 MiB. The largest flush backlog of a node fell from
 166 MiB to 75 and 85, and the busiest second from 113 MiB of flushes per node to 68 and 65. The wave lasts 3 s and starts earlier, so two thirds of the first one fall into
 the benchmark's warm-up. The price is up to a seventh more flushes, where the log causes them.
 
@@ -61,8 +61,14 @@ the benchmark's warm-up. The price is up to a seventh more flushes, where the lo
 | Write p99 at 300,000/s, ms | 89, 126, 104 | 93, 79, 55 |
 | Apply p99 at 1,000,000/s, ms | 827, 1,343 | 26,739, 1,458, 9,568 |
 
-The other load differed between runs, and all five at 1,000,000/s failed, so neither row is conclusive. **The patch is not applied**, because a loss of capacity is
-not ruled out. It needs the same comparison on a quiet machine. With the shared chunks alone, the one quiet run had a write p99 of 46 ms.
+The other load differed between runs, and all five at 1,000,000/s failed, so neither row is conclusive. With the shared chunks alone, the one quiet run had a write p99 of 46 ms.
+Alternating runs on a machine that ran nothing else decided for the distances. There too every run at 1,000,000/s failed, also with the build that had passed it on another host:
+
+| Build | Write p99 at 300,000/s, ms | Apply p99 at 1,000,000/s, ms |
+|---|--:|--:|
+| 1e4f530 | | 10,355, 1,130, 1,475 |
+| 0a5598a, with the shared chunks | 67, 105, 59 | 1,753, 4,391, 1,393 |
+| **With the distances too** | 47, 64, 50 | 1,393, 3,015, 1,524 |
 
 ## Other attempts and causes
 

@@ -43,16 +43,23 @@ type PinningGroup struct {
 	Index uint64
 }
 
-// ListPinningGroups returns the groups that have entries more than
-// Config.RetentionBytes before the end of the log. It costs one comparison per
-// group, and is meant to be polled.
+// getPinningDistance returns a distance between 3/4 of retentionBytes and all of
+// it. With equal distances, groups that have flushed together once would do so
+// ever after, and delay commits. See journal/garbage-collection.md.
+func getPinningDistance(group GroupID, retentionBytes int64) int64 {
+	const stepCount = 61 // A prime, since a node's group IDs may have a common stride.
+	return retentionBytes - retentionBytes/4*int64(group%stepCount)/stepCount
+}
+
+// ListPinningGroups returns the groups that have entries more than 3/4 to 1 times
+// Config.RetentionBytes, depending on the group, before the end of the log. It
+// costs one comparison per group, and is meant to be polled.
 func (log *Log) ListPinningGroups() []PinningGroup {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	var pinning []PinningGroup
-	limit := log.durablePosition - log.config.RetentionBytes
 	for _, group := range log.groups {
-		if group.hasEntryBefore(limit) {
+		if limit := log.durablePosition - getPinningDistance(group.id, log.config.RetentionBytes); group.hasEntryBefore(limit) {
 			pinning = append(pinning, PinningGroup{group.id, group.baseIndex + uint64(countLocationsBefore(group.locations, limit))})
 		}
 	}
