@@ -92,7 +92,9 @@ type fakeNode struct {
 	server  *grpc.Server
 	// A silent node reads and sends nothing. A stale one sends no doorbells and reports every shard.
 	isSilent, isStale bool
-	watchCount        int
+	// staleShardCount is the number of shards, from 0 on, that it reports even if it is not stale.
+	staleShardCount int
+	watchCount      int
 }
 
 func startFakeCluster(t testing.TB, shardCount int) *fakeCluster {
@@ -426,7 +428,7 @@ func (n *fakeNode) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream gr
 				switch current := shard.getCurrent(); {
 				case len(request.Shards) > 0 && !slices.Contains(request.Shards, uint32(index)):
 				case n.isStale && frameIndex < f.unlistedFrameCount:
-				case n.isStale:
+				case n.isStale || index < n.staleShardCount:
 					frame.StaleShards = append(frame.StaleShards, uint32(index))
 				default:
 					frame.Doorbells = wire.AppendDoorbell(frame.Doorbells, &wire.Doorbell{Shard: uint32(index), Depth: current.depth, Root: current.root})

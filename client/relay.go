@@ -65,7 +65,7 @@ type relayFeed struct {
 	// switchCount counts the relays that were recently left as silent or stale.
 	switchCount, ticksSinceSwitch int
 
-	// staleSwitchCount counts the relays in a row that were left because of stale shards, the last of
+	// staleSwitchCount counts the relays in a row that were left or rejected because of stale shards, the last of
 	// which reported lastStaleCount.
 	staleSwitchCount, lastStaleCount int
 }
@@ -242,6 +242,9 @@ func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHeal
 		staleShards := stream.frame.staleShards
 		f.hub.applyFrame(f, stream.frame.doorbells, staleShards)
 		f.planMove(ctx, stream)
+		if f.mover.hasRejectedReplacement.Swap(false) {
+			leaveAt, f.staleSwitchCount = 0, f.staleSwitchCount+1
+		}
 		if len(staleShards) == 0 {
 			wasHealthy, leaveAt, f.staleSwitchCount, f.lastStaleCount = true, 0, 0, 0
 			if f.isStaleListComplete() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
@@ -23,7 +24,10 @@ const (
 	trialTimeout  = 3 * time.Second
 )
 
-var errMovedRelay = errors.New("moved to the preferred relay")
+var (
+	errMovedRelay   = errors.New("moved to the preferred relay")
+	errUnknownRelay = errors.New("relay is not in the topology")
+)
 
 // relayMover is the state of a feed's moves. The feed's goroutine owns it.
 type relayMover struct {
@@ -36,14 +40,20 @@ type relayMover struct {
 	// trial is not nil while an attempt runs. It yields the new stream, or nil.
 	trial       chan *relayStream
 	cancelTrial context.CancelFunc
-	// isReplacement is true if the trial is of a replacement, which passes with its first frame.
+	// isReplacement is true if the trial is of a replacement.
 	isReplacement     bool
 	nextReplacementAt time.Duration
+
+	// The trial's goroutine shares these. hasRejectedReplacement reports one with more stale shards than
+	// currentStaleCount, such as a relay that was cut off and is still recovering.
+	currentStaleCount      atomic.Int64
+	hasRejectedReplacement atomic.Bool
 }
 
 // planMove runs after each frame of current, and starts a trial when one is due.
 func (f *relayFeed) planMove(ctx context.Context, current *relayStream) {
 	m := &f.mover
+	m.currentStaleCount.Store(int64(len(current.frame.staleShards)))
 	if !slices.Equal(m.relayIDs, current.frame.relayIDs) {
 		m.relayIDs, m.attemptCount = slices.Clone(current.frame.relayIDs), 0
 		m.preferredID = wire.ChooseRelay(f.seed, m.relayIDs)
@@ -67,7 +77,7 @@ func (f *relayFeed) planMove(ctx context.Context, current *relayStream) {
 }
 
 // planReplacement runs after each frame of a relay that has been stale for too long, and tries the next
-// candidate for at most timeout.
+// candidate, which may be silent for at most timeout.
 func (f *relayFeed) planReplacement(ctx context.Context, current *relayStream, timeout time.Duration) {
 	switch m, now := &f.mover, getMonotonicTime(); {
 	case m.trial != nil:
@@ -82,16 +92,20 @@ func (f *relayFeed) planReplacement(ctx context.Context, current *relayStream, t
 	}
 }
 
-// startTrial tries relayID in the background, and ends current with reason if it passes.
-func (f *relayFeed) startTrial(ctx context.Context, current *relayStream, relayID uint32, timeout time.Duration, reason error) {
-	trialContext, cancel := context.WithTimeout(ctx, timeout)
-	trial, isReplacement := make(chan *relayStream, 1), errors.Is(reason, errStaleRelay)
-	f.mover.trial, f.mover.cancelTrial, f.mover.isReplacement = trial, cancel, isReplacement
+// startTrial tries relayID in the background, and ends current with reason if it passes. A replacement
+// passes with no more stale shards than current, and the preferred relay with none.
+func (f *relayFeed) startTrial(ctx context.Context, current *relayStream, relayID uint32, silenceTimeout time.Duration, reason error) {
+	trialContext, cancel := context.WithCancel(ctx)
+	m, trial, isReplacement := &f.mover, make(chan *relayStream, 1), errors.Is(reason, errStaleRelay)
+	m.trial, m.cancelTrial, m.isReplacement = trial, cancel, isReplacement
 	go func() {
-		next := f.tryRelay(ctx, trialContext, relayID, isReplacement)
+		next, err := f.tryRelay(ctx, trialContext, relayID, silenceTimeout, func(staleCount int) bool {
+			return staleCount == 0 || isReplacement && int64(staleCount) <= m.currentStaleCount.Load()
+		})
 		if next != nil {
 			current.abort(reason)
-		} else if isReplacement && errors.Is(trialContext.Err(), context.DeadlineExceeded) {
+		} else if isReplacement && (errors.Is(err, errSilentRelay) || errors.Is(err, errStaleRelay)) {
+			m.hasRejectedReplacement.Store(errors.Is(err, errStaleRelay))
 			f.raiseLimits()
 		}
 		trial <- next
@@ -109,31 +123,37 @@ func (m *relayMover) finishTrial() *relayStream {
 	return next
 }
 
-// tryRelay returns a stream of relayID, which lasts until ctx ends, if that relay has all shards current.
-// A replacement only has to answer.
-func (f *relayFeed) tryRelay(ctx, trialContext context.Context, relayID uint32, isReplacement bool) *relayStream {
+// tryRelay reads relayID for trialDuration. It returns the stream, which lasts until ctx ends, if
+// isAcceptable holds for the number of shards that are stale then.
+func (f *relayFeed) tryRelay(ctx, trialContext context.Context, relayID uint32, silenceTimeout time.Duration,
+	isAcceptable func(staleCount int) bool) (*relayStream, error) {
 	stream := f.newStream(ctx, relayID)
 	if stream == nil {
 		f.hub.cluster.client.refreshTopology()
-		return nil
+		return nil, errUnknownRelay
 	}
-	detach := context.AfterFunc(trialContext, func() {
-		if errors.Is(trialContext.Err(), context.DeadlineExceeded) && !stream.client.pool.HasUnreadBytes(stream.address) {
+	detach := context.AfterFunc(trialContext, func() { stream.abort(nil) })
+	silence := time.AfterFunc(silenceTimeout, func() {
+		if !stream.client.pool.HasUnreadBytes(stream.address) {
 			stream.abort(errSilentRelay)
 		}
 		stream.abort(nil)
 	})
-	for endAt := time.Duration(0); stream.receiveFrame() == nil; {
+	err := stream.receiveFrame()
+	for endAt := getMonotonicTime() + trialDuration; err == nil && silence.Stop(); err = stream.receiveFrame() {
 		f.hub.applyDoorbells(f, stream.frame.doorbells)
-		if now := getMonotonicTime(); endAt == 0 && !isReplacement {
-			endAt = now + trialDuration
-		} else if now >= endAt {
-			if (isReplacement || len(stream.frame.staleShards) == 0) && detach() {
-				return stream
+		if getMonotonicTime() >= endAt {
+			if isAcceptable(len(stream.frame.staleShards)) && detach() {
+				return stream, nil
 			}
-			break
+			stream.closeStream()
+			return nil, errStaleRelay
 		}
+		silence.Reset(silenceTimeout)
+	}
+	if !silence.Stop() {
+		err = errSilentRelay
 	}
 	stream.closeStream()
-	return nil
+	return nil, err
 }

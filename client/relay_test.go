@@ -92,6 +92,24 @@ func TestStaleRelayIsReadUntilReplacementAnswers(t *testing.T) {
 	})
 }
 
+func TestStaleRelayIsNotLeftForOneWithMoreStaleShards(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 2)
+	watch := startWatch(t, fake.newClient(t, Config{}), WatchOptions{})
+	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
+	fake.runLocked(func() { fake.nodes[0].staleShardCount, fake.nodes[1].isStale, fake.nodes[2].isStale = 1, true, true })
+	for _, expectedTrialCount := range []int{1, 0} {
+		waitUntil(t, "a trial starts and ends", func() (isReached bool) {
+			var currentCount int
+			fake.runLocked(func() {
+				currentCount, isReached = fake.nodes[0].watchCount, fake.nodes[1].watchCount+fake.nodes[2].watchCount == expectedTrialCount
+			})
+			require.Positive(t, currentCount)
+			return isReached
+		})
+	}
+}
+
 func TestSecondFailoverTriesTheRelaysBeforeOtherNodes(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)

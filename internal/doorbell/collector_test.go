@@ -117,6 +117,25 @@ func TestCutOffRelayRecoversThroughCollectorsWithinOneConnectTimeout(t *testing.
 	})
 }
 
+func TestCutOffRelayRarelyRedialsItsSubstituteFeeds(t *testing.T) {
+	const nodeCount, shardCount = 300, 290
+	runCluster(t, nodeCount, shardCount, func(t *testing.T, c *testCluster) {
+		// With 25 relays, about 60 feeds are not substitutes, and each of those is dialled 10 times.
+		for index := range uint32(25) {
+			c.topology.RelayNodeIds = append(c.topology.RelayNodeIds, nodeCount-index)
+		}
+		c.dialTimeout.Store(int64(400 * time.Millisecond))
+		for _, node := range c.nodes {
+			node.isCutOff.Store(true)
+		}
+		c.subscribe(nodeCount)
+		time.Sleep(2 * time.Second)
+		earlierDialCount := c.dials.Load()
+		time.Sleep(4 * time.Second)
+		require.Less(t, c.dials.Load()-earlierDialCount, int64(3*nodeCount))
+	})
+}
+
 func TestCollectorDoesNotRenewConfirmation(t *testing.T) {
 	runLargeCluster(t, func(t *testing.T, c *testCluster, subscribers []*testSubscriber) {
 		for _, node := range c.nodes[:3] {

@@ -34,6 +34,8 @@ const (
 	// the number of feeds, so that after healing the collectors answer first. See journal/partition-healing.md.
 	substituteRetryIntervalPerFeed = 2 * time.Millisecond
 	maxSubstituteRetryInterval     = 1200 * time.Millisecond
+	// While half of the collectors are unreachable too, a substitute feed makes only one in cutOffRetryDivisor attempts.
+	cutOffRetryDivisor = 8
 	// A relay that lags finds all leaders late at once. Above manyFeedCount feeds, a plan opens at most
 	// maxFollowerFeedsPerPlan to followers, so that dialling does not make it lag further.
 	manyFeedCount           = 128
@@ -219,10 +221,29 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 		f.isFailing = true
 		interval := r.getRetryInterval(f)
 		r.mutex.Unlock()
-		if !wait.Sleep(ctx, interval-time.Since(startedAt)) {
+		wait.Sleep(ctx, interval-time.Since(startedAt))
+		for count := 1; count < cutOffRetryDivisor && r.isRetryDeferred(f); count++ {
+			wait.Sleep(ctx, interval)
+		}
+		if ctx.Err() != nil {
 			return
 		}
 	}
+}
+
+func (r *Relay) isRetryDeferred(f *feed) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !f.isSubstitute || len(r.feeds) <= manyFeedCount {
+		return false
+	}
+	failingCount := 0
+	for _, nodeID := range r.collectorIDs {
+		if collector := r.feeds[feedKey{nodeID, true}]; collector != nil && collector.isFailing {
+			failingCount++
+		}
+	}
+	return 2*failingCount >= len(r.collectorIDs)
 }
 
 // getRetryInterval returns the least time between the starts of two attempts of f. The caller holds r.mutex.
