@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `a7d701706db22e1c4678cc8c5c3224a49db8155f`: the first that completes `bench peak`, before any speed work.
+The baseline is commit `a7d701706db22e1c4678cc8c5c3224a49db8155f`: the first that completes `bench peak`, before any speed work.
 
 `rootdiff bench peak` (5 nodes, 512 shards, 5 million records, 3,000 consumers, 300,000 writes/s, 30 s) on an otherwise idle 32-core
 EPYC VM (family 25). Latencies are in milliseconds. Each run compared 10,960 shard copies with the writers' record.

@@ -7,7 +7,7 @@ exit_with_usage() {
   cat >&2 <<'USAGE'
 Usage: scripts/compare.sh [OPTION...] 'WORKLOAD [FLAG...]'...
   -c PATH       the current rootdiff executable
-  -b PATH       rootdiff built from the tag "baseline"
+  -b PATH       rootdiff built from the baseline, commit a7d7017
   -e PATH       the executable of benchmarks/etcd
   -E FLAGS      extra flags for etcd only
   -r COUNT      rounds (default 3)
