@@ -132,36 +132,6 @@ func (l *listeners) stop() {
 	_ = l.client.Close()
 }
 
-// checkStarted refuses the methods that need the data path until it runs.
-func (n *node) checkStarted(method string) error {
-	if n.isStarted.Load() {
-		return nil
-	}
-	for _, prefix := range []string{"/grpc.", "/" + rootdiffv1.Admin_ServiceDesc.ServiceName + "/", "/" + peerpb.Placement_ServiceDesc.ServiceName + "/"} {
-		if strings.HasPrefix(method, prefix) {
-			return nil
-		}
-	}
-	return errStarting
-}
-
-func (n *node) newStartupInterceptors() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := n.checkStarted(info.FullMethod); err != nil {
-				return nil, err
-			}
-			return handler(ctx, request)
-		}),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := n.checkStarted(info.FullMethod); err != nil {
-				return err
-			}
-			return handler(service, stream)
-		}),
-	}
-}
-
 func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.Handler) http.Handler {
 	const anyRight = auth.Read | auth.Write | auth.Admin
 	profiles := http.NewServeMux()

@@ -55,6 +55,7 @@ type node struct {
 	fs        *waitingFS
 	fullDisks fullDisks
 	governor  pacing.Governor
+	gates     *startupGates
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
 	// closers run in reverse order.
@@ -106,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 func runNode(parent context.Context, config Config) (err error) {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
-	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), fs: newWaitingFS(ctx, vfs.Default, config.Logger)}
+	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), fs: newWaitingFS(ctx, vfs.Default, config.Logger)}
 	defer func() {
 		n.isStopping.Store(true)
 		for _, closer := range slices.Backward(n.closers) {
@@ -167,6 +168,7 @@ func (n *node) start(ctx context.Context) (err error) {
 		return err
 	}
 	hadIdentity := n.agent.HasIdentity()
+	n.gates.isMember.Store(hadIdentity)
 	// The agent and the listeners start first and stop first.
 	defer n.addCleanup(n.agent.Close)
 	if n.listeners, err = startListeners(n); err != nil {
@@ -178,16 +180,21 @@ func (n *node) start(ctx context.Context) (err error) {
 		return err
 	}
 	n.logger = n.logger.With("node", n.identity.NodeID)
+	slots := doorbell.NewSlots(wire.MaxShardCount)
+	if err := n.openShards(slots); err != nil {
+		return err
+	}
 	if err := n.openLog(hadIdentity); err != nil {
 		return err
 	}
-	if err := n.startDataPath(); err != nil {
+	if err := n.startDataPath(slots); err != nil {
 		return err
 	}
 	n.metrics.registerComponents(n)
 	n.transport.Register(n.listeners)
 	n.relay.RegisterPeerService(n.listeners)
 	n.isStarted.Store(true)
+	go n.openStartupGates(ctx, n.host.ListGroups())
 	return n.agent.Start(n.host)
 }
 
@@ -209,13 +216,13 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 	return nil
 }
 
-func (n *node) startDataPath() (err error) {
+// openShards also starts to open the stores of the shards that this node should lead.
+func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	historyConfig := n.config.getHistoryConfig()
 	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
 	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
 	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
-	slots := doorbell.NewSlots(wire.MaxShardCount)
 	n.shards, err = shard.NewManager(shard.Config{
 		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
 		GetRetention:  func() time.Duration { return time.Duration(n.agent.GetTopology().GetRetentionMs()) * time.Millisecond },
@@ -224,6 +231,17 @@ func (n *node) startDataPath() (err error) {
 	if err != nil {
 		return err
 	}
+	var preferredShards []uint32
+	for shardIndex, replicas := range n.agent.GetTopology().GetShards() {
+		if slices.Index(replicas.GetNodeIds(), n.identity.NodeID) == 0 {
+			preferredShards = append(preferredShards, uint32(shardIndex))
+		}
+	}
+	n.addCleanup(n.shards.PreloadStores(preferredShards))
+	return nil
+}
+
+func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	n.measureDiskSpace()
 	n.reportPool = rpc.NewPool(n.dialOptions...)
 	n.addCleanup(n.reportPool.Close)
@@ -263,7 +281,7 @@ func (n *node) getReplicaStatus(shardIndex uint32) (_ doorbell.ReplicaStatus, ho
 	if replica == nil {
 		return doorbell.ReplicaStatus{}, false
 	}
-	status := replica.GetStatus()
+	status := replica.GetPublishedStatus()
 	return doorbell.ReplicaStatus{IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt}, status.Serving
 }
 

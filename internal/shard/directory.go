@@ -68,6 +68,11 @@ func (m *Manager) Restore(shard multiraft.GroupID, snapshot io.Reader) error {
 
 // Destroy implements multiraft.MachineFactory.
 func (m *Manager) Destroy(shard multiraft.GroupID) error {
+	if store, _ := m.claimPreloadedStore(shard); store != nil {
+		if err := store.Close(); err != nil {
+			return classifyError(shard, err)
+		}
+	}
 	temporaryPath := m.getPath(shard, temporarySuffix)
 	// A failed Restore can leave a snapshot that would block the next one, or supersede it at a restart.
 	for _, suffix := range []string{restoredSuffix, ""} {

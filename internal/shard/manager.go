@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,8 @@ type Manager struct {
 	config       Config
 	replicas     [wire.MaxShardCount]atomic.Pointer[Replica]
 	pendingBytes atomic.Int64
+	// preloads maps a shard to its unclaimed *preload.
+	preloads sync.Map
 }
 
 // NewManager prepares config.Directory.
@@ -62,7 +65,7 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	if err := wire.ValidateShard(shard, wire.MaxShardCount); err != nil {
 		return nil, err
 	}
-	store, data, err := m.config.History.Open(m.getPath(shard, ""))
+	store, data, err := m.openStore(shard)
 	if err != nil {
 		return nil, err
 	}

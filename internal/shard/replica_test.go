@@ -376,3 +376,15 @@ func TestIdleShardPublishesTwoRootsEarly(t *testing.T) {
 	}
 	require.Len(t, f.published, 2+maxEarlyPublishCount+2, "a busy shard publishes every 25 ms")
 }
+
+func TestOverduePublishPointEndsTheConfirmation(t *testing.T) {
+	f := newFixture(t)
+	f.execute(newCommand(1, 1, newPut("k", "1")))
+	f.propose(newCommand(1, 2, newPut("k", "2")))
+	wakeAfter := f.commitAfter(time.Millisecond)
+	appliedAt := time.Now()
+	f.lag = -time.Minute
+	require.False(t, f.replica.GetPublishedStatus().ConfirmedAt.After(appliedAt))
+	f.commitAfter(wakeAfter)
+	require.True(t, f.replica.GetPublishedStatus().ConfirmedAt.After(time.Now()))
+}

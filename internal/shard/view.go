@@ -29,13 +29,18 @@ type view struct {
 	clockMs   uint64
 	clockTime time.Time
 	published wire.Root
-	waiters   []*positionWaiter
+	// unpublishedSince is when the first change after published was applied.
+	unpublishedSince time.Time
+	waiters          []*positionWaiter
 }
 
 func (v *view) setApplied(position wire.Position, clockMs uint64) {
 	now := time.Now()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.applied == v.published.Position {
+		v.unpublishedSince = now
+	}
 	v.applied, v.clockMs, v.clockTime = position, clockMs, now
 }
 
@@ -57,6 +62,18 @@ func (v *view) setPublished(root wire.Root) (advanced bool) {
 		waiter.done(nil)
 	}
 	return advanced
+}
+
+// GetPublishedStatus is GetStatus for the published root. A confirmation covers the applied state, so it
+// ends at the first unpublished change if the publish point is overdue, as after a pause of the process.
+func (r *Replica) GetPublishedStatus() multiraft.Status {
+	status, v := r.group.GetStatus(), &r.view
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.applied != v.published.Position && status.ConfirmedAt.Sub(v.unpublishedSince) > publishTimeout {
+		status.ConfirmedAt = v.unpublishedSince
+	}
+	return status
 }
 
 // GetClockMs estimates the shard clock, which on an idle shard advances only now and then.
