@@ -38,10 +38,10 @@ func newStartupGates() *startupGates {
 	return &startupGates{started: make(chan struct{}), recovered: make(chan struct{})}
 }
 
-// isRecovering reports whether group has no leader, or is led by this node and still replays.
-func (n *node) isRecovering(group *multiraft.Group) bool {
-	status := group.GetStatus()
-	return group.GetID() != multiraft.MetadataGroup && (status.Leader == 0 || status.Leader == n.identity.NodeID && status.ConfirmedAt.IsZero())
+// isRecovering reports whether group has yet to be current. Followers count, because their leaders'
+// nodes may still replay, and would have to store this node's backlog.
+func isRecovering(group *multiraft.Group) bool {
+	return group.GetID() != multiraft.MetadataGroup && group.GetStatus().ConfirmedAt.IsZero()
 }
 
 // openStartupGates runs once the data path has started. restartedGroups excludes replicas that are created later.
@@ -50,7 +50,7 @@ func (n *node) openStartupGates(ctx context.Context, restartedGroups []*multiraf
 	defer close(n.gates.recovered)
 	ctx, cancel := context.WithTimeout(ctx, maxRecoveryWait)
 	defer cancel()
-	for ctx.Err() == nil && slices.ContainsFunc(restartedGroups, n.isRecovering) {
+	for ctx.Err() == nil && slices.ContainsFunc(restartedGroups, isRecovering) {
 		wait.Sleep(ctx, recoveryPollInterval)
 	}
 }

@@ -75,7 +75,7 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 		}
 		return err
 	}
-	r.view.setApplied(r.position, r.clockMs)
+	r.setApplied(r.position, r.clockMs)
 
 	if header.publish {
 		if err := r.publishRoot(); err != nil {

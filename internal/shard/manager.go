@@ -78,7 +78,7 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	replica.durableIndex.Store(replica.appliedIndex)
 	replica.proposer.replica = replica
 	root := store.GetCurrentRoot()
-	replica.view.setApplied(replica.position, replica.clockMs)
+	replica.setApplied(replica.position, replica.clockMs)
 	replica.view.setPublished(root)
 	m.config.Publisher.Publish(shard, root, 0)
 	m.replicas[shard].Store(replica)

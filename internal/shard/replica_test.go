@@ -381,10 +381,11 @@ func TestOverduePublishPointEndsTheConfirmation(t *testing.T) {
 	f := newFixture(t)
 	f.execute(newCommand(1, 1, newPut("k", "1")))
 	f.propose(newCommand(1, 2, newPut("k", "2")))
+	// The replica applies the write after a pause of an hour, and is then confirmed again.
+	f.lag = time.Hour
 	wakeAfter := f.commitAfter(time.Millisecond)
-	appliedAt := time.Now()
-	f.lag = -time.Minute
-	require.False(t, f.replica.GetPublishedStatus().ConfirmedAt.After(appliedAt))
+	f.lag = 0
+	require.GreaterOrEqual(t, time.Since(f.replica.GetPublishedStatus().ConfirmedAt), time.Hour)
 	f.commitAfter(wakeAfter)
-	require.True(t, f.replica.GetPublishedStatus().ConfirmedAt.After(time.Now()))
+	require.Less(t, time.Since(f.replica.GetPublishedStatus().ConfirmedAt), time.Hour)
 }

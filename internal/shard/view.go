@@ -29,17 +29,17 @@ type view struct {
 	clockMs   uint64
 	clockTime time.Time
 	published wire.Root
-	// unpublishedSince is when the first change after published was applied.
-	unpublishedSince time.Time
-	waiters          []*positionWaiter
+	// publishedConfirmedAt is the last confirmation before the first change after published was applied.
+	publishedConfirmedAt time.Time
+	waiters              []*positionWaiter
 }
 
-func (v *view) setApplied(position wire.Position, clockMs uint64) {
-	now := time.Now()
+func (r *Replica) setApplied(position wire.Position, clockMs uint64) {
+	v, now := &r.view, time.Now()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.applied == v.published.Position {
-		v.unpublishedSince = now
+		v.publishedConfirmedAt = r.group.GetStatus().ConfirmedAt
 	}
 	v.applied, v.clockMs, v.clockTime = position, clockMs, now
 }
@@ -70,8 +70,8 @@ func (r *Replica) GetPublishedStatus() multiraft.Status {
 	status, v := r.group.GetStatus(), &r.view
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.applied != v.published.Position && status.ConfirmedAt.Sub(v.unpublishedSince) > publishTimeout {
-		status.ConfirmedAt = v.unpublishedSince
+	if v.applied != v.published.Position && status.ConfirmedAt.Sub(v.publishedConfirmedAt) > maxFollowerLag {
+		status.ConfirmedAt = v.publishedConfirmedAt
 	}
 	return status
 }
