@@ -72,6 +72,37 @@ holds all subscribers, or one late shard. The traced run did not repeat either.
 
 With 100 nodes, 14 outages of 0.7–20 s gave at most 1.19 s, and 12 of them 0.7 s or less. The same cluster took 5.4 s at the lowest priority on 6 busy cores.
 
+## Back on 25 machines
+
+Those changes were not enough. Each run cut 5 of 25 machines off for 10 s, at 300,000 writes/s with 3,000 consumers. UDP echoes between the machines showed that packets passed 0.2–0.4 s before `--heal-time`; the second figure adds that.
+
+| Commit | Relays cut off | Latest root after `--heal-time` | After healing | Worst apply p99 in the next 5 s |
+|---|---|--:|--:|--:|
+| 0a5598a | Not recorded | **3.04 s** | **3.4 s** | 795 ms |
+| 0a5598a | Not recorded | **3.67 s** | **4.0 s** | 786 ms |
+| 0a5598a, with the relays' metrics sampled | None, by chance | 0.52 s | 0.9 s | 836 ms |
+| ec9a5a2, the same | 3 of 8 | 0.55 s | 0.8 s | **1,278 ms** |
+
+All 10,960 copies were exact in each run, and no write failed. The analysis is model-labelled.
+
+In each of the two misses, one node from the cut side stopped answering its Raft peers until 2.1 and 2.9 s after healing. The first was a relay, and the second probably was.
+A replacement relay only had to send one frame, so a client could leave a relay that lacked a tenth of the shards for one that lacked nearly all. Its raised stale timeout then kept it there. The clients were not traced, so this is inferred.
+
+ec9a5a2 made two changes, which were measured together:
+
+- A replacement is read beside the current relay for 1 s, and passes only if it has no more stale shards.
+- A relay that cannot reach half of its collectors makes one in 8 of its substitute redials: under 900 dials in 4 s instead of 2,067, in the package test.
+
+**A relay that was cut off still recovers slowly.** In the last run the three did not answer `/metrics` for 0.9–1.6 s after healing, and listed stale shards until 2.4–2.7 s. The other five had none after 0.7–1.4 s.
+My guess was a saturated thread, but they averaged under half a core in that time. The cause is not known, nor is that of the 1,278 ms, which one load process of 8 saw.
+
+| ec9a5a2 on one machine | Outage of 10 s | 1.6 s | 3.3 s | 5 s | 7 s | 20 s | Diffs |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Beside a linter, builds and tests | 1.16 | **2.00** | **3.10** | **2.70** | 1.41 | 0.73 | **2.62** |
+| No other work | 0.88 | 1.01 | 1.13 | 0.89 | 0.73 | 0.61 | 1.35 |
+
+Metadata voters are spread over zones but not over hosts. In two of the runs on 25 machines, whose zones span all machines, one machine had 3 of the 5.
+
 ## Wrong guesses and rejected options
 
 - **The first test measured itself.** It kept every doorbell, and gave medians of 2.1–2.7 s after outages of 1.5 s. I suspected the bulk link. With only the last doorbell kept, they were 0.4–0.8 s.
@@ -97,4 +128,4 @@ A local cluster of 1,000 nodes had the relays 14, 15, 16, 18, 19, 22, 23 and 26.
 
 A relay with 400 subscribers of all shards sends 27 KB to each every 230 ms, or 47 MB/s. Nineteen would need 890 MB/s, twice what a machine's tunnel carried in other runs.
 Relays are now spread over the hosts of the advertised addresses first, and over zones second. Relays that work are not moved.
-The IDs of the failed run were not kept and it has not been repeated, so the cause is inferred.
+The IDs of the failed run were not kept, so the cause is inferred. A repeat on other machines passed (0a5598a): apply p99 664 ms, doorbell p99.9 426 ms. It ended with 32 relays, one or two on each machine, and no machine had more than 1,533 retransmission timeouts.

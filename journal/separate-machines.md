@@ -41,8 +41,18 @@ The checker measures convergence only at the end of the window, so the schedules
 | e9d0714 | B, 20 s later | 820–823 | 560,000 | Passed, 1.19–1.29 s |
 | e9d0714 | A, 20 s later | 830–833 | 526,000 | Passed, 0.47–0.75 s |
 | e9d0714 | 8 machines of 8 cores under `bench peak` at 300,000 writes/s: power loss of one, a partition, and last a power loss of all | 840 | 144,000, and the benchmark's | **Missed `convergence`: 4.43 s** |
+| ec9a5a2 | The same, three times on one set of machines | 840–842 | 476,000, and the benchmark's | **All missed `convergence`: 2.71, 2.52 and 2.38 s** |
+| ec9a5a2 | B, 20 s later | 850–853 | 528,000 | **852 violated `staleness_reported` and `proofs_valid`.** Latest root within 0.75–1.61 s |
 
 From seed 800 on, one of the two clusters with `-small-limits` also had `-large-cluster`, and the processes started exactly at the window's end, so the times include their start-up.
+
+From ec9a5a2 on, the schedules were rebuilt from the descriptions above, since the times of the single faults had not been kept. A reboot now also empties the page cache, the executable included.
+
+| Schedule | Seconds after the checker's start |
+|---|---|
+| Under `peak` | The load starts at −5, from 4 machines. Window 50–80. One machine without power 52–57; two cut off 62–68; all without power 74–80 |
+| A | Window 48–130. One without power 50–53; all 57–59; 2:3 partition 65–70; one-way 73–77; pause 80–84; clock 86–92; delay on one machine 94–101; all without power 104–106; every machine isolated 116–130 |
+| B | Window 48–130. One cut off 50–56, and without power 51–54; one-way 60–65; toward the clients 68–72; all paused 75–79; clock 76–84; 5% loss, 10% reordering and 5% duplication 86–94; all without power 97–101 and 102–104; emptied disk 111; all without power 125–130 |
 
 No run lost an acknowledged write or returned a wrong answer.
 
@@ -63,3 +73,13 @@ No run lost an acknowledged write or returned a wrong answer.
 - **Seed 840, `convergence`.** Each node had 650–780 MB of log on a cold disk, and took 1.6–3.2 s to start. The last root followed 1.2 s after the last node. The log's size was not the main cause;
   [restart-time.md](restart-time.md) has the causes and the fix. Every other verdict held. The benchmark verified 10,960 shard copies with no violation and no failed write; it failed its latency limits and its
   limit on disconnections, with a write gap of 12.4 s that includes 6 s without power.
+- **Seeds 840–842 on ec9a5a2, `convergence`.** With 640–800 MB of log each, the nodes were up after 0.4–1.0 s. In seed 840 all peers were connected after 1.18 s, and the metadata group had a leader after 1.62 s.
+  The first roots of the checker's 8 shards came one by one from 1.86 to 2.44 s, and reached the last watcher at 2.71 s. In seed 841 the servers were mostly 65–85% busy from 0.6 s on, about half of it system time, and waited for the disk about 10% of the time or less.
+  That fits leaders that still open and replay while the first ones already serve the consumers and the backlog of writes. Every other verdict held.
+  The benchmark verified 10,960 copies in each run, with no violation and no failed write, and failed its limits as before. One load machine lost packets, and had a write p99 of 9 s before the first fault of seed 840.
+- **Seed 852, `staleness_reported`.** Position 3106 was acknowledged just before all nodes were paused for 4 s. For about 55 ms after they resumed, relays gave the root at 3104 as confirmed, and then the one at 3106.
+  A replica's confirmation covers the entries that it has applied, but their root may be published only by a later entry. A pause between the two pairs a new confirmation with a root as old as the pause. This is read from the history and the code; no diff was wrong.
+- **Seed 852, `proofs_valid`.** A read 0.4 s into the run, before any fault, reached its 2 s timeout; its last error was a follower more than 1 s behind. That cluster had 5 replicas and `-small-limits`, and all four checkers were
+  creating their large values on the same 3 cores per machine. Writes of that burst took up to 7.6 s. No proof was wrong.
+
+The analyses are model-labelled.
