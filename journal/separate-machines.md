@@ -43,6 +43,9 @@ The checker measures convergence only at the end of the window, so the schedules
 | e9d0714 | 8 machines of 8 cores under `bench peak` at 300,000 writes/s: power loss of one, a partition, and last a power loss of all | 840 | 144,000, and the benchmark's | **Missed `convergence`: 4.43 s** |
 | ec9a5a2 | The same, three times on one set of machines | 840–842 | 476,000, and the benchmark's | **All missed `convergence`: 2.71, 2.52 and 2.38 s** |
 | ec9a5a2 | B, 20 s later | 850–853 | 528,000 | **852 violated `staleness_reported` and `proofs_valid`.** Latest root within 0.75–1.61 s |
+| ec9a5a2 | A, 20 s later | 860–863 | 537,000 | Passed, 0.18–0.61 s. The partition healed 0.1–0.2 s before the window's end |
+| 4f7aacf | Under `bench peak`, on other machines | 840 | 160,000, and the benchmark's | **Missed `convergence`: 2.01 s** |
+| 4f7aacf | B, 20 s later | 850–853 | 542,000 | **852 violated `roots_expire`.** Latest root within 0.69–1.39 s |
 
 From seed 800 on, one of the two clusters with `-small-limits` also had `-large-cluster`, and the processes started exactly at the window's end, so the times include their start-up.
 
@@ -81,5 +84,9 @@ No run lost an acknowledged write or returned a wrong answer.
   A replica's confirmation covers the entries that it has applied, but their root may be published only by a later entry. A pause between the two pairs a new confirmation with a root as old as the pause. This is read from the history and the code; no diff was wrong.
 - **Seed 852, `proofs_valid`.** A read 0.4 s into the run, before any fault, reached its 2 s timeout; its last error was a follower more than 1 s behind. That cluster had 5 replicas and `-small-limits`, and all four checkers were
   creating their large values on the same 3 cores per machine. Writes of that burst took up to 7.6 s. No proof was wrong.
+- **Seed 840 on 4f7aacf, `convergence`.** That build recovers its shards before it admits writes and reads. The nodes were up after 0.7–1.2 s, and the first roots came from 1.42 to 1.90 s. One watcher got one shard's root after 2.008 s.
+  By the machines' clocks, which agree only to tens of milliseconds, the processes started 33–45 ms after the window's end. The run counts as failed. Every other verdict held, and the benchmark's 10,960 copies were exact.
+- **Seed 852 on 4f7aacf, `roots_expire`.** Before any fault, a diff began from a root that had been superseded for 13.99 s, against a limit of 13 s; it was refused when it resumed. The root dates from the same initial burst, in which
+  this shard's roots came 1 s apart and writes took up to 9 s. The shard clock does not count long commit delays, which is the likely cause. `staleness_reported` and `proofs_valid` held; the former failure depends on timing, so one run is weak evidence of its fix.
 
-The analyses are model-labelled.
+Two trials of the scripts on machines of 1 core were stopped before any verdict. The analyses are model-labelled.
