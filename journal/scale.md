@@ -159,4 +159,4 @@ What remains is the worst machine. The same build failed at 1,600,000 on 24 othe
 ## Not done
 
 - The controller does not move leaders, reads or relays off a node that is slow but alive.
-- Two runs on 25 machines have not been repeated since [their likely causes](partition-healing.md) were fixed: 10,000 consumers, and the partition after which the latest root took 2.3 s.
+- A relay that was cut off recovers slowly; see [partition-healing.md](partition-healing.md#back-on-25-machines).

@@ -87,6 +87,6 @@ No run lost an acknowledged write or returned a wrong answer.
 - **Seed 840 on 4f7aacf, `convergence`.** That build recovers its shards before it admits writes and reads. The nodes were up after 0.7–1.2 s, and the first roots came from 1.42 to 1.90 s. One watcher got one shard's root after 2.008 s.
   By the machines' clocks, which agree only to tens of milliseconds, the processes started 33–45 ms after the window's end. The run counts as failed. Every other verdict held, and the benchmark's 10,960 copies were exact.
 - **Seed 852 on 4f7aacf, `roots_expire`.** Before any fault, a diff began from a root that had been superseded for 13.99 s, against a limit of 13 s; it was refused when it resumed. The root dates from the same initial burst, in which
-  this shard's roots came 1 s apart and writes took up to 9 s. The shard clock does not count long commit delays, which is the likely cause. `staleness_reported` and `proofs_valid` held; the former failure depends on timing, so one run is weak evidence of its fix.
+  this shard's roots came 1 s apart and writes took up to 9 s. The shard clock stops while commits take over 500 ms, which is the likely cause; the checker does not allow for that. `staleness_reported` and `proofs_valid` held; the former failure depends on timing, so one run is weak evidence of its fix.
 
 Two trials of the scripts on machines of 1 core were stopped before any verdict. The analyses are model-labelled.
