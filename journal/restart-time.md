@@ -3,8 +3,8 @@
 ## Problem
 
 After a power loss of all machines at 300,000 writes/s, the latest roots came 4.43 s after the processes started, against a bound of 2 s
-([separate-machines.md](separate-machines.md), seed 840). It was put down to reading 650–780 MB of log. **That guess was mostly wrong:** the log
-usually takes 0.3–0.7 s, and a smaller one gains nothing.
+([separate-machines.md](separate-machines.md), seed 840). It was put down to reading 650–780 MB of log. **That was only one of five causes**, and a smaller log
+alone did not meet the bound.
 
 ## Method
 
@@ -62,7 +62,27 @@ The last two runs also violated `commits_unaffected` before the fault, with one 
 load generator, and its median write was as slow before the subscribers stalled as during it. That was not analysed further; the
 [promise check](promise-check.md) gives the checker its own machine.
 
+## On 8 machines, with the clients
+
+The real test failed all the same: 2.71, 2.52 and 2.38 s. **Three machines without clients were too easy a model.** The first shards to recover took their
+backlog of writes and diffs while the others still replayed, and thousands of clients retried every refusal. Three more changes followed, the first two together:
+
+| Change | 8 machines | 5 nodes and the load on one machine |
+|---|--:|--:|
+| None (ec9a5a2) | 2.71, 2.52, 2.38 s | 3.35 s |
+| Early calls wait 400 ms before they are refused, and writes and reads wait until the node's leaders are current. The leaders' stores open while the log is read (4f7aacf) | 2.01 s | 1.50 s |
+| Writes and reads also wait for the node's followers (cb3eb0d) | 2.88, 2.47, 2.14 s | 1.32 s |
+
+Each row ran on other virtual machines, whose speeds differ, so the first column shows no gain for these changes. The second has one run per row. Their price is that writes
+resume up to 1.5 s after a node has started. The log's read also went from 0.4–1.0 s to 0.6–1.4 s, probably because the stores now open beside it.
+
 ## What is left
 
-A leader's start still grows with its files and with the changes since its checkpoint, and the log's read with the entries kept for an absent peer.
-An index for each sealed log file would skip those; it was not built.
+**The bound is still missed, by 0.1–0.9 s.** The slowest of 8 nodes takes up to 1.4 s to read its log, and the last root follows 0.9–1.6 s later. Not built:
+
+| Option | Expected gain | Cost |
+|---|---|---|
+| An index for each sealed log file | Elections start without reading the entries, also those kept for an absent peer | A format addition; damage is found later |
+| A smaller log, now that the stores open concurrently | Less to read and to apply | More segment files, and a start reads the footer of each. It would help a test of 80 s and hurt a node that has run for a day |
+| A manifest of each store's files | Removes that cost | A format addition |
+| A leader that still replays yields to a follower that has finished | The slowest node stops setting the time | More elections |

@@ -46,6 +46,7 @@ The checker measures convergence only at the end of the window, so the schedules
 | ec9a5a2 | A, 20 s later | 860–863 | 537,000 | Passed, 0.18–0.61 s. The partition healed 0.1–0.2 s before the window's end |
 | 4f7aacf | Under `bench peak`, on other machines | 840 | 160,000, and the benchmark's | **Missed `convergence`: 2.01 s** |
 | 4f7aacf | B, 20 s later | 850–853 | 542,000 | **852 violated `roots_expire`.** Latest root within 0.69–1.39 s |
+| cb3eb0d | Under `bench peak`, on a third set of machines | 840–842 | 463,000, and the benchmark's | **All missed `convergence`: 2.88, 2.47 and 2.14 s.** 841's `linearizable` timed out |
 
 From seed 800 on, one of the two clusters with `-small-limits` also had `-large-cluster`, and the processes started exactly at the window's end, so the times include their start-up.
 
@@ -88,5 +89,8 @@ No run lost an acknowledged write or returned a wrong answer.
   By the machines' clocks, which agree only to tens of milliseconds, the processes started 33–45 ms after the window's end. The run counts as failed. Every other verdict held, and the benchmark's 10,960 copies were exact.
 - **Seed 852 on 4f7aacf, `roots_expire`.** Before any fault, a diff began from a root that had been superseded for 13.99 s, against a limit of 13 s; it was refused when it resumed. The root dates from the same initial burst, in which
   this shard's roots came 1 s apart and writes took up to 9 s. The shard clock stops while commits take over 500 ms, which is the likely cause; the checker does not allow for that. `staleness_reported` and `proofs_valid` held; the former failure depends on timing, so one run is weak evidence of its fix.
+- **Seeds 840–842 on cb3eb0d, `convergence`.** The nodes were up after 0.6–1.4 s. In seed 840 the first roots came from 1.51 to 2.76 s. This is **not fixed**; see [restart-time.md](restart-time.md). The benchmark's copies were exact in each run.
+- **Seed 841 on cb3eb0d, `linearizable`.** The search for one shard reached its 20 s timeout. On the saved history, with a longer timeout, it found a linearization in 17.8 s, as it did for the other shards in 0.6 s.
+  That shard had 13 applied writes with an unknown outcome, whose return times the checker probably cannot bound on a shared cluster.
 
 Two trials of the scripts on machines of 1 core were stopped before any verdict. The analyses are model-labelled.
