@@ -239,6 +239,60 @@ Each fix has a test that failed before it.
 | 909, watchers | Product. A relay does not list a newly requested shard for 500 ms. A client leaves a relay that lists shards, so a shard without a quorum could look current after each move | In a stream's first second, only a doorbell ends a shard's staleness |
 | 910 | The fix above was incomplete: it missed streams that take over from a stale relay, which had been added in the meantime | Each stream has its own first second |
 
+## Fifth check, after the relay trial and the start-up gates
+
+This section was written by an AI model that wrote none of the code or tests that it judges. Its reviews are model-labelled.
+
+### Runs
+
+All ran on one 32-core machine. None lost a write or returned a wrong root, diff or scan. The plain runs took 2 minutes each, seven at a time, at load averages of 100 to 140. Each set of 21 had 8 runs with
+`-small-limits`, 7 also with `-large-cluster`, 4 with hooks only and 2 with the release binary. Every run with hooks injected both kinds of power loss, except 1120.
+
+A *peak* run is `--shared` beside `bench peak` at 300,000 writes/s with 3,000 consumers, on 5 nodes. One node is killed for 10 s and another paused for 8 to 11 s. With a *reboot*, all are then killed for 6 s, lose their sync
+markers, and start at the window's end, with about 1 GiB of log each in a warm page cache.
+
+| Commit | Seeds | Run | Result |
+|---|---|---|---|
+| `ec9a5a2` | 1001–1021 | Plain | Passed: 530 faults, 4,404,619 writes, slowest doorbell 0.84 s |
+| `ec9a5a2` | 1030 | Peak | Passed, 0.09 s |
+| `ec9a5a2` | 1031 | Peak, reboot | **Failed** `convergence`: 3.35 s |
+| `ec9a5a2` | 1032 | The same, with the benchmark suspended during the restart | **Failed** `convergence`: 2.16 s |
+| `ec9a5a2` | 1206, 1207 | 5 replicas, `-small-limits`; all nodes paused for 4 s, 27 times | **Both failed** `staleness_reported`: 4.04 and 4.12 s |
+| `4f7aacf` | 1031 | Peak, reboot | Passed, 1.50 s |
+| `4f7aacf` | 1101–1121 | Plain | Passed: 525 faults, 4,173,713 writes, 0.80 s. See 1120 below |
+| `4f7aacf` | 1201–1205 | As 1206, 65 pauses | Passed; longest unlisted lag 0.93 s |
+| `cb3eb0d` | 1301–1307 | Plain | Passed: 181 faults, 1,428,090 writes, 0.70 s |
+| `cb3eb0d` | 1031 | Peak, reboot | Passed, 1.32 s |
+| `cb3eb0d` | 1311–1313 | As 1206, 39 pauses | Passed; lag 0.98 s |
+| `cb3eb0d` | 1321–1324 | 100 s with hooks and `--faults replace_node,clock_jump`, to trace 1120 | 1321 and 1323 passed. **1322 and 1324 failed** `convergence` |
+
+In each peak run the benchmark verified 10,960 shard copies with no violation or failed write. It reported failure for the disconnections, and after a reboot also for its latency and generator lag.
+In the three runs of 1031 its longest write gap was 10.3, 9.2 and 10.9 s, so the gates made the doorbells earlier, but not the writes.
+
+### Failures
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 1031 | Product. The nodes were up after 0.39 to 0.77 s, but the first roots of the 8 shards came one by one from 1.10 to 3.06 s. Meanwhile the recovered shards took a backlog of up to 1.2 million writes/s, and 31 cores were busy | A node admits writes and reads only after its shards have recovered; see [restart-time.md](restart-time.md) |
+| 1032 | Four nodes were up after 0.3 s and the fifth after 1.89 s. The roots followed within 0.27 s. **Why that node was slow is unknown**; a build had run on the machine seconds before. As a control for 1031 the run is inconclusive | None |
+| 1206, 1207 | Product, first seen on [separate machines](separate-machines.md). After a pause, a new confirmation was paired with the root published before it. These two runs show that the schedule finds the fault | An overdue publish point ends the confirmation |
+| 1322, 1324 | Product. A client that only watches refreshes its topology only when it leaves a relay or tries another. Its four endpoints and the other nodes that it knew were replaced while its relay lived. When that was replaced too, it had no address left. It listed its shards as stale. This is deduced from the source and from its last doorbell, which came at the kill of a node | **Open.** It could refresh when a frame names an unknown relay |
+| 1120, 1321 (both passed) | Product. Removing a dead node took about 60 s, which is also the checker's limit. In 1321, a move for balance was planned 0.9 s after the kill, and kept the replica on the dead node. A move ends only when all desired replicas are current, and during a move the planner evicts a voter only after the repair grace. The logs of 1120 were not kept | **Open.** The shard keeps its quorum meanwhile |
+
+While all nodes were down, the benchmark's process with its 3,000 consumers used 19 to 22 cores, against 7 normally. One attempt to profile that failed: it overlapped another run, and its profile covered only 1 s.
+With `--endpoints`, a restart of a node also makes the benchmark's node counters wrong; `diff_sent_bytes` was negative.
+
+### Review
+
+No test was loosened from `ea02200` to `cb3eb0d`. The product changes from `0c328f4` to `cb3eb0d` showed no data race or wrong answer, and these weaknesses:
+
+| Change | Finding |
+|---|---|
+| Confirmation of published roots | The first fix dated an unpublished change by its local application, so it missed a follower that learns of the commit after the pause. 65 pauses did not show that. `cb3eb0d` covers it, and its changed test requires that case |
+| Relay trial | It compares the numbers of stale shards, not the sets. A client can stay on a relay that lacks one shard although a worse relay has it. The shard is listed as stale |
+| Redialling | While half of the collectors are down, a substitute feed can wait 9.6 s between attempts, until the planner has replaced them |
+| Preloaded stores | `Restore` does not discard a preloaded store. That is safe only because a replica refuses a snapshot until its machine is open |
+
 ## Not covered
 
 Independent faults that overlap on one machine, full disks, failed syncs, TLS, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.
