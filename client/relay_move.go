@@ -58,6 +58,13 @@ func (f *relayFeed) planMove(ctx context.Context, current *relayStream) {
 		m.relayIDs, m.attemptCount = slices.Clone(current.frame.relayIDs), 0
 		m.preferredID = wire.ChooseRelay(f.seed, m.relayIDs)
 	}
+	// A client that only watches has no other sign that the nodes it knows are being replaced.
+	routing := f.hub.cluster.routing.Load()
+	for _, relayID := range m.relayIDs {
+		if _, isKnown := routing.findAddress(relayID); !isKnown {
+			f.hub.cluster.client.refreshTopology()
+		}
+	}
 	switch now := getMonotonicTime(); {
 	case m.trial != nil:
 		if len(m.trial) > 0 && current.ctx.Err() == nil {

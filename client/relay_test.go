@@ -110,6 +110,31 @@ func TestStaleRelayIsNotLeftForOneWithMoreStaleShards(t *testing.T) {
 	}
 }
 
+func TestUnknownRelayInAFrameRefreshesTheTopology(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{})
+	watch := startWatch(t, client, WatchOptions{})
+	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
+	getNextRefresh := func() time.Duration {
+		client.refreshMutex.Lock()
+		defer client.refreshMutex.Unlock()
+		return client.nextRefresh
+	}
+	hub := &client.cluster.Load().hub
+	hub.mutex.Lock()
+	seed := hub.feed.seed
+	hub.mutex.Unlock()
+	// The feed must not prefer the added relay, since a move refreshes the topology too.
+	relayIDs := []uint32{1, fakeNodeCount + 1}
+	for wire.ChooseRelay(seed, relayIDs) != 1 {
+		relayIDs[1]++
+	}
+	previousRefresh := getNextRefresh()
+	fake.runLocked(func() { fake.frameRelayIDs = relayIDs })
+	waitUntil(t, "the topology is refreshed", func() bool { return getNextRefresh() != previousRefresh })
+}
+
 func TestSecondFailoverTriesTheRelaysBeforeOtherNodes(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
