@@ -266,7 +266,7 @@ markers, and start at the window's end, with about 1 GiB of log each in a warm p
 | `cb3eb0d` | 1311–1313 | As 1206, 39 pauses | Passed; lag 0.98 s |
 | `cb3eb0d` | 1321–1324 | 100 s with hooks and `--faults replace_node,clock_jump`, to trace 1120 | 1321 and 1323 passed. **1322 and 1324 failed** `convergence` |
 
-In each peak run the benchmark verified 10,960 shard copies with no violation or failed write. It reported failure for the disconnections, and after a reboot also for its latency and generator lag.
+In each peak run but 1032, whose count was not read, the benchmark verified 10,960 shard copies with no violation or failed write. It reported failure for the disconnections, and after a reboot also for its latency and generator lag.
 In the three runs of 1031 its longest write gap was 10.3, 9.2 and 10.9 s, so the gates made the doorbells earlier, but not the writes.
 
 ### Failures
@@ -276,7 +276,7 @@ In the three runs of 1031 its longest write gap was 10.3, 9.2 and 10.9 s, so the
 | 1031 | Product. The nodes were up after 0.39 to 0.77 s, but the first roots of the 8 shards came one by one from 1.10 to 3.06 s. Meanwhile the recovered shards took a backlog of up to 1.2 million writes/s, and 31 cores were busy | A node admits writes and reads only after its shards have recovered; see [restart-time.md](restart-time.md) |
 | 1032 | Four nodes were up after 0.3 s and the fifth after 1.89 s. The roots followed within 0.27 s. **Why that node was slow is unknown**; a build had run on the machine seconds before. As a control for 1031 the run is inconclusive | None |
 | 1206, 1207 | Product, first seen on [separate machines](separate-machines.md). After a pause, a new confirmation was paired with the root published before it. These two runs show that the schedule finds the fault | An overdue publish point ends the confirmation |
-| 1322, 1324 | Product. A client that only watches refreshes its topology only when it leaves a relay or tries another. Its four endpoints and the other nodes that it knew were replaced while its relay lived. When that was replaced too, it had no address left. It listed its shards as stale. This is deduced from the source and from its last doorbell, which came at the kill of a node | **Open.** It could refresh when a frame names an unknown relay |
+| 1322, 1324 | Product. A client that only watches refreshes its topology only when it leaves a relay or tries another. Its four endpoints and the other nodes that it knew were replaced while its relay lived. When that was replaced too, it had no address left. It listed its shards as stale. This is deduced from the source and from its last doorbell, which came at the kill of a node | It refreshes when a frame names an unknown relay (`2102f7d`). Seeds 1321–1328 then passed, run by the fix's author |
 | 1120, 1321 (both passed) | Product. Removing a dead node took about 60 s, which is also the checker's limit. In 1321, a move for balance was planned 0.9 s after the kill, and kept the replica on the dead node. A move ends only when all desired replicas are current, and during a move the planner evicts a voter only after the repair grace. The logs of 1120 were not kept | **Open.** The shard keeps its quorum meanwhile |
 
 While all nodes were down, the benchmark's process with its 3,000 consumers used 19 to 22 cores, against 7 normally. One attempt to profile that failed: it overlapped another run, and its profile covered only 1 s.
