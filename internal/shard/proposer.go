@@ -8,7 +8,6 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
 const (
@@ -17,9 +16,6 @@ const (
 	// The pending bytes of a shard and of a node are those of writes that are queued or proposed.
 	maxShardPendingBytes = 32 << 20
 	maxNodePendingBytes  = 256 << 20
-	// maxCountedCommitDelay bounds how much shard time passes between stamping an entry and committing
-	// it. The root that the entry supersedes can be delivered until then, so the horizon allows for it.
-	maxCountedCommitDelay = 500 * time.Millisecond
 	// idleWakeInterval is how often an idle leader checks whether its clock must advance.
 	idleWakeInterval = 500 * time.Millisecond
 	// maxEarlyPublishCount is how many roots a shard may publish within the publish interval after it was idle.
@@ -41,6 +37,9 @@ type proposal struct {
 	writes     []Write
 	byteCount  int
 	proposedAt time.Time
+	// stamp is the shard clock in the entry.
+	stamp          time.Duration
+	isPublishPoint bool
 }
 
 // proposer queues writes on the leader and packs them into entries.
@@ -53,9 +52,10 @@ type proposer struct {
 	queue        []Write
 	proposals    []*proposal
 	pendingBytes int
-	// clock is the shard clock at clockTime. It never runs faster than real time.
-	clock                time.Duration
-	clockTime            time.Time
+
+	clock leaderClock
+	// proposedAt is the time of the last proposal, or else of the start of the term.
+	proposedAt           time.Time
 	publishedAt          time.Time
 	hasUnpublishedWrites bool
 	// earlyPublishCount grows by one for each whole publish interval in which no root was due.
@@ -130,13 +130,11 @@ func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *pro
 	publishInterval := p.replica.manager.config.Governor.GetPublishInterval(now)
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
 	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && len(p.queue) > 0
-	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.clockTime) >= min(retention/50, 10*time.Minute)
+	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention/50, 10*time.Minute)
 	if len(p.queue) > 0 || header.publish && (p.hasUnpublishedWrites || isTickDue) {
-		header.clockMs = p.advanceClock(now)
-		if retainedMs := uint64((retention + wire.GetRetentionMargin(retention) + maxCountedCommitDelay).Milliseconds()); retention > 0 && header.clockMs > retainedMs {
-			header.horizonMs = header.clockMs - retainedMs
-		}
-		next = p.dequeueProposal(now)
+		p.clock.advanceTo(now, p.proposals)
+		next = p.dequeueProposal(now, header.publish)
+		header.clockMs, header.horizonMs = uint64(next.stamp.Milliseconds()), p.clock.advanceHorizon(now, retention)
 		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
 			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
 		}
@@ -155,8 +153,8 @@ func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *pro
 	return next, header, wakeAfter
 }
 
-func (p *proposer) dequeueProposal(now time.Time) *proposal {
-	next := &proposal{proposedAt: now}
+func (p *proposer) dequeueProposal(now time.Time, isPublishPoint bool) *proposal {
+	next := &proposal{proposedAt: now, stamp: p.clock.value, isPublishPoint: isPublishPoint}
 	writeCount := 0
 	for ; writeCount < len(p.queue); writeCount++ {
 		size := p.queue[writeCount].getSize()
@@ -167,38 +165,27 @@ func (p *proposer) dequeueProposal(now time.Time) *proposal {
 	}
 	next.writes = slices.Clone(p.queue[:writeCount])
 	p.queue = slices.Delete(p.queue, 0, writeCount)
-	p.proposals = append(p.proposals, next)
+	p.proposals, p.proposedAt = append(p.proposals, next), now
 	return next
-}
-
-// advanceClock adds the time since the last stamp, unless commits are stalled, and returns milliseconds.
-func (p *proposer) advanceClock(now time.Time) uint64 {
-	if now.After(p.clockTime) {
-		if len(p.proposals) == 0 || now.Sub(p.proposals[0].proposedAt) <= maxCountedCommitDelay {
-			p.clock += now.Sub(p.clockTime)
-		}
-		p.clockTime = now
-	}
-	return uint64(p.clock.Milliseconds())
 }
 
 // claimProposal makes the caller responsible for completing the writes of a committed proposal. It
 // returns false if they were already failed.
 func (p *proposer) claimProposal(committed *proposal) bool {
-	now := time.Now()
-	latency := now.Sub(committed.proposedAt)
+	now, retention := time.Now(), p.replica.manager.config.GetRetention()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index := slices.Index(p.proposals, committed)
 	if index < 0 {
 		return false
 	}
+	p.clock.advanceTo(now, p.proposals)
 	p.proposals = slices.Delete(p.proposals, index, index+1)
 	p.addPendingBytes(-committed.byteCount)
-	if latency > maxCountedCommitDelay {
-		p.clockTime = now
+	if committed.isPublishPoint {
+		p.clock.recordPublishPoint(now, p.proposals, retention)
 	}
-	p.replica.manager.recordCommit(committed.writes, now, latency)
+	p.replica.manager.recordCommit(committed.writes, now, now.Sub(committed.proposedAt))
 	return true
 }
 
@@ -209,7 +196,8 @@ func (r *Replica) SetLeader(isLeader bool) {
 	queue, proposals := p.queue, p.proposals
 	p.isLeader, p.queue, p.proposals = isLeader, nil, nil
 	p.addPendingBytes(-p.pendingBytes)
-	p.clock, p.clockTime = time.Duration(r.clockMs)*time.Millisecond, time.Now()
+	p.proposedAt = time.Now()
+	p.clock = leaderClock{value: time.Duration(r.clockMs) * time.Millisecond, updatedAt: p.proposedAt}
 	p.publishedAt, p.hasUnpublishedWrites = time.Time{}, r.position != r.store.GetCurrentRoot().Position
 	p.mutex.Unlock()
 

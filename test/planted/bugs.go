@@ -39,7 +39,7 @@ var Bugs = map[string]Bug{
 		Faults: []string{"kill"}, Promises: []string{"diffs_exact", "follow_exactly_once"}, ViolationPatterns: []string{wrongDiffPattern},
 	},
 	"early_expiry": {
-		Patches: []Patch{{"internal/shard/proposer.go", "header.clockMs - retainedMs\n", "header.clockMs - retainedMs*2/3\n"}},
+		Patches: []Patch{{"internal/shard/clock.go", "c.value - expiryAge\n", "c.value - expiryAge*2/3\n"}},
 		Faults:  []string{"kill"}, Promises: []string{"roots_retained"},
 	},
 	"malformed_page": {
@@ -47,7 +47,7 @@ var Bugs = map[string]Bug{
 		Faults:  []string{"kill"}, Promises: []string{"diffs_exact"}, ViolationPatterns: []string{"malformed"},
 	},
 	"no_expiry": {
-		Patches: []Patch{{"internal/shard/proposer.go", "header.clockMs - retainedMs\n", "0\n"}},
+		Patches: []Patch{{"internal/shard/clock.go", "uint64(horizon.Milliseconds())\n", "0\n"}},
 		Faults:  []string{"kill"}, Promises: []string{"roots_expire"},
 	},
 	"vote_from_old_disk": {
