@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -213,6 +214,45 @@ func TestFollowerThatIsFarBehindHoldsNoRequest(t *testing.T) {
 	require.NoError(t, results[0])
 	require.ErrorIs(t, results[1], apierror.Unavailable)
 	require.ErrorIs(t, results[2], apierror.Unavailable)
+}
+
+// stalledGroup is a Raft group whose status is fixed, and whose last ReadIndex the test completes.
+type stalledGroup struct {
+	raftGroup
+	status       multiraft.Status
+	completeRead func(error)
+}
+
+func (g *stalledGroup) GetStatus() multiraft.Status { return g.status }
+func (g *stalledGroup) ReadIndex(done func(error))  { g.completeRead = done }
+
+func TestFollowerThatFallsBehindRefusesPendingReads(t *testing.T) {
+	for name, test := range map[string]struct {
+		status      multiraft.Status
+		readLatency time.Duration
+		expected    error
+	}{
+		"follower within the limit": {multiraft.Status{Leader: 2}, maxFollowerLag / 2, nil},
+		"follower beyond the limit": {multiraft.Status{Leader: 2}, maxFollowerLag, apierror.Unavailable},
+		"leader":                    {multiraft.Status{Leader: 1, IsLeader: true}, 3 * maxFollowerLag, nil},
+		"election":                  {multiraft.Status{}, 3 * maxFollowerLag, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				group := &stalledGroup{raftGroup: f, status: test.status}
+				f.replica.group, group.status.ConfirmedAt = group, time.Now().Add(-maxFollowerLag/4)
+				results := make(chan error, 2)
+				f.replica.AwaitCurrent(func(err error) { results <- err })
+				time.Sleep(test.readLatency)
+				synctest.Wait()
+				group.completeRead(nil)
+				time.Sleep(2 * maxFollowerLag)
+				require.Len(t, results, 1)
+				require.ErrorIs(t, <-results, test.expected)
+			})
+		})
+	}
 }
 
 func TestLostLeadershipReportsWhichWritesMayApply(t *testing.T) {

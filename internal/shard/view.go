@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
@@ -15,6 +16,9 @@ const publishTimeout = 400 * time.Millisecond
 
 // maxFollowerLag is the age of its last confirmation beyond which a follower holds no request.
 const maxFollowerLag = time.Second
+
+// lagCheckInterval is how often a follower checks its lag while it holds a read.
+const lagCheckInterval = 100 * time.Millisecond
 
 type positionWaiter struct {
 	position wire.Position
@@ -92,6 +96,30 @@ func (r *Replica) checkLag() error {
 	return nil
 }
 
+// failOnLag calls done with the error of checkLag, unless the returned function calls it first. A follower
+// that stalls would otherwise hold a read for the 5 s of a ReadIndex, while the leader could answer.
+func (r *Replica) failOnLag(done func(error)) func(error) {
+	var isDone atomic.Bool
+	complete := func(err error) {
+		if !isDone.Swap(true) {
+			done(err)
+		}
+	}
+	var pollLag func()
+	pollLag = func() {
+		if err := r.checkLag(); err != nil {
+			complete(err)
+		} else if !isDone.Load() {
+			time.AfterFunc(lagCheckInterval, pollLag)
+		}
+	}
+	firstTimer := time.AfterFunc(lagCheckInterval, pollLag)
+	return func(err error) {
+		firstTimer.Stop()
+		complete(err)
+	}
+}
+
 // AwaitPosition calls done once the published root is at or past position, or with unavailable after
 // timeout. done must not block.
 func (r *Replica) AwaitPosition(position wire.Position, timeout time.Duration, done func(error)) {
@@ -129,6 +157,9 @@ func (r *Replica) AwaitCurrent(done func(error)) {
 	if err := r.checkLag(); err != nil {
 		done(err)
 		return
+	}
+	if !r.group.GetStatus().IsLeader {
+		done = r.failOnLag(done)
 	}
 	r.group.ReadIndex(func(err error) {
 		// After a snapshot the group confirms reads for this Replica's successor.
