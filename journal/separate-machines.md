@@ -85,12 +85,19 @@ No run lost an acknowledged write or returned a wrong answer.
   A replica's confirmation covers the entries that it has applied, but their root may be published only by a later entry. A pause between the two pairs a new confirmation with a root as old as the pause. This is read from the history and the code; no diff was wrong.
 - **Seed 852, `proofs_valid`.** A read 0.4 s into the run, before any fault, reached its 2 s timeout; its last error was a follower more than 1 s behind. That cluster had 5 replicas and `-small-limits`, and all four checkers were
   creating their large values on the same 3 cores per machine. Writes of that burst took up to 7.6 s. No proof was wrong.
+  The guess that the client keeps retrying followers was wrong: it asks the replicas in turn, and skips the leader only while its stream has failed. But a follower checked its lag only when a read arrived. One that stalled afterwards
+  held the read for up to 5 s, during which the client asked nobody else. It now refuses the reads that it holds once it is 1 s behind (`TestFollowerThatFallsBehindRefusesPendingReads`).
+  **That this read would have succeeded is not shown.** The history does not record the attempts. The shard acknowledged no write from 0.80 to 2.96 s, and a `Get` of it took from 0.42 to 1.98 s, so the leader was slow as well.
 - **Seed 840 on 4f7aacf, `convergence`.** That build recovers its shards before it admits writes and reads. The nodes were up after 0.7–1.2 s, and the first roots came from 1.42 to 1.90 s. One watcher got one shard's root after 2.008 s.
   By the machines' clocks, which agree only to tens of milliseconds, the processes started 33–45 ms after the window's end. The run counts as failed. Every other verdict held, and the benchmark's 10,960 copies were exact.
 - **Seed 852 on 4f7aacf, `roots_expire`.** Before any fault, a diff began from a root that had been superseded for 13.99 s, against a limit of 13 s; it was refused when it resumed. The root dates from the same initial burst, in which
   this shard's roots came 1 s apart and writes took up to 9 s. The shard clock stops while commits take over 500 ms, which is the likely cause; the checker does not allow for that. `staleness_reported` and `proofs_valid` held; the former failure depends on timing, so one run is weak evidence of its fix.
+  A test in simulated time reproduced the late expiry, and the leader now makes up for the lost time ([shard-state-machine.md](shard-state-machine.md)). The seed was not repeated on separate machines.
 - **Seeds 840–842 on cb3eb0d, `convergence`.** The nodes were up after 0.6–1.4 s. In seed 840 the first roots came from 1.51 to 2.76 s. This is **not fixed**; see [restart-time.md](restart-time.md). The benchmark's copies were exact in each run.
 - **Seed 841 on cb3eb0d, `linearizable`.** The search for one shard reached its 20 s timeout. On the saved history, with a longer timeout, it found a linearization in 17.8 s, as it did for the other shards in 0.6 s.
-  That shard had 13 applied writes with an unknown outcome, whose return times the checker probably cannot bound on a shared cluster.
+  That shard had 13 applied writes with an unknown outcome and no return time: the read of each receipt came before the write, and on a shared cluster no root or diff shows receipts.
+  Positions cannot bound such a write, since it may legally apply at any later time. The checker now first looks for an order in which each applies within 64, then 512, operations of its call. Such an order is one of the real history too;
+  if there is none, the full search decides, within the same 20 s. On the 48 shard histories of six saved runs the slowest search takes 41 ms. Before, this one exceeded 20 s and the next took 2.9 and 0.8 s (one run each).
+  Refuting an invalid history can still reach the timeout, which counts as a violation.
 
 Two trials of the scripts on machines of 1 core were stopped before any verdict. The analyses are model-labelled.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 )
 
 const linearizabilityTimeout = 20 * time.Second
+
+// narrowedReturnCounts has the returnCount of each search on narrowed intervals; see checkOperations.
+var narrowedReturnCounts = []int{64, 512}
 
 // evaluateWrite returns the outcome of write on contents, which it does not modify.
 func evaluateWrite(contents map[string]Hash, write *Write) Outcome {
@@ -90,6 +94,48 @@ func (s *shardModel) listRegisterOperations() (operations []porcupine.Operation,
 	return operations, readCount
 }
 
+// narrowIntervals returns a copy of operations in which each applied write without a return time returns
+// returnCount other returns after its call. Counting returns instead of time skips outages. A write that
+// may never have applied keeps its interval, because only the end of the history can stand for that.
+func narrowIntervals(operations []porcupine.Operation, returnCount int) (narrowed []porcupine.Operation, isNarrower bool) {
+	returnTimes := make([]int64, len(operations))
+	for index, operation := range operations {
+		returnTimes[index] = operation.Return
+	}
+	slices.Sort(returnTimes)
+	narrowed = slices.Clone(operations)
+	for index, operation := range operations {
+		if operation.Return == math.MaxInt64 && operation.Output == OutcomeChanged {
+			firstIndex, _ := slices.BinarySearch(returnTimes, operation.Call)
+			narrowed[index].Return = returnTimes[min(firstIndex+returnCount, len(returnTimes)-1)]
+			isNarrower = isNarrower || narrowed[index].Return < operation.Return
+		}
+	}
+	return narrowed, isNarrower
+}
+
+// checkOperations searches for a linearization for at most timeout in all.
+//
+// On a shared cluster, nothing bounds a write that applied after the read of its receipt. A search that
+// passes the last point at which its condition holds fails only at the end of the history, after trying
+// every position of all later such writes. These writes nearly always apply soon, so that is tried first.
+//
+// Soundness: narrowing keeps every operation, input, output and call time, and only lowers return times,
+// never below the call. That adds real-time constraints and removes none, so a linearization of the
+// narrowed history is one of operations. The converse does not hold, so any other result is discarded,
+// and only the search on operations itself can reject them.
+func checkOperations(operations []porcupine.Operation, timeout time.Duration) porcupine.CheckResult {
+	deadline := time.Now().Add(timeout)
+	for _, returnCount := range narrowedReturnCounts {
+		narrowed, isNarrower := narrowIntervals(operations, returnCount)
+		if isNarrower && porcupine.CheckOperationsTimeout(registerModel, narrowed, timeout/8) == porcupine.Ok {
+			return porcupine.Ok
+		}
+	}
+	// To porcupine, a timeout of 0 means none.
+	return porcupine.CheckOperationsTimeout(registerModel, operations, max(time.Until(deadline), time.Nanosecond))
+}
+
 // describeIllegalHistory names the first operation to return that the longest linearization lacks.
 func describeIllegalHistory(operations []porcupine.Operation) string {
 	_, info := porcupine.CheckOperationsVerbose(registerModel, operations, linearizabilityTimeout)
@@ -121,7 +167,7 @@ func validateLinearizability(m *model, verdict *Verdict) {
 		verdict.CheckedCount += len(operations)
 		totalReadCount += readCount
 		workers.Go(func() {
-			switch porcupine.CheckOperationsTimeout(registerModel, operations, linearizabilityTimeout) {
+			switch checkOperations(operations, linearizabilityTimeout) {
 			case porcupine.Illegal:
 				violations[shard] = "no linearization includes " + describeIllegalHistory(operations)
 			case porcupine.Unknown:
