@@ -280,7 +280,7 @@ In the three runs of 1031 its longest write gap was 10.3, 9.2 and 10.9 s, so the
 | 1120, 1321 (both passed) | Product. Removing a dead node took about 60 s, which is also the checker's limit. In 1321, a move for balance was planned 0.9 s after the kill, and kept the replica on the dead node. A move ends only when all desired replicas are current, and during a move the planner evicts a voter only after the repair grace. The logs of 1120 were not kept | **Open.** The shard keeps its quorum meanwhile |
 
 While all nodes were down, the benchmark's process with its 3,000 consumers used 19 to 22 cores, against 7 normally. One attempt to profile that failed: it overlapped another run, and its profile covered only 1 s.
-With `--endpoints`, a restart of a node also makes the benchmark's node counters wrong; `diff_sent_bytes` was negative.
+With `--endpoints`, a restart of a node also made the benchmark's node counters wrong; `diff_sent_bytes` was negative. What a node counted after its last scrape is lost, so they are now left out in that case.
 
 ### Review
 

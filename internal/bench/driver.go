@@ -93,6 +93,8 @@ type Usage struct {
 	CPUTime time.Duration
 	// MaxRSSBytes is the current resident memory of the largest node.
 	MaxRSSBytes int64
+	// RestartCount is the cumulative number of node restarts that reset a part of CPUTime.
+	RestartCount int64
 }
 
 // Cluster controls a store's processes. Nodes are named by index.

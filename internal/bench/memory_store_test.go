@@ -29,6 +29,8 @@ type memoryStore struct {
 	refuseWrite func() error
 	// readUsage, if set, implements ReadUsage.
 	readUsage func() (Usage, error)
+	// readCounters, if set, implements ReadCounters.
+	readCounters func() map[string]float64
 
 	mutex     sync.Mutex
 	values    map[string][]byte
@@ -48,8 +50,14 @@ func (s *memoryStore) ReadUsage(context.Context) (Usage, error) {
 	return s.readUsage()
 }
 
+func (s *memoryStore) ReadCounters(context.Context) (map[string]float64, error) {
+	if s.readCounters == nil {
+		return nil, nil
+	}
+	return s.readCounters(), nil
+}
+
 func (s *memoryStore) Connect(ConnectOptions) (Connection, error)                   { return s, nil }
-func (s *memoryStore) ReadCounters(context.Context) (map[string]float64, error)     { return nil, nil }
 func (s *memoryStore) CaptureProfiles(context.Context, string, time.Duration) error { return nil }
 func (s *memoryStore) GetCluster() Cluster                                          { return nil }
 func (s *memoryStore) Err() error                                                   { return nil }

@@ -91,13 +91,13 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 	}
 	startUs, stopLoad := r.startLoad(ctx, phase.index)
 	// Reading 1,000 nodes takes a second, by which this worker's phase would outlast the others'.
-	serverTime := make(chan time.Duration, 1)
-	go func() { serverTime <- r.readUsage(ctx).CPUTime }()
+	usage := make(chan Usage, 1)
+	go func() { usage <- r.readUsage(ctx) }()
 	generatorTime := readProcessCPUTime()
 	err := action()
 	endUs := r.recorder.getTimeUs()
-	sent, startServerTime := stopLoad(endUs), <-serverTime
-	phase.ServerCPUSeconds = subtractCPUTime(r.readUsage(ctx).CPUTime, startServerTime).Seconds()
+	sent, startUsage := stopLoad(endUs), <-usage
+	phase.ServerCPUSeconds = subtractCPUTime(r.readUsage(ctx), startUsage).Seconds()
 	phase.GeneratorCPUSeconds = (readProcessCPUTime() - generatorTime + sent.ChildCPUTime).Seconds()
 	phase.startUs, phase.GeneratorLag, phase.UnsentCount = startUs, sent.Lag, sent.UnsentCount
 	phase.Seconds = float64(endUs-phase.startUs) / 1e6
@@ -134,6 +134,9 @@ func (r *run) captureProfiles(ctx context.Context) error {
 	return r.store.CaptureProfiles(ctx, directory, duration)
 }
 
+// RestartCounter is the entry of Store.ReadCounters with the number of node restarts that reset the others.
+const RestartCounter = "node_restarts"
+
 // recordCounters stores in the result's details how far each of the store's counters moves during action.
 func (r *run) recordCounters(ctx context.Context, prefix string, action func() error) error {
 	before, beforeErr := r.store.ReadCounters(ctx)
@@ -141,7 +144,12 @@ func (r *run) recordCounters(ctx context.Context, prefix string, action func() e
 		return err
 	}
 	after, afterErr := r.store.ReadCounters(ctx)
-	if err := errors.Join(beforeErr, afterErr); err != nil {
+	err := errors.Join(beforeErr, afterErr)
+	if err == nil && after[RestartCounter] != before[RestartCounter] {
+		err = errors.New("a node restarted")
+	}
+	delete(after, RestartCounter)
+	if err != nil {
 		printProgress(&r.options, "the nodes' counters are left out: %v", err)
 		return nil
 	}

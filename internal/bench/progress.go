@@ -48,12 +48,17 @@ func (r *run) readUsage(ctx context.Context) Usage {
 	return usage
 }
 
-// subtractCPUTime returns the time between two results of readUsage, or 0 if either is not measured.
-func subtractCPUTime(after, before time.Duration) time.Duration {
-	if before == 0 {
+// canSubtractCPUTime reports whether two results of readUsage are measured, with no node restart in between.
+func canSubtractCPUTime(after, before Usage) bool {
+	return after.CPUTime > 0 && before.CPUTime > 0 && after.RestartCount == before.RestartCount
+}
+
+// subtractCPUTime returns the time between two results of readUsage, or 0 if it is not known.
+func subtractCPUTime(after, before Usage) time.Duration {
+	if !canSubtractCPUTime(after, before) {
 		return 0
 	}
-	return max(after-before, 0)
+	return max(after.CPUTime-before.CPUTime, 0)
 }
 
 // describeCurrentPhase returns the latest phase's p99 latencies so far.
@@ -76,7 +81,7 @@ func (r *recorder) describeCurrentPhase() string {
 func (r *run) newProgressReporter(ctx context.Context) func() {
 	r.setStage("starting")
 	lastTime, lastCount := time.Now(), uint64(0)
-	lastServerTime, lastGeneratorTime := r.readUsage(ctx).CPUTime, readProcessCPUTime()
+	lastUsage, lastGeneratorTime := r.readUsage(ctx), readProcessCPUTime()
 	return func() {
 		if err := r.store.Err(); err != nil {
 			r.abort(err)
@@ -87,8 +92,8 @@ func (r *run) newProgressReporter(ctx context.Context) func() {
 		seconds := now.Sub(lastTime).Seconds()
 		printProgress(&r.options, "%4.0fs %-26s %8.0f writes/s  cores %4.1f + load %4.1f  RSS %4d MiB%s",
 			time.Since(r.recorder.origin).Seconds(), *r.stage.Load(), float64(count-lastCount)/seconds,
-			subtractCPUTime(usage.CPUTime, lastServerTime).Seconds()/seconds, (generatorTime-lastGeneratorTime).Seconds()/seconds,
+			subtractCPUTime(usage, lastUsage).Seconds()/seconds, (generatorTime-lastGeneratorTime).Seconds()/seconds,
 			usage.MaxRSSBytes>>20, r.recorder.describeCurrentPhase())
-		lastTime, lastCount, lastServerTime, lastGeneratorTime = now, count, usage.CPUTime, generatorTime
+		lastTime, lastCount, lastUsage, lastGeneratorTime = now, count, usage, generatorTime
 	}
 }

@@ -62,6 +62,26 @@ func TestCPUTimeOfOnlySomeNodesIsNotReported(t *testing.T) {
 	require.NotContains(t, result.Details, "idle_server_cores")
 }
 
+func TestNodeCountersAcrossARestartAreNotReported(t *testing.T) {
+	for _, restartsPerRead := range []int64{0, 1} {
+		var readCount atomic.Int64
+		store := &memoryStore{
+			readUsage: func() (Usage, error) {
+				count := readCount.Add(1)
+				return Usage{CPUTime: time.Duration(count) * time.Millisecond, RestartCount: count * restartsPerRead}, nil
+			},
+			readCounters: func() map[string]float64 {
+				count := readCount.Add(1)
+				return map[string]float64{"proposals": float64(count), RestartCounter: float64(count * restartsPerRead)}
+			},
+		}
+		result := runOnMemoryStore(t, store, newTestOptions(t, "peak"))
+		_, hasProposals := result.Details["proposals"]
+		require.Equal(t, restartsPerRead == 0, hasProposals)
+		require.Equal(t, restartsPerRead == 0, result.ServerCPUUsPerWrite != 0)
+	}
+}
+
 func TestUnmeasuredTargetsAreLeftOut(t *testing.T) {
 	// The store has no doorbells, and the memory of its nodes is unknown.
 	phase := &phaseMeasurement{phaseSpec: phaseSpec{IsMain: true}, WorstShardP99Ms: 500}

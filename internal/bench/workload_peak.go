@@ -182,7 +182,7 @@ func (r *run) measureIdleUsage(ctx context.Context) error {
 	if err := wait.SleepOrError(ctx, min(r.options.Duration/3, 10*time.Second)); err != nil {
 		return err
 	}
-	if after := r.readUsage(ctx); before.CPUTime > 0 && after.CPUTime > 0 {
+	if after := r.readUsage(ctx); canSubtractCPUTime(after, before) {
 		r.measurement.Details["idle_server_cores"] = (after.CPUTime - before.CPUTime).Seconds() / time.Since(start).Seconds()
 		r.measurement.Details["idle_node_rss_mb"] = float64(after.MaxRSSBytes) / 1e6
 	}

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,20 @@ var counterNames = map[string]string{
 	"rootdiff_elections_total":                "elections",
 }
 
+// restartDetector counts the changes of the nodes' process start times. What a node counted between its
+// last scrape and its restart is lost, so no difference across a restart is exact. A step of a node's
+// wall clock moves its start time, and so counts as a restart.
+type restartDetector struct {
+	startTimes sync.Map // By address.
+	count      atomic.Int64
+}
+
+func (d *restartDetector) observeStartTime(address string, seconds float64) {
+	if previous, found := d.startTimes.Swap(address, seconds); found && previous != seconds {
+		d.count.Add(1)
+	}
+}
+
 func (s *store) getHTTPClient() bench.HTTPClient {
 	return bench.HTTPClient{TLS: s.clientConfig.TLS, Token: s.clientConfig.Token}
 }
@@ -49,6 +64,9 @@ func (s *store) scrapeMetrics(ctx context.Context, addresses []string, visit fun
 			for line := range strings.Lines(string(body)) {
 				name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 				if value, err := strconv.ParseFloat(text, 64); err == nil {
+					if name == "process_start_time_seconds" {
+						s.restarts.observeStartTime(address, value)
+					}
 					visit(name, value)
 				}
 			}
@@ -71,11 +89,13 @@ func (s *store) readCacheLimit(ctx context.Context) (limitBytes int64) {
 
 func (s *store) ReadCounters(ctx context.Context) (map[string]float64, error) {
 	counters := map[string]float64{}
-	return counters, s.scrapeMetrics(ctx, s.httpAddresses, func(metric string, value float64) {
+	err := s.scrapeMetrics(ctx, s.httpAddresses, func(metric string, value float64) {
 		if name, found := counterNames[metric]; found {
 			counters[name] += value
 		}
 	})
+	counters[bench.RestartCounter] = float64(s.restarts.count.Load())
+	return counters, err
 }
 
 // ReadUsage reads a local cluster's from /proc, which is cheap and also covers paused and restarted nodes.
@@ -89,6 +109,7 @@ func (s *store) ReadUsage(ctx context.Context) (usage bench.Usage, err error) {
 				usage.MaxRSSBytes = max(usage.MaxRSSBytes, int64(value))
 			}
 		})
+		usage.RestartCount = s.restarts.count.Load()
 		return usage, err
 	}
 	for index := range s.info.NodeCount {

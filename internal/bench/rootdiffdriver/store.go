@@ -40,7 +40,8 @@ type store struct {
 	info          bench.StoreInfo
 	httpAddresses []string
 	// local is nil with an existing cluster.
-	local *localcluster.Cluster
+	local    *localcluster.Cluster
+	restarts restartDetector
 }
 
 // New returns the driver for config.

@@ -47,6 +47,26 @@ func TestRunsShareAnExistingCluster(t *testing.T) {
 	}
 }
 
+func TestRestartOfAnExistingNodeIsCounted(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{})
+	store, err := New(Config{})(t.Context(), bench.ClusterSpec{Endpoints: cluster.Endpoints()})
+	require.NoError(t, err)
+	defer store.Close()
+	requireRestartCount := func(expected int) {
+		counters, err := store.ReadCounters(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, expected, counters[bench.RestartCounter])
+		usage, err := store.ReadUsage(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, expected, usage.RestartCount)
+	}
+	requireRestartCount(0)
+	cluster.Kill(1)
+	require.NoError(t, cluster.Restart(1))
+	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+	requireRestartCount(1)
+}
+
 func TestCacheBudgetIsReadFromTheNode(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{ExtraArguments: []string{"--cache-size", "96MiB"}})
 	store, err := New(Config{})(t.Context(), bench.ClusterSpec{Endpoints: cluster.Endpoints()})
