@@ -243,6 +243,58 @@ func TestGrowDrainAndRemove(t *testing.T) {
 	})
 }
 
+// The controller can plan a move just after a crash, before the node counts as down. Such a move keeps the
+// stopped voter, and cannot finish while that voter is desired.
+func TestRemovalOfStoppedVoterDuringMoveIgnoresRepairGrace(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		nodeCount int
+		// groupIndex is an index into listGroups.
+		groupIndex       int
+		isSourceDraining bool
+	}{
+		"shard":                        {nodeCount: 4, groupIndex: 1},
+		"metadata":                     {nodeCount: 6},
+		"metadata_without_replacement": {nodeCount: 6, isSourceDraining: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				config := newSmallConfig()
+				config.RepairGraceMs = uint64((2 * testTimeout).Milliseconds())
+				c := startCluster(t, testCase.nodeCount, config)
+				ctx, leader := c.newContext(time.Hour), c.getMetadataLeader()
+				record := listGroups(leader.agent.getState())[testCase.groupIndex]
+				var followers []*testNode
+				var targetID uint32
+				for _, node := range c.nodes {
+					if !isHostedOn(record, node.getID()) {
+						targetID = node.getID()
+					} else if node != leader {
+						followers = append(followers, node)
+					}
+				}
+				stoppedID, sourceID := followers[0].getID(), followers[1].getID()
+				followers[0].stop()
+				require.NoError(t, leader.agent.leader.Load().mutate(ctx, func(d *draft) error {
+					remaining := slices.DeleteFunc(slices.Clone(record.Placement.NodeIds), func(id uint32) bool { return id == sourceID })
+					d.setPlacement(record.Group, append(remaining, targetID), []uint32{sourceID})
+					if testCase.isSourceDraining {
+						return d.setNodeState(sourceID, nodeDraining)
+					}
+					return nil
+				}))
+				time.Sleep(2 * livenessTimeout)
+
+				c.waitUntil("the stopped node is removed", func() bool {
+					response, err := leader.getAdmin().Remove(ctx, &rootdiffv1.RemoveRequest{NodeId: stoppedID})
+					require.NoError(t, err)
+					return response.IsRemoved
+				})
+				require.Len(t, c.waitUntilSettled().Nodes, testCase.nodeCount-1)
+			})
+		})
+	}
+}
+
 func TestRepairWaitsForGraceAcrossMetadataFailover(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 6, newSmallConfig())

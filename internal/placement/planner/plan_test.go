@@ -419,21 +419,83 @@ func TestRelaysFollowSubscriberCount(t *testing.T) {
 }
 
 func TestRelaysSpreadOverHosts(t *testing.T) {
-	const nodesPerHost = 40
 	s := newSimulation(t, 1000, 10, 512, 3)
-	for index := range s.Nodes {
-		s.Nodes[index].Host = fmt.Sprint("host", index/nodesPerHost)
-	}
+	s.assignHosts(40)
 	for _, step := range []struct{ subscribers, hosts, zones int }{{3000, 8, 8}, {10_000, 25, 10}} {
 		s.SubscriberCount = step.subscribers
 		s.converge()
-		relayCounts := map[string]int{}
-		for _, id := range s.Relays {
-			relayCounts[s.getNode(id).Host]++
-		}
-		assert.Len(t, relayCounts, step.hosts)
+		assert.Len(t, s.countPerHost(s.Relays), step.hosts)
 		assert.Len(t, s.countPerZone(s.Relays), step.zones)
 	}
+}
+
+// assignHosts gives each run of nodesPerHost consecutive nodes one host.
+func (s *simulation) assignHosts(nodesPerHost int) {
+	for index := range s.Nodes {
+		s.Nodes[index].Host = fmt.Sprint("host", index/nodesPerHost)
+	}
+}
+
+func (s *simulation) countPerHost(ids []uint32) []int {
+	counts := map[string]int{}
+	for _, id := range ids {
+		counts[s.getNode(id).Host]++
+	}
+	return slices.Collect(maps.Values(counts))
+}
+
+func TestMetadataVotersSpreadOverHosts(t *testing.T) {
+	for _, c := range []struct{ hosts, nodesPerHost, zones, maxPerHost, maxPerZone int }{
+		{3, 3, 1, 2, 5}, {3, 3, 3, 2, 2}, {3, 5, 5, 2, 1}, {5, 4, 2, 1, 3}, {25, 40, 10, 1, 1},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			s := newSimulation(t, c.hosts*c.nodesPerHost, c.zones, 60, 3)
+			s.assignHosts(c.nodesPerHost)
+			s.runRound(func() bool { return true })
+			voters := s.Metadata.Nodes
+			require.Len(t, voters, 5)
+			require.Equal(t, c.maxPerHost, slices.Max(s.countPerHost(voters)))
+			require.Equal(t, c.maxPerZone, slices.Max(s.countPerZone(voters)))
+			s.converge()
+			require.ElementsMatch(t, voters, s.Metadata.Nodes)
+
+			s.getNode(voters[2]).Health = Dead
+			s.converge()
+			require.NotContains(t, s.Metadata.Nodes, voters[2])
+			require.Equal(t, c.maxPerHost, slices.Max(s.countPerHost(s.Metadata.Nodes)))
+		})
+	}
+}
+
+func TestMetadataVotersMoveToNewHosts(t *testing.T) {
+	for _, zoneCount := range []int{1, 3, 5} {
+		s := newSimulation(t, 5, zoneCount, 60, 3)
+		s.converge()
+		s.addNodes(10, zoneCount)
+		s.assignHosts(5)
+		s.converge()
+		require.ElementsMatch(t, []int{2, 2, 1}, s.countPerHost(s.Metadata.Nodes), "%d zones", zoneCount)
+		require.Len(t, s.countPerZone(s.Metadata.Nodes), zoneCount)
+		require.EqualValues(t, founderID, s.Metadata.Nodes[0], "the leader keeps its role")
+	}
+}
+
+func TestZonesOutrankHostsForMetadataVoters(t *testing.T) {
+	s := newSimulation(t, 5, 5, 60, 3)
+	s.addNodes(10, 1)
+	s.assignHosts(5)
+	s.converge()
+	require.Len(t, s.countPerZone(s.Metadata.Nodes), 5)
+}
+
+func TestMetadataVoterWithLowDiskStays(t *testing.T) {
+	s := newSimulation(t, 9, 1, 60, 3)
+	s.assignHosts(3)
+	s.converge()
+	expected := s.Metadata.Nodes
+	s.getNode(expected[4]).IsDiskLow = true
+	s.converge()
+	require.Equal(t, expected, s.Metadata.Nodes)
 }
 
 func TestLargeClusterKeepsRelaysOffMetadataVoters(t *testing.T) {
@@ -475,6 +537,11 @@ func TestRandomEventsConverge(t *testing.T) {
 			s.converge()
 			s.requireMaxPerZone((replicaCount + zoneCount - 1) / zoneCount)
 			require.Len(t, s.Metadata.Nodes, CountMetadataVoters(len(s.Nodes)))
+
+			expectedZoneCounts := s.countPerZone(s.Metadata.Nodes)
+			s.assignHosts(1 + random.IntN(5))
+			s.converge()
+			require.ElementsMatch(t, expectedZoneCounts, s.countPerZone(s.Metadata.Nodes))
 		})
 	}
 }

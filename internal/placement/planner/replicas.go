@@ -48,9 +48,9 @@ func (p *plan) moveReplica(shard int, source uint32, target *nodeLoad) {
 	p.sortReceivers()
 }
 
-// findEviction returns a desired node of group that mustEvict selects, and its replacement. During a
-// move it selects only a dead node, or a target that is down: that holds no vote yet, so the repair
-// grace would save no replica and only delay the move.
+// findEviction returns a desired node of group that mustEvict selects, and its replacement or nil. During a
+// move that node must be down or dead, in which case it blocks the move. A target that is down is always
+// selected: it holds no vote yet, so the repair grace would save no replica and only delay the move.
 func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (source uint32, target *nodeLoad) {
 	if !group.canChange() {
 		return 0, nil
@@ -59,7 +59,7 @@ func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (sourc
 	for _, id := range group.Nodes {
 		node := p.nodesByID[id]
 		isFailedTarget := isMoving && node.Health == Down && !node.IsReconnecting && !slices.Contains(group.Report.Voters, id)
-		if isFailedTarget || mustEvict(node) && (node.Health == Dead || !isMoving) {
+		if isFailedTarget || mustEvict(node) && (node.Health == Down || node.Health == Dead || !isMoving) {
 			return id, p.findReceiver(removeID(group.Nodes, id))
 		}
 	}

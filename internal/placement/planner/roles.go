@@ -61,32 +61,69 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 		return p.dropMetadataVoter()
 	}
 	mustEvict := func(n *nodeLoad) bool { return n.Health == Dead || n.IsDraining }
-	if source, target := p.findEviction(group, mustEvict); target != nil {
-		return append(removeID(group.Nodes, source), target.ID)
+	evictedID, replacement := p.findEviction(group, mustEvict)
+	remaining := removeID(group.Nodes, evictedID)
+	if replacement != nil {
+		return append(remaining, p.listVoterCandidates(remaining)[0].ID)
 	}
 	// A change that waits for such a node may never finish. Returning to the present voters keeps the quorum.
 	if slices.ContainsFunc(subtractIDs(group.Nodes, group.Report.Voters), func(id uint32) bool { return mustEvict(p.nodesByID[id]) }) {
 		return slices.DeleteFunc(slices.Clone(group.Report.Voters), func(id uint32) bool { return p.nodesByID[id] == nil })
 	}
 	if !group.isSettled() {
+		// A desired voter that is not caught up blocks the change in progress, and this one needs no replacement.
+		if evictedID != 0 && len(remaining) >= voterCount && !slices.Contains(group.Report.CaughtUp, evictedID) {
+			return remaining
+		}
 		return group.Nodes
 	}
 	grown := slices.Clone(group.Nodes)
 	for len(grown) < voterCount {
-		target := p.findReceiver(grown)
-		if target == nil {
+		candidates := p.listVoterCandidates(grown)
+		if len(candidates) == 0 {
 			break
 		}
-		grown = append(grown, target.ID)
+		grown = append(grown, candidates[0].ID)
 	}
 	// An even number of voters tolerates no more failures than one fewer.
 	if oddCount := len(grown) - 1 + len(grown)%2; oddCount > len(group.Nodes) {
 		return grown[:oddCount]
 	}
-	if source, target := p.findZoneImprovement(group.Nodes); target != nil && p.isHealthy(group) {
-		return append(removeID(group.Nodes, source), target.ID)
+	if !p.isHealthy(group) {
+		return group.Nodes
 	}
-	return group.Nodes
+	return p.spreadVoters(group.Nodes)
+}
+
+// listVoterCandidates returns the best nodes to add to voters, in ascending order of load: those in the
+// zones with the fewest voters, and among them those on the hosts with the fewest.
+func (p *plan) listVoterCandidates(voters []uint32) []*nodeLoad {
+	best := p.findReceiver(voters)
+	if best == nil {
+		return nil
+	}
+	lowestCount := p.countInZone(voters, best.Zone)
+	return p.selectLeastUsedHosts(slices.DeleteFunc(slices.Clone(p.receivers), func(n *nodeLoad) bool {
+		return slices.Contains(voters, n.ID) || p.countInZone(voters, n.Zone) > lowestCount
+	}), voters)
+}
+
+// spreadVoters replaces at most one of voters, to improve their spread over zones or else over hosts. Each replacement
+// lowers the number of pairs that share a zone, or keeps it and lowers the number that share a host, so spreading terminates.
+func (p *plan) spreadVoters(voters []uint32) []uint32 {
+	if source, target := p.findZoneImprovement(voters); target != nil {
+		return append(removeID(voters, source), target.ID)
+	}
+	// The preferred leader, at index 0, is tried last.
+	for _, id := range slices.Backward(voters) {
+		// A voter that is not in p.receivers is never a candidate, however well it is placed.
+		if source, remaining := p.nodesByID[id], removeID(voters, id); source.canReceive() {
+			if candidates := p.listVoterCandidates(remaining); !slices.Contains(candidates, source) {
+				return append(remaining, candidates[0].ID)
+			}
+		}
+	}
+	return voters
 }
 
 // dropMetadataVoter removes the least useful voter. Voters that are not caught up go first, so the
@@ -156,17 +193,17 @@ func (p *plan) planRelays() {
 	p.Relays = relays
 }
 
-// selectLeastUsedHosts returns candidates without those whose host has more relays than that of some candidate
-// that is no relay. A relay sends tens of MB/s, and the nodes of a machine share its network interface.
-func (p *plan) selectLeastUsedHosts(candidates []*nodeLoad, relays []uint32) []*nodeLoad {
-	relayCounts, lowestCount := map[string]int{}, len(relays)
-	for _, id := range relays {
-		relayCounts[p.nodesByID[id].Host]++
+// selectLeastUsedHosts returns candidates without those whose host has more members than that of some candidate
+// that is no member. The nodes of a machine fail together, and share the network interface on which a relay sends tens of MB/s.
+func (p *plan) selectLeastUsedHosts(candidates []*nodeLoad, members []uint32) []*nodeLoad {
+	memberCounts, lowestCount := map[string]int{}, len(members)
+	for _, id := range members {
+		memberCounts[p.nodesByID[id].Host]++
 	}
 	for _, node := range candidates {
-		if !slices.Contains(relays, node.ID) {
-			lowestCount = min(lowestCount, relayCounts[node.Host])
+		if !slices.Contains(members, node.ID) {
+			lowestCount = min(lowestCount, memberCounts[node.Host])
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(candidates), func(n *nodeLoad) bool { return relayCounts[n.Host] > lowestCount })
+	return slices.DeleteFunc(slices.Clone(candidates), func(n *nodeLoad) bool { return memberCounts[n.Host] > lowestCount })
 }
