@@ -23,6 +23,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
@@ -42,7 +43,7 @@ func (g *globalFlags) dialAdmin() (rootdiffv1.AdminClient, func(), error) {
 	}
 	endpoints := manual.NewBuilderWithScheme("endpoints")
 	endpoints.InitialState(state)
-	options := append(rpc.NewDialOptions(), grpc.WithResolvers(endpoints))
+	options := append(rpc.NewDialOptions(), grpc.WithResolvers(endpoints), grpc.WithChainUnaryInterceptor(placement.ReportUnknownOutcome))
 	if config.TLS != nil {
 		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
 	}

@@ -89,6 +89,10 @@ func (m *mockAdmin) ConfirmDisk(context.Context, *rootdiffv1.ConfirmDiskRequest)
 	return &rootdiffv1.ConfirmDiskResponse{}, nil
 }
 
+func (m *mockAdmin) CreateToken(context.Context, *rootdiffv1.CreateTokenRequest) (*rootdiffv1.CreateTokenResponse, error) {
+	return nil, apierror.New(apierror.Unavailable, "the metadata group has no reachable leader")
+}
+
 func (m *mockAdmin) RevokeToken(context.Context, *rootdiffv1.RevokeTokenRequest) (*rootdiffv1.RevokeTokenResponse, error) {
 	m.changeCount++
 	return &rootdiffv1.RevokeTokenResponse{}, nil
@@ -142,6 +146,41 @@ func TestDestructiveAdminCommandsAskFirst(t *testing.T) {
 	}
 	_, err := startMockAdmin(t).runCommand("", "cluster set --retention 2h")
 	require.NoError(t, err)
+}
+
+func TestLostAdminResponseExitCodes(t *testing.T) {
+	for commandLine, expected := range map[string]int{
+		"node drain 2": 7, "node remove 2 --force": 7, "node confirm-disk 2 --force": 7, "cluster set --repair-grace 5m": 7,
+		"token create billing": 7, "token revoke billing --force": 7,
+		"status": 5, "node list": 5, "node safe-to-stop 2": 5, "token list": 5, "consumer list": 5,
+	} {
+		t.Run(commandLine, func(t *testing.T) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			var server *grpc.Server
+			server = grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+				go server.Stop()
+				<-stream.Context().Done()
+				return stream.Context().Err()
+			}))
+			go func() { _ = server.Serve(listener) }()
+			t.Cleanup(server.Stop)
+			_, err = (&mockAdmin{address: listener.Addr().String()}).runCommand("", commandLine)
+			require.Equal(t, expected, getExitCode(err), "%v", err)
+		})
+	}
+}
+
+func TestUnsentOrRefusedAdminChangeIsUnavailable(t *testing.T) {
+	// No server reads from listener, so the handshake never completes.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	_, err = (&mockAdmin{address: listener.Addr().String()}).runCommand("", "token create billing --timeout 100ms")
+	require.ErrorIs(t, err, apierror.Unavailable)
+
+	_, err = startMockAdmin(t).runCommand("", "token create billing")
+	require.ErrorIs(t, err, apierror.Unavailable)
 }
 
 func TestAdminUsageErrors(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
 )
 
@@ -123,6 +124,27 @@ func TestRequestWaitsOutMetadataElection(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 5000, config.RepairGraceMs)
 		require.EqualValues(t, DefaultRetention.Milliseconds(), config.RetentionMs)
+	})
+}
+
+func TestForwardedChangeWithLostResponseHasUnknownOutcome(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		ctx, leader, admin := c.newContext(testTimeout), c.getMetadataLeader(), c.getFollower().getAdmin()
+		// The leader delays its response until this member, which never sends a heartbeat, has the change.
+		require.NoError(t, leader.agent.leader.Load().mutate(ctx, func(d *draft) error {
+			d.Nodes = append(d.Nodes, &peerpb.NodeRecord{Node: &rootdiffv1.Node{Id: 4, GrpcAddress: "node3"}})
+			d.editNode(4).State = nodeActive
+			return nil
+		}))
+		time.AfterFunc(distributionTimeout/2, leader.stop)
+		_, err := admin.CreateToken(ctx, &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
+		require.ErrorIs(t, err, apierror.OutcomeUnknown)
+
+		time.Sleep(livenessTimeout)
+		listed, err := admin.ListTokens(ctx, &rootdiffv1.ListTokensRequest{})
+		require.NoError(t, err)
+		require.Len(t, listed.Tokens, 1)
 	})
 }
 

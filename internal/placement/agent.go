@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,7 @@ type Agent struct {
 
 // NewAgent loads the identity and the local copy of the metadata, if there are any.
 func NewAgent(config Config) (*Agent, error) {
+	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithChainUnaryInterceptor(ReportUnknownOutcome))
 	a := &Agent{
 		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(),
 		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{},
