@@ -1,5 +1,6 @@
 // Calls rootdiff.v1.Store/Follow, and resumes on the next node after a failure.
 import { setTimeout as sleep } from "node:timers/promises";
+import { createSecureContext } from "node:tls";
 import { fileURLToPath } from "node:url";
 import * as grpc from "@grpc/grpc-js";
 import { loadSync, type ServiceDefinition } from "@grpc/proto-loader";
@@ -11,7 +12,7 @@ type FollowResponse = { batches: ChangeBatch[]; heartbeat: { staleShards: number
 
 export type FollowOptions = {
   endpoints: string[];
-  /** Enables TLS. */
+  /** The CA file, with its revocation lists. Enables TLS. */
   caCertificate?: Buffer;
   token?: string;
   partitionIndex: number;
@@ -31,9 +32,15 @@ const PERMANENT_CODES = [grpc.status.INVALID_ARGUMENT, grpc.status.UNAUTHENTICAT
 const protoPath = fileURLToPath(new URL("../../api/rootdiff/v1/store.proto", import.meta.url));
 const { Follow } = loadSync(protoPath, { enums: String, defaults: true })["rootdiff.v1.Store"] as ServiceDefinition;
 
+function createTLSCredentials(caCertificate: Buffer): grpc.ChannelCredentials {
+  // Node.js reads one list from each element of crl, and throws if an element has none.
+  const crl = caCertificate.toString().match(/-----BEGIN X509 CRL-----.*?(-----END X509 CRL-----|$)/gs) ?? [];
+  return grpc.credentials.createFromSecureContext(createSecureContext({ ca: caCertificate, crl }));
+}
+
 async function* readStream(endpoint: string, options: FollowOptions): AsyncGenerator<ChangeBatch> {
   const { caCertificate, token, partitionIndex, partitionCount } = options;
-  const client = new grpc.Client(endpoint, caCertificate ? grpc.credentials.createSsl(caCertificate) : grpc.credentials.createInsecure());
+  const client = new grpc.Client(endpoint, caCertificate ? createTLSCredentials(caCertificate) : grpc.credentials.createInsecure());
   const metadata = new grpc.Metadata();
   if (token) metadata.set("authorization", `Bearer ${token}`);
   const consumerName = `indexer-${partitionIndex}-of-${partitionCount}`;

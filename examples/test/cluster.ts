@@ -33,8 +33,8 @@ export async function waitUntil<Result>(check: () => Result | Promise<Result>): 
 }
 
 /** Starts a process that ends with the test, and collects its output. */
-export function startProcess(context: TestContext, command: string, commandArguments: string[]) {
-  const child = spawn(command, commandArguments);
+export function startProcess(context: TestContext, command: string, commandArguments: string[], environment: NodeJS.ProcessEnv = {}) {
+  const child = spawn(command, commandArguments, { env: { ...process.env, ...environment } });
   const [outputLines, errorLines] = [child.stdout, child.stderr].map((input) => {
     const lines: string[] = [];
     createInterface({ input }).on("line", (line) => lines.push(line));
@@ -48,13 +48,16 @@ export function startProcess(context: TestContext, command: string, commandArgum
   return { child, outputLines, errorLines, closed };
 }
 
+/** Returns the first of 6 consecutive ports. */
+export const drawBasePort = () => 8100 + 6 * Math.floor(Math.random() * 300);
+
 export class Cluster {
   private constructor(readonly liveNodes: ClusterNode[]) {}
 
   /** Runs "rootdiff dev" with 3 nodes and 8 shards until the test ends. */
   static async start(context: TestContext, ...devArguments: string[]): Promise<Cluster> {
     for (let attempt = 1; ; attempt++) {
-      const basePort = String(8100 + 6 * Math.floor(Math.random() * 300));
+      const basePort = String(drawBasePort());
       const dev = startProcess(context, binaryPath, ["dev", "--output", "json", "--shards", "8", "--base-port", basePort, ...devArguments]);
       const nodes = await waitUntil(() => (dev.child.exitCode === null ? JSON.parse(dev.outputLines.join("\n")).nodes : undefined));
       if (nodes) return new Cluster(nodes);

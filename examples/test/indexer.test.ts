@@ -1,16 +1,18 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { execFileSync } from "node:child_process";
+import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import type { ChangeBatch } from "../indexer/follow.js";
 import { ShardIndex } from "../indexer/shard-index.js";
 import { computePriority, computeRoot, hashValue } from "../indexer/tree.js";
-import { Cluster, repositoryDirectory, startProcess, waitUntil, type Operation } from "./cluster.js";
+import { binaryPath, Cluster, drawBasePort, repositoryDirectory, startProcess, waitUntil, type Operation } from "./cluster.js";
 
 const createEntry = (key: string, value: string) => ({ key: Buffer.from(key), hash: hashValue(Buffer.from(value)) });
 
-const startIndexer = (context: TestContext, ...flags: string[]) =>
-  startProcess(context, process.execPath, ["--import", "tsx", join(repositoryDirectory, "examples/indexer/main.ts"), ...flags]);
+const INDEXER_ARGUMENTS = ["--import", "tsx", join(repositoryDirectory, "examples/indexer/main.ts")];
+const startIndexer = (context: TestContext, ...flags: string[]) => startProcess(context, process.execPath, [...INDEXER_ARGUMENTS, ...flags]);
 
 test("roots match the vectors in docs/tree-format.md", () => {
   const vectors = [...readFileSync(join(repositoryDirectory, "docs/tree-format.md"), "utf8").matchAll(/Root of `(?:sample\((\d+)\)|ascending)` \| `(\w+)`/g)];
@@ -48,6 +50,42 @@ test("an invalid partition is refused", async (context) => {
   const indexer = startIndexer(context, "--partition", "2/2");
   assert.deepEqual(await indexer.closed, [1, null]);
   assert.match(indexer.errorLines.join(), /expected INDEX\/COUNT/);
+});
+
+test("the revocation lists in --cacert decide whether a node is trusted", async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "rootdiff-indexer-"));
+  process.on("exit", () => rmSync(directory, { recursive: true }));
+  const getPath = (name: string) => join(directory, name);
+  const runCommand = (commandLine: string) => execFileSync(binaryPath, commandLine.split(" "), { cwd: directory, encoding: "utf8", stdio: "pipe" }).trim();
+  for (const authority of ["own", "other"]) {
+    for (const command of ["create-ca", "create-node 127.0.0.1", "create-admin operator"]) runCommand(`cert ${command} --dir ${authority}`);
+  }
+  // The node keeps a CA file without revocations, as the holder of a leaked key would.
+  copyFileSync(getPath("own/ca.crt"), getPath("node-ca.crt"));
+  const endpoint = `127.0.0.1:${drawBasePort()}`;
+  startProcess(context, binaryPath, [
+    "serve", "--listen", endpoint, "--data-dir", getPath("data"), "--marker-dir", getPath("marker"),
+    "--cacert", getPath("node-ca.crt"), "--cert", getPath("own/127.0.0.1.crt"), "--key", getPath("own/127.0.0.1.key"),
+  ]);
+  const adminFlags = `--endpoints ${endpoint} --timeout 60s --cacert own/ca.crt --cert own/operator.crt --key own/operator.key`;
+  runCommand(`cluster init --replicas 1 --shards 1 ${adminFlags}`);
+  runCommand(`put parcel loaded ${adminFlags}`);
+  const environment = { ROOTDIFF_TOKEN: runCommand(`token create indexer ${adminFlags}`) };
+
+  async function expectOutput(caFileNames: string[], expected: RegExp) {
+    writeFileSync(getPath("indexer-ca.crt"), Buffer.concat(caFileNames.map((name) => readFileSync(getPath(name)))));
+    const flags = ["--verify", "--endpoints", endpoint, "--cacert", getPath("indexer-ca.crt")];
+    const { outputLines, errorLines } = startProcess(context, process.execPath, [...INDEXER_ARGUMENTS, ...flags], environment);
+    await waitUntil(() => assert.match([...outputLines, ...errorLines].join("\n"), expected));
+  }
+  await expectOutput(["own/ca.crt"], /verified_root/);
+  runCommand("cert revoke --force other/operator.crt --dir other");
+  await expectOutput(["other/ca.crt", "own/ca.crt"], /unable to get certificate CRL/);
+  runCommand("cert revoke --force own/operator.crt --dir own");
+  await expectOutput(["other/ca.crt", "own/ca.crt"], /verified_root/);
+  runCommand("cert revoke --force own/127.0.0.1.crt --dir own");
+  await expectOutput(["own/ca.crt"], /certificate revoked/);
+  await expectOutput(["other/ca.crt", "own/ca.crt"], /certificate revoked/);
 });
 
 test("two partitions reach every root through a node pause and a node kill", async (context) => {
