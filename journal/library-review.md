@@ -158,7 +158,7 @@ It read the commits after 441e20a only quickly; the fifth pass covers them.
 Not fixed:
 
 - The default dialer cannot connect over a round trip above 400 ms. A Go client can set `Config.Dial`.
-- An admin request whose connection breaks fails as `unavailable`, although it may have been applied. Repeating it is safe, but a lost `token create` needs a `token revoke` first.
+- An admin request whose connection breaks fails as `unavailable`, although it may have been applied. Repeating it is safe, but a lost `token create` needs a `token revoke` first. [Fixed later](placement.md#failures).
 
 ## Fifth pass: 441e20a to 0a5598a
 

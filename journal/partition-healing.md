@@ -101,7 +101,7 @@ My guess was a saturated thread, but they averaged under half a core in that tim
 | Beside a linter, builds and tests | 1.16 | **2.00** | **3.10** | **2.70** | 1.41 | 0.73 | **2.62** |
 | No other work | 0.88 | 1.01 | 1.13 | 0.89 | 0.73 | 0.61 | 1.35 |
 
-Metadata voters are spread over zones but not over hosts. In two of the runs on 25 machines, whose zones span all machines, one machine had 3 of the 5.
+Metadata voters were spread over zones but not yet [over hosts](placement.md#failures). In two of the runs on 25 machines, whose zones span all machines, one machine had 3 of the 5.
 
 ## Wrong guesses and rejected options
 

@@ -46,7 +46,7 @@ against 768 moves and 256 each without it.
 Rates are computed on every replica rather than on the metadata leader. A new leader would otherwise start from zero,
 see no hot shard, and undo its predecessor's moves.
 
-A planning round for 1,000 nodes and 512 shards takes 1.3 ms (`BenchmarkIdleRound`), so the planner keeps no state between rounds.
+A planning round for 1,000 nodes and 512 shards takes 2.1 ms (`BenchmarkIdleRound`; 1.3 ms when first written), so the planner keeps no state between rounds.
 
 ## Founding a cluster
 
@@ -83,6 +83,13 @@ core in all, one with a single follower replica 1.4%, and one with a single lead
   `TestNodeWithOutdatedVotersFindsLeader` found it. Dead nodes now shrink the group to three, but never to one.
 - **A request just after the metadata leader died failed instead of waiting for the election**, since a refused connection could not be told from one that
   broke after the request was sent. Found by reading the code. A node now forwards only on an established connection and otherwise waits.
+- **Removing a dead node waited for the repair grace.** A move that was planned just after the crash kept the dead voter, and a move ends only when every
+  desired voter is current. The planner now evicts a draining node that is down also during a move. With a node killed during a growth from 3 to 5 nodes
+  and 64 shards, `node remove` took 3.6 s, against 58.8 s. A metadata voter with no replacement blocked the change even after the grace; it is now dropped if the group may shrink.
+- **One machine could hold three of the five metadata voters.** Voters now go to the least used zone, as shard replicas do, and then to the least used host, as relays do.
+  With 9 nodes on 3 loopback addresses they end at 2, 2 and 1, against 3, 2 and 0, and the group survives the first address's loss. Hosts before zones was rejected, since it can put a quorum in one zone.
+- **An administrative change could fail with `unavailable` and yet apply**, if the connection broke between the command line and a node, or between that node and the leader.
+  One interceptor on both connections now reports `outcome_unknown` if gRPC had opened the stream. Request IDs were rejected: repeating the response of `token create` would need the secret to be stored.
 - **The race detector crashed** (SIGSEGV in its stack depot) in tests that use `testing/synctest`. Go 1.26 runs all timers of a bubble with one race
   context; with one thread the crash has not recurred. The race build of the tests sets `GOMAXPROCS` to 1.
 
@@ -90,5 +97,6 @@ core in all, one with a single follower replica 1.4%, and one with a single lead
 
 - A shard leader that is cut off from the metadata group reconciles toward its old copy of the map, and can undo a move until it is back in contact. It adds before it
   removes, so this costs copying but no data.
+- Shard replicas are spread over zones, not hosts.
 - Balance ignores shard sizes and differences between machines.
 - The limit on moves counts moves, not bytes.

@@ -277,7 +277,7 @@ In the three runs of 1031 its longest write gap was 10.3, 9.2 and 10.9 s, so the
 | 1032 | Four nodes were up after 0.3 s and the fifth after 1.89 s. The roots followed within 0.27 s. **Why that node was slow is unknown**; a build had run on the machine seconds before. As a control for 1031 the run is inconclusive | None |
 | 1206, 1207 | Product, first seen on [separate machines](separate-machines.md). After a pause, a new confirmation was paired with the root published before it. These two runs show that the schedule finds the fault | An overdue publish point ends the confirmation |
 | 1322, 1324 | Product. A client that only watches refreshes its topology only when it leaves a relay or tries another. Its four endpoints and the other nodes that it knew were replaced while its relay lived. When that was replaced too, it had no address left. It listed its shards as stale. This is deduced from the source and from its last doorbell, which came at the kill of a node | It refreshes when a frame names an unknown relay (`2102f7d`). Seeds 1321–1328 then passed, run by the fix's author |
-| 1120, 1321 (both passed) | Product. Removing a dead node took about 60 s, which is also the checker's limit. In 1321, a move for balance was planned 0.9 s after the kill, and kept the replica on the dead node. A move ends only when all desired replicas are current, and during a move the planner evicts a voter only after the repair grace. The logs of 1120 were not kept | **Open.** The shard keeps its quorum meanwhile |
+| 1120, 1321 (both passed) | Product. Removing a dead node took about 60 s, which is also the checker's limit. In 1321, a move for balance was planned 0.9 s after the kill, and kept the replica on the dead node. A move ends only when all desired replicas are current, and during a move the planner evicts a voter only after the repair grace. The logs of 1120 were not kept | The planner evicts a draining voter that is down also during a move; see [placement.md](placement.md#failures) |
 
 While all nodes were down, the benchmark's process with its 3,000 consumers used 19 to 22 cores, against 7 normally. One attempt to profile that failed: it overlapped another run, and its profile covered only 1 s.
 With `--endpoints`, a restart of a node also made the benchmark's node counters wrong; `diff_sent_bytes` was negative. What a node counted after its last scrape is lost, so they are now left out in that case.
