@@ -72,8 +72,8 @@ func (e *Environment) readSegmentFile(path string) (*segmentFile, error) {
 }
 
 // loadDirectory returns a view of the files in directory. It deletes temporary files and the inputs
-// of completed compactions, and leaves the directory durable.
-func (e *Environment) loadDirectory(directory string) (*view, error) {
+// of completed compactions, and leaves the directory durable. It reads the files whose paths are not in knownFiles.
+func (e *Environment) loadDirectory(directory string, knownFiles map[string]*segmentFile) (*view, error) {
 	filesystem := e.config.FS
 	names, err := filesystem.List(directory)
 	if err != nil {
@@ -89,7 +89,11 @@ func (e *Environment) loadDirectory(directory string) (*view, error) {
 		}
 	}
 	files, errs := make([]*segmentFile, len(paths)), make([]error, len(paths))
-	e.runInParallel(len(paths), func(index int) { files[index], errs[index] = e.readSegmentFile(paths[index]) })
+	e.runInParallel(len(paths), func(index int) {
+		if files[index] = knownFiles[paths[index]]; files[index] == nil {
+			files[index], errs[index] = e.readSegmentFile(paths[index])
+		}
+	})
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}

@@ -109,6 +109,7 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 			environment.checkpointCount.Add(1)
 		}
 	}
+	s.updateCatalog()
 	return nil
 }
 

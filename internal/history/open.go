@@ -18,11 +18,12 @@ func (e *Environment) Open(directory string) (store *Store, state []byte, err er
 	if err := fsync.CreateDirectory(e.config.FS, directory); err != nil {
 		return nil, nil, err
 	}
-	loaded, err := e.loadDirectory(directory)
+	knownFiles, end := e.loadCatalog(directory)
+	loaded, err := e.loadDirectory(directory, knownFiles)
 	if err != nil {
 		return nil, nil, err
 	}
-	store = &Store{environment: e, id: e.allocateStoreID(), directory: directory}
+	store = &Store{environment: e, id: e.allocateStoreID(), directory: directory, catalogEnd: end}
 	store.loader.store, store.closed = store, make(chan struct{})
 	if count := len(loaded.files); count > 0 {
 		store.startMemtable(loaded.files[count-1].End)

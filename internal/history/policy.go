@@ -25,6 +25,9 @@ type policy struct {
 	// The minimums bound the number of files. All three are scaled by the same random factor.
 	maxChangesPerKey, minIntervalChanges, minMemtableAgeMs uint64
 
+	// catalogBatchFiles is the number of files that the catalog gains at once.
+	catalogBatchFiles int
+
 	// minSampleChanges is the smallest sample for which a page is built in parts.
 	minSampleChanges int
 
@@ -52,6 +55,7 @@ var defaultPolicy = policy{
 	maxChangesPerKey:        4,
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
+	catalogBatchFiles:       8,
 	minSampleChanges:        64,
 	maintenanceInterval:     time.Second,
 	durableMemtableLifetime: 1500 * time.Millisecond,

@@ -43,6 +43,7 @@ type Store struct {
 	exportCount   int
 	obsoleteFiles []*segmentFile // replaced by compaction, and deleted when no export runs
 
+	catalogEnd catalogEnd // belongs to the running flush
 	compaction compactionState
 	background sync.WaitGroup
 }

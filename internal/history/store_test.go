@@ -310,7 +310,8 @@ func TestDiskUseLevelsOff(t *testing.T) {
 	require.NoError(t, w.store.compact())
 	names, err := w.store.environment.config.FS.List(testDirectory)
 	require.NoError(t, err)
-	require.Len(t, names, 1)
+	require.Len(t, names, 2)
+	require.Contains(t, names, catalogFileName)
 	require.Less(t, w.store.Stats().DiskBytes, int64(1000))
 }
 

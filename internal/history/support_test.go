@@ -29,6 +29,7 @@ var smallPolicy = func() policy {
 	small.maxIntervalSegments, small.checkpointRatio = 3, 20
 	small.minGarbageBytes, small.compactedFileBytes, small.compactionWindowBytes = 1<<10, 8<<10, 64<<10
 	small.minSampleChanges, small.maintenanceInterval = 1, time.Hour
+	small.catalogBatchFiles = 4
 	return small
 }()
 

@@ -101,7 +101,7 @@ func (e *Environment) importFiles(directory string, r io.Reader) error {
 			return err
 		}
 	}
-	loaded, err := e.loadDirectory(directory)
+	loaded, err := e.loadDirectory(directory, nil)
 	if err == nil && len(loaded.files) != int(header.FileCount) {
 		err = fmt.Errorf("%w: expected %d files, actual %d", ErrCorrupt, header.FileCount, len(loaded.files))
 	}
