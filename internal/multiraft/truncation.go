@@ -4,6 +4,11 @@ import "math"
 
 const (
 	truncationIntervalTicks = ticksPerSecond / 2
+	// logRetentionTicks is the age at which entries should leave the log, because a restart reads and
+	// applies them. The log clamps their size. See journal/restart-time.md.
+	logRetentionTicks = 6 * ticksPerSecond
+	// growthPeriodCount such periods give the write rate, so that a short outage and its backlog cancel out.
+	growthPeriodCount = 3
 	// pinTimeoutTicks is the silence after which a snapshot's receiver loses its pin.
 	pinTimeoutTicks = 30 * ticksPerSecond
 	// maxPinnedLogFactor times Config.MaxLogBytes bounds the log even during a rebuild.
@@ -38,6 +43,20 @@ func (r *replica) updateRetention() {
 	}
 }
 
+// logGrowth holds the log's written bytes at each recent truncation, oldest first.
+type logGrowth []uint64
+
+// addSample returns the mean growth per logRetentionTicks. That is unbounded for the first such period,
+// so that no flush competes with the replay after a restart.
+func (g *logGrowth) addSample(writtenBytes uint64) int64 {
+	const samplesPerPeriod = int(logRetentionTicks / truncationIntervalTicks)
+	*g = append((*g)[max(len(*g)-growthPeriodCount*samplesPerPeriod, 0):], writtenBytes)
+	if len(*g) <= samplesPerPeriod {
+		return math.MaxInt64
+	}
+	return int64(writtenBytes-(*g)[0]) / growthPeriodCount
+}
+
 // truncateLogs discards what all members have and the machine has made durable.
 // Groups that hold the log's old files are asked to flush. Lagging members lose
 // their entries only beyond Config.MaxLogBytes, or while Config.IsDiskLow.
@@ -46,11 +65,11 @@ func (w *worker) truncateLogs() {
 		return
 	}
 	config := &w.host.config
-	oldIndexes := map[GroupID]uint64{}
-	for _, pinning := range config.Log.ListPinningGroups() {
+	oldIndexes, stats := map[GroupID]uint64{}, config.Log.Stats()
+	for _, pinning := range config.Log.ListPinningGroups(w.logGrowth.addSample(stats.WrittenBytes)) {
 		oldIndexes[pinning.Group] = pinning.Index
 	}
-	retainedBytes, isDiskLow := config.Log.Stats().RetainedBytes, config.IsDiskLow != nil && config.IsDiskLow()
+	retainedBytes, isDiskLow := stats.RetainedBytes, config.IsDiskLow != nil && config.IsDiskLow()
 	arePinsIgnored := isDiskLow || retainedBytes/maxPinnedLogFactor > config.MaxLogBytes
 	w.visitReplicas(func(r *replica) {
 		if r.node == nil {

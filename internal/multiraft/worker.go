@@ -67,6 +67,8 @@ type worker struct {
 	replayQueue     []*replica
 	replayStepCount int
 
+	logGrowth logGrowth
+
 	proposalState
 	backlogState
 }

@@ -230,7 +230,7 @@ func (log *Log) Stats() Stats {
 	stats := log.stats
 	stats.PendingBytes = log.pending.getEndPosition() - log.durablePosition
 	if stats.FileCount = len(log.files); stats.FileCount > 0 {
-		stats.RetainedBytes = log.durablePosition - log.files[0].startPosition
+		stats.RetainedBytes = log.getRetainedBytesLocked()
 	}
 	return stats
 }

@@ -115,7 +115,7 @@ func TestDiskUseStaysBounded(t *testing.T) {
 	for range 2000 {
 		writeEntries(t, log, 2, 1)
 		var batch Batch
-		for _, pinning := range log.ListPinningGroups() {
+		for _, pinning := range log.ListPinningGroups(config.RetentionBytes) {
 			if pinning.Group == 2 {
 				last, _ := log.GetGroup(2).LastIndex()
 				require.InDelta(t, config.RetentionBytes/1100, last-pinning.Index, 10)
@@ -135,7 +135,7 @@ func TestDiskUseStaysBounded(t *testing.T) {
 
 func TestFileCapacityFollowsLoad(t *testing.T) {
 	config := newTestConfig(vfs.NewMem(), nil)
-	config.MaxFileBytes = 4 * minFileBytes
+	config.MaxFileBytes = 8 * minFileBytes
 	log := openLog(t, config)
 	writeFrames := func(count, frameBytes int) (capacity int64) {
 		for range count {
@@ -147,8 +147,12 @@ func TestFileCapacityFollowsLoad(t *testing.T) {
 	}
 	require.EqualValues(t, minFileBytes, writeFrames(100, 10))
 	require.Len(t, listLogFiles(t, config.FS), 1)
-	require.Equal(t, config.MaxFileBytes, writeFrames(100, 10000))
-	require.EqualValues(t, minFileBytes, writeFrames(30000, 10))
+	require.Equal(t, config.MaxFileBytes/4, writeFrames(100, 10000))
+	for range 16 { // Live entries make the log long.
+		writeEntries(t, log, 2, int(config.MaxFileBytes/1000))
+	}
+	require.Equal(t, config.MaxFileBytes, writeFrames(500, 10000))
+	require.EqualValues(t, minFileBytes, writeFrames(90000, 1))
 }
 
 // TestConcurrentGroups reads old entries while files are rewritten and recycled.

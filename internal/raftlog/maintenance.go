@@ -52,14 +52,16 @@ func getPinningDistance(group GroupID, retentionBytes int64) int64 {
 }
 
 // ListPinningGroups returns the groups that have entries more than 3/4 to 1 times
-// Config.RetentionBytes, depending on the group, before the end of the log. It
+// retentionBytes, depending on the group, before the end of the log. retentionBytes
+// is clamped to between a quarter of Config.RetentionBytes and all of it. The call
 // costs one comparison per group, and is meant to be polled.
-func (log *Log) ListPinningGroups() []PinningGroup {
+func (log *Log) ListPinningGroups(retentionBytes int64) []PinningGroup {
+	retentionBytes = min(max(retentionBytes, log.config.RetentionBytes/4), log.config.RetentionBytes)
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	var pinning []PinningGroup
 	for _, group := range log.groups {
-		if limit := log.durablePosition - getPinningDistance(group.id, log.config.RetentionBytes); group.hasEntryBefore(limit) {
+		if limit := log.durablePosition - getPinningDistance(group.id, retentionBytes); group.hasEntryBefore(limit) {
 			pinning = append(pinning, PinningGroup{group.id, group.baseIndex + uint64(countLocationsBefore(group.locations, limit))})
 		}
 	}
@@ -92,6 +94,10 @@ func (log *Log) maintainFiles() {
 	}
 }
 
+func (log *Log) getRetainedBytesLocked() int64 {
+	return log.durablePosition - log.files[0].startPosition
+}
+
 func (log *Log) needsNextFileLocked() bool {
 	active := log.files[len(log.files)-1]
 	return log.nextFile == nil && log.activeFrameCount > 0 && active.getOffset(log.pending.position) >= active.capacity/2
@@ -102,6 +108,7 @@ func (log *Log) prepareNextFile() error {
 	needed := log.needsNextFileLocked()
 	active := log.files[len(log.files)-1]
 	meanFrameBytes := (log.pending.position - active.startPosition) / max(log.activeFrameCount, 1)
+	retainedBytes := log.getRetainedBytesLocked()
 	log.mutex.Unlock()
 	if !needed {
 		return nil
@@ -115,6 +122,8 @@ func (log *Log) prepareNextFile() error {
 	} else if target < capacity/4 {
 		capacity /= 4
 	}
+	// Recovery also reads the unused parts of up to three files, so only a long log gets the largest ones.
+	capacity = min(capacity, max(retainedBytes/16, log.config.MaxFileBytes/4))
 	capacity = min(max(capacity, minFileBytes), log.config.MaxFileBytes)
 
 	freePath, recycled := log.getPath(active.number+1, freeSuffix), false
@@ -213,7 +222,7 @@ func (log *Log) selectRewrites() []*Group {
 			selectedBytes += group.liveBytes
 		}
 	}
-	retainedBytes := log.durablePosition - log.files[0].startPosition
+	retainedBytes := log.getRetainedBytesLocked()
 	limit := int64(maxRewriteBytes)
 	if retainedBytes > overdueRetentionFactor*log.config.RetentionBytes {
 		limit = maxOverdueRewriteBytes

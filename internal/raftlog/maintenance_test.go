@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,11 +20,26 @@ func TestGroupsThatStartTogetherBecomePinningGradually(t *testing.T) {
 			writeEntries(t, log, 1+64*index, 1)
 		}
 		previousCount := pinningCount
-		pinningCount = len(log.ListPinningGroups())
+		pinningCount = len(log.ListPinningGroups(config.RetentionBytes))
 		require.LessOrEqual(t, pinningCount-previousCount, groupCount/4, "after %d bytes", writtenBytes)
 		if log.Stats().RetainedBytes < config.RetentionBytes*3/4 {
 			require.Zero(t, pinningCount, "after %d bytes", writtenBytes)
 		}
 	}
 	require.Equal(t, groupCount, pinningCount)
+}
+
+func TestRequestedRetentionIsClamped(t *testing.T) {
+	const group = 0 // Its pinning distance is the whole retention.
+	config := newTestConfig(vfs.NewMem(), nil)
+	log := openLog(t, config)
+	writeEntries(t, log, group, int(2*config.RetentionBytes/1000))
+	lastIndex, _ := log.GetGroup(group).LastIndex()
+	for requestedBytes, expectedBytes := range map[int64]int64{
+		0: config.RetentionBytes / 4, config.RetentionBytes / 2: config.RetentionBytes / 2, math.MaxInt64: config.RetentionBytes,
+	} {
+		pinning := log.ListPinningGroups(requestedBytes)
+		require.Len(t, pinning, 1)
+		require.InEpsilon(t, expectedBytes/1100, lastIndex-pinning[0].Index, 0.1, "requested %d bytes", requestedBytes)
+	}
 }
