@@ -44,6 +44,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			debug.SetMemoryLimit(config.MemoryLimitBytes)
+			goheap.SetExpectedHeap(config.EstimateRecoveryHeap())
 			goheap.AdviseHugePages(config.MemoryLimitBytes)
 			if os.Getenv("GOGC") == "" {
 				goheap.PaceCollections(config.MemoryLimitBytes)

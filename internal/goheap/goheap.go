@@ -5,6 +5,7 @@ package goheap
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // minHeapBytes keeps an idle process from rounding to 2 MiB pages and from growing a larger heap.
@@ -18,9 +19,15 @@ func readMetric(name string) uint64 {
 	return samples[0].Value.Uint64()
 }
 
+var expectedHeapBytes atomic.Uint64
+
+// SetExpectedHeap tells later calls of AdviseHugePages and PaceCollections that the heap is about to reach
+// byteCount. Growing a large heap with the settings for a small one costs page faults and collections.
+func SetExpectedHeap(byteCount uint64) { expectedHeapBytes.Store(byteCount) }
+
 // runWhenHeapIsLarge calls action now or after a later collection, once the live heap has reached minHeapBytes.
 func runWhenHeapIsLarge(action func()) {
-	if readMetric(liveBytesMetric) >= minHeapBytes {
+	if max(readMetric(liveBytesMetric), expectedHeapBytes.Load()) >= minHeapBytes {
 		action()
 		return
 	}

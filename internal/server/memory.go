@@ -2,6 +2,8 @@ package server
 
 import (
 	"cmp"
+	"os"
+	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 
@@ -31,6 +33,18 @@ func (c *Config) ChooseMemorySizes(availableBytes int64, percent int) error {
 			humanize.IBytes(uint64(c.CacheBytes)), humanize.IBytes(uint64(c.MemoryLimitBytes)))
 	}
 	return nil
+}
+
+// EstimateRecoveryHeap returns the size of the log's files, whose replay takes about as much heap. It
+// leaves errors to Run.
+func (c *Config) EstimateRecoveryHeap() (byteCount uint64) {
+	entries, _ := os.ReadDir(filepath.Join(c.DataDirectory, logDirectory))
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			byteCount += uint64(info.Size())
+		}
+	}
+	return byteCount
 }
 
 // getHistoryConfig returns the memory budgets of the history stores: the cache less the quarter for
