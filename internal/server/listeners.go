@@ -43,8 +43,6 @@ type listeners struct {
 
 const drainTimeout = 500 * time.Millisecond
 
-var errStarting = apierror.New(apierror.Unavailable, `this node is starting or has not joined a cluster; a new cluster needs "rootdiff cluster init"`)
-
 func startListeners(n *node) (_ *listeners, err error) {
 	go growDescriptorTable()
 	grpcListener, grpcErr := net.Listen("tcp", n.config.ListenAddress)
@@ -157,10 +155,10 @@ func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.
 		switch {
 		case !strings.HasPrefix(request.URL.Path, "/v1/"):
 			operations.ServeHTTP(response, request)
-		case n.isStarted.Load():
+		case hasEnded(n.gates.started):
 			publicAPI.ServeHTTP(response, request)
 		default:
-			apierror.WriteHTTP(response, errStarting)
+			apierror.WriteHTTP(response, n.gates.getRefusal())
 		}
 	}))
 }

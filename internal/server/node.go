@@ -61,7 +61,7 @@ type node struct {
 	// closers run in reverse order.
 	closers []func() error
 
-	// The fields below are set before isStarted and do not change afterwards.
+	// The fields below are set before gates.started closes, and do not change afterwards.
 	identity  placement.Identity
 	log       *raftlog.Log
 	history   *history.Environment
@@ -75,8 +75,8 @@ type node struct {
 	// reportPool carries the reports of a full disk.
 	reportPool *rpc.Pool
 
-	isStarted, isStopping, isDiskFull atomic.Bool
-	diskUsage                         atomic.Pointer[vfs.DiskUsage]
+	isStopping, isDiskFull atomic.Bool
+	diskUsage              atomic.Pointer[vfs.DiskUsage]
 }
 
 // Run runs a node until ctx ends, which stops it gracefully, or until it fails.
@@ -125,7 +125,7 @@ func runNode(parent context.Context, config Config) (err error) {
 		return err
 	case parent.Err() == nil:
 		return context.Cause(ctx)
-	case n.isStarted.Load():
+	case hasEnded(n.gates.started):
 		n.isStopping.Store(true)
 		n.handOverLeaderships(context.WithoutCancel(ctx))
 		n.listeners.drain()
@@ -193,8 +193,8 @@ func (n *node) start(ctx context.Context) (err error) {
 	n.metrics.registerComponents(n)
 	n.transport.Register(n.listeners)
 	n.relay.RegisterPeerService(n.listeners)
-	n.isStarted.Store(true)
-	go n.openStartupGates(ctx, n.host.ListGroups())
+	close(n.gates.started)
+	go n.gates.awaitRecovery(ctx, n.listShardGroups())
 	return n.agent.Start(n.host)
 }
 
@@ -274,6 +274,10 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	})
 	n.addCleanup(n.catchup.Close)
 	return nil
+}
+
+func (n *node) listShardGroups() []*multiraft.Group {
+	return slices.DeleteFunc(n.host.ListGroups(), func(group *multiraft.Group) bool { return group.GetID() == multiraft.MetadataGroup })
 }
 
 func (n *node) getReplicaStatus(shardIndex uint32) (_ doorbell.ReplicaStatus, hosted bool) {

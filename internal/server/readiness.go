@@ -7,15 +7,14 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 )
 
 // checkReadiness returns nil if the node has a shard map and is in touch with the cluster. Any node
 // forwards requests, so one that has some working replica, or none at all, is useful to clients.
 func (n *node) checkReadiness() error {
 	switch {
-	case !n.isStarted.Load():
-		return errStarting
+	case !hasEnded(n.gates.recovered):
+		return n.gates.getRefusal()
 	case n.isStopping.Load():
 		return apierror.New(apierror.Unavailable, "this node is stopping")
 	case n.agent.GetTopology() == nil:
@@ -40,7 +39,7 @@ func (n *node) isIsolated() bool {
 	if n.agent.HasMemberContact() {
 		return false
 	}
-	if !n.isStarted.Load() {
+	if !hasEnded(n.gates.started) {
 		return true
 	}
 	_, workingCount := n.countReplicas()
@@ -48,10 +47,7 @@ func (n *node) isIsolated() bool {
 }
 
 func (n *node) countReplicas() (replicaCount, workingCount int) {
-	for _, group := range n.host.ListGroups() {
-		if group.GetID() == multiraft.MetadataGroup {
-			continue
-		}
+	for _, group := range n.listShardGroups() {
 		replicaCount++
 		if status := group.GetStatus(); status.Serving && status.Leader != 0 {
 			workingCount++

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
@@ -27,6 +28,11 @@ const (
 	recoveryPollInterval = 10 * time.Millisecond
 )
 
+var (
+	errStarting   = apierror.New(apierror.Unavailable, `this node is starting or has not joined a cluster; a new cluster needs "rootdiff cluster init"`)
+	errRecovering = apierror.New(apierror.Unavailable, "this node has restarted and is recovering its shards")
+)
+
 // startupGates holds a channel for each phase of the start, which is closed when that phase has ended.
 type startupGates struct {
 	started, recovered chan struct{}
@@ -38,16 +44,30 @@ func newStartupGates() *startupGates {
 	return &startupGates{started: make(chan struct{}), recovered: make(chan struct{})}
 }
 
-// isRecovering reports whether group has yet to be current. Followers count, because their leaders'
-// nodes may still replay, and would have to store this node's backlog.
-func isRecovering(group *multiraft.Group) bool {
-	return group.GetID() != multiraft.MetadataGroup && group.GetStatus().ConfirmedAt.IsZero()
+func hasEnded(phase <-chan struct{}) bool {
+	select {
+	case <-phase:
+		return true
+	default:
+		return false
+	}
 }
 
-// openStartupGates runs once the data path has started. restartedGroups excludes replicas that are created later.
-func (n *node) openStartupGates(ctx context.Context, restartedGroups []*multiraft.Group) {
-	close(n.gates.started)
-	defer close(n.gates.recovered)
+// getRefusal returns the error for a call that arrives before its phase has ended.
+func (g *startupGates) getRefusal() error {
+	if g.isMember.Load() {
+		return errRecovering
+	}
+	return errStarting
+}
+
+// isRecovering reports whether group has yet to be current. Followers count, because their leaders'
+// nodes may still replay, and would have to store this node's backlog.
+func isRecovering(group *multiraft.Group) bool { return group.GetStatus().ConfirmedAt.IsZero() }
+
+// awaitRecovery runs once the data path has started. restartedGroups excludes replicas that are created later.
+func (g *startupGates) awaitRecovery(ctx context.Context, restartedGroups []*multiraft.Group) {
+	defer close(g.recovered)
 	ctx, cancel := context.WithTimeout(ctx, maxRecoveryWait)
 	defer cancel()
 	for ctx.Err() == nil && slices.ContainsFunc(restartedGroups, isRecovering) {
@@ -55,16 +75,14 @@ func (n *node) openStartupGates(ctx context.Context, restartedGroups []*multiraf
 	}
 }
 
-// awaitAdmission returns nil once the node can serve method, or else errStarting.
+// awaitAdmission returns nil once the node can serve method, or else a refusal.
 func (g *startupGates) awaitAdmission(ctx context.Context, method string) error {
 	gate := g.started
 	if method == rootdiffv1.Replica_Exchange_FullMethodName {
 		gate = g.recovered
 	}
-	select {
-	case <-gate:
+	if hasEnded(gate) {
 		return nil
-	default:
 	}
 	for _, prefix := range []string{"/grpc.", "/" + rootdiffv1.Admin_ServiceDesc.ServiceName + "/", "/" + peerpb.Placement_ServiceDesc.ServiceName + "/"} {
 		if strings.HasPrefix(method, prefix) {
@@ -80,7 +98,7 @@ func (g *startupGates) awaitAdmission(ctx context.Context, method string) error 
 	case <-time.After(maxStartupHold):
 	case <-ctx.Done():
 	}
-	return errStarting
+	return errRecovering
 }
 
 func (n *node) newStartupInterceptors() []grpc.ServerOption {

@@ -24,10 +24,10 @@ func TestWatchesAreAdmittedBeforeExchanges(t *testing.T) {
 		requireResult(watch, errStarting, 0)
 
 		gates.isMember.Store(true)
-		requireResult(watch, errStarting, maxStartupHold)
+		requireResult(watch, errRecovering, maxStartupHold)
 		time.AfterFunc(maxStartupHold/2, func() { close(gates.started) })
 		requireResult(watch, nil, maxStartupHold/2)
-		requireResult(exchange, errStarting, maxStartupHold)
+		requireResult(exchange, errRecovering, maxStartupHold)
 		close(gates.recovered)
 		requireResult(exchange, nil, 0)
 	})
