@@ -49,17 +49,32 @@ func (e *Environment) loadCatalog(directory string) (files map[string]*segmentFi
 			break
 		}
 		path := filesystem.PathJoin(directory, description.getFileName())
-		last = &segmentFile{e.files.NewFile(path), description, int64(binary.LittleEndian.Uint64(fields[metadataBytes:]))}
+		last = &segmentFile{e.files.NewFile(path, fields[:metadataBytes]), description, int64(binary.LittleEndian.Uint64(fields[metadataBytes:]))}
 		files[path], end = last, catalogEnd{end.recordCount + 1, description.End.Number, checksum}
 	}
 	// A copied directory can pair a catalog with other files of the same names. The checksums chain the
-	// records, so the last one's file decides for all.
+	// records, so the last one nearly always differs from its file then. Otherwise, reads return ErrCorrupt.
 	if last != nil {
 		if actual, err := e.readSegmentFile(last.GetPath()); err == nil && actual.metadata == last.metadata && actual.fileBytes == last.fileBytes {
 			return files, end
 		}
 	}
 	return nil, catalogEnd{}
+}
+
+// verifyFooters finds the damage that Open would have found in files without the catalog.
+func (s *Store) verifyFooters(files []*segmentFile) {
+	for _, file := range files {
+		select {
+		case <-s.environment.footerTicker.C:
+		case <-s.closed:
+			return
+		}
+		if err := file.VerifyFooter(); err != nil {
+			s.environment.config.Logger.Warn("verifying a segment file failed", "directory", s.directory, "error", err)
+			s.recordDamage(err)
+		}
+	}
 }
 
 // updateCatalog appends the retained files that the catalog lacks, once they are a batch. It starts

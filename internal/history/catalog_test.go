@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -102,4 +104,53 @@ func TestCatalogErrorsFailNeitherFlushNorRestart(t *testing.T) {
 	hook.set(nil)
 	h.writeSegments(1)
 	require.Less(t, h.restartAndCountOpenings(filesystem), 15)
+}
+
+// Two replicas have the same roots in different segments. Their last files are equal, so Open accepts either catalog.
+func TestReadRefusesFileThatDiffersFromCatalog(t *testing.T) {
+	writeReplica := func(memory *vfs.MemFS, rootCounts ...int) *harness {
+		limits := defaultPolicy
+		limits.catalogBatchFiles, limits.maintenanceInterval = len(rootCounts), time.Hour
+		h := newHarness(t, 1, Config{FS: memory}, limits)
+		for _, rootCount := range rootCounts {
+			for range rootCount {
+				h.writeRandomKeys(1)
+				h.publish()
+			}
+			h.flush()
+		}
+		return h
+	}
+	memory, otherMemory := vfs.NewMem(), vfs.NewMem()
+	h := writeReplica(memory, 2, 4, 3, 3000, 0)
+	writeReplica(otherMemory, 4, 2, 3, 3000, 0)
+	require.NoError(t, h.store.writeCatalog(getCatalogBuffer(t, otherMemory), 0))
+	h.restart(memory)
+	require.Positive(t, h.store.catalogEnd.recordCount)
+	_, err := h.store.ReadDiffPage(DiffRequest{From: &h.roots[1].Root, To: h.getLatest().Root})
+	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+func TestDamagedFooterIsFoundWithoutARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMem()
+		h := newCatalogHarness(t, 1, memory, 20)
+		file := h.store.view.Load().files[2]
+		h.flipByte(memory, file, int(file.fileBytes)-1)
+		h.restart(memory)
+		time.Sleep(smallPolicy.maintenanceInterval)
+		require.ErrorIs(t, <-h.startFlush(), ErrCorrupt)
+	})
+}
+
+func TestFooterVerificationSkipsCompactedFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMem()
+		h := newCatalogHarness(t, 1, memory, 20)
+		h.restart(memory)
+		h.expireBefore(len(h.roots) - 1)
+		h.requireCompaction()
+		time.Sleep(smallPolicy.maintenanceInterval)
+		h.writeSegments(1)
+	})
 }

@@ -73,17 +73,13 @@ func (s *Store) findNewBase(current *view) *segmentFile {
 }
 
 // compact moves the base forward and rewrites the files up to it, once about half of their
-// contents is garbage. Damage makes the writer fail, so that the replica is rebuilt.
+// contents is garbage.
 func (s *Store) compact() error {
 	current := s.view.Load()
 	if base := s.findNewBase(current); base != nil {
 		err := s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1])
-		if errors.Is(err, ErrCorrupt) {
-			s.mutex.Lock()
-			s.err = cmp.Or(s.err, err)
-			s.mutex.Unlock()
-		}
 		if err != nil {
+			s.recordDamage(err)
 			return errors.Join(err, s.deleteObsoleteFiles())
 		}
 		s.compaction.examinedNumber = base.End.Number

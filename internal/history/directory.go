@@ -35,7 +35,8 @@ func (s *Store) createFile(description metadata, write func(*segment.Writer, *me
 	}
 	writer := segment.NewWriter(vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}))
 	writeErr := write(writer, &description)
-	fileBytes, err := writer.Finish(description.encode())
+	encoded := description.encode()
+	fileBytes, err := writer.Finish(encoded)
 	if err = cmp.Or(writeErr, err); err == nil {
 		err = filesystem.Rename(path+temporarySuffix, path)
 	}
@@ -47,7 +48,7 @@ func (s *Store) createFile(description metadata, write func(*segment.Writer, *me
 		return nil, errors.Join(err, filesystem.Remove(path))
 	}
 	s.environment.bytesWritten.Add(uint64(fileBytes))
-	return &segmentFile{s.environment.files.NewFile(path), description, fileBytes}, nil
+	return &segmentFile{s.environment.files.NewFile(path, encoded), description, fileBytes}, nil
 }
 
 // deleteFiles needs no fsync: a file that reappears after a crash is deleted again by Open.
@@ -68,7 +69,7 @@ func (e *Environment) readSegmentFile(path string) (*segmentFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	return &segmentFile{e.files.NewFile(path), description, fileBytes}, nil
+	return &segmentFile{e.files.NewFile(path, encoded), description, fileBytes}, nil
 }
 
 // loadDirectory returns a view of the files in directory. It deletes temporary files and the inputs

@@ -25,6 +25,8 @@ const (
 
 	maxConcurrentFlushes     = 8
 	maxConcurrentCompactions = 2
+	// footersPerMaintenanceInterval bounds the disk reads of verifyFooters, over all stores.
+	footersPerMaintenanceInterval = 100
 )
 
 // Config configures an Environment. Zero fields take defaults.
@@ -56,6 +58,7 @@ type Environment struct {
 
 	flushPacer                             flushPacer
 	flushSlots, compactionSlots, readSlots chan struct{}
+	footerTicker                           *time.Ticker
 	stop                                   chan struct{}
 	maintenance                            sync.WaitGroup
 
@@ -126,6 +129,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, maxConcurrentCompactions),
 		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), partsPerPage)),
+		footerTicker:    time.NewTicker(limits.maintenanceInterval / footersPerMaintenanceInterval),
 		stop:            make(chan struct{}),
 		stores:          map[*Store]struct{}{},
 	}

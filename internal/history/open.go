@@ -44,5 +44,6 @@ func (e *Environment) Open(directory string) (store *Store, state []byte, err er
 	if err != nil {
 		return nil, nil, errors.Join(err, store.Close())
 	}
+	store.background.Go(func() { store.verifyFooters(loaded.files[:loaded.findFileIndex(end.lastNumber+1)]) })
 	return store, state, nil
 }

@@ -45,8 +45,10 @@ func (c *FileCache) GetUsage() (openFileCount int, bytesRead uint64) {
 	return c.openFiles.Len(), c.bytesRead.Load()
 }
 
-// NewFile returns a File that opens path on demand.
-func (c *FileCache) NewFile(path string) *File { return &File{cache: c, path: path} }
+// NewFile returns a File that opens path on demand. Reads return ErrCorrupt unless the file has expectedMetadata.
+func (c *FileCache) NewFile(path string, expectedMetadata []byte) *File {
+	return &File{cache: c, path: path, metadataChecksum: crc32.Checksum(expectedMetadata, castagnoli)}
+}
 
 // insert registers file, whose mutex the caller holds, and evicts other files beyond the limits.
 func (c *FileCache) insert(file *File) {
@@ -75,9 +77,10 @@ func (c *FileCache) evict(file *File) {
 
 // File is a finished file. It is safe for concurrent use.
 type File struct {
-	cache        *FileCache
-	path         string
-	isReferenced atomic.Bool
+	cache            *FileCache
+	path             string
+	metadataChecksum uint32
+	isReferenced     atomic.Bool
 
 	mutex    sync.RWMutex // held for reading during each read of handle
 	handle   vfs.File     // nil while evicted
@@ -129,7 +132,7 @@ func (f *File) open() error {
 	if f.handle != nil {
 		return nil
 	}
-	handle, footer, err := openFooter(f.cache.fs, f.path)
+	handle, footer, err := f.openExpectedFooter()
 	if err != nil {
 		return err
 	}
@@ -142,6 +145,32 @@ func (f *File) open() error {
 	f.handle = handle
 	f.cache.insert(f)
 	return nil
+}
+
+func (f *File) openExpectedFooter() (vfs.File, footer, error) {
+	handle, result, err := openFooter(f.cache.fs, f.path)
+	if err != nil {
+		return nil, footer{}, err
+	}
+	if actual := crc32.Checksum(result.metadata, castagnoli); actual != f.metadataChecksum {
+		err := fmt.Errorf("%w: metadata of another file: expected checksum %#x, actual %#x", ErrCorrupt, f.metadataChecksum, actual)
+		return nil, footer{}, errors.Join(err, handle.Close())
+	}
+	return handle, result, nil
+}
+
+// VerifyFooter checks the trailer and metadata without adding the file to the cache. After Close it returns nil.
+func (f *File) VerifyFooter() error {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	if f.isClosed {
+		return nil
+	}
+	handle, _, err := f.openExpectedFooter()
+	if err != nil {
+		return fmt.Errorf("verify %s: %w", f.path, err)
+	}
+	return handle.Close()
 }
 
 // prefetchChunk has the kernel read the chunk around offset, once per chunk, so a file that does not

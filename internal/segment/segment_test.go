@@ -67,7 +67,7 @@ func TestConcurrentReadsThroughSmallCache(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(original, copied.Bytes()))
 
-		file := cache.NewFile(path)
+		file := cache.NewFile(path, []byte("metadata"))
 		group.Go(func() {
 			defer file.Close()
 			var reader Reader
@@ -93,7 +93,7 @@ func TestEveryFlippedByteIsDetected(t *testing.T) {
 	for offset := range data {
 		data[offset] ^= 1 << (offset % 8)
 		require.ErrorIs(t, CopyVerified(io.Discard, filesystem, "file", fileBytes), ErrCorrupt, "offset %d", offset)
-		file := NewFileCache(filesystem, 1, 1<<20).NewFile("file")
+		file := NewFileCache(filesystem, 1, 1<<20).NewFile("file", []byte("metadata"))
 		var reader Reader
 		var err error
 		for index := 0; err == nil && index < len(records); index++ {
@@ -108,10 +108,10 @@ func TestMisuseIsRefused(t *testing.T) {
 	filesystem := vfs.NewMem()
 	writeFile(t, filesystem, "file", []record{{BlockBytes, []byte("data")}})
 	cache := NewFileCache(filesystem, 1, 1<<20)
-	file := cache.NewFile("file")
+	file := cache.NewFile("file", []byte("metadata"))
 	var reader Reader
 	require.ErrorIs(t, reader.ReadAt(file, 0, make([]byte, 1)), ErrCorrupt)
-	require.ErrorIs(t, reader.ReadAt(cache.NewFile("missing"), 0, make([]byte, 1)), ErrCorrupt)
+	require.ErrorIs(t, reader.ReadAt(cache.NewFile("missing", []byte("metadata")), 0, make([]byte, 1)), ErrCorrupt)
 	file.Close()
 	require.ErrorIs(t, reader.ReadAt(file, BlockBytes, make([]byte, 1)), ErrClosed)
 
