@@ -55,7 +55,8 @@ type Config struct {
 	// MaxFileBytes is the size up to which files grow. The default is 64 MiB.
 	MaxFileBytes int64
 	// RetentionBytes is the distance from the end of the log beyond which entries
-	// make any group a pinning group. The default is 512 MiB.
+	// make any group a pinning group. A caller of ListPinningGroups can ask for as
+	// little as a quarter of it. The default is 512 MiB.
 	RetentionBytes int64
 
 	// ManualSync starts no goroutines: I/O and callbacks happen only inside Sync,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -128,6 +129,18 @@ func (log *Log) listFiles() ([]uint64, error) {
 		}
 	}
 	return numbers, nil
+}
+
+// EstimateRecoveryBytes returns the size of the files in directory that Open would replay. It leaves
+// errors to Open.
+func EstimateRecoveryBytes(directory string) (byteCount uint64) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && strings.HasSuffix(entry.Name(), logSuffix) {
+			byteCount += uint64(info.Size())
+		}
+	}
+	return byteCount
 }
 
 func (replay *recovery) replayFile(number uint64) error {

@@ -2,12 +2,12 @@ package server
 
 import (
 	"cmp"
-	"os"
 	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/fourwinds-freight/rootdiff/internal/history"
+	"github.com/fourwinds-freight/rootdiff/internal/raftlog"
 )
 
 const (
@@ -35,16 +35,9 @@ func (c *Config) ChooseMemorySizes(availableBytes int64, percent int) error {
 	return nil
 }
 
-// EstimateRecoveryHeap returns the size of the log's files, whose replay takes about as much heap. It
-// leaves errors to Run.
-func (c *Config) EstimateRecoveryHeap() (byteCount uint64) {
-	entries, _ := os.ReadDir(filepath.Join(c.DataDirectory, logDirectory))
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			byteCount += uint64(info.Size())
-		}
-	}
-	return byteCount
+// EstimateRecoveryHeap returns the size of the log, whose replay takes about as much heap.
+func (c *Config) EstimateRecoveryHeap() uint64 {
+	return raftlog.EstimateRecoveryBytes(filepath.Join(c.DataDirectory, logDirectory))
 }
 
 // getHistoryConfig returns the memory budgets of the history stores: the cache less the quarter for

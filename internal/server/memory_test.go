@@ -1,6 +1,8 @@
 package server
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +28,15 @@ func TestChooseMemorySizes(t *testing.T) {
 	}
 	require.ErrorContains(t, (&Config{CacheBytes: 4 << 30}).ChooseMemorySizes(4<<30, 50), "--cache-size is 4.0 GiB")
 	require.ErrorContains(t, new(Config).ChooseMemorySizes(4<<30, 101), "--memory-percent is 101")
+}
+
+func TestRecoveryHeapExcludesFreeLogFiles(t *testing.T) {
+	config := Config{DataDirectory: t.TempDir()}
+	require.Zero(t, config.EstimateRecoveryHeap())
+	directory := filepath.Join(config.DataDirectory, logDirectory)
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	for name, byteCount := range map[string]int{"0000000000000001.free": 4000, "0000000000000002.log": 100, "0000000000000003.log": 20} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), make([]byte, byteCount), 0o600))
+	}
+	require.EqualValues(t, 120, config.EstimateRecoveryHeap())
 }
