@@ -17,6 +17,7 @@ import (
 type Pool struct {
 	dial    Dialer
 	options []grpc.DialOption
+	redials redialPacer
 
 	mutex       sync.Mutex
 	connections map[string]*pooledConnection // nil after Close.
@@ -63,7 +64,7 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	if connection := p.connections[address]; connection != nil {
 		return connection.ClientConn, nil
 	}
-	connection := &pooledConnection{dial: p.dial}
+	connection := &pooledConnection{dial: p.redials.wrapDialer(p.dial)}
 	options := slices.Concat(NewDialOptions(), []grpc.DialOption{grpc.WithContextDialer(connection.dialSocket)}, p.options)
 	var err error
 	if connection.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...); err != nil {
