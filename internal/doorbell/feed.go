@@ -395,7 +395,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 			if !r.table.isDeliverable(entry, now) {
 				wait.Notify(r.wake)
 			}
-			entry.confirmedAt = confirmedAt
+			r.table.confirmRoot(entry, confirmedAt)
 		}
 	}
 	return nil

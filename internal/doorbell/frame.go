@@ -89,7 +89,8 @@ func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subs
 		if owner != nil {
 			sentVersion = owner.getSentVersion(shard)
 		}
-		if entry.version <= sentVersion {
+		// The first confirmation gives a root a new version, so no subscriber needs an exception until then.
+		if entry.version <= sentVersion || entry.confirmedAt.IsZero() {
 			continue
 		}
 		if !r.table.isDeliverable(entry, now) {

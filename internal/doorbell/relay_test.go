@@ -107,6 +107,32 @@ func TestRootWithOldConfirmationIsWithheld(t *testing.T) {
 	})
 }
 
+func TestFirstConfirmationPrecedesHeartbeatAndSharesOneFrame(t *testing.T) {
+	runCluster(t, 1, 1, func(t *testing.T, c *testCluster) {
+		c.addNode(2)
+		replica, relay := c.nodes[0], c.nodes[1].relay
+		replica.frozenAt.Store(&time.Time{})
+		replica.slots.Clear(0)
+		var subscribers []*testSubscriber
+		for range 20 {
+			subscribers = append(subscribers, c.subscribe(2))
+		}
+		for index, depth := range []uint8{3, 5} {
+			replica.slots.Publish(0, makeRoot(0, uint64(index+2)), depth)
+			subscribers[0].requireGenerations(time.Second, map[uint32]uint64{})
+		}
+		time.Sleep(getGridDelay(minFeedHeartbeatInterval) + time.Millisecond)
+		earlierFrameCount := relay.Stats().FramesEncoded
+
+		replica.frozenAt.Store(nil)
+		time.Sleep(confirmationPollInterval)
+		for _, s := range subscribers {
+			require.Equal(t, observation{generations: map[uint32]uint64{0: 3}, depth: 3, doorbellCount: 1}, s.observeAfter(0))
+		}
+		require.EqualValues(t, 1, relay.Stats().FramesEncoded-earlierFrameCount)
+	})
+}
+
 func TestDelayedFrameDoesNotRenewConfirmation(t *testing.T) {
 	runCluster(t, 1, 1, func(t *testing.T, c *testCluster) {
 		c.addNode(2)

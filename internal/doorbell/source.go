@@ -18,6 +18,9 @@ const (
 	feedBurstFrames = 12
 	// stateRefreshAge is the age of a reported confirmation beyond which a doorbell brings a new one.
 	stateRefreshAge = 500 * time.Millisecond
+	// A restarted replica publishes its root before a quorum confirms it, and a confirmation wakes no source.
+	// Until the first one, a source reads the status every confirmationPollInterval. See journal/reconnection.md.
+	confirmationPollInterval = 20 * time.Millisecond
 )
 
 // rootReader gives a source the roots and confirmations of either the node's replicas or its root table.
@@ -44,6 +47,18 @@ type sourceProgress struct {
 	confirmedAt time.Time
 }
 
+// isUnconfirmed reports whether a root was sent, but no confirmation.
+func (p sourceProgress) isUnconfirmed() bool { return p.sentVersion != 0 && p.confirmedAt.IsZero() }
+
+// hasFirstConfirmation reports whether the first confirmation of the shard of progress can be sent now.
+func (s *source) hasFirstConfirmation(progress sourceProgress) bool {
+	if !progress.isUnconfirmed() {
+		return false
+	}
+	status, hosted := s.getStatus(progress.shard)
+	return hosted && !status.ConfirmedAt.IsZero() && s.slots.slots[progress.shard].value.Load() != nil
+}
+
 // runSource sends frames for the latest of requests until ctx ends or send fails.
 func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedRequest, send func(*peerpb.FeedFrame) error) error {
 	s := source{wake: newSignal(), stopCollecting: func() {}}
@@ -56,6 +71,10 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 	defer heartbeat.Stop()
 	var pacer pacer
 	for {
+		var confirmationPoll <-chan time.Time
+		if slices.ContainsFunc(s.progress, sourceProgress.isUnconfirmed) {
+			confirmationPoll = time.After(getGridDelay(confirmationPollInterval))
+		}
 		withAllStates := true
 		select {
 		case <-ctx.Done():
@@ -65,6 +84,10 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 				return err
 			}
 		case <-heartbeat.C:
+		case <-confirmationPoll:
+			if !slices.ContainsFunc(s.progress, s.hasFirstConfirmation) {
+				continue
+			}
 		case <-s.wake:
 			withAllStates = false
 		}

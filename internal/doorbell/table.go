@@ -29,10 +29,10 @@ type rootTable struct {
 
 type tableEntry struct {
 	root wire.Root
-	// version is the table's version when root was set; 0 if there is no root.
+	// version is the table's version when root was set or first confirmed; 0 if there is no root.
 	version uint64
 	depths  depthHistory
-	// confirmedAt is a time at which root was not yet superseded.
+	// confirmedAt is a time at which root was not yet superseded. While it is zero, no subscriber has a root of the shard.
 	confirmedAt time.Time
 
 	// selectionCount is the number of selections that contain the shard.
@@ -78,6 +78,15 @@ func (t *rootTable) applyDoorbells(packed []byte) error {
 			}
 		}
 	})
+}
+
+// confirmRoot records a confirmation. The first one counts as an advance, because frames have skipped the root so far.
+func (t *rootTable) confirmRoot(entry *tableEntry, confirmedAt time.Time) {
+	if entry.confirmedAt.IsZero() && entry.version != 0 {
+		t.version++
+		entry.version, entry.depths = t.version, entry.depths.addMark(t.version, entry.depths.getMinimumAfter(0))
+	}
+	entry.confirmedAt = confirmedAt
 }
 
 func (t *rootTable) isDeliverable(entry *tableEntry, now time.Time) bool {
