@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -30,12 +31,11 @@ const (
 	maxFeedSilenceTimeout = 2500 * time.Millisecond
 	// Retry intervals count from the start of an attempt, so that no delay follows a connect timeout.
 	minFeedRetryInterval = 100 * time.Millisecond
-	// A relay that is cut off has a substitute feed to nearly every node. Their retry interval grows with
-	// the number of feeds, so that after healing the collectors answer first. See journal/partition-healing.md.
-	substituteRetryIntervalPerFeed = 2 * time.Millisecond
-	maxSubstituteRetryInterval     = 1200 * time.Millisecond
-	// While half of the collectors are unreachable too, a substitute feed makes only one in cutOffRetryDivisor attempts.
-	cutOffRetryDivisor = 8
+	// A relay that is cut off has a substitute feed to nearly every node. Each of their retries takes one of
+	// substituteDialSlotCount slots, for the retry interval if it fails and for minDialSlotDuration if it
+	// succeeds. So they are slow during a partition and fast after it. See journal/reconnection.md.
+	substituteDialSlotCount = 32
+	minDialSlotDuration     = 50 * time.Millisecond
 	// A relay that lags finds all leaders late at once. Above manyFeedCount feeds, a plan opens at most
 	// maxFollowerFeedsPerPlan to followers, so that dialling does not make it lag further.
 	manyFeedCount           = 128
@@ -61,6 +61,10 @@ type feed struct {
 	cancel context.CancelFunc
 	// requestDue wakes the goroutine that sends requests.
 	requestDue signal
+	// promoted ends the wait for a dial slot when the feed stops being a substitute.
+	promoted signal
+	// releaseDialSlot may be called repeatedly. Only the goroutine of runFeed uses it.
+	releaseDialSlot func()
 
 	shards, plannedShards []uint32
 	intervals             feedIntervals
@@ -99,7 +103,11 @@ func (r *Relay) planFeeds(now time.Time) {
 	for key, feed := range r.feeds {
 		if len(feed.plannedShards) > 0 {
 			feed.neededAt = now
-			feed.isSubstitute = !key.isCollected && r.hasRemoteCollector(&r.table.entries[feed.plannedShards[0]])
+			isSubstitute := !key.isCollected && r.hasRemoteCollector(&r.table.entries[feed.plannedShards[0]])
+			if feed.isSubstitute && !isSubstitute {
+				wait.Notify(feed.promoted)
+			}
+			feed.isSubstitute = isSubstitute
 		} else if feed.isFailing || now.Sub(feed.neededAt) > idleTimeout {
 			feed.cancel()
 			delete(r.feeds, key)
@@ -188,7 +196,7 @@ func (r *Relay) planRequest(key feedKey, shard uint32) {
 	f := r.feeds[key]
 	if f == nil {
 		ctx, cancel := context.WithCancel(r.ctx)
-		f = &feed{feedKey: key, cancel: cancel, requestDue: newSignal()}
+		f = &feed{feedKey: key, cancel: cancel, requestDue: newSignal(), promoted: newSignal()}
 		r.feeds[key] = f
 		r.goroutines.Go(func() { r.runFeed(ctx, f) })
 	}
@@ -202,57 +210,49 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 	if f.nodeID == r.config.NodeID {
 		receive = r.receiveLocalFrames
 	}
-	for {
+	for needsDialSlot := false; ctx.Err() == nil; {
+		f.releaseDialSlot = func() {}
+		if needsDialSlot && !r.acquireDialSlot(ctx, f) {
+			return
+		}
 		startedAt := time.Now()
-		err := receive(ctx, f)
-		if ctx.Err() != nil {
-			return
+		if err := receive(ctx, f); ctx.Err() == nil {
+			r.config.Logger.Debug("root feed failed", "node", f.nodeID, "error", err)
+			r.mutex.Lock()
+			r.recordFeedFailure(f)
+			interval := max(minFeedRetryInterval, 3*r.intervals.frame)
+			needsDialSlot = f.isSubstitute
+			r.mutex.Unlock()
+			wait.Sleep(ctx, interval-time.Since(startedAt))
 		}
-		r.config.Logger.Debug("root feed failed", "node", f.nodeID, "error", err)
-		r.mutex.Lock()
-		for _, shard := range f.shards {
-			if entry := &r.table.entries[shard]; !f.isCollected {
-				r.forgetLeader(entry, f.nodeID)
-			} else if entry.collector == f.nodeID {
-				entry.collectorConfirmedAt = time.Time{}
-				r.schedulePlan()
-			}
-		}
-		f.isFailing = true
-		interval := r.getRetryInterval(f)
-		r.mutex.Unlock()
-		wait.Sleep(ctx, interval-time.Since(startedAt))
-		for count := 1; count < cutOffRetryDivisor && r.isRetryDeferred(f); count++ {
-			wait.Sleep(ctx, interval)
-		}
-		if ctx.Err() != nil {
-			return
-		}
+		f.releaseDialSlot()
 	}
 }
 
-func (r *Relay) isRetryDeferred(f *feed) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !f.isSubstitute || len(r.feeds) <= manyFeedCount {
+// acquireDialSlot waits until f has a slot or is no longer a substitute. It returns false if ctx ends first.
+func (r *Relay) acquireDialSlot(ctx context.Context, f *feed) bool {
+	select {
+	case r.dialSlots <- struct{}{}:
+		releaseAt := time.Now().Add(minDialSlotDuration)
+		f.releaseDialSlot = sync.OnceFunc(func() { time.AfterFunc(time.Until(releaseAt), func() { <-r.dialSlots }) })
+	case <-f.promoted:
+	case <-ctx.Done():
 		return false
 	}
-	failingCount := 0
-	for _, nodeID := range r.collectorIDs {
-		if collector := r.feeds[feedKey{nodeID, true}]; collector != nil && collector.isFailing {
-			failingCount++
-		}
-	}
-	return 2*failingCount >= len(r.collectorIDs)
+	return true
 }
 
-// getRetryInterval returns the least time between the starts of two attempts of f. The caller holds r.mutex.
-func (r *Relay) getRetryInterval(f *feed) time.Duration {
-	interval := max(minFeedRetryInterval, 3*r.intervals.frame)
-	if f.isSubstitute {
-		return max(interval, min(time.Duration(len(r.feeds))*substituteRetryIntervalPerFeed, maxSubstituteRetryInterval))
+// recordFeedFailure makes the next plan request the shards of f elsewhere too. The caller holds r.mutex.
+func (r *Relay) recordFeedFailure(f *feed) {
+	for _, shard := range f.shards {
+		if entry := &r.table.entries[shard]; !f.isCollected {
+			r.forgetLeader(entry, f.nodeID)
+		} else if entry.collector == f.nodeID {
+			entry.collectorConfirmedAt = time.Time{}
+			r.schedulePlan()
+		}
 	}
-	return interval
+	f.isFailing = true
 }
 
 // forgetLeader makes the relay ask all replicas if nodeID was its leader. The caller holds r.mutex.
@@ -361,6 +361,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	f.isFailing = false
+	f.releaseDialSlot()
 	previousVersion := r.table.version
 	if err := r.table.applyDoorbells(frame.Doorbells); err != nil {
 		return err

@@ -62,6 +62,8 @@ type Relay struct {
 	outboundFeedCount atomic.Int64
 	// silenceTimeout is the present timeout of a feed. Each plan sets it.
 	silenceTimeout atomic.Int64
+	// dialSlots is the semaphore of the substitute feeds' retries.
+	dialSlots chan struct{}
 
 	// mutex guards the remaining fields. It is never held during I/O, and the commit path never takes it.
 	mutex      sync.Mutex
@@ -87,6 +89,7 @@ type Relay struct {
 func NewRelay(config Config) *Relay {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	r := &Relay{config: config, clockOrigin: time.Now(), wake: newSignal(), selections: map[string]*selection{}, feeds: map[feedKey]*feed{}}
+	r.dialSlots = make(chan struct{}, substituteDialSlotCount)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runDispatcher)
 	return r
