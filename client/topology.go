@@ -264,13 +264,15 @@ func (c *Client) requestTopology(parent context.Context, address string, knownVe
 	if err != nil {
 		return nil, apierror.Convert(err)
 	}
+	timeout = max(timeout, getMinTimeout(c.pool, address))
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	start := getMonotonicTime()
 	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(ctx, &rootdiffv1.GetTopologyRequest{KnownVersion: knownVersion}, options...)
 	if err != nil {
 		// Much more than timeout has passed if this process was paused, which is not the node's fault.
-		if elapsed := getMonotonicTime() - start; elapsed >= timeout && elapsed < timeout+monitorInterval {
+		// Nor is a timeout that was set before the round-trip time was known.
+		if elapsed := getMonotonicTime() - start; elapsed >= max(timeout, getMinTimeout(c.pool, address)) && elapsed < timeout+monitorInterval {
 			c.resetSilentConnection(address, connection)
 		}
 		return nil, convertStreamError(address, err)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// connectTimeout abandons a TCP handshake before the kernel's 1 s retransmission, so that a new
+	// connectTimeout fails a dial before the kernel's 1 s retransmission, so that a new
 	// attempt is under way soon after a partition heals.
 	connectTimeout = 400 * time.Millisecond
 	// handshakeTimeout covers TLS and HTTP/2 set-up on a node that thousands of clients dial at once.
@@ -75,31 +75,4 @@ func selectDialError(failures []error) error {
 		}
 	}
 	return cmp.Or(cmp.Or(failures...), errNoAddress)
-}
-
-// dialIPAddress gives up if the kernel has not completed the handshake after connectTimeout. A plain
-// timeout would also discard connections that a busy process has yet to notice, and the redialling would
-// keep it busy.
-func dialIPAddress(ctx context.Context, source net.IP, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-		if source != nil {
-			deferPortSelection(socket)
-		}
-		time.AfterFunc(connectTimeout, func() {
-			if isConnecting(socket) {
-				cancel(errConnectTimeout)
-			}
-		})
-		return nil
-	}}
-	if source != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: source}
-	}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil && errors.Is(context.Cause(ctx), errConnectTimeout) {
-		return nil, fmt.Errorf("dial tcp %s: %w", address, errConnectTimeout)
-	}
-	return connection, err
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -77,23 +78,32 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 // HasUnreadBytes reports whether the kernel holds bytes from address that this process has yet to read.
 // In a process that is short of CPU they can wait for seconds, while its timers fire on time.
 func (p *Pool) HasUnreadBytes(address string) bool {
-	connection := p.getSocket(address)
-	if connection == nil {
-		return false
+	socket := p.getSocket(address)
+	return socket != nil && hasUnreadBytes(socket)
+}
+
+// GetRoundTripTime returns the shortest round trip that the kernel has measured on the connection to
+// address, which neither load nor a partition can raise. It is 0 if it is unknown, as outside Linux.
+func (p *Pool) GetRoundTripTime(address string) time.Duration {
+	if socket := p.getSocket(address); socket != nil {
+		return getMinRoundTripTime(socket)
 	}
-	socket, err := connection.SyscallConn()
-	return err == nil && hasUnreadBytes(socket)
+	return 0
 }
 
 // getSocket returns the latest socket of the connection to address, or nil.
-func (p *Pool) getSocket(address string) syscall.Conn {
+func (p *Pool) getSocket(address string) syscall.RawConn {
 	p.mutex.Lock()
 	connection := p.connections[address]
 	p.mutex.Unlock()
 	if connection == nil || connection.socket.Load() == nil {
 		return nil
 	}
-	return *connection.socket.Load()
+	socket, err := (*connection.socket.Load()).SyscallConn()
+	if err != nil {
+		return nil
+	}
+	return socket
 }
 
 // Reset closes connection, which Get returned for address, so that the next Get dials anew. Call it

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 )
 
-// startUnresponsiveListener returns an address that ignores handshakes, and the connection that fills its backlog.
-func startUnresponsiveListener(t *testing.T) (*net.TCPAddr, net.Conn) {
+// startUnresponsiveListener returns a listener that ignores handshakes, and the connection that fills its backlog.
+func startUnresponsiveListener(t *testing.T) (*net.TCPListener, net.Conn) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -26,17 +26,41 @@ func startUnresponsiveListener(t *testing.T) (*net.TCPAddr, net.Conn) {
 	connection, err := NewDialer(nil)(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	return listener.Addr().(*net.TCPAddr), connection
+	return listener, connection
 }
 
 func TestDialerGivesUpOnlyOnAnIncompleteHandshake(t *testing.T) {
-	address, connection := startUnresponsiveListener(t)
+	listener, connection := startUnresponsiveListener(t)
 	socket, err := connection.(*net.TCPConn).SyscallConn()
 	require.NoError(t, err)
 	require.False(t, isConnecting(socket))
 
-	_, err = NewDialer(nil)(t.Context(), address.String())
+	_, err = NewDialer(nil)(t.Context(), listener.Addr().String())
 	require.ErrorIs(t, err, errConnectTimeout)
+}
+
+func TestDialerTakesTheConnectionOfAnOverdueHandshake(t *testing.T) {
+	listener, _ := startUnresponsiveListener(t)
+	acceptConnection := func() net.Conn {
+		connection, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		return connection
+	}
+	_, err := NewDialer(nil)(t.Context(), listener.Addr().String())
+	require.ErrorIs(t, err, errConnectTimeout)
+
+	// The backlog now has room for the kernel's retransmission of that handshake.
+	require.NoError(t, listener.SetDeadline(time.Now().Add(handshakeTimeout)))
+	acceptConnection()
+	expected := acceptConnection().RemoteAddr()
+	backlogConnection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer backlogConnection.Close()
+	connection, err := NewDialer(nil)(t.Context(), listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	require.Equal(t, expected.String(), connection.LocalAddr().String())
 }
 
 // installResolver makes every name resolve to ipAddresses, in memory, until the test ends.
@@ -70,7 +94,8 @@ func installResolver(t *testing.T, ipAddresses ...[4]byte) {
 }
 
 func TestDialerTriesTheNextAddressOfAHost(t *testing.T) {
-	unresponsive, _ := startUnresponsiveListener(t)
+	unresponsiveListener, _ := startUnresponsiveListener(t)
+	unresponsive := unresponsiveListener.Addr().(*net.TCPAddr)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: unresponsive.Port})
 	require.NoError(t, err)
 	defer listener.Close()

@@ -1,0 +1,19 @@
+package rpc
+
+import (
+	"math"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func getMinRoundTripTime(socket syscall.RawConn) (roundTripTime time.Duration) {
+	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Min_rtt != math.MaxUint32 { // The value before the first sample.
+			roundTripTime = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return roundTripTime
+}

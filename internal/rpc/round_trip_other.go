@@ -1,0 +1,10 @@
+//go:build !linux
+
+package rpc
+
+import (
+	"syscall"
+	"time"
+)
+
+func getMinRoundTripTime(syscall.RawConn) time.Duration { return 0 }
