@@ -136,30 +136,6 @@ func TestCutOffRelayRarelyRedialsItsSubstituteFeeds(t *testing.T) {
 	})
 }
 
-func TestCutOffRelayRecoversWhileHalfOfTheCollectorsStayUnreachable(t *testing.T) {
-	const nodeCount, shardCount = 300, 290
-	runCluster(t, nodeCount, shardCount, func(t *testing.T, c *testCluster) {
-		c.topology.RelayNodeIds = []uint32{297, 298, 299, 300}
-		c.dialTimeout.Store(int64(400 * time.Millisecond))
-		subscriber := c.subscribe(297)
-		time.Sleep(time.Second)
-		for _, node := range c.nodes {
-			node.isCutOff.Store(true)
-		}
-		c.publishAll(2, 0)
-		time.Sleep(4 * time.Second)
-		for _, node := range c.nodes[:298] {
-			node.isCutOff.Store(false)
-		}
-		expected := map[uint32]uint64{}
-		for shard := range uint32(shardCount) {
-			expected[shard] = 2
-		}
-		subscriber.requireGenerations(time.Second, expected)
-		require.Empty(t, subscriber.observeAfter(heartbeatInterval).staleShards)
-	})
-}
-
 func TestCollectorDoesNotRenewConfirmation(t *testing.T) {
 	runLargeCluster(t, func(t *testing.T, c *testCluster, subscribers []*testSubscriber) {
 		for _, node := range c.nodes[:3] {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -31,11 +30,6 @@ const (
 	maxFeedSilenceTimeout = 2500 * time.Millisecond
 	// Retry intervals count from the start of an attempt, so that no delay follows a connect timeout.
 	minFeedRetryInterval = 100 * time.Millisecond
-	// A relay that is cut off has a substitute feed to nearly every node. Each of their retries takes one of
-	// substituteDialSlotCount slots, for the retry interval if it fails and for minDialSlotDuration if it
-	// succeeds. So they are slow during a partition and fast after it. See journal/reconnection.md.
-	substituteDialSlotCount = 32
-	minDialSlotDuration     = 50 * time.Millisecond
 	// A relay that lags finds all leaders late at once. Above manyFeedCount feeds, a plan opens at most
 	// maxFollowerFeedsPerPlan to followers, so that dialling does not make it lag further.
 	manyFeedCount           = 128
@@ -63,8 +57,8 @@ type feed struct {
 	requestDue signal
 	// promoted ends the wait for a dial slot when the feed stops being a substitute.
 	promoted signal
-	// releaseDialSlot may be called repeatedly. Only the goroutine of runFeed uses it.
-	releaseDialSlot func()
+	// Only the goroutine of runFeed uses dialSlot.
+	dialSlot dialSlot
 
 	shards, plannedShards []uint32
 	intervals             feedIntervals
@@ -210,36 +204,23 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 	if f.nodeID == r.config.NodeID {
 		receive = r.receiveLocalFrames
 	}
-	for needsDialSlot := false; ctx.Err() == nil; {
-		f.releaseDialSlot = func() {}
-		if needsDialSlot && !r.acquireDialSlot(ctx, f) {
+	defer f.dialSlot.release(false)
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		err := receive(ctx, f)
+		if ctx.Err() != nil {
 			return
 		}
-		startedAt := time.Now()
-		if err := receive(ctx, f); ctx.Err() == nil {
-			r.config.Logger.Debug("root feed failed", "node", f.nodeID, "error", err)
-			r.mutex.Lock()
-			r.recordFeedFailure(f)
-			interval := max(minFeedRetryInterval, 3*r.intervals.frame)
-			needsDialSlot = f.isSubstitute
-			r.mutex.Unlock()
-			wait.Sleep(ctx, interval-time.Since(startedAt))
+		r.config.Logger.Debug("root feed failed", "node", f.nodeID, "error", err)
+		r.mutex.Lock()
+		r.recordFeedFailure(f)
+		interval, budget := max(minFeedRetryInterval, 3*r.intervals.frame), r.selectDialBudget(f)
+		r.mutex.Unlock()
+		wait.Sleep(ctx, interval-time.Since(startedAt))
+		if f.dialSlot.release(true); budget != nil {
+			f.dialSlot = budget.acquireSlot(ctx, f.promoted)
 		}
-		f.releaseDialSlot()
 	}
-}
-
-// acquireDialSlot waits until f has a slot or is no longer a substitute. It returns false if ctx ends first.
-func (r *Relay) acquireDialSlot(ctx context.Context, f *feed) bool {
-	select {
-	case r.dialSlots <- struct{}{}:
-		releaseAt := time.Now().Add(minDialSlotDuration)
-		f.releaseDialSlot = sync.OnceFunc(func() { time.AfterFunc(time.Until(releaseAt), func() { <-r.dialSlots }) })
-	case <-f.promoted:
-	case <-ctx.Done():
-		return false
-	}
-	return true
 }
 
 // recordFeedFailure makes the next plan request the shards of f elsewhere too. The caller holds r.mutex.
@@ -329,14 +310,14 @@ func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 	}
 	isHealthy := false
 	defer func() {
-		// A feed that is merely unneeded leaves its connection to the next one.
-		if parent.Err() == nil || !isHealthy {
+		// A feed that is merely unneeded leaves its connection to the next one, or to the node's other feed.
+		if parent.Err() == nil || !isHealthy && !r.hasFeedFrom(f.nodeID) {
 			r.config.Pool.Reset(address, connection)
 		}
 	}()
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	silence := time.AfterFunc(feedSilenceTimeout, cancel)
+	silence := time.AfterFunc(time.Duration(r.silenceTimeout.Load()), cancel)
 	defer silence.Stop()
 	stream, err := peerpb.NewRootFeedClient(connection).Feed(rpc.WithClusterID(ctx, r.config.GetTopology().GetClusterId()))
 	if err != nil {
@@ -357,11 +338,17 @@ func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 	})
 }
 
+func (r *Relay) hasFeedFrom(nodeID uint32) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.feeds[feedKey{nodeID, false}] != nil || r.feeds[feedKey{nodeID, true}] != nil
+}
+
 func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	f.isFailing = false
-	f.releaseDialSlot()
+	f.dialSlot.release(false)
 	previousVersion := r.table.version
 	if err := r.table.applyDoorbells(frame.Doorbells); err != nil {
 		return err

@@ -62,8 +62,8 @@ type Relay struct {
 	outboundFeedCount atomic.Int64
 	// silenceTimeout is the present timeout of a feed. Each plan sets it.
 	silenceTimeout atomic.Int64
-	// dialSlots is the semaphore of the substitute feeds' retries.
-	dialSlots chan struct{}
+	// Substitute feeds have their own dial budget, so that the others never wait behind them.
+	replicaDials, substituteDials *dialBudget
 
 	// mutex guards the remaining fields. It is never held during I/O, and the commit path never takes it.
 	mutex      sync.Mutex
@@ -89,7 +89,7 @@ type Relay struct {
 func NewRelay(config Config) *Relay {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	r := &Relay{config: config, clockOrigin: time.Now(), wake: newSignal(), selections: map[string]*selection{}, feeds: map[feedKey]*feed{}}
-	r.dialSlots = make(chan struct{}, substituteDialSlotCount)
+	r.replicaDials, r.substituteDials = newDialBudget(0, 0), newDialBudget(substituteSlotDuration, substituteSlotDurationAfterFailure)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runDispatcher)
 	return r

@@ -51,6 +51,20 @@ type testNode struct {
 	// isCutOff makes connections to the node silent permanently. feedDelay delays what it sends.
 	isCutOff  atomic.Bool
 	feedDelay atomic.Int64
+	// readCost, unless 0, models a relay that is short of CPU: its dials and reads hold processor, one at a time.
+	readCost  atomic.Int64
+	processor chan struct{}
+}
+
+// The costs of a dial and of the handshake that follows a successful one, as multiples of testNode.readCost.
+const dialCostFactor, handshakeCostFactor = 4, 8
+
+func (n *testNode) useProcessor(costFactor int64) {
+	if cost := n.readCost.Load(); cost > 0 {
+		n.processor <- struct{}{}
+		time.Sleep(time.Duration(costFactor * cost))
+		<-n.processor
+	}
 }
 
 func (n *testNode) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream grpc.ServerStreamingServer[rootdiffv1.Frame]) error {
@@ -61,8 +75,8 @@ func (n *testNode) freeze() { n.frozenAt.Store(new(time.Now())) }
 
 type testConnection struct {
 	net.Conn
-	node     *testNode
-	isSilent bool
+	node, reader *testNode
+	isSilent     bool
 }
 
 func (c *testConnection) Read(buffer []byte) (int, error) {
@@ -70,6 +84,7 @@ func (c *testConnection) Read(buffer []byte) (int, error) {
 		count, err := c.Conn.Read(buffer)
 		time.Sleep(time.Duration(c.node.feedDelay.Swap(0)))
 		if c.isSilent = c.isSilent || c.node.isCutOff.Load(); err != nil || !c.isSilent {
+			c.reader.useProcessor(1)
 			return count, err
 		}
 	}
@@ -97,8 +112,13 @@ func runCluster(t *testing.T, nodeCount, shardCount uint32, test func(*testing.T
 }
 
 func (c *testCluster) newPool(options ...grpc.DialOption) *rpc.Pool {
+	return c.newNodePool(&testNode{}, options...)
+}
+
+func (c *testCluster) newNodePool(owner *testNode, options ...grpc.DialOption) *rpc.Pool {
 	pool := rpc.NewPool(append(options, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		c.dials.Add(1)
+		owner.useProcessor(dialCostFactor)
 		id, _ := strconv.Atoi(strings.TrimPrefix(address, "node"))
 		node := c.nodes[id-1]
 		if timeout := time.Duration(c.dialTimeout.Load()); timeout > 0 && node.isCutOff.Load() {
@@ -106,16 +126,17 @@ func (c *testCluster) newPool(options ...grpc.DialOption) *rpc.Pool {
 			return nil, context.DeadlineExceeded
 		}
 		connection, err := node.listener.DialContext(ctx)
-		return &testConnection{Conn: connection, node: node}, err
+		owner.useProcessor(handshakeCostFactor)
+		return &testConnection{Conn: connection, node: node, reader: owner}, err
 	}))...)
 	c.t.Cleanup(pool.Close)
 	return pool
 }
 
 func (c *testCluster) addNode(id uint32) {
-	node := &testNode{id: id, slots: NewSlots(c.topology.ShardCount), listener: bufconn.Listen(64 << 10)}
+	node := &testNode{id: id, slots: NewSlots(c.topology.ShardCount), listener: bufconn.Listen(64 << 10), processor: make(chan struct{}, 1)}
 	node.relay = NewRelay(Config{
-		NodeID: id, Slots: node.slots, Pool: c.newPool(), GetTopology: func() *rootdiffv1.Topology { return c.topology },
+		NodeID: id, Slots: node.slots, Pool: c.newNodePool(node), GetTopology: func() *rootdiffv1.Topology { return c.topology },
 		GetReplicaStatus: func(shard uint32) (ReplicaStatus, bool) {
 			status := ReplicaStatus{IsLeader: c.leaders[shard].Load() == id, ConfirmedAt: time.Now()}
 			if frozenAt := node.frozenAt.Load(); frozenAt != nil {
