@@ -95,6 +95,7 @@ ec9a5a2 made two changes, which were measured together:
 
 **A relay that was cut off still recovers slowly.** In the last run the three did not answer `/metrics` for 0.9–1.6 s after healing, and listed stale shards until 2.4–2.7 s. The other five had none after 0.7–1.4 s.
 My guess was a saturated thread, but they averaged under half a core in that time. The cause is not known, nor is that of the 1,278 ms, which one load process of 8 saw.
+Dial budgets have since replaced both retry throttles; see [reconnection.md](reconnection.md).
 
 | ec9a5a2 on one machine | Outage of 10 s | 1.6 s | 3.3 s | 5 s | 7 s | 20 s | Diffs |
 |---|--:|--:|--:|--:|--:|--:|--:|
