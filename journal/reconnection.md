@@ -66,6 +66,15 @@ The table is from the package tests' virtual clock: 1,000 nodes, 512 shards, 8 r
 A first design had 32 slots for substitute feeds only. It fixed the third fault, but took 1.1–4.2 s with the limited relays. The chosen one took 1.0–1.8 s in one run, and 3.9 s in another.
 Other work on the machine dominated these runs, hence the virtual clock.
 
+`TestLargeClusterConvergesAfterPartition` ran with 100 nodes on both builds side by side, with 8, 12 and 12 outages:
+
+| Slowest after healing, s | Before | With all changes of this file |
+|---|--:|--:|
+| Watcher | 0.69, 0.80, 0.35 | **2.02**, 0.66, 0.33 |
+| Consumer that reads diffs | 1.31, 1.65, 1.43 | **2.25**, 1.28, 0.93 |
+
+**The miss, in one outage of 32, is not explained.** The machine's load average was 78 at the end of that run, whose idle time was not sampled.
+
 ## Round trips above 400 ms
 
 A dial fails after 400 ms, so that a new one is under way soon after a partition heals. No connection with a longer round trip could open.
