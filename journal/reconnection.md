@@ -63,6 +63,14 @@ The table is from the package tests' virtual clock: 1,000 nodes, 512 shards, 8 r
 
 **A relay with about a tenth of a core still misses the bound**, because it must reach the replicas of the shards that it collects. A handshake costs about 0.6 ms of CPU time.
 
+The cost: after a partial healing, a feed to a reachable node waits behind those to unreachable ones. With 300 nodes, 290 shards and 4 relays on the virtual clock, two runs each, sampled every 0.24 s:
+
+| Seconds until no reachable shard is stale | Two retry throttles | Dial budgets |
+|---|--:|--:|
+| 30 nodes and the collectors become reachable | 0 | **1.7–1.9** |
+| 145 or 230, and the collectors | 0–0.2 | 0.2–0.7 |
+| 30, 145 or 230, but no collector | **4.3–4.6** | 0.7–**2.2** |
+
 A first design had 32 slots for substitute feeds only. It fixed the third fault, but took 1.1–4.2 s with the limited relays. The chosen one took 1.0–1.8 s in one run, and 3.9 s in another.
 Other work on the machine dominated these runs, hence the virtual clock.
 

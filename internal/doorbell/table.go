@@ -20,7 +20,7 @@ const (
 // rootTable holds the highest root that a relay has seen for each shard.
 type rootTable struct {
 	entries []tableEntry // Allocated on first use.
-	// version counts root advances.
+	// version counts root advances and first confirmations.
 	version         uint64
 	retentionMargin time.Duration
 	// collected mirrors the roots for the feeds to other relays. It is nil until there is one.
