@@ -120,6 +120,39 @@ func (f *injection) damageFiles(subdirectory string) error {
 	return err
 }
 
+// damageCatalogs kills all nodes, and deletes, truncates or flips a bit in most of their catalogs. A catalog
+// is a cache, so no node counts as damaged.
+func (f *injection) damageCatalogs() (err error) {
+	members := f.listMembers()
+	for _, index := range members {
+		f.Kill(index)
+	}
+	for _, index := range members {
+		directory := f.Nodes()[index].DataDirectory
+		names, _ := fs.Glob(os.DirFS(directory), "shards/*/catalog") // The pattern is valid.
+		for _, name := range names {
+			switch path := filepath.Join(directory, name); f.random.IntN(4) {
+			case 0:
+				err = errors.Join(err, os.Remove(path))
+			case 1:
+				err = errors.Join(err, f.truncateFile(path))
+			case 2:
+				err = errors.Join(err, f.flipBit(path))
+			}
+		}
+	}
+	f.holdFault()
+	return errors.Join(err, f.startNodes(members...))
+}
+
+func (f *injection) truncateFile(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.Truncate(path, f.random.Int64N(info.Size()+1))
+}
+
 func (f *injection) flipBit(path string) error {
 	data, err := os.ReadFile(path)
 	usedBytes := len(bytes.TrimRight(data, "\x00"))

@@ -47,6 +47,7 @@ var faultKinds = []faultKind{
 	{name: "empty_disk", inject: (*injection).eraseDisk, needsSettling: true},
 	{name: "damaged_segment", inject: func(f *injection) error { return f.damageFiles("shards") }, needsSettling: true},
 	{name: "damaged_log", inject: func(f *injection) error { return f.damageFiles("log") }, needsSettling: true},
+	{name: "damaged_catalog", inject: (*injection).damageCatalogs},
 	{name: "clock_jump", inject: (*injection).jumpClocks, needsHooks: true},
 	{name: "add_node", inject: (*injection).addNode, needsSettling: true},
 	{name: "drain_node", inject: (*injection).drainNode, needsSettling: true},
