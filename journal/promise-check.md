@@ -293,6 +293,70 @@ No test was loosened from `ea02200` to `cb3eb0d`. The product changes from `0c32
 | Redialling | While half of the collectors are down, a substitute feed can wait 9.6 s between attempts, until the planner has replaced them |
 | Preloaded stores | `Restore` does not discard a preloaded store. That is safe only because a replica refuses a snapshot until its machine is open |
 
+## Sixth check, after the catalog, the shorter log and the dial budgets
+
+This section was written by an AI model that wrote none of the product code that it judges. It did write the fault `damaged_catalog`, which nobody else has reviewed. Its reviews are model-labelled.
+
+### New promises
+
+| Promise since `027c648` | Checked by |
+|---|---|
+| A catalog is a cache, and may be lost | **Missed.** `damaged_segment` hits a catalog rarely, on one node, and then permits errors and a rebuild. The new `damaged_catalog` damages those of all nodes at once, and permits no error |
+| Slow commits count toward expiry | `roots_retained` would find an expiry that is now too early; seeds 1412 and 1414 had 46 delays. `roots_expire` excludes the time of faults, so only package tests and an overloaded run cover a late one |
+| The log keeps 6 s of writes | The runs beside `bench peak` |
+| A lost response to an administrative change is `outcome_unknown`; metadata voters spread over hosts; round trips of 3 s | Not by the checker. The manual now lists them |
+| A recovering node is not ready | Not by the checker, which waits for `/livez` |
+| A draining node that is down is replaced at once | `cluster_recovers`, but only against its 60 s. The slowest recovery in seed 1422, with 13 replacements, was 1.7 s |
+
+Temporary counters showed what `-small-limits` reaches in the catalog:
+
+| Count | Seeds 1401 and 1402 | Seed 1413: only disk faults, 6 of them `damaged_catalog` |
+|---|--:|--:|
+| Catalogs created; appended to | 434; 1,048 | 277; 512 |
+| Stores opened | 780 | 458 |
+| With a catalog that was used | 434 | 234 |
+| Of those, with an invalid tail | 0 | 90 |
+| With no valid record | 32 | 101 |
+| Rejected, since its last file was deleted | 1 | 17 |
+| Footers verified in the background | 8,538 | 5,162 |
+
+No run had a valid record that differed from its file, or a failed background verification. Only package tests reach those.
+
+No test was loosened from `027c648` to `29aa8c0`. `TestFileCapacityFollowsLoad` and `TestDiskUseLevelsOff` changed with the documented behaviour, and still assert exact values.
+The narrowed search in `linearizable` is sound: it only adds constraints, and only the full search rejects.
+
+### Runs
+
+All ran the product code of `29aa8c0` on one 32-core machine. None lost a write or returned a wrong root, diff or scan. The plain runs took 2 minutes each, five to seven at a time. At least 12% of the CPU was idle in every 5 s sample; a run used 3 to 4 cores.
+
+| Seeds | Run | Result |
+|---|---|---|
+| 1401–1412 | Plain, before `damaged_catalog` existed | Passed: 325 faults, 2,632,253 writes, slowest doorbell 0.78 s |
+| 1413–1427 | Plain, with 17 such faults | Passed: 403 faults, 3,147,667 writes, 0.68 s |
+| 1431 | Peak, reboot, with the times of the [run on 8 machines](separate-machines.md) and a pause instead of its partition | Passed, 1.11 s |
+| 840, 850–853 | Trials of the scripts for separate machines, in network namespaces, with only some kills and no benchmark | Passed. A third trial was stopped before any verdict |
+| 840, 850–853 | On [separate machines](separate-machines.md#with-the-shorter-log-and-the-catalog) | Passed, 1.55 s and 0.65–1.09 s |
+
+Five plain runs had chosen faults: 1412, 1414 and 1423 mostly those of the network, 1413 those of disks, and 1422 replacements and clock jumps. Seeds 1406, 1408, 1417 and 1420 had 5 replicas on 6 nodes; 1408 first refused to start with 5 nodes.
+
+In 1431 four nodes had 198–236 MiB of log and were up after 0.27–0.36 s. The one that had been paused had 477 MiB, and took 0.52 s. The benchmark verified 10,960 shard copies with no violation or failed write.
+It reported failure for 3,567 disconnections, its latency and its generator lag; the longest write gap was 10.3 s.
+
+`bench large-cluster` cannot partition a local cluster, so `TestLargeClusterConvergesAfterPartition` ran instead, alone on the machine. Each cell has the slowest outage of each run.
+
+| Nodes | Commit | Outages per run | Watchers, s | Consumers that read diffs, s |
+|--:|---|--:|--:|--:|
+| 100 | `29aa8c0` | 4 | 0.31, 0.29, 0.37 | 0.93, 1.49, 0.98 |
+| 1,000 | `29aa8c0` | 6 | **3.69** | **3.55** |
+| 1,000 | `29aa8c0`, alternating with the next row | The first 3 | 1.21, 1.22, 0.93 | 1.34, 1.61, 0.94 |
+| 1,000 | `027c648` | The first 3 | 0.96, 1.50, 0.76 | 1.34, 1.97, 1.13 |
+
+### Failure
+
+**With 1,000 nodes, the outage of 1.6 s missed the bound**, with medians of 3.3–3.5 s on both sides. The other five took 0.54–1.09 s for watchers. For 10 s around that outage only 0–7% of the CPU was idle:
+the hypervisor's steal time was 27–32%, and up to 1,077 threads waited for the disk. That is the likely cause, but the run was not traced, and a run of `027c648` passed although its steal time peaked at 55%.
+The six alternating runs looked for a regression from the dial budgets and show none. They do not replace the failed run.
+
 ## Not covered
 
 Independent faults that overlap on one machine, full disks, failed syncs, TLS, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.

@@ -47,6 +47,8 @@ The checker measures convergence only at the end of the window, so the schedules
 | 4f7aacf | Under `bench peak`, on other machines | 840 | 160,000, and the benchmark's | **Missed `convergence`: 2.01 s** |
 | 4f7aacf | B, 20 s later | 850–853 | 542,000 | **852 violated `roots_expire`.** Latest root within 0.69–1.39 s |
 | cb3eb0d | Under `bench peak`, on a third set of machines | 840–842 | 463,000, and the benchmark's | **All missed `convergence`: 2.88, 2.47 and 2.14 s.** 841's `linearizable` timed out |
+| 3de87d4 | Under `bench peak`, on a fourth set of machines | 840 | 160,000, and the benchmark's | Passed, 1.55 s; see [below](#with-the-shorter-log-and-the-catalog) |
+| 3de87d4 | B, 20 s later | 850–853 | 549,000 | Passed: 1.09, 0.89, 0.67 and 0.65 s |
 
 From seed 800 on, one of the two clusters with `-small-limits` also had `-large-cluster`, and the processes started exactly at the window's end, so the times include their start-up.
 
@@ -92,12 +94,33 @@ No run lost an acknowledged write or returned a wrong answer.
   By the machines' clocks, which agree only to tens of milliseconds, the processes started 33–45 ms after the window's end. The run counts as failed. Every other verdict held, and the benchmark's 10,960 copies were exact.
 - **Seed 852 on 4f7aacf, `roots_expire`.** Before any fault, a diff began from a root that had been superseded for 13.99 s, against a limit of 13 s; it was refused when it resumed. The root dates from the same initial burst, in which
   this shard's roots came 1 s apart and writes took up to 9 s. The shard clock stops while commits take over 500 ms, which is the likely cause; the checker does not allow for that. `staleness_reported` and `proofs_valid` held; the former failure depends on timing, so one run is weak evidence of its fix.
-  A test in simulated time reproduced the late expiry, and the leader now makes up for the lost time ([shard-state-machine.md](shard-state-machine.md)). The seed was not repeated on separate machines.
-- **Seeds 840–842 on cb3eb0d, `convergence`.** The nodes were up after 0.6–1.4 s. In seed 840 the first roots came from 1.51 to 2.76 s. This is **not fixed**; see [restart-time.md](restart-time.md). The benchmark's copies were exact in each run.
+  A test in simulated time reproduced the late expiry, and the leader now makes up for the lost time ([shard-state-machine.md](shard-state-machine.md)). The seed then passed on 3de87d4, in one run.
+- **Seeds 840–842 on cb3eb0d, `convergence`.** The nodes were up after 0.6–1.4 s. In seed 840 the first roots came from 1.51 to 2.76 s. [restart-time.md](restart-time.md) has the later changes. The benchmark's copies were exact in each run.
 - **Seed 841 on cb3eb0d, `linearizable`.** The search for one shard reached its 20 s timeout. On the saved history, with a longer timeout, it found a linearization in 17.8 s, as it did for the other shards in 0.6 s.
   That shard had 13 applied writes with an unknown outcome and no return time: the read of each receipt came before the write, and on a shared cluster no root or diff shows receipts.
   Positions cannot bound such a write, since it may legally apply at any later time. The checker now first looks for an order in which each applies within 64, then 512, operations of its call. Such an order is one of the real history too;
   if there is none, the full search decides, within the same 20 s. On the 48 shard histories of six saved runs the slowest search takes 41 ms. Before, this one exceeded 20 s and the next took 2.9 and 0.8 s (one run each).
   Refuting an invalid history can still reach the timeout, which counts as a violation.
+
+## With the shorter log and the catalog
+
+3de87d4 has the product code of 29aa8c0. Each schedule ran once. The scripts were rebuilt from the tables above, and the commands for the faults were issued 0.4 s before the listed times; a power loss takes 0.4–1.0 s to complete.
+
+Under `peak`, all processes were started 1 ms after the window's end, each by its own machine's clock, with empty page caches. The load began 35 s after the nodes instead of 45 s, which shortens only an idle wait.
+
+| Machine | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Log, MiB | 170 | 174 | 153 | 149 | 149 | 172 | 169 | 183 |
+| With the files kept for reuse, as the earlier runs counted | 282 | 231 | 205 | 270 | 247 | 283 | 266 | 281 |
+| Files of the shards | 3,190 | 3,068 | 2,962 | 2,707 | 2,877 | 3,161 | 3,105 | 3,100 |
+| Seconds until "node started" | 0.32 | 0.48 | 0.25 | 0.30 | 0.42 | 0.52 | 0.31 | 0.40 |
+
+The last watcher had the latest roots after 1.55 s, 1.03 s after the slowest node. **This is one run.** Three runs of one earlier commit on one set of machines differed by 0.74 s, which is more than the margin of 0.45 s.
+The cluster was also only two minutes old, and no node was down just before the power loss, which would have lengthened the others' logs.
+
+The benchmark verified 10,960 shard copies with no violation and no failed write. As before, it failed its limits on latency and disconnections (30). Its longest write gap was 10.8 s, which includes 6 s without power.
+
+In schedule B the processes were started 20–25 ms after the window's end, with 2–50 MiB of log each, and were up after 0.09–0.42 s. The servers were 75–82% busy. The one-way partition toward the clients covered all five machines.
+No node logged an error in either schedule.
 
 Two trials of the scripts on machines of 1 core were stopped before any verdict. The analyses are model-labelled.
