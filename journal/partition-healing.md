@@ -104,6 +104,20 @@ Dial budgets have since replaced both retry throttles; see [reconnection.md](rec
 
 Metadata voters were spread over zones but not yet [over hosts](placement.md#failures). In two of the runs on 25 machines, whose zones span all machines, one machine had 3 of the 5.
 
+## CPU starvation
+
+A promise check of 29aa8c0 missed once with 1,000 nodes: 3.69 s after an outage of 1.6 s, with a median of 3.4 s. I suspected one shard with repeated split votes.
+A traced copy of the test then ran 55 outages (10, 1.6, 1.6, 1.3 and 2 s, 11 times), and logged each late shard beside `vmstat`.
+
+| The machine in the 2 s after healing | Outages | Slowest subscriber or diff reader of each |
+|---|--:|--:|
+| Steal time under 10%, no other work | 37 | 0.52–1.27 s |
+| Steal time 19–35% | 4 | 1.45, 1.58, 1.98, **2.17** s |
+| By accident beside a second cluster under `peak` | 14 | **3.1–10.8 s** in the first 10, then 0.55–1.71 s |
+
+The guess was not borne out: the slow outages had up to 407 late shards, and most of those logged had kept their term. The failed check had 27–32% of steal time, so starvation is its likely cause,
+though that outage was not traced. Nothing was changed. The bound needs spare CPU, and 1,000 nodes on 32 cores have little.
+
 ## Wrong guesses and rejected options
 
 - **The first test measured itself.** It kept every doorbell, and gave medians of 2.1–2.7 s after outages of 1.5 s. I suspected the bulk link. With only the last doorbell kept, they were 0.4–0.8 s.

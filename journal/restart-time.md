@@ -56,7 +56,7 @@ to under 50, and the elections from up to 272 to about 195 for 193 groups.
 | 512 MiB | Chosen | Latest root after 1.42 s |
 | 256 MiB | Chosen | 1.51 s; over twice the segment files |
 
-A flush only moves changes from the log to a segment, which a restart must apply too until there is a checkpoint. The retention stays at 512 MiB.
+A flush only moves changes from the log to a segment, which a restart must apply too until there is a checkpoint. The retention stayed at 512 MiB, which was [a mistake](#the-cause-on-8-machines).
 
 The last two runs also violated `commits_unaffected` before the fault, with one write of 2.5 and 3.9 s. The checker shared its machine with the
 load generator, and its median write was as slow before the subscribers stalled as during it. That was not analysed further; the
@@ -76,13 +76,58 @@ backlog of writes and diffs while the others still replayed, and thousands of cl
 Each row ran on other virtual machines, whose speeds differ, so the first column shows no gain for these changes. The second has one run per row. Their price is that writes
 resume up to 1.5 s after a node has started. The log's read also went from 0.4–1.0 s to 0.6–1.4 s, probably because the stores now open beside it.
 
+## The cause on 8 machines
+
+The bound was still missed, with half of the CPU time in the kernel. A local model reproduced that: 3 nodes of 4 cores with the same load per node, on one disk of 1.4 GB/s.
+Restarts from one set of files took 1.3–1.9 s right after another run, and 2.4–2.6 s after a pause of 25 s, with three times the system time. The hypervisor probably takes
+free memory back, and the first touch of a page is then slow. **So the time follows the bytes that a node touches**: 750 MiB of page cache and 450 MiB of heap.
+I had compared single runs without controlling for this, and so had rejected the smaller log.
+
+The figure is the time until the slowest node's leaders are confirmed, without clients. The runs with a pause had a different order in each round.
+
+| Variant | After a pause of 25 s | After 3 s, in a fixed order | Read per node |
+|---|--:|--:|--:|
+| Before (027c648) | 2.42, 2.62, 2.65 s | 1.39, 2.20, 2.44, 2.14 s | 750 MiB |
+| **Chosen:** the log holds 6 s of writes, in files of 16 MiB; the heap starts with its large settings | 0.95, 1.11, 1.07 s | 0.77, 0.81, 0.95, 0.76 s | 330 MiB |
+| The same without the heap settings | 1.11, 1.56, 1.01 s | 0.95, 0.99, 1.11, 0.87 s | 330 MiB |
+| The same without opening stores during the log's read | 1.19, 1.18, 1.06 s | 0.87, 1.45, 1.18, 1.10 s | 330 MiB |
+
+The log gives nearly all of the gain. The other two give about 0.1 s each, which is near the noise.
+With clients and the checker, the model converged in 2.01 s before and 1.07 s after, one run each. **On 8 machines seed 840 took 1.55 s**, in one run.
+
+The retention is a time, because a fixed 128 MiB would flush every shard each 1.6 s at 800,000 writes/s. The rate is a mean over 18 s, since a node that catches up after a partition would otherwise double its log.
+
+| Cost | Before | After |
+|---|--:|--:|
+| `peak` at 300,000/s, three alternating runs: write p99, ms | 39, 41, 40 | 42, 39, 39 |
+| Server CPU per write, µs | 48.5, 49.0, 48.2 | 49.8, 47.7, 47.5 |
+| At 800,000/s: write p99, ms | 94, 126, 90 | 94, 92, 93 |
+| Server CPU per write, µs | 21.3, 21.1, 21.3 | 21.0, 21.2, 21.6 |
+| A node's segments after 80 s in the model | 623 files, 1,122 MiB | **2,755 files, 1,321 MiB** |
+
+Smaller segments repeat more keys in their indexes. Large trees also reach the checkpoint after 16 segments sooner, which was not measured.
+
+## The catalog
+
+A start read the footer of every segment file, so four times the files would have helped a test of 80 s and hurt a node that has run for a day. Each store now caches that metadata in one file.
+Opening a store of 12,000 files with a cold page cache takes 46–60 ms with it, and 361–399 ms without. That is still seconds for a node with a hundred such stores.
+
+A review found two faults in the first version. Another replica's catalog passed if the last files were equal, and a damaged footer was no longer found at the start.
+A file's metadata is now compared when it is opened, and in the background.
+
+## Rejected
+
+Opening the stores is now the largest part. [The patch](../experiments/storage-patches/frequent-checkpoints.patch) has the first two options. These runs had no pause.
+
+| Option | Result |
+|---|---|
+| Small trees get a checkpoint once their segments are 3 or 1 times the dirty nodes, instead of 8 | 0.75–0.85 s and 0.70–0.75 s, against 0.79–0.94 s, at three times of a crash. The segments take 11% and 30% more disk |
+| With the ratio of 1, load a small tree whole, in key order | 1.18 and 1.34 s, against 1.18 and 1.26 s. The bases of its deltas lie in many segments, so the reads stay the same |
+| Prefetch 32 or 4 KiB instead of 128 | 14% and 23% fewer bytes, but no faster, and twice as slow |
+| No kernel readahead in segment files | 1% fewer bytes |
+| An index for each sealed log file | Not built. The leaders' entries lie in every page of the log, so their replay would read it all the same |
+
 ## What is left
 
-**The bound is still missed, by 0.1–0.9 s.** The slowest of 8 nodes takes up to 1.4 s to read its log, and the last root follows 0.9–1.6 s later. Not built:
-
-| Option | Expected gain | Cost |
-|---|---|---|
-| An index for each sealed log file | Elections start without reading the entries, also those kept for an absent peer | A format addition; damage is found later |
-| A smaller log, now that the stores open concurrently | Less to read and to apply | More segment files, and a start reads the footer of each. It would help a test of 80 s and hurt a node that has run for a day |
-| A manifest of each store's files | Removes that cost | A format addition |
-| A leader that still replays yields to a follower that has finished | The slowest node stops setting the time | More elections |
+- The log is longer while a peer is down, and for 6 s after a restart. A power loss of all machines at such a time has not been run.
+- Opening a store applies up to 262,144 changes, so a node with many real-size shards needs more than 2 s.
