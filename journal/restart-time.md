@@ -103,6 +103,8 @@ The retention is a time, because a fixed 128 MiB would flush every shard each 1.
 | Server CPU per write, µs | 48.5, 49.0, 48.2 | 49.8, 47.7, 47.5 |
 | At 800,000/s: write p99, ms | 94, 126, 90 | 94, 92, 93 |
 | Server CPU per write, µs | 21.3, 21.1, 21.3 | 21.0, 21.2, 21.6 |
+| At 800,000/s an hour later, on a slower host: write p99, ms | 180, 121, 141 | **414, 319, 184** |
+| Worst apply p99, ms | 811, 442, 438 | **1,016, 803, 504** |
 | A node's segments after 80 s in the model | 623 files, 1,122 MiB | **2,755 files, 1,321 MiB** |
 
 Smaller segments repeat more keys in their indexes. Large trees also reach the checkpoint after 16 segments sooner, which was not measured.
