@@ -107,6 +107,9 @@ The retention is a time, because a fixed 128 MiB would flush every shard each 1.
 | Worst apply p99, ms | 811, 442, 438 | **1,016, 803, 504** |
 | A node's segments after 80 s in the model | 623 files, 1,122 MiB | **2,755 files, 1,321 MiB** |
 
+On that slower host, the same commit with only the retention fixed at 512 MiB had a write p99 of 215, 145 and 172 ms at 800,000/s, against 279, 352 and 184. So the short log has a cost there.
+My guess is the 18 s in which the mean rate follows a new load, which is most of a 30 s run. Taking the higher of that mean and the last second's rate was not built, because it could not be checked on separate machines.
+
 Smaller segments repeat more keys in their indexes. Large trees also reach the checkpoint after 16 segments sooner, which was not measured.
 
 ## The catalog
