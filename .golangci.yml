@@ -5,7 +5,12 @@ run:
   build-tags: [cluster, netns, browser, postgres]
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, errorlint, forbidigo, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: it can crash the race detector; call virtualtime.RunTest
   exclusions:
     presets: [std-error-handling]
 formatters:

@@ -19,6 +19,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/history"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -96,7 +97,7 @@ func newTestShard(t testing.TB, config Config) *testShard {
 
 // runShard runs test in a synctest bubble, in which synctest.Wait returns once the service is idle.
 func runShard(t *testing.T, config Config, test func(*testing.T, *testShard)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newTestShard(t, config)) })
+	virtualtime.RunTest(t, func(t *testing.T) { test(t, newTestShard(t, config)) })
 }
 
 func formatKey(index int) []byte { return fmt.Appendf(nil, "key/%05d", index) }

@@ -21,6 +21,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
@@ -91,7 +92,7 @@ func (c *testConnection) Read(buffer []byte) (int, error) {
 }
 
 func runCluster(t *testing.T, nodeCount, shardCount uint32, test func(*testing.T, *testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		c := &testCluster{t: t, topology: &rootdiffv1.Topology{ShardCount: shardCount, RetentionMs: 10_000}, leaders: make([]atomic.Uint32, shardCount)}
 		for shard := range shardCount {
 			placement := &rootdiffv1.ShardPlacement{}

@@ -6,12 +6,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 )
 
 const testCatalogPath = testDirectory + "/" + catalogFileName
@@ -132,7 +133,7 @@ func TestReadRefusesFileThatDiffersFromCatalog(t *testing.T) {
 }
 
 func TestDamagedFooterIsFoundWithoutARead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		memory := vfs.NewMem()
 		h := newCatalogHarness(t, 1, memory, 20)
 		file := h.store.view.Load().files[2]
@@ -144,7 +145,7 @@ func TestDamagedFooterIsFoundWithoutARead(t *testing.T) {
 }
 
 func TestFooterVerificationSkipsCompactedFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		memory := vfs.NewMem()
 		h := newCatalogHarness(t, 1, memory, 20)
 		h.restart(memory)

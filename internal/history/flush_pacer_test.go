@@ -2,10 +2,11 @@ package history
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 )
 
 func TestFlushPacerSpacesABurst(t *testing.T) {
@@ -20,7 +21,7 @@ func TestFlushPacerSpacesABurst(t *testing.T) {
 		{24, 24, maxFlushSpacing},
 		{2, 129, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			pacer, start := flushPacer{startSlot: make(chan struct{}, 1)}, time.Now()
 			pacer.sealedBytes.Store(test.sealedMiB << 20)
 			for range 11 {

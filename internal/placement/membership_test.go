@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,11 +12,12 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 )
 
 func runInBubble(t *testing.T, test func(t *testing.T)) {
 	t.Parallel()
-	synctest.Test(t, test)
+	virtualtime.RunTest(t, test)
 }
 
 func newSmallConfig() *rootdiffv1.ClusterConfig {

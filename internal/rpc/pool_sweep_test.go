@@ -5,17 +5,18 @@ import (
 	"fmt"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 )
 
 func TestLargePoolDropsOnlyIdleConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
 		go func() { _ = server.Serve(listener) }()
 		defer server.Stop()

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 )
 
 // maxGRPCBackoff includes the jitter.
@@ -26,7 +28,7 @@ type refusingNodes struct {
 }
 
 func runOutage(t *testing.T, nodeCount int, duration time.Duration, test func(*testing.T, *refusingNodes)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		nodes, listener, server := &refusingNodes{}, bufconn.Listen(64<<10), grpc.NewServer()
 		go func() { _ = server.Serve(listener) }()
 		defer server.Stop()

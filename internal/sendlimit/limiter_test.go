@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 )
 
 func TestOnlyTheOldestStallsBeyondTheLimitAreClosed(t *testing.T) {
@@ -25,7 +26,7 @@ func TestOnlyTheOldestStallsBeyondTheLimitAreClosed(t *testing.T) {
 		defer connection.Close()
 		connections[name], connectionsByAddress[connection.LocalAddr()] = connection, connection
 	}
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		limiter := NewLimiter(Config{
 			MaxStalledBytes: 2 * (heldBytes + streamOverheadBytes), Logger: slog.New(slog.DiscardHandler),
 			FindConnection: func(local, _ net.Addr) net.Conn { return connectionsByAddress[local] },

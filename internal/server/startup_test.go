@@ -2,16 +2,16 @@ package server
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 )
 
 func TestWatchesAreAdmittedBeforeExchanges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const watch, exchange = rootdiffv1.Replica_WatchFrames_FullMethodName, rootdiffv1.Replica_Exchange_FullMethodName
 		gates := newStartupGates()
 		requireResult := func(method string, expected error, expectedDelay time.Duration) {

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/history"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -50,7 +50,7 @@ type expiryFixture struct {
 
 func runExpiryTest(t *testing.T, name string, test func(*expiryFixture)) {
 	t.Run(name, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			f := &expiryFixture{fixture: newFixture(t)}
 			f.manager.config.GetRetention = func() time.Duration { return shortRetention }
 			test(f)

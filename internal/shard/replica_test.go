@@ -17,6 +17,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/history"
 	"github.com/fourwinds-freight/rootdiff/internal/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -238,7 +239,7 @@ func TestFollowerThatFallsBehindRefusesPendingReads(t *testing.T) {
 		"election":                  {multiraft.Status{}, 3 * maxFollowerLag, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				f := newFixture(t)
 				group := &stalledGroup{raftGroup: f, status: test.status}
 				f.replica.group, group.status.ConfirmedAt = group, time.Now().Add(-maxFollowerLag/4)

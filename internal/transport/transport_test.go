@@ -9,17 +9,17 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 // runWithPair runs test in virtual time, with nodes 1 (sender) and 2 (receiver).
 func runWithPair(t *testing.T, test func(t *testing.T, network *fakeNetwork, sender, receiver *testNode)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		network := newFakeNetwork(t)
 		test(t, network, network.startNode(1), network.startNode(2))
 	})
