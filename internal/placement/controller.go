@@ -49,6 +49,18 @@ func (h heartbeat) getHealth(now, listeningSince time.Time, repairGrace time.Dur
 	return planner.Dead
 }
 
+// getReconnectTimeout returns the silence that a running node can reach when its delegate and the leader fail
+// together, which takes two searches.
+func getReconnectTimeout(state *peerpb.ClusterState) time.Duration {
+	return livenessTimeout + 3*getSearchInterval(state)
+}
+
+// isSilenceInconclusive reports whether a slow or failed leader or delegate can explain the silence after h. A broken
+// call is no evidence against that, because a timeout also causes one. It requires l.mutex.
+func (l *leader) isSilenceInconclusive(state *peerpb.ClusterState, h heartbeat, now time.Time) bool {
+	return hasDelegates(state) && min(now.Sub(h.receivedAt), now.Sub(l.listeningSince), now.Sub(l.majoritySilentAt)) < getReconnectTimeout(state)
+}
+
 // getBusyInterval returns the heartbeat interval while something waits for reports. It grows with the
 // cluster, so that the leader receives at most about 1,000 heartbeats a second.
 func getBusyInterval(state *peerpb.ClusterState) time.Duration {
@@ -98,6 +110,7 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	nodes := make([]planner.Node, 0, len(state.Nodes))
+	liveCount, silentCount := 0, 0
 	for _, record := range state.Nodes {
 		id := record.Node.Id
 		if record.State == nodeRemoved {
@@ -116,11 +129,22 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 			Health:    h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond),
 			IsDiskLow: h.report.GetFreeDiskBytes() < h.report.GetTotalDiskBytes()/lowDiskDivisor, IsDiskFull: h.report.GetIsDiskFull(),
 		}
+		if node.Health == planner.Live {
+			liveCount++
+		} else if node.Health != planner.Dead {
+			silentCount++
+		}
+		if node.Health == planner.Down && !node.IsDraining && l.isSilenceInconclusive(state, h, now) {
+			node.Health = planner.Unknown
+		}
 		node.IsReconnecting = node.Health == planner.Down && now.Sub(h.receivedAt) < livenessTimeout
 		if node.Health == planner.Live && len(state.Shards) > 0 && !h.report.HasBootstrapped {
 			node.Health = planner.Unknown
 		}
 		nodes = append(nodes, node)
+	}
+	if silentCount >= liveCount {
+		l.majoritySilentAt = now
 	}
 	return nodes
 }

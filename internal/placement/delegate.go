@@ -17,18 +17,20 @@ import (
 const (
 	// blockNodeCount is the size of a block. A cluster of one block has no delegate.
 	blockNodeCount = 32
-	// heartbeatBatchWindow is how long a delegate collects heartbeats into one batch.
-	heartbeatBatchWindow = 50 * time.Millisecond
-	// heartbeatForwardTimeout leaves a node the time to reach the leader before it counts as down.
+	// minBatchWindow is the least time for which a delegate collects heartbeats into one batch.
+	minBatchWindow = 50 * time.Millisecond
+	// heartbeatForwardTimeout lets a delegate answer within syncTimeout, so that a slow leader does not look like a failed delegate.
 	heartbeatForwardTimeout = 1500 * time.Millisecond
-	// While a delegate answers but finds no leader, as in an election, a node stays with it until
-	// delegateSearchTimeout after its last recorded heartbeat. The new leader then gets no burst of connections.
+	// While a delegate answers but finds no leader, as in an election, a node starts no search until
+	// delegateSearchTimeout after its last recorded heartbeat.
 	delegateSearchTimeout = 2500 * time.Millisecond
 	delegateRetryDelay    = 200 * time.Millisecond
 	// directSyncDuration is how long a node stays with the leader after its delegate failed, and after
 	// it forwarded a request.
 	directSyncDuration = 5 * time.Second
 )
+
+func hasDelegates(state *peerpb.ClusterState) bool { return len(state.Nodes) > blockNodeCount }
 
 // heartbeatBatch is immutable once it has left its queue. response is nil if forwarding failed.
 type heartbeatBatch struct {
@@ -57,7 +59,7 @@ func (a *Agent) addToBatch(add func(*peerpb.ForwardHeartbeatsRequest)) *heartbea
 }
 
 func (a *Agent) forwardBatch() {
-	wait.Sleep(a.ctx, heartbeatBatchWindow)
+	wait.Sleep(a.ctx, max(minBatchWindow, getBusyInterval(a.getState())/4))
 	queue := &a.heartbeatQueue
 	queue.mutex.Lock()
 	batch := queue.batch
@@ -118,7 +120,7 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 		// Any other node must come to the leader, which registers or refuses it.
 		if record := getNode(state, h.Node.Id); record.State != nodeRemoved && isRegistered(record, h.Node, h.DiskId) {
 			l.recordHeartbeat(h, request.NodeId, now)
-			delegateID = l.chooseDelegate(state, h.Node.Id, now)
+			delegateID = l.chooseDelegate(state, h.Node.Id, request.NodeId, now)
 		}
 		response.DelegateIds = append(response.DelegateIds, delegateID)
 	}
@@ -132,15 +134,15 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 }
 
 // chooseDelegate returns the first live node of nodeID's block that has no other role, or 0 if nodeID
-// should send its heartbeats to the leader.
-func (l *leader) chooseDelegate(state *peerpb.ClusterState, nodeID uint32, now time.Time) uint32 {
-	if len(state.Nodes) <= blockNodeCount || isHostedOn(state.Metadata, nodeID) {
+// should send its heartbeats to the leader. forwarderID, unless 0, forwarded the heartbeat and so is live even if its own is late.
+func (l *leader) chooseDelegate(state *peerpb.ClusterState, nodeID, forwarderID uint32, now time.Time) uint32 {
+	if !hasDelegates(state) || isHostedOn(state.Metadata, nodeID) {
 		return 0
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for id := (nodeID-1)/blockNodeCount*blockNodeCount + 1; id < nodeID; id++ {
-		if l.heartbeats[id].isLive(now) && getNode(state, id).GetState() == nodeActive &&
+		if (id == forwarderID || l.heartbeats[id].isLive(now)) && getNode(state, id).GetState() == nodeActive &&
 			!isHostedOn(state.Metadata, id) && !slices.Contains(state.RelayNodeIds, id) {
 			return id
 		}

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -42,6 +43,7 @@ func TestHeartbeatsThroughDelegates(t *testing.T) {
 
 		// A killed node is noticed long before its silence would tell.
 		member = waitForDelegation()[0]
+		synctest.Wait() // A call may end at this very instant, and only an open one reveals a kill.
 		member.stop()
 		time.Sleep(heartbeatInterval / 2)
 		assert.True(t, member.getHeartbeat().isDisconnected)

@@ -41,6 +41,7 @@ func (a *Agent) getLeaderID() uint32 {
 func callLeader[Request, Response any](ctx context.Context, a *Agent, method string, request *Request,
 	handle func(*leader, context.Context, *Request) (*Response, error)) (*Response, error) {
 	const retryInterval = 20 * time.Millisecond
+	defer a.useLeaderConnection()() // A node without a leader then searches for one at once.
 	for waited := time.Duration(0); ; waited += retryInterval {
 		response, err := tryLeader(ctx, a, forwardTimeout, method, request, handle)
 		if !errors.Is(err, apierror.NotLeader) || isForwarded(ctx) {

@@ -37,6 +37,7 @@ type testCluster struct {
 	mutex     sync.Mutex
 	listeners map[string]*bufconn.Listener
 	nodes     []*testNode
+	faults    faultInjector
 }
 
 // testNode is a process. Its fields down to fs are what a restart keeps.
@@ -188,9 +189,10 @@ func (n *testNode) waitForFailure() error {
 
 // lateRegistrar lets a service be registered before its implementation exists.
 type lateRegistrar struct {
-	mutex    sync.Mutex
-	services map[string]any
-	methods  map[string]grpc.StreamHandler
+	mutex           sync.Mutex
+	services        map[string]any
+	methods         map[string]grpc.StreamHandler
+	beforeUnaryCall func()
 }
 
 func (r *lateRegistrar) RegisterService(description *grpc.ServiceDesc, service any) {
@@ -204,6 +206,7 @@ func (r *lateRegistrar) RegisterService(description *grpc.ServiceDesc, service a
 		name := "/" + description.ServiceName + "/" + method.MethodName
 		r.services[name] = service
 		r.methods[name] = func(service any, stream grpc.ServerStream) error {
+			r.beforeUnaryCall()
 			response, err := method.Handler(service, auth.WithPrincipal(stream.Context(), auth.Unrestricted), stream.RecvMsg, nil)
 			if err != nil {
 				return err
@@ -233,23 +236,25 @@ func (n *testNode) start() *testNode {
 	}
 	failures := make(chan error, 4)
 	onFatal := func(err error) { failures <- err }
-	reachableAddresses := n.reachableAddresses
+	ownAddress, reachableAddresses := n.address, n.reachableAddresses
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		if reachableAddresses != nil && !slices.Contains(reachableAddresses, address) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		return c.dial(ctx, address)
+		return c.faults.dial(ctx, ownAddress, address, c.dial)
 	}
 	dialOptions := []grpc.DialOption{grpc.WithContextDialer(dial)}
 	agent, err := NewAgent(Config{
 		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Zone: n.zone, JoinAddresses: n.seeds,
-		DialOptions: dialOptions, GetLoad: func() Load { return Load{} }, OnFatal: onFatal, Logger: logger,
+		DialOptions: []grpc.DialOption{grpc.WithContextDialer(c.faults.meterDialer(ownAddress, dial))},
+		GetLoad:     func() Load { return Load{} }, OnFatal: onFatal, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	n.agent, n.failures = agent, failures
 
 	registrar := &lateRegistrar{services: map[string]any{}, methods: map[string]grpc.StreamHandler{}}
+	registrar.beforeUnaryCall = func() { c.faults.delayRequest(ownAddress) }
 	agent.Register(registrar)
 	server := grpc.NewServer(append(rpc.NewServerOptions(), grpc.UnknownServiceHandler(registrar.handleStream))...)
 	listener, listenAddress := bufconn.Listen(64<<10), n.address

@@ -48,7 +48,9 @@ type leader struct {
 	mutex sync.Mutex
 	// listeningSince is the time from which silence counts against a node.
 	listeningSince time.Time
-	heartbeats     map[uint32]heartbeat
+	// majoritySilentAt is the last round in which half or more of the nodes that are not dead were silent.
+	majoritySilentAt time.Time
+	heartbeats       map[uint32]heartbeat
 	// unsavedConsumers holds the reports that are newer than the replicated ones.
 	unsavedConsumers consumerTable
 }

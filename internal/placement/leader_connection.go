@@ -44,14 +44,14 @@ func (a *Agent) needsLeaderConnection() bool {
 	return a.leaderCalls.areRecent()
 }
 
-// releaseLeaderConnection closes the connection to address and returns true, unless the node needs it.
-func (a *Agent) releaseLeaderConnection(address string) bool {
+// releaseLeaderConnection calls closeConnections and returns true, unless the node needs the connection.
+func (a *Agent) releaseLeaderConnection(closeConnections func()) bool {
 	a.leaderCalls.mutex.Lock()
 	defer a.leaderCalls.mutex.Unlock()
 	if a.leaderCalls.areRecent() {
 		return false
 	}
-	a.closeConnection(address)
+	closeConnections()
 	return true
 }
 

@@ -2,9 +2,8 @@ package placement
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,120 +18,26 @@ const (
 	syncTimeout = 2500 * time.Millisecond
 )
 
-// runSyncLoop keeps one Sync call open to the metadata leader or a delegate, and searches for the
-// leader when there is none.
-func (a *Agent) runSyncLoop() {
-	var candidates []string
-	var target string // The leader, or the next address to try.
-	for failureCount := 0; a.ctx.Err() == nil; {
-		if target == "" {
-			if len(candidates) == 0 {
-				candidates = a.listSyncCandidates()
-			}
-			target, candidates = candidates[0], candidates[1:]
-		}
-		response, err := a.syncWith(target, false)
-		if errors.Is(err, apierror.ConditionFailed) {
-			a.reportFatal(err)
-			return
-		}
-		if response.GetIsRecorded() {
-			failureCount, candidates = 0, nil
-			if response.DelegateId != 0 && a.releaseLeaderConnection(target) {
-				a.syncThroughDelegate(response.DelegateId)
-			}
-			continue
-		}
-		if a.leaderID.Swap(0) != 0 && a.ctx.Err() == nil {
-			a.config.Logger.Debug("lost the metadata leader", "address", target, "error", err)
-		}
-		// The connection may be silent, and an idle one would cost memory on both sides.
-		a.closeConnection(target)
-		failed := target
-		if target, _ = a.ResolveAddress(response.GetLeader()); target == failed {
-			target = ""
-		}
-		failureCount++
-		// The delay grows with the cluster, which bounds the rate of connections to the surviving voters.
-		limit := min(200*time.Millisecond+time.Duration(len(a.getState().Nodes))*2*time.Millisecond, 2*heartbeatInterval)
-		if delay := min(time.Duration(failureCount)*limit/16, limit); target == "" || failureCount%2 == 0 {
-			wait.Sleep(a.ctx, wait.AddJitter(delay))
-		}
-	}
-}
-
-// syncThroughDelegate returns when the node must send its heartbeats to the leader again.
-func (a *Agent) syncThroughDelegate(delegateID uint32) {
-	for delegateID != 0 && a.ctx.Err() == nil {
-		address, found := a.ResolveAddress(delegateID)
-		if !found {
-			return
-		}
-		response, err := a.syncWith(address, true)
-		if !response.GetIsRecorded() {
-			if a.leaderID.Store(0); err == nil && time.Since(*a.lastSyncedAt.Load()) < delegateSearchTimeout {
-				wait.Sleep(a.ctx, wait.AddJitter(delegateRetryDelay))
-				continue
-			}
-			a.config.Logger.Debug("lost the delegate", "address", address, "error", err)
-			a.useLeaderConnection()() // This starts directSyncDuration.
-		}
-		if a.needsLeaderConnection() {
-			a.closeConnection(address)
-			return
-		}
-		if response.GetDelegateId() != delegateID {
-			a.closeConnection(address)
-			delegateID = response.GetDelegateId()
-		}
-	}
-}
+// errSyncTimeout means that the receiver is slow or the connection is silent.
+var errSyncTimeout = fmt.Errorf("no answer to a heartbeat within %s", syncTimeout)
 
 // hasLeader reports whether the metadata leader recorded this node's last heartbeat.
 func (a *Agent) hasLeader() bool { return a.leaderID.Load() != 0 }
 
-func (a *Agent) closeConnection(address string) {
-	if connection, err := a.pool.Get(address); err == nil {
-		a.pool.Reset(address, connection)
-	}
-}
-
-// listSyncCandidates returns the metadata voters and then, for a node whose state is so old that they
-// were all replaced, the --join nodes and one other member.
-func (a *Agent) listSyncCandidates() []string {
-	state := a.getState()
-	ids := listHosts(state.Metadata)
-	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	if a.leader.Load() != nil {
-		ids = []uint32{a.identity.Load().NodeID}
-	}
-	var addresses []string
-	for _, id := range append(ids, rand.N(uint32(len(state.Nodes)))+1) {
-		if address, found := a.ResolveAddress(id); found && !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	for _, address := range a.config.JoinAddresses {
-		if !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	if len(addresses) == 0 {
-		return []string{a.config.GRPCAddress}
-	}
-	return addresses
-}
-
 // syncWith sends one heartbeat and adopts what the response carries.
-func (a *Agent) syncWith(address string, isDelegated bool) (*peerpb.SyncResponse, error) {
+func (a *Agent) syncWith(address string, isDelegated, acceptsDelegate bool) (*peerpb.SyncResponse, error) {
 	identity, base := a.identity.Load(), a.getState()
 	request := &peerpb.SyncRequest{
 		ClusterId: base.ClusterId, Node: a.describeSelf(identity.NodeID), DiskId: identity.DiskID, ProcessId: a.processID,
 		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(),
-		IsDelegated: isDelegated, AcceptsDelegate: !a.needsLeaderConnection(),
+		IsDelegated: isDelegated, AcceptsDelegate: acceptsDelegate,
 	}
+	sentAt := time.Now()
 	response, err := call[peerpb.SyncResponse](a.ctx, a.pool, address, syncTimeout, peerpb.Placement_Sync_FullMethodName, request)
 	if err != nil {
+		if time.Since(sentAt) >= syncTimeout {
+			err = errSyncTimeout
+		}
 		return nil, err
 	}
 	if response.Delta != nil {
@@ -191,7 +96,7 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		if err := l.receiveHeartbeat(ctx, request, record); err != nil {
 			return nil, err
 		}
-		response.IsRecorded, response.DelegateId = l.ctx.Err() == nil, l.chooseDelegate(a.getState(), node.Id, time.Now())
+		response.IsRecorded, response.DelegateId = l.ctx.Err() == nil, l.chooseDelegate(a.getState(), node.Id, 0, time.Now())
 	} else if request.IsDelegated && record != nil {
 		var err error
 		if response.DelegateId, response.IsRecorded, err = a.delegateHeartbeat(ctx, request); err != nil {
@@ -217,7 +122,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 	}
 	now := time.Now()
 	l.recordHeartbeat(request, 0, now)
-	if request.AcceptsDelegate && l.chooseDelegate(l.agent.getState(), request.Node.Id, now) != 0 {
+	if request.AcceptsDelegate && l.chooseDelegate(l.agent.getState(), request.Node.Id, 0, now) != 0 {
 		return nil
 	}
 	err := l.agent.holdHeartbeat(ctx, l.ctx, request, now, l.getInterval(l.agent.getState()))

@@ -11,7 +11,8 @@ import "slices"
 type Health int
 
 const (
-	// Unknown nodes have not reported to a new metadata leader yet. They neither gain nor lose a role.
+	// Unknown nodes have not reported to a new metadata leader yet, or may be silent only because the leader
+	// or a delegate failed. They neither gain nor lose a role.
 	Unknown Health = iota
 	// Live nodes have reported recently.
 	Live
