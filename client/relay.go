@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -136,6 +137,18 @@ func (f *relayFeed) getLimitFactor() int {
 	return min(1+f.switchCount, maxRelayLimitFactor)
 }
 
+// getStaleTimeout returns the time, before jitter, after which a relay with staleCount stale shards is replaced.
+// A relay of a large cluster has two paths to each shard, so if few are stale they are probably down, and every
+// client would try another relay in vain at the same moment. The timeout therefore grows as their share falls
+// below a half. See journal/partition-overload.md.
+func (f *relayFeed) getStaleTimeout(limitFactor, staleCount int) time.Duration {
+	if cluster := f.hub.cluster; cluster.routing.Load().isLarge() {
+		shardCount := cmp.Or(len(f.shards), int(cluster.shardCount))
+		limitFactor = max(limitFactor, min(shardCount/staleCount-1, maxRelayLimitFactor))
+	}
+	return time.Duration(limitFactor) * staleTimeout
+}
+
 // leaveSilentRelay ends the current stream. The caller holds the hub's mutex.
 func (f *relayFeed) leaveSilentRelay() {
 	f.abortStream(errSilentRelay)
@@ -208,7 +221,10 @@ func (f *relayFeed) run(ctx context.Context) {
 				failureCount = 0
 			}
 		}
-		cluster.client.refreshTopology()
+		// In a large cluster a refresh opens connections, so one per pass over the candidates must suffice.
+		if failureCount == 0 || len(f.candidates) == 0 || !cluster.routing.Load().isLarge() {
+			cluster.client.refreshTopology()
+		}
 		failureCount++
 		// The backoff counts from the start of the attempt, so that none follows a connect timeout.
 		wait.Sleep(ctx, startedAt+wait.GetBackoff(failureCount, 10*time.Millisecond, cluster.routing.Load().getMaxRetryDelay())-getMonotonicTime())
@@ -229,7 +245,6 @@ func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHeal
 	f.silence.reset()
 	factor := f.getLimitFactor()
 	f.hub.mutex.Unlock()
-	timeout := time.Duration(factor) * staleTimeout
 	var leaveAt time.Duration // 0 while no shard is stale.
 	for {
 		if err := stream.receiveFrame(); err != nil {
@@ -252,7 +267,7 @@ func (f *relayFeed) readRelay(ctx context.Context, stream *relayStream) (wasHeal
 			}
 			continue
 		}
-		now := getMonotonicTime()
+		now, timeout := getMonotonicTime(), f.getStaleTimeout(factor, len(staleShards))
 		if len(staleShards) > f.lastStaleCount {
 			f.staleSwitchCount = 0
 		}

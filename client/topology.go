@@ -24,7 +24,9 @@ const (
 	firstContactHedgeDelay = time.Second
 	// hedgeQueueFactor is about the number of times that a request on a new connection waits for a processor.
 	hedgeQueueFactor = 10
-	topologyTimeout  = 3 * time.Second
+	// maxHedgedRequestCount bounds the concurrent requests of a client that reaches none of many endpoints.
+	maxHedgedRequestCount = 5
+	topologyTimeout       = 3 * time.Second
 	// The minimum intervals between refreshes, before jitter.
 	firstContactInterval = 100 * time.Millisecond
 	refreshInterval      = time.Second
@@ -202,8 +204,9 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 	if current != nil {
 		addresses, delay = current.sampleAddresses(), hedgeDelay
 	}
+	sampledAddresses := addresses
 	for _, endpoint := range shuffle(c.config.Endpoints) {
-		if !slices.Contains(addresses, endpoint) {
+		if !slices.Contains(sampledAddresses, endpoint) {
 			addresses = append(addresses, endpoint)
 		}
 	}
@@ -212,11 +215,11 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 		topology *rootdiffv1.Topology
 		err      *Error
 	}
-	answers := make(chan answer, len(addresses))
+	answers := make(chan answer, maxHedgedRequestCount)
 	var foreign *rootdiffv1.Topology
 	lastError := apierror.New(apierror.Unavailable, "no node of the cluster answered")
 	for startedCount, answerCount := 0, 0; answerCount < len(addresses); {
-		if startedCount < len(addresses) {
+		if startedCount < min(len(addresses), answerCount+maxHedgedRequestCount) {
 			address := addresses[startedCount]
 			startedCount++
 			go func() {
