@@ -63,6 +63,8 @@ type feed struct {
 	shards, plannedShards []uint32
 	intervals             feedIntervals
 	neededAt, requestedAt time.Time
+	// heardAt is the time of the latest frame, or at which the feed was opened.
+	heardAt time.Time
 	// isSubstitute is true if every shard of the feed is requested only because its collector is late.
 	isSubstitute bool
 	// isFailing is true from a failed attempt until the next frame.
@@ -152,7 +154,9 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 	feedLimit := max(earlierFeedCount+maxFollowerFeedsPerPlan, manyFeedCount)
 	if entry.isCollected {
 		// A collector that is only late is probably short of CPU, and dialling would spread that.
-		if isLate := !entry.collectorConfirmedAt.IsZero(); len(r.feeds) >= feedLimit || isLate && len(r.feeds) > max(earlierFeedCount, manyFeedCount) {
+		// If the backup is late too, the shard is probably down.
+		isThrottled := r.hasRemoteBackup(entry) || !entry.collector.confirmedAt.IsZero() && len(r.feeds) > manyFeedCount
+		if len(r.feeds) >= feedLimit || isThrottled && len(r.feeds) > earlierFeedCount {
 			return
 		}
 		entry.isCollected = false
@@ -190,7 +194,7 @@ func (r *Relay) planRequest(key feedKey, shard uint32) {
 	f := r.feeds[key]
 	if f == nil {
 		ctx, cancel := context.WithCancel(r.ctx)
-		f = &feed{feedKey: key, cancel: cancel, requestDue: newSignal(), promoted: newSignal()}
+		f = &feed{feedKey: key, cancel: cancel, requestDue: newSignal(), promoted: newSignal(), heardAt: time.Now()}
 		r.feeds[key] = f
 		r.goroutines.Go(func() { r.runFeed(ctx, f) })
 	}
@@ -228,8 +232,8 @@ func (r *Relay) recordFeedFailure(f *feed) {
 	for _, shard := range f.shards {
 		if entry := &r.table.entries[shard]; !f.isCollected {
 			r.forgetLeader(entry, f.nodeID)
-		} else if entry.collector == f.nodeID {
-			entry.collectorConfirmedAt = time.Time{}
+		} else if collector := entry.findCollector(f.nodeID); collector != nil {
+			collector.confirmedAt = time.Time{}
 			r.schedulePlan()
 		}
 	}
@@ -357,6 +361,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		wait.Notify(r.wake)
 	}
 	now := time.Now()
+	f.heardAt = now
 	delay := max(0, now.Sub(r.clockOrigin)-time.Duration(frame.RelayClockUs)*time.Microsecond)
 	r.frameDelay += (min(delay, feedSilenceTimeout) - r.frameDelay) / 16
 	if age := now.Sub(f.requestedAt); age > maxClockSyncInterval || age > max(minClockSyncInterval, 8*r.intervals.frame) && delay > maxFrameDelay {
@@ -370,8 +375,8 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		confirmedAt := now.Add(-delay - time.Duration(state.ConfirmationAgeUs)*time.Microsecond)
 		switch {
 		case f.isCollected:
-			if state.Confirmed && entry.collector == f.nodeID && confirmedAt.After(entry.collectorConfirmedAt) {
-				entry.collectorConfirmedAt = confirmedAt
+			if collector := entry.findCollector(f.nodeID); state.Confirmed && collector != nil && confirmedAt.After(collector.confirmedAt) {
+				collector.confirmedAt = confirmedAt
 			}
 		case !state.IsLeader:
 			r.forgetLeader(entry, f.nodeID)

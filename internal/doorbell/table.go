@@ -44,10 +44,10 @@ type tableEntry struct {
 	// leader is the node that last reported itself as leader, with its confirmation time.
 	leader            uint32
 	leaderConfirmedAt time.Time
-	// collector is 0 in a small cluster. isCollected is true while no replica is asked.
-	collector            uint32
-	collectorConfirmedAt time.Time
-	isCollected          bool
+	// collector is zero in a small cluster, and backup unless collector is late.
+	collector, backup collectorState
+	// isCollected is true while no replica is asked.
+	isCollected bool
 }
 
 // decodeDoorbells calls visit for each packed doorbell, whose shard is below shardCount.
