@@ -67,7 +67,7 @@ func (r *Relay) runDispatcher() {
 		case <-r.wake:
 		case <-poll.C:
 		}
-		poll.Reset(getGridDelay(pollInterval))
+		poll.Reset(wait.GetGridDelay(pollInterval))
 		var tickCost time.Duration
 		for index := 0; ; index++ {
 			cost, hasCohort := r.runStep(index)

@@ -135,7 +135,7 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 	switch {
 	case entry.selectionCount+entry.collectedCount > 0:
 		if !entry.isRequested {
-			entry.isRequested, entry.requestedAt, entry.collectorConfirmedAt = true, now, now.Add(collectorStartGrace)
+			entry.isRequested, entry.requestedAt, entry.collector.confirmedAt = true, now, now.Add(collectorStartGrace)
 			expectLeader()
 		}
 		entry.neededAt = now

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
@@ -58,6 +59,12 @@ func (s *supervisor) connectSession() bool {
 	round := dialRound{link: s.link, ctx: ctx, results: make(chan attemptResult), handshakeInterval: 2 * attemptInterval, retryDelay: firstRetryDelay}
 	attemptTimer := time.NewTimer(0)
 	defer attemptTimer.Stop()
+	links := &s.transport.getPeer(s.peerID).links
+	defer func() {
+		if s.isDialFailing.Swap(false) && s.class == Control {
+			wait.Notify(links[Bulk].redialSignal)
+		}
+	}()
 
 	for tickCount := 0; ; {
 		var recovered, failed <-chan struct{}
@@ -79,8 +86,17 @@ func (s *supervisor) connectSession() bool {
 				attemptTimer.Reset(0)
 			}
 		case <-attemptTimer.C:
-			round.startAttemptIfDue()
-			attemptTimer.Reset(attemptInterval)
+			// While both links fail, the attempts of Control stand for both.
+			if s.class == Bulk && round.hasFailure && links[Control].isDialFailing.Load() {
+				s.discardQueue()
+			} else {
+				round.startAttemptIfDue()
+			}
+			if round.hasFailure {
+				attemptTimer.Reset(wait.GetGridDelay(attemptInterval))
+			} else {
+				attemptTimer.Reset(attemptInterval)
+			}
 		case <-failed:
 			s.dropSession(context.Cause(s.current.ctx))
 			attemptTimer.Reset(0)
@@ -95,6 +111,7 @@ func (s *supervisor) connectSession() bool {
 				return true
 			}
 			round.hasFailure = true
+			s.isDialFailing.Store(true)
 			s.handleDialFailure(result.err)
 			if round.retryDelay < attemptInterval {
 				attemptTimer.Reset(round.retryDelay)
