@@ -72,7 +72,7 @@ func (f *relayFeed) planMove(ctx context.Context, current *relayStream) {
 		} else if m.isReplacement && len(current.frame.staleShards) == 0 {
 			m.cancelTrial()
 		}
-	case m.preferredID == 0 || m.preferredID == current.relayID:
+	case m.preferredID == 0 || m.preferredID == current.relayID || len(current.frame.staleShards) > 0:
 		m.dueAt = 0
 	case m.dueAt == 0:
 		m.attemptCount++

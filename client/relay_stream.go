@@ -77,6 +77,8 @@ func (s *relayStream) receiveFrame() (err error) {
 func (s *relayStream) closeStream() {
 	if s.connection != nil && errors.Is(context.Cause(s.ctx), errSilentRelay) {
 		s.client.resetSilentConnection(s.address, s.connection)
+	} else if s.connection != nil {
+		s.client.closeUnreachableConnection(s.address, s.connection)
 	}
 	s.abort(nil)
 }

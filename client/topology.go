@@ -277,6 +277,8 @@ func (c *Client) requestTopology(parent context.Context, address string, knownVe
 		// Nor is a timeout that was set before the round-trip time was known.
 		if elapsed := getMonotonicTime() - start; elapsed >= max(timeout, getMinTimeout(c.pool, address)) && elapsed < timeout+monitorInterval {
 			c.resetSilentConnection(address, connection)
+		} else if ctx.Err() == nil {
+			c.closeUnreachableConnection(address, connection)
 		}
 		return nil, convertStreamError(address, err)
 	}

@@ -47,8 +47,9 @@ type dialRound struct {
 }
 
 type attemptResult struct {
-	session *session
-	err     error
+	session  *session
+	err      error
+	duration time.Duration
 }
 
 // connectSession returns true when s.current is a new session or has recovered
@@ -113,7 +114,8 @@ func (s *supervisor) connectSession() bool {
 			round.hasFailure = true
 			s.isDialFailing.Store(true)
 			s.handleDialFailure(result.err)
-			if round.retryDelay < attemptInterval {
+			// The attempts that follow one that timed out are under way already.
+			if round.retryDelay < attemptInterval && result.duration < attemptInterval {
 				attemptTimer.Reset(round.retryDelay)
 				round.retryDelay *= 2
 			}
@@ -138,9 +140,10 @@ func (round *dialRound) startAttemptIfDue() {
 	}
 	round.lastStartTime = time.Now()
 	round.link.transport.tasks.Go(func() {
+		startTime := time.Now()
 		session, err := round.runAttempt()
 		select {
-		case round.results <- attemptResult{session, err}:
+		case round.results <- attemptResult{session, err, time.Since(startTime)}:
 		case <-round.ctx.Done():
 			if err == nil {
 				session.cancel(context.Canceled)
