@@ -104,19 +104,14 @@ func (c *cluster) getNode(nodeID uint32) *node {
 	return c.nodes[nodeID]
 }
 
-// sampleAddresses returns the addresses of up to two nodes in use and of one random node. In a large cluster
-// the relay counts as a node in use, because each request to a random one would open a connection.
+// sampleAddresses returns the addresses of up to two nodes in use and of one random node.
 func (c *cluster) sampleAddresses() (addresses []string) {
-	relayAddress := c.hub.getRelayAddress()
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, node := range c.nodes {
 		if len(addresses) < 2 && !node.isDown() {
 			addresses = append(addresses, node.address)
 		}
-	}
-	if len(addresses) == 0 && relayAddress != "" && c.routing.Load().isLarge() {
-		addresses = append(addresses, relayAddress)
 	}
 	if all := c.routing.Load().addresses; len(all) > 0 {
 		if address := all[rand.N(len(all))]; !slices.Contains(addresses, address) {

@@ -200,16 +200,6 @@ func (h *doorbellHub) updateStaleShards(feed *relayFeed, doorbells []byte, stale
 	return h.staleCount != previousCount
 }
 
-// getRelayAddress returns the address of the relay whose frames arrive, or "".
-func (h *doorbellHub) getRelayAddress() string {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	if h.feed == nil || h.feed.abortStream == nil || !h.feed.hasStreamFrame {
-		return ""
-	}
-	return h.feed.address
-}
-
 // markDisconnected makes every shard stale.
 func (h *doorbellHub) markDisconnected(feed *relayFeed) {
 	h.mutex.Lock()

@@ -50,6 +50,8 @@ type relayFeed struct {
 	mover relayMover
 	// candidates are the relays that have not been tried since the last complete and empty list of stale shards.
 	candidates []uint32
+	// isPassComplete is true from taking the last candidate until the next refresh.
+	isPassComplete bool
 
 	// The hub's mutex guards these. abortStream is nil between streams.
 	abortStream context.CancelCauseFunc
@@ -190,7 +192,17 @@ func (f *relayFeed) takeCandidate(currentID uint32) (relayID uint32) {
 	if len(f.candidates) > 0 {
 		relayID, f.candidates = f.candidates[0], f.candidates[1:]
 	}
+	f.isPassComplete = len(f.candidates) == 0
 	return relayID
+}
+
+// refreshCandidates follows a relay that failed or is stale. In a large cluster a refresh opens another
+// connection, so there is one per pass over the candidates. Frames keep the list of relays current.
+func (f *relayFeed) refreshCandidates() {
+	if cluster := f.hub.cluster; f.isPassComplete || !cluster.routing.Load().isLarge() {
+		f.isPassComplete = false
+		cluster.client.refreshTopology()
+	}
 }
 
 func (f *relayFeed) run(ctx context.Context) {
@@ -221,10 +233,7 @@ func (f *relayFeed) run(ctx context.Context) {
 				failureCount = 0
 			}
 		}
-		// In a large cluster a refresh opens connections, so one per pass over the candidates must suffice.
-		if failureCount == 0 || len(f.candidates) == 0 || !cluster.routing.Load().isLarge() {
-			cluster.client.refreshTopology()
-		}
+		f.refreshCandidates()
 		failureCount++
 		// The backoff counts from the start of the attempt, so that none follows a connect timeout.
 		wait.Sleep(ctx, startedAt+wait.GetBackoff(failureCount, 10*time.Millisecond, cluster.routing.Load().getMaxRetryDelay())-getMonotonicTime())

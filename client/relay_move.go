@@ -57,6 +57,7 @@ func (f *relayFeed) planMove(ctx context.Context, current *relayStream) {
 	if !slices.Equal(m.relayIDs, current.frame.relayIDs) {
 		m.relayIDs, m.attemptCount = slices.Clone(current.frame.relayIDs), 0
 		m.preferredID = wire.ChooseRelay(f.seed, m.relayIDs)
+		f.hub.cluster.adoptRelayIDs(m.relayIDs)
 	}
 	// A client that only watches has no other sign that the nodes it knows are being replaced.
 	routing := f.hub.cluster.routing.Load()
@@ -92,9 +93,8 @@ func (f *relayFeed) planReplacement(ctx context.Context, current *relayStream, t
 			m.cancelTrial()
 		}
 	case now >= m.nextReplacementAt:
-		cluster := f.hub.cluster
-		cluster.client.refreshTopology()
-		m.nextReplacementAt = now + wait.AddJitter(cluster.routing.Load().getMaxRetryDelay())
+		f.refreshCandidates()
+		m.nextReplacementAt = now + wait.AddJitter(f.hub.cluster.routing.Load().getMaxRetryDelay())
 		f.startTrial(ctx, current, f.takeCandidate(current.relayID), timeout, errStaleRelay)
 	}
 }

@@ -179,9 +179,7 @@ func (c *Client) installTopology(topology *rootdiffv1.Topology) {
 	case isComplete && topology.Version >= current.routing.Load().version:
 		current.routing.Store(newRoutingTable(topology))
 	case topology.Version == current.routing.Load().version:
-		table := *current.routing.Load()
-		table.relayIDs = topology.RelayNodeIds
-		current.routing.Store(&table)
+		current.setRelayIDsLocked(topology.RelayNodeIds)
 	}
 	c.refreshMutex.Unlock()
 	if replaced != nil {
@@ -190,6 +188,20 @@ func (c *Client) installTopology(topology *rootdiffv1.Topology) {
 		// This also runs for an unchanged topology, since getNode may have raced with the last change.
 		current.dropMovedNodes()
 	}
+}
+
+// adoptRelayIDs records the relays that a frame names.
+func (c *cluster) adoptRelayIDs(relayIDs []uint32) {
+	c.client.refreshMutex.Lock()
+	defer c.client.refreshMutex.Unlock()
+	c.setRelayIDsLocked(relayIDs)
+}
+
+// setRelayIDsLocked requires the client's refreshMutex.
+func (c *cluster) setRelayIDsLocked(relayIDs []uint32) {
+	table := *c.routing.Load()
+	table.relayIDs = relayIDs
+	c.routing.Store(&table)
 }
 
 // fetchTopology asks known nodes and then the endpoints, with hedging. It returns another cluster's
