@@ -196,7 +196,7 @@ func (n *fakeNode) GetTopology(ctx context.Context, request *rootdiffv1.GetTopol
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	topology := &rootdiffv1.Topology{ClusterId: bytes.Clone(f.id[:]), Version: 1 + f.moveCount, ShardCount: uint32(len(f.shards)), RelayNodeIds: []uint32{1}}
-	if request.KnownVersion != topology.Version {
+	if request.KnownVersion < topology.Version {
 		for _, node := range f.nodes {
 			topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: node.id, GrpcAddress: node.address})
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,9 +147,10 @@ func (n *node) closeIfIdle(stream *exchange) {
 }
 
 // runProbe waits for gRPC's own redialling, so that no retry delay is added to gRPC's backoff.
+// It asks for no placements, because hundreds of probes can succeed at once.
 func (n *node) runProbe() {
 	cluster, startedAt := n.cluster, getMonotonicTime()
-	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, cluster.routing.Load().version, probeTimeout, grpc.WaitForReady(true))
+	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, math.MaxUint64, probeTimeout, grpc.WaitForReady(true))
 	switch {
 	case err != nil && isCredentialError(err.Code):
 		err = nil

@@ -34,12 +34,14 @@ const (
 	// maxFollowerFeedsPerPlan to followers, so that dialling does not make it lag further.
 	manyFeedCount           = 128
 	maxFollowerFeedsPerPlan = 16
+	// That limit applies to all substitute feeds, and a frame delay of substituteLagUnit halves it.
+	substituteLagUnit = 20 * time.Millisecond
 	// idleTimeout keeps unneeded shards and feeds, so that short subscriptions do not redial.
 	idleTimeout = 2 * time.Second
 	// A request resynchronizes the source's estimate of the relay's clock. One is sent after
 	// maxClockSyncInterval, or after minClockSyncInterval if frames arrive more than maxFrameDelay late.
 	minClockSyncInterval = 250 * time.Millisecond
-	maxClockSyncInterval = 30 * time.Second
+	maxClockSyncInterval = 15 * time.Second
 	maxFrameDelay        = 100 * time.Millisecond
 )
 
@@ -152,6 +154,9 @@ func (r *Relay) planShard(shard uint32, placements []*rootdiffv1.ShardPlacement,
 		return
 	}
 	feedLimit := max(earlierFeedCount+maxFollowerFeedsPerPlan, manyFeedCount)
+	if r.hasRemoteCollector(entry) {
+		feedLimit = earlierFeedCount + max(1, int(maxFollowerFeedsPerPlan*substituteLagUnit/(substituteLagUnit+r.frameDelay)))
+	}
 	if entry.isCollected {
 		// A collector that is only late is probably short of CPU, and dialling would spread that.
 		// If the backup is late too, the shard is probably down.

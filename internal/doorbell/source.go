@@ -37,8 +37,10 @@ type source struct {
 	stopCollecting func()
 	wake           signal
 	request        *peerpb.FeedRequest
-	arrival        time.Time // Of request.
-	progress       []sourceProgress
+	// relayClock is a lower bound of the relay's clock at syncedAt.
+	relayClock time.Duration
+	syncedAt   time.Time
+	progress   []sourceProgress
 }
 
 type sourceProgress struct {
@@ -110,7 +112,8 @@ func (s *source) adoptRequest(r *Relay, request *peerpb.FeedRequest) error {
 	if s.request != nil && request.IsCollected != s.request.IsCollected {
 		return apierror.New(apierror.InvalidArgument, "is_collected changed to %t within a feed", request.IsCollected)
 	}
-	s.request, s.arrival = request, time.Now()
+	s.syncRelayClock(time.Duration(request.RelayClockUs) * time.Microsecond)
+	s.request = request
 	shardCount := uint32(len(r.config.Slots.slots))
 	if request.IsCollected {
 		if shardCount = r.config.GetTopology().GetShardCount(); shardCount == 0 {
@@ -130,6 +133,18 @@ func (s *source) adoptRequest(r *Relay, request *peerpb.FeedRequest) error {
 	}
 	s.setShards(request.Shards)
 	return nil
+}
+
+// syncRelayClock keeps a recent higher bound, since a delayed request would make all later confirmations look late.
+func (s *source) syncRelayClock(requestClock time.Duration) {
+	now := time.Now()
+	if now.Sub(s.syncedAt) >= maxClockSyncInterval || requestClock > s.getRelayClock(now) {
+		s.relayClock, s.syncedAt = requestClock, now
+	}
+}
+
+func (s *source) getRelayClock(now time.Time) time.Duration {
+	return s.relayClock + now.Sub(s.syncedAt)
 }
 
 // setShards replaces the requested shards and keeps the progress of those that remain.
@@ -155,7 +170,7 @@ func (s *source) setShards(shards []uint32) {
 
 func (s *source) readFrame(withAllStates bool) *peerpb.FeedFrame {
 	now := time.Now()
-	frame := &peerpb.FeedFrame{RelayClockUs: s.request.RelayClockUs + now.Sub(s.arrival).Microseconds()}
+	frame := &peerpb.FeedFrame{RelayClockUs: s.getRelayClock(now).Microseconds()}
 	var states []peerpb.ReplicaState
 	if withAllStates {
 		states, frame.States = make([]peerpb.ReplicaState, 0, len(s.progress)), make([]*peerpb.ReplicaState, 0, len(s.progress))

@@ -28,7 +28,7 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 	if topology == nil {
 		return nil, errNotInitialized
 	}
-	if request.KnownVersion != topology.Version {
+	if request.KnownVersion < topology.Version {
 		return topology, nil
 	}
 	return &rootdiffv1.Topology{

@@ -23,7 +23,7 @@ const (
 
 type GetTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If this is the current version, nodes and shards are left out of the response.
+	// If this is at least the current version, nodes and shards are left out of the response.
 	KnownVersion  uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
