@@ -75,8 +75,10 @@ func (r *Relay) planCollector(shard uint32, entry *tableEntry, now time.Time) bo
 		candidates := slices.DeleteFunc(slices.Clone(r.collectorIDs), func(id uint32) bool {
 			return id == entry.collector.nodeID || r.isCollectorSilent(id, now)
 		})
-		if backupID := cmp.Or(wire.ChooseRelay(uint64(shard), candidates), r.config.NodeID); backupID != id {
-			entry.backup = collectorState{backupID, now}
+		entry.backup.nodeID = cmp.Or(wire.ChooseRelay(uint64(shard), candidates), r.config.NodeID)
+		// Only the first backup gets time to answer, so that a series of silent ones delays nothing further.
+		if id == 0 {
+			entry.backup.confirmedAt = now
 		}
 	}
 	return r.hasRemoteBackup(entry) && r.requestFromCollector(shard, entry.backup, now)

@@ -67,7 +67,7 @@ func (r *Relay) runDispatcher() {
 		case <-r.wake:
 		case <-poll.C:
 		}
-		poll.Reset(wait.GetGridDelay(pollInterval))
+		poll.Reset(getGridDelay(pollInterval))
 		var tickCost time.Duration
 		for index := 0; ; index++ {
 			cost, hasCohort := r.runStep(index)

@@ -106,7 +106,8 @@ func (r *Relay) planFeeds(now time.Time) {
 				wait.Notify(feed.promoted)
 			}
 			feed.isSubstitute = isSubstitute
-		} else if feed.isFailing || now.Sub(feed.neededAt) > idleTimeout {
+		} else if feed.isFailing && !key.isCollected || now.Sub(feed.neededAt) > idleTimeout {
+			// A failing feed from a relay stays a while, so that the relay is not chosen as a backup again.
 			feed.cancel()
 			delete(r.feeds, key)
 		}

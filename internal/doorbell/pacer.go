@@ -19,3 +19,9 @@ func (p *pacer) spend(ctx context.Context, cost, burst time.Duration) {
 	p.readyAt = p.readyAt.Add(cost)
 	wait.Sleep(ctx, p.readyAt.Sub(now))
 }
+
+// getGridDelay returns the time until the wall clock's next multiple of interval. Timers on that
+// grid share a wake-up with each other and with Raft's heartbeats.
+func getGridDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}

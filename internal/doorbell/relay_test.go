@@ -11,7 +11,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -122,7 +121,7 @@ func TestFirstConfirmationPrecedesHeartbeatAndSharesOneFrame(t *testing.T) {
 			replica.slots.Publish(0, makeRoot(0, uint64(index+2)), depth)
 			subscribers[0].requireGenerations(time.Second, map[uint32]uint64{})
 		}
-		time.Sleep(wait.GetGridDelay(minFeedHeartbeatInterval) + time.Millisecond)
+		time.Sleep(getGridDelay(minFeedHeartbeatInterval) + time.Millisecond)
 		earlierFrameCount := relay.Stats().FramesEncoded
 
 		replica.frozenAt.Store(nil)

@@ -10,7 +10,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
-	"github.com/fourwinds-freight/rootdiff/internal/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/wire"
 )
 
@@ -76,7 +75,7 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 	for {
 		var confirmationPoll <-chan time.Time
 		if slices.ContainsFunc(s.progress, sourceProgress.isUnconfirmed) {
-			confirmationPoll = time.After(wait.GetGridDelay(confirmationPollInterval))
+			confirmationPoll = time.After(getGridDelay(confirmationPollInterval))
 		}
 		withAllStates := true
 		select {
@@ -96,7 +95,7 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 		}
 		frame := s.readFrame(withAllStates)
 		if withAllStates {
-			heartbeat.Reset(wait.GetGridDelay(max(minFeedHeartbeatInterval, time.Duration(s.request.HeartbeatIntervalUs)*time.Microsecond)))
+			heartbeat.Reset(getGridDelay(max(minFeedHeartbeatInterval, time.Duration(s.request.HeartbeatIntervalUs)*time.Microsecond)))
 		} else if len(frame.Doorbells) == 0 {
 			continue
 		}

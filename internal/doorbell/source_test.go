@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
 )
 
 func TestRelayGetsNoRootFromAnotherClusterAtTheLeadersAddress(t *testing.T) {
@@ -18,5 +21,22 @@ func TestRelayGetsNoRootFromAnotherClusterAtTheLeadersAddress(t *testing.T) {
 		subscriber.requireGenerations(time.Second, map[uint32]uint64{0: 1})
 		c.publish(0, 2, 0)
 		subscriber.requireGenerations(time.Second, map[uint32]uint64{0: 2})
+	})
+}
+
+func TestDelayedRequestDoesNotLowerARecentClockBound(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var s source
+		syncClock := func(requestClock time.Duration) time.Duration {
+			s.syncRelayClock(requestClock)
+			return s.getRelayClock(time.Now())
+		}
+		require.Equal(t, 10*time.Second, syncClock(10*time.Second))
+		time.Sleep(time.Second)
+		require.Equal(t, 11*time.Second, syncClock(10500*time.Millisecond))
+		require.Equal(t, 12*time.Second, syncClock(12*time.Second))
+		// An old bound may have drifted.
+		time.Sleep(maxClockSyncInterval)
+		require.Equal(t, 13*time.Second, syncClock(13*time.Second))
 	})
 }

@@ -21,10 +21,10 @@ const (
 	// firstRetryDelay doubles up to attemptInterval. It is short because a killed
 	// process's listener can outlive its connections by a moment.
 	firstRetryDelay = 2 * time.Millisecond
-	// maxHandshakeInterval spaces attempts while an earlier one has a TCP connection.
-	maxHandshakeInterval = time.Second
-	connectTimeout       = 1500 * time.Millisecond
-	handshakeTimeout     = 10 * time.Second
+	// handshakeInterval spaces attempts while an earlier one has a TCP connection.
+	handshakeInterval = time.Second
+	connectTimeout    = 1500 * time.Millisecond
+	handshakeTimeout  = 10 * time.Second
 	// unreachableTicks of dialling without a result are reported as PeerUnreachable.
 	unreachableTicks = 10
 	// dialIdleTimeout stops the dialling of a link that nobody uses.
@@ -40,10 +40,9 @@ type dialRound struct {
 	// handshakeCount counts the running attempts that have a TCP connection.
 	handshakeCount atomic.Int32
 
-	lastStartTime     time.Time
-	handshakeInterval time.Duration
-	retryDelay        time.Duration
-	hasFailure        bool
+	lastStartTime time.Time
+	retryDelay    time.Duration
+	hasFailure    bool
 }
 
 type attemptResult struct {
@@ -57,7 +56,7 @@ type attemptResult struct {
 func (s *supervisor) connectSession() bool {
 	ctx, cancel := context.WithCancel(s.transport.lifetime)
 	defer cancel()
-	round := dialRound{link: s.link, ctx: ctx, results: make(chan attemptResult), handshakeInterval: 2 * attemptInterval, retryDelay: firstRetryDelay}
+	round := dialRound{link: s.link, ctx: ctx, results: make(chan attemptResult), retryDelay: firstRetryDelay}
 	attemptTimer := time.NewTimer(0)
 	defer attemptTimer.Stop()
 	links := &s.transport.getPeer(s.peerID).links
@@ -93,11 +92,7 @@ func (s *supervisor) connectSession() bool {
 			} else {
 				round.startAttemptIfDue()
 			}
-			if round.hasFailure {
-				attemptTimer.Reset(wait.GetGridDelay(attemptInterval))
-			} else {
-				attemptTimer.Reset(attemptInterval)
-			}
+			attemptTimer.Reset(attemptInterval)
 		case <-failed:
 			s.dropSession(context.Cause(s.current.ctx))
 			attemptTimer.Reset(0)
@@ -132,11 +127,8 @@ func (s *supervisor) adjustBackoff(round *dialRound) {
 }
 
 func (round *dialRound) startAttemptIfDue() {
-	if round.handshakeCount.Load() > 0 {
-		if time.Since(round.lastStartTime) < round.handshakeInterval {
-			return
-		}
-		round.handshakeInterval = min(2*round.handshakeInterval, maxHandshakeInterval)
+	if round.handshakeCount.Load() > 0 && time.Since(round.lastStartTime) < handshakeInterval {
+		return
 	}
 	round.lastStartTime = time.Now()
 	round.link.transport.tasks.Go(func() {

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/virtualtime"
+	"github.com/fourwinds-freight/rootdiff/internal/wait"
+)
+
+const cutOffDialDuration = 400 * time.Millisecond
+
+// runCutOffClient runs test in virtual time, with a client that knows 1,000 nodes and reaches none.
+func runCutOffClient(t *testing.T, test func(t *testing.T, client *Client, dialCount *atomic.Int64)) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var dialCount atomic.Int64
+		config := Config{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			dialCount.Add(1)
+			wait.Sleep(ctx, cutOffDialDuration)
+			return nil, syscall.EHOSTUNREACH
+		}}
+		topology := &rootdiffv1.Topology{ClusterId: make([]byte, len(ClusterID{})), Version: 1, ShardCount: 512,
+			RelayNodeIds: []uint32{1, 2, 3, 4, 5, 6, 7, 8}, Shards: slices.Repeat([]*rootdiffv1.ShardPlacement{{}}, 512)}
+		for id := uint32(1); id <= 1000; id++ {
+			address := fmt.Sprint("127.0.0.1:", id)
+			config.Endpoints, topology.Nodes = append(config.Endpoints, address), append(topology.Nodes, &rootdiffv1.Node{Id: id, GrpcAddress: address})
+		}
+		client, err := New(config)
+		require.NoError(t, err)
+		defer client.Close()
+		client.installTopology(topology)
+		client.nextRefresh = getMonotonicTime() // Virtual time precedes the start of the process.
+		test(t, client, &dialCount)
+	})
+}
+
+func TestCutOffWatcherOfLargeClusterDialsAtABoundedRate(t *testing.T) {
+	runCutOffClient(t, func(t *testing.T, client *Client, dialCount *atomic.Int64) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, client.Watch(ctx, WatchOptions{}, nil), context.DeadlineExceeded)
+		require.Greater(t, dialCount.Load(), int64(time.Minute/cutOffDialDuration))
+		require.LessOrEqual(t, dialCount.Load(), int64((1+maxHedgedRequestCount)*time.Minute/cutOffDialDuration))
+	})
+}
+
+func TestStaleTimeoutOfLargeClusterGrowsAsFewerShardsAreStale(t *testing.T) {
+	runCutOffClient(t, func(t *testing.T, client *Client, _ *atomic.Int64) {
+		cluster := client.cluster.Load()
+		feed := &relayFeed{hub: &cluster.hub}
+		for staleCount, expected := range map[int]time.Duration{512: time.Second, 200: time.Second, 64: 7 * time.Second, 1: 10 * time.Second} {
+			require.Equal(t, expected, feed.getStaleTimeout(1, staleCount))
+		}
+		feed.shards = []uint32{3}
+		require.Equal(t, time.Second, feed.getStaleTimeout(1, 1))
+		cluster.routing.Store(&routingTable{})
+		feed.shards = nil
+		require.Equal(t, time.Second, feed.getStaleTimeout(1, 1))
+	})
+}
+
+func TestFramesUpdateTheRelaysOfTheRoutingTable(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client, expected := fake.newClient(t, Config{}), []uint32{1, 2}
+	fake.runLocked(func() { fake.frameRelayIDs = expected })
+	watch := startWatch(t, client, WatchOptions{})
+	watch.waitForWrite(t, putValue(t, fake.newClient(t, Config{}), "key", "first"))
+	watch.waitForWrite(t, putValue(t, fake.newClient(t, Config{}), "key", "second"))
+	require.Equal(t, expected, client.cluster.Load().routing.Load().relayIDs)
+}
