@@ -18,6 +18,8 @@ import (
 const (
 	// attemptInterval bounds the delay between the end of a partition and a SYN.
 	attemptInterval = 200 * time.Millisecond
+	// timerAllowance keeps a timer that fires slightly late within that bound.
+	timerAllowance = time.Millisecond
 	// firstRetryDelay doubles up to attemptInterval. It is short because a killed
 	// process's listener can outlive its connections by a moment.
 	firstRetryDelay = 2 * time.Millisecond
@@ -92,7 +94,7 @@ func (s *supervisor) connectSession() bool {
 			} else {
 				round.startAttemptIfDue()
 			}
-			attemptTimer.Reset(attemptInterval)
+			attemptTimer.Reset(attemptInterval - timerAllowance)
 		case <-failed:
 			s.dropSession(context.Cause(s.current.ctx))
 			attemptTimer.Reset(0)
