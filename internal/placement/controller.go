@@ -145,6 +145,9 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 	}
 	if silentCount >= liveCount {
 		l.majoritySilentAt = now
+		if hasDelegates(state) && !l.agent.hasLeader() {
+			l.listeningSince = now // This node's own heartbeat fails too, so the repair grace must not run either.
+		}
 	}
 	return nodes
 }

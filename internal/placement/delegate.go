@@ -120,7 +120,7 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 		// Any other node must come to the leader, which registers or refuses it.
 		if record := getNode(state, h.Node.Id); record.State != nodeRemoved && isRegistered(record, h.Node, h.DiskId) {
 			l.recordHeartbeat(h, request.NodeId, now)
-			delegateID = l.chooseDelegate(state, h.Node.Id, request.NodeId, now)
+			delegateID = l.chooseDelegate(state, h.Node.Id, now)
 		}
 		response.DelegateIds = append(response.DelegateIds, delegateID)
 	}
@@ -134,15 +134,15 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 }
 
 // chooseDelegate returns the first live node of nodeID's block that has no other role, or 0 if nodeID
-// should send its heartbeats to the leader. forwarderID, unless 0, forwarded the heartbeat and so is live even if its own is late.
-func (l *leader) chooseDelegate(state *peerpb.ClusterState, nodeID, forwarderID uint32, now time.Time) uint32 {
+// should send its heartbeats to the leader.
+func (l *leader) chooseDelegate(state *peerpb.ClusterState, nodeID uint32, now time.Time) uint32 {
 	if !hasDelegates(state) || isHostedOn(state.Metadata, nodeID) {
 		return 0
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for id := (nodeID-1)/blockNodeCount*blockNodeCount + 1; id < nodeID; id++ {
-		if (id == forwarderID || l.heartbeats[id].isLive(now)) && getNode(state, id).GetState() == nodeActive &&
+		if l.heartbeats[id].isLive(now) && getNode(state, id).GetState() == nodeActive &&
 			!isHostedOn(state.Metadata, id) && !slices.Contains(state.RelayNodeIds, id) {
 			return id
 		}

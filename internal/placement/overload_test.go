@@ -107,7 +107,9 @@ func TestSaturatedVotersRecoverFromLatencySpike(t *testing.T) {
 func TestSlowLeaderGetsFewConnectionsAndKeepsRelays(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startLargeCluster(t)
-		// The leader records no heartbeat for longer than a dead relay keeps its role.
+		// The leader records no heartbeat for longer than the repair grace.
+		_, err := c.getMetadataLeader().getAdmin().SetConfig(c.newContext(testTimeout), &rootdiffv1.SetConfigRequest{RepairGraceMs: 30_000})
+		require.NoError(t, err)
 		counts := c.injectFaults(faults{requestLatencies: mapAddresses([]*testNode{c.getMetadataLeader()}, 2*faultDuration)}, 2*faultDuration)
 		assert.LessOrEqual(t, sumCounts(counts.acceptedConnections, c.voters), 10*runningNodeCount)
 	})
@@ -135,6 +137,26 @@ func TestPartitionOfLeaderAndDelegatesKeepsRelays(t *testing.T) {
 		c := startLargeCluster(t)
 		counts := c.injectFaults(faults{isInMinority: mapAddresses(append(c.listDelegates(), c.getMetadataLeader()), true)}, faultDuration)
 		assert.LessOrEqual(t, sumCounts(counts.acceptedConnections, c.voters), 3*runningNodeCount)
+	})
+}
+
+func TestSilenceOfMostNodesKeepsRelays(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		c.injectFaults(faults{isInMinority: mapAddresses(c.voters, true)}, 2*faultDuration)
+	})
+}
+
+func TestRequestEndsWaitForNextSearch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		members := c.listDelegated()
+		c.faults.setFaults(faults{isInMinority: mapAddresses(c.listDelegates(), true)})
+		time.Sleep(syncTimeout)
+		for _, member := range members {
+			_, err := member.getAdmin().ListTokens(c.newContext(testTimeout), &rootdiffv1.ListTokensRequest{})
+			require.NoError(t, err, member.address)
+		}
 	})
 }
 

@@ -91,12 +91,16 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		}
 		a.addAddressHint(&peerpb.AddressHint{NodeId: node.Id, GrpcAddress: node.GrpcAddress, RecordVersion: record.Version})
 	}
+	if ctx.Err() != nil {
+		// The node has abandoned this heartbeat. Recording it would mark the node as disconnected despite a later one.
+		return nil, apierror.Convert(ctx.Err())
+	}
 	response := &peerpb.SyncResponse{}
 	if l := a.leader.Load(); l != nil && record != nil {
 		if err := l.receiveHeartbeat(ctx, request, record); err != nil {
 			return nil, err
 		}
-		response.IsRecorded, response.DelegateId = l.ctx.Err() == nil, l.chooseDelegate(a.getState(), node.Id, 0, time.Now())
+		response.IsRecorded, response.DelegateId = l.ctx.Err() == nil, l.chooseDelegate(a.getState(), node.Id, time.Now())
 	} else if request.IsDelegated && record != nil {
 		var err error
 		if response.DelegateId, response.IsRecorded, err = a.delegateHeartbeat(ctx, request); err != nil {
@@ -113,7 +117,8 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	return response, nil
 }
 
-// receiveHeartbeat records a report and then holds the call, unless the node can move to a delegate.
+// receiveHeartbeat records a report and then holds the call, unless the node can move to a delegate or,
+// in a cluster with delegates, has just found this leader and may have requests that wait for the answer.
 func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncRequest, record *peerpb.NodeRecord) error {
 	if !isRegistered(record, request.Node, request.DiskId) {
 		if err := l.mutate(ctx, func(d *draft) error { d.registerNode(request.Node, request.DiskId); return nil }); err != nil {
@@ -121,8 +126,11 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 		}
 	}
 	now := time.Now()
-	l.recordHeartbeat(request, 0, now)
-	if request.AcceptsDelegate && l.chooseDelegate(l.agent.getState(), request.Node.Id, 0, now) != 0 {
+	previous := l.recordHeartbeat(request, 0, now)
+	if hasDelegates(l.agent.getState()) && (previous.delegateID != 0 || !previous.isLive(now)) {
+		return nil
+	}
+	if request.AcceptsDelegate && l.chooseDelegate(l.agent.getState(), request.Node.Id, now) != 0 {
 		return nil
 	}
 	err := l.agent.holdHeartbeat(ctx, l.ctx, request, now, l.getInterval(l.agent.getState()))
@@ -133,11 +141,13 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 }
 
 // recordHeartbeat stores a heartbeat that came through delegateID, or directly if that is 0.
-func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, delegateID uint32, now time.Time) {
+func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, delegateID uint32, now time.Time) (previous heartbeat) {
 	l.mutex.Lock()
+	previous = l.heartbeats[request.Node.Id]
 	l.heartbeats[request.Node.Id] = heartbeat{report: request.Report, receivedAt: now, knownVersion: request.KnownVersion, delegateID: delegateID}
 	l.mutex.Unlock()
 	l.recordConsumers(request.Consumers, now)
+	return previous
 }
 
 // markDisconnected records that a node's call was interrupted, if its latest heartbeat came with that call.

@@ -25,7 +25,8 @@ func getSearchInterval(state *peerpb.ClusterState) time.Duration {
 	if !hasDelegates(state) {
 		return 0
 	}
-	return min(time.Duration(len(state.Nodes))*time.Second/maxSearchesPerSecond, time.Duration(state.Config.RepairGraceMs)*time.Millisecond/3)
+	limit := max(time.Duration(state.Config.RepairGraceMs)*time.Millisecond, livenessTimeout) / 3
+	return min(time.Duration(len(state.Nodes))*time.Second/maxSearchesPerSecond, limit)
 }
 
 // syncLoop chooses where a node's heartbeats go. It belongs to one goroutine.
@@ -36,7 +37,7 @@ type syncLoop struct {
 	candidates []string
 	// delegateID is the delegate that the leader named last, or 0.
 	delegateID uint32
-	// nextSearchAt is when the node gives up on its delegate. It is zero while heartbeats are recorded.
+	// nextSearchAt is when the node leaves its delegate to search for the leader. It is zero while heartbeats are recorded.
 	nextSearchAt time.Time
 	// failedDelegateID had not answered when the node left it at delegateFailedAt.
 	failedDelegateID uint32
@@ -132,12 +133,13 @@ func (s *syncLoop) waitForDelegateRetry(err error) bool {
 		}
 		s.nextSearchAt = time.Now().Add(delay)
 	}
+	redialAt := time.Now().Add(getSearchInterval(state) / 2)
 	for wait.Sleep(s.ctx, min(max(delegateRetryDelay, getBusyInterval(state)), time.Until(s.nextSearchAt))) {
 		remaining := time.Until(s.nextSearchAt)
 		if remaining <= 0 || s.needsLeaderConnection() {
 			break
 		}
-		if err == nil || isTimeout && remaining >= syncTimeout {
+		if err == nil || isTimeout && remaining >= syncTimeout || !isTimeout && !time.Now().Before(redialAt) {
 			return true
 		}
 	}
