@@ -76,6 +76,52 @@ new cluster from an old one.
 The idle total looked like the heartbeat's fault. A run of 100 nodes showed that it is not: a node without replicas used 0.13% of a
 core in all, one with a single follower replica 1.4%, and one with a single leader 2.2%. The cost comes with hosting a Raft group.
 
+## Feedback loops under overload
+
+With 1,000 nodes and 1,500 subscribers on 16 cores, a 10 s partition of a fifth of the nodes left the five voters saturated for minutes. The cluster accepted 2,000 to 3,000
+connections a second, and the relays were replaced again and again although none had been cut off. There were two loops:
+
+- When the leader was late, every node left its delegate within 2.5 s. Each timeout and each "not the leader" closed a connection, so the voters' load grew with their latency.
+- A timeout cancels the call that the leader holds, exactly as a killed process does. One late answer thus made a node down at once, without the 5 s of silence, and a relay that was down was replaced in the next round.
+
+| Option | Verdict |
+|---|---|
+| Longer timeouts in large clusters | Not built: every failover of a silent leader gets slower, and the loop only starts at a higher latency |
+| The leader refuses excess heartbeats | Not built: it has paid for the connection by then |
+| A node tries the next nodes of its block before the leader | Not built: each timeout still costs a connection, and a delegate that alone is cut off from the leader still needs the search |
+| The leader calls a silent relay before replacing it | Not built: a slow leader's call times out too |
+| No repair until a node has had time for two searches | Dropped before measuring: it would turn a repair grace of 15 s into 35 s. The search interval shrinks with the grace instead |
+| The forwarder of a batch always counts as a live delegate | Built and removed, with no gain beyond the noise: a delegate whose own heartbeat fails forwards nothing |
+| **Searches paced by cluster size, connections kept, and silence judged with the leader's own state** | Chosen |
+
+The figures are ranges of three runs of the scenarios in `overload_test.go`, in virtual time, with `runningNodeCount` raised to 288 and the intervals of 1,000 nodes. They come from a model, not from processes.
+In *Saturated*, a voter serves 192 requests a second, a connection costs four requests, and the counts cover the 20 s after a latency spike of 5 s. In *Slow leader*, it serves nothing for 40 s, with a repair grace of 30 s.
+
+| Code | Saturated: connections to voters | All dials | Requests to voters | Relays replaced | Slow leader: connections to voters | All dials | Relays replaced |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 2,627–2,830 | 2,881–2,961 | 1,405–1,484 | 3–4 | 4,954–5,270 | 5,348–5,615 | 3–4 |
+| **All changes** | **73–83** | **159–167** | **1,051–1,092** | **0** | **1,465–1,483** | **1,482–1,537** | **0** |
+| Without paced searches | 276–307 | 513–565 | 1,720–1,769 | 0 | 3,111–3,124 | 3,249–3,259 | 0 |
+| Without kept connections | 97–114 | 710–783 | 977–1,039 | 0 | 1,638–1,661 | 8,472–8,521 | 0 |
+| Without either | 2,517–2,553 | 2,607–2,642 | 1,218–1,232 | 0 | 5,220–5,235 | 5,362–5,373 | 0 |
+| Batch window of 50 ms instead of 250 ms | 59–79 | 94–148 | 1,654–1,813 | 0 | 1,435–1,461 | 1,447–1,507 | 0 |
+| The leader holds the first heartbeat after a search | 120–124 | 188–208 | 1,005–1,084 | 0 | 1,441–1,460 | 1,512–1,532 | 0 |
+| The old controller | 74–91 | 167–210 | 920–1,009 | 5–8 | 1,453–1,475 | 1,465–1,486 | 7–8 |
+| The repair grace runs on a slow leader | 62–98 | 134–182 | 1,071–1,105 | 0 | 1,431–1,464 | 1,444–1,492 | 7 |
+
+The old code stayed saturated until the model's service cost was removed; the new one had recovered by then. Dropping the heartbeats that their senders had abandoned
+shortened the return to delegates after *Slow leader* from 13–47 s to 11–14 s (before: 10–18 s).
+
+| Other faults, 20 s each | Before | After |
+|---|--:|--:|
+| Three voters killed: connections to the other two | 1,458–1,986 | 434–496 |
+| A fifth of the nodes cut off: their dials | 878–889 | 410–432 |
+| The same: from healing until all are live and with delegates (**worse**) | 2.3–3.0 s | 7.5–8.7 s |
+| The leader and every delegate cut off: connections to voters (**worse**, cause not established) | 310–317 | 482–493 |
+| The same: all dials (**worse**) | 709–712 | 1,325–1,371 |
+
+The recovery after healing first took 14–20 s, until a node also redialled an unreachable delegate between two searches.
+
 ## Failures
 
 - **A dead node blocked a drain for ever.** The number of metadata voters followed the number of active nodes, dead ones
@@ -97,6 +143,8 @@ core in all, one with a single follower replica 1.4%, and one with a single lead
 
 - A shard leader that is cut off from the metadata group reconciles toward its old copy of the map, and can undo a move until it is back in contact. It adds before it
   removes, so this costs copying but no data.
+- At 1,000 nodes, the nodes of a silent delegate can miss heartbeats for about 13 s, and count as down after 5 s.
+- A restarted node has no delegate, so its search is not paced by the search interval. Nor is the token gossip of a node without a leader, which spreads evenly over all nodes.
 - Shard replicas are spread over zones, not hosts.
 - Balance ignores shard sizes and differences between machines.
 - The limit on moves counts moves, not bytes.
