@@ -16,7 +16,7 @@ import (
 // leaves the old one only afterwards, so an unreachable relay delays no doorbell.
 const (
 	// moveDelay, less jitter, spreads the moves of many clients. It doubles after each attempt, up to
-	// maxMoveDelay, until the relays change.
+	// maxMoveDelay, until one succeeds or the relays change.
 	moveDelay    = 6 * time.Second
 	maxMoveDelay = 5 * time.Minute
 	// trialDuration exceeds the time after which a relay names a shard that it has never heard of as stale.
@@ -73,13 +73,14 @@ func (f *relayFeed) planMove(ctx context.Context, current *relayStream) {
 		} else if m.isReplacement && len(current.frame.staleShards) == 0 {
 			m.cancelTrial()
 		}
-	case m.preferredID == 0 || m.preferredID == current.relayID || len(current.frame.staleShards) > 0:
+	case m.preferredID == 0 || m.preferredID == current.relayID:
+		m.dueAt, m.attemptCount = 0, 0
+	case len(current.frame.staleShards) > 0:
 		m.dueAt = 0
 	case m.dueAt == 0:
-		m.attemptCount++
-		m.dueAt = now + wait.GetBackoff(m.attemptCount, moveDelay, maxMoveDelay)
+		m.dueAt = now + wait.GetBackoff(m.attemptCount+1, moveDelay, maxMoveDelay)
 	case now >= m.dueAt:
-		m.dueAt = 0
+		m.dueAt, m.attemptCount = 0, m.attemptCount+1
 		f.startTrial(ctx, current, m.preferredID, trialTimeout, errMovedRelay)
 	}
 }
@@ -114,6 +115,8 @@ func (f *relayFeed) startTrial(ctx context.Context, current *relayStream, relayI
 		} else if isReplacement && (errors.Is(err, errSilentRelay) || errors.Is(err, errStaleRelay)) {
 			m.hasRejectedReplacement.Store(errors.Is(err, errStaleRelay))
 			f.raiseLimits()
+		} else if !isReplacement && trialContext.Err() == nil && !errors.Is(err, errStaleRelay) {
+			f.hub.cluster.client.refreshTopology() // The relay may have another address.
 		}
 		trial <- next
 	}()
