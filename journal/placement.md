@@ -121,6 +121,11 @@ shortened the return to delegates after *Slow leader* from 13–47 s to 11–14 
 | The same: all dials (**worse**) | 709–712 | 1,325–1,371 |
 
 The recovery after healing first took 14–20 s, until a node also redialled an unreachable delegate between two searches.
+At first any timeout ended a search. A model-labelled review showed that a hung delegate and two hung voters then kept healthy nodes silent for up to 51 s. A node whose delegate does not answer now continues with the next voter.
+The tables precede that change. With it, the voters got 66–98 connections in *Saturated* and 1,452–1,464 in *Slow leader*.
+
+On real processes, also before it, `bench large-cluster --scale 0.3` ran twice per version on 11 cores of a heavily loaded machine, the second time with 200 consumers. All four runs failed the latency bounds.
+The cluster was ready in 5.0 and 5.6 s (before: 4.6 and 4.8 s), and the zone was repaired in 24 and 17.9 s (before: one run timed out in that phase, and 20.6 s).
 
 ## Failures
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/peerpb"
@@ -156,6 +157,24 @@ func TestRequestEndsWaitForNextSearch(t *testing.T) {
 		for _, member := range members {
 			_, err := member.getAdmin().ListTokens(c.newContext(testTimeout), &rootdiffv1.ListTokensRequest{})
 			require.NoError(t, err, member.address)
+		}
+	})
+}
+
+func TestOneSearchPassesHungDelegateAndTwoHungVoters(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		leader := c.getMetadataLeader()
+		follower := c.voters[slices.IndexFunc(c.voters, func(n *testNode) bool { return n != leader })]
+		for _, node := range append(c.listDelegates(), leader, follower) {
+			c.mutex.Lock()
+			c.listeners[node.address] = bufconn.Listen(1) // It accepts no connection, so every call times out.
+			c.mutex.Unlock()
+			node.stop()
+		}
+		time.Sleep(faultDuration)
+		for _, node := range c.listRunning() {
+			require.Less(t, node.agent.Stats().SyncAge, faultDuration, node.address)
 		}
 	})
 }

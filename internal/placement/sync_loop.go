@@ -81,8 +81,9 @@ func (s *syncLoop) syncWithLeader() error {
 			s.target = ""
 		}
 		failureCount++
-		// A voter that is slow or knows no leader ends the search, since asking the others would only load them.
-		isSearchOver := failureCount >= maxSearchCallCount || errors.Is(err, errSyncTimeout) || err == nil && s.target == ""
+		// A voter that knows no leader ends the search. So does a timeout, if the delegate answers and thus continues it.
+		isSearchOver := failureCount >= maxSearchCallCount || err == nil && s.target == "" ||
+			errors.Is(err, errSyncTimeout) && s.delegateID != s.failedDelegateID
 		if s.delegateID != 0 && isSearchOver && s.releaseLeaderConnection(s.closeSearchConnections) {
 			interval := getSearchInterval(s.getState())
 			s.nextSearchAt = time.Now().Add(interval/2 + rand.N(interval+1))
@@ -112,7 +113,7 @@ func (s *syncLoop) syncThroughDelegate() {
 		case response.GetIsRecorded():
 			s.target, _ = s.ResolveAddress(response.Leader)
 		case !s.waitForDelegateRetry(err):
-			if err != nil {
+			if s.failedDelegateID = 0; err != nil {
 				s.failedDelegateID, s.delegateFailedAt = s.delegateID, time.Now()
 			}
 			return
