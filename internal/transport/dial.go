@@ -12,21 +12,18 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fourwinds-freight/rootdiff/internal/rpc"
-	"github.com/fourwinds-freight/rootdiff/internal/wait"
 )
 
 const (
 	// attemptInterval bounds the delay between the end of a partition and a SYN.
 	attemptInterval = 200 * time.Millisecond
-	// timerAllowance keeps a timer that fires slightly late within that bound.
-	timerAllowance = time.Millisecond
 	// firstRetryDelay doubles up to attemptInterval. It is short because a killed
 	// process's listener can outlive its connections by a moment.
 	firstRetryDelay = 2 * time.Millisecond
-	// handshakeInterval spaces attempts while an earlier one has a TCP connection.
-	handshakeInterval = time.Second
-	connectTimeout    = 1500 * time.Millisecond
-	handshakeTimeout  = 10 * time.Second
+	// maxHandshakeInterval spaces attempts while an earlier one has a TCP connection.
+	maxHandshakeInterval = time.Second
+	connectTimeout       = 1500 * time.Millisecond
+	handshakeTimeout     = 10 * time.Second
 	// unreachableTicks of dialling without a result are reported as PeerUnreachable.
 	unreachableTicks = 10
 	// dialIdleTimeout stops the dialling of a link that nobody uses.
@@ -42,15 +39,15 @@ type dialRound struct {
 	// handshakeCount counts the running attempts that have a TCP connection.
 	handshakeCount atomic.Int32
 
-	lastStartTime time.Time
-	retryDelay    time.Duration
-	hasFailure    bool
+	lastStartTime     time.Time
+	handshakeInterval time.Duration
+	retryDelay        time.Duration
+	hasFailure        bool
 }
 
 type attemptResult struct {
-	session  *session
-	err      error
-	duration time.Duration
+	session *session
+	err     error
 }
 
 // connectSession returns true when s.current is a new session or has recovered
@@ -58,15 +55,9 @@ type attemptResult struct {
 func (s *supervisor) connectSession() bool {
 	ctx, cancel := context.WithCancel(s.transport.lifetime)
 	defer cancel()
-	round := dialRound{link: s.link, ctx: ctx, results: make(chan attemptResult), retryDelay: firstRetryDelay}
+	round := dialRound{link: s.link, ctx: ctx, results: make(chan attemptResult), handshakeInterval: 2 * attemptInterval, retryDelay: firstRetryDelay}
 	attemptTimer := time.NewTimer(0)
 	defer attemptTimer.Stop()
-	links := &s.transport.getPeer(s.peerID).links
-	defer func() {
-		if s.isDialFailing.Swap(false) && s.class == Control {
-			wait.Notify(links[Bulk].redialSignal)
-		}
-	}()
 
 	for tickCount := 0; ; {
 		var recovered, failed <-chan struct{}
@@ -88,13 +79,8 @@ func (s *supervisor) connectSession() bool {
 				attemptTimer.Reset(0)
 			}
 		case <-attemptTimer.C:
-			// While both links fail, the attempts of Control stand for both.
-			if s.class == Bulk && round.hasFailure && links[Control].isDialFailing.Load() {
-				s.discardQueue()
-			} else {
-				round.startAttemptIfDue()
-			}
-			attemptTimer.Reset(attemptInterval - timerAllowance)
+			round.startAttemptIfDue()
+			attemptTimer.Reset(attemptInterval)
 		case <-failed:
 			s.dropSession(context.Cause(s.current.ctx))
 			attemptTimer.Reset(0)
@@ -109,10 +95,8 @@ func (s *supervisor) connectSession() bool {
 				return true
 			}
 			round.hasFailure = true
-			s.isDialFailing.Store(true)
 			s.handleDialFailure(result.err)
-			// The attempts that follow one that timed out are under way already.
-			if round.retryDelay < attemptInterval && result.duration < attemptInterval {
+			if round.retryDelay < attemptInterval {
 				attemptTimer.Reset(round.retryDelay)
 				round.retryDelay *= 2
 			}
@@ -129,15 +113,17 @@ func (s *supervisor) adjustBackoff(round *dialRound) {
 }
 
 func (round *dialRound) startAttemptIfDue() {
-	if round.handshakeCount.Load() > 0 && time.Since(round.lastStartTime) < handshakeInterval {
-		return
+	if round.handshakeCount.Load() > 0 {
+		if time.Since(round.lastStartTime) < round.handshakeInterval {
+			return
+		}
+		round.handshakeInterval = min(2*round.handshakeInterval, maxHandshakeInterval)
 	}
 	round.lastStartTime = time.Now()
 	round.link.transport.tasks.Go(func() {
-		startTime := time.Now()
 		session, err := round.runAttempt()
 		select {
-		case round.results <- attemptResult{session, err, time.Since(startTime)}:
+		case round.results <- attemptResult{session, err}:
 		case <-round.ctx.Done():
 			if err == nil {
 				session.cancel(context.Canceled)

@@ -15,7 +15,6 @@
 //     replacement if the old stream answers first. Each false alarm doubles the
 //     timeout for a while, so a busy machine causes no reconnect storm.
 //   - When the Control link loses a peer, the Bulk link dials a replacement too.
-//     After one failure it waits for the Control link to connect.
 //   - Connection attempts overlap, one every 200 ms, so one starts soon after a
 //     partition heals. They slow down while the peer's kernel accepts connections
 //     that its process does not answer.

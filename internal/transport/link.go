@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -57,8 +56,6 @@ type link struct {
 	redialSignal chan struct{}
 	// suspectSignal makes a connected link dial a replacement without waiting for its own timeout.
 	suspectSignal chan struct{}
-	// isDialFailing is true from a failed connection attempt until the link stops dialling.
-	isDialFailing atomic.Bool
 
 	// mutex precedes GRPC.mutex, and is never held during I/O or handler calls.
 	mutex sync.Mutex

@@ -135,27 +135,6 @@ func TestBulkLinkWithoutOutstandingProbeIsReplacedAfterPartition(t *testing.T) {
 	}
 }
 
-func TestOnlyTheControlLinkRedialsAnUnreachablePeer(t *testing.T) {
-	runWithPair(t, func(t *testing.T, network *fakeNetwork, sender, receiver *testNode) {
-		var counter uint64
-		sendOnBothLinks := func(duration time.Duration) {
-			for range duration / (100 * time.Millisecond) {
-				sendSequence(sender, Control, &counter, 50*time.Millisecond)
-				sendSequence(sender, Bulk, &counter, 50*time.Millisecond)
-			}
-		}
-		sendOnBothLinks(time.Second)
-		network.setConditions(networkConditions{partitioned: true})
-		const outage = 20 * time.Second
-		earlierDialCount := network.getDialCount()
-		sendOnBothLinks(outage)
-		require.LessOrEqual(t, network.getDialCount()-earlierDialCount, int((outage+connectTimeout)/attemptInterval))
-		network.setConditions(networkConditions{})
-		sendOnBothLinks(attemptInterval + 100*time.Millisecond)
-		require.Contains(t, receiver.getMessages(), binary.BigEndian.AppendUint64(nil, counter))
-	})
-}
-
 func TestRepeatedPausesCauseNoReconnectStorm(t *testing.T) {
 	runWithPair(t, func(t *testing.T, network *fakeNetwork, sender, receiver *testNode) {
 		var counter uint64
