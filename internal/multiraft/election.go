@@ -22,7 +22,7 @@ const (
 	// maxVoteDoublings times, so that an election eventually outlasts a slow fsync.
 	voteTimeoutTicks = 8
 	maxVoteDoublings = 3
-	// extraCampaignDelayTicks delays the campaign of a replica that is damaged, restores a snapshot or avoids leadership.
+	// extraCampaignDelayTicks delays the campaign of a replica that is damaged, restores a snapshot or is on a draining node.
 	extraCampaignDelayTicks = ticksPerSecond
 	// bootstrapTimeoutTicks leaves the first election to the preferred leader.
 	bootstrapTimeoutTicks = 3 * ticksPerSecond
@@ -41,6 +41,8 @@ type electionState struct {
 	// goneLeader's process has ended. Its last messages may arrive until goneUntilTick.
 	goneLeader    ReplicaID
 	goneUntilTick int64
+	// hasCampaigned is true from a campaign until the next leader is known.
+	hasCampaigned bool
 	// hasConceded means that the current pre-vote is left to another candidate.
 	hasConceded bool
 }
@@ -86,7 +88,7 @@ func (r *replica) startElectionTimer() {
 func (r *replica) restartElectionTimer(previousTerm uint64, previousLeader ReplicaID) {
 	switch {
 	case r.leader != 0:
-		r.lastLeader, r.leaderlessTerms, r.silentTicks = r.leader, 0, 0
+		r.lastLeader, r.leaderlessTerms, r.silentTicks, r.hasCampaigned = r.leader, 0, 0, false
 		r.setElectionTimer(electionTimeoutTicks)
 	case previousLeader == r.id && (r.term == previousTerm || r.vote == 0):
 		// Deposed with no successor in sight, for example by a recovering replica's term.
@@ -121,8 +123,11 @@ func (r *replica) tickElection() {
 	}
 	r.electionTicks++
 	timeout := r.campaignTicks
-	if r.electionTicks >= timeout && (!r.hasOpenMachine() && r.machineState != machineRestarting || w.avoidsLeadership()) {
+	if r.electionTicks >= timeout && (!r.hasOpenMachine() && r.machineState != machineRestarting || w.isDraining()) {
 		timeout += extraCampaignDelayTicks
+	} else if w.isDiskSlow() && !r.hasCampaigned && r.leaderlessTerms == 0 {
+		// All replicas may share the slow storage, so it only ranks this one last in the first round.
+		timeout += int64(len(r.configuration.voters)-1) * rankDelayTicks
 	}
 	if r.electionTicks >= timeout && !r.isLeaderAlive() && !w.isDiskStalled() {
 		r.campaign()
@@ -151,7 +156,7 @@ func (r *replica) campaign() {
 	if r.proof != proofComplete || !r.configuration.isVoter(r.id) {
 		return
 	}
-	r.hasConceded = false
+	r.hasCampaigned, r.hasConceded = true, false
 	_ = r.node.Campaign()
 	r.markDirty()
 }

@@ -61,6 +61,45 @@ func TestLeaderIsElectedSoonAfterLongPartition(t *testing.T) {
 	require.Less(t, s.write(0, 1), 600*time.Millisecond)
 }
 
+// stallDisksBriefly makes the disks of nodes count as slow for the next seconds, although they work again.
+func (s *simulator) stallDisksBriefly(nodes ...NodeID) {
+	for _, node := range nodes {
+		s.getNode(node).diskStalledUntil = s.now + 700*time.Millisecond
+	}
+	s.runFor(800 * time.Millisecond)
+}
+
+func TestSlowFsyncOnAllNodesDoesNotDelayElectionAfterPartition(t *testing.T) {
+	var longestGap time.Duration
+	for seed := range uint64(100) {
+		s := newSimulator(t, seed, 3)
+		s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+		s.startLoad(50 * time.Millisecond)
+		s.stallDisksBriefly(1, 2, 3)
+		s.isolate(1)
+		s.isolate(NodeID(1 + seed%2))
+		s.runFor(time.Second + s.drawDuration(2*time.Second))
+		s.heal()
+		longestGap = max(longestGap, s.write(0, 1))
+	}
+	t.Logf("longest gap: %v", longestGap)
+	require.Less(t, longestGap, 600*time.Millisecond)
+}
+
+func TestFollowerWithSlowDiskCampaignsLast(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulator(t, seed, 3)
+		s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+		stopLoad := s.startLoad(50 * time.Millisecond)
+		s.stallDisksBriefly(2)
+		stopLoad()
+		s.runFor(200*time.Millisecond + s.drawDuration(time.Second))
+		[]func(NodeID){s.kill, s.isolate}[seed%2](1)
+		s.write(0, 1)
+		require.EqualValues(t, 3, s.findLeader(0))
+	}
+}
+
 func TestRestartElectsWithoutWaitingOrDisturbingLeader(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	term := s.getStatus(1).Term

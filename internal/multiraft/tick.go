@@ -90,6 +90,6 @@ func (w *worker) isDiskStalled() bool { return w.getOldestWriteTicks() >= stalle
 
 func (w *worker) isDraining() bool { return int64(w.now) < w.host.drainUntil.Load() }
 
-func (w *worker) avoidsLeadership() bool {
-	return w.isDraining() || w.tickCount < w.slowDiskUntilTick
-}
+func (w *worker) isDiskSlow() bool { return w.tickCount < w.slowDiskUntilTick }
+
+func (w *worker) avoidsLeadership() bool { return w.isDraining() || w.isDiskSlow() }
