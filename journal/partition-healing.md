@@ -116,7 +116,7 @@ A traced copy of the test then ran 55 outages (10, 1.6, 1.6, 1.3 and 2 s, 11 tim
 | By accident beside a second cluster under `peak` | 14 | **3.1–10.8 s** in the first 10, then 0.55–1.71 s |
 
 The guess was not borne out: the slow outages had up to 407 late shards, and most of those logged had kept their term. The failed check had 27–32% of steal time, so starvation is its likely cause,
-though that outage was not traced. Nothing was changed. The bound needs spare CPU, and 1,000 nodes on 32 cores have little.
+though that outage was not traced. Nothing was changed then. A later reproduction [found two faults](partition-overload.md).
 
 ## Wrong guesses and rejected options
 
