@@ -48,6 +48,7 @@ var faultKinds = []faultKind{
 	{name: "damaged_segment", inject: func(f *injection) error { return f.damageFiles("shards") }, needsSettling: true},
 	{name: "damaged_log", inject: func(f *injection) error { return f.damageFiles("log") }, needsSettling: true},
 	{name: "damaged_catalog", inject: (*injection).damageCatalogs},
+	{name: "slow_sync", inject: (*injection).stallSyncs, needsHooks: true, needsWrites: true},
 	{name: "clock_jump", inject: (*injection).jumpClocks, needsHooks: true},
 	{name: "add_node", inject: (*injection).addNode, needsSettling: true},
 	{name: "drain_node", inject: (*injection).drainNode, needsSettling: true},
@@ -183,13 +184,44 @@ func (f *injection) cutPower(indexes []int) error {
 	return f.restartNodes(indexes, true)
 }
 
+// stallSyncs blocks the syncs of some nodes for at least 600 ms. Two times in three a partition or a kill follows,
+// so that shards elect leaders while those disks still count as slow.
+func (f *injection) stallSyncs() error {
+	indexes := f.drawNodes(1 + f.random.IntN(len(f.listMembers())))
+	setStalled := func(isStalled bool) (err error) {
+		for _, index := range indexes {
+			err = errors.Join(err, f.setHookValue(index, ".sync-stalled", strconv.FormatBool(isStalled)))
+		}
+		return err
+	}
+	if err := setStalled(true); err != nil {
+		return err
+	}
+	f.sleepBetween(600*time.Millisecond, 2*time.Second)
+	switch f.random.IntN(3) {
+	case 0:
+		f.addDetail("then a partition")
+		return errors.Join(setStalled(false), f.partitionNodes())
+	case 1:
+		f.addDetail("then a kill")
+		return errors.Join(setStalled(false), f.killMinority())
+	}
+	f.holdFault()
+	return setStalled(false)
+}
+
+// setHookValue writes value to the file DATA_DIR+suffix, and makes the node's fault hooks read it.
+func (f *injection) setHookValue(index int, suffix, value string) error {
+	node := f.Nodes()[index]
+	return errors.Join(os.WriteFile(node.DataDirectory+suffix, []byte(value), 0o600), syscall.Kill(node.PID, syscall.SIGUSR2))
+}
+
 // jumpClocks sets the wall clocks of some nodes up to a month off. They stay that way.
 func (f *injection) jumpClocks() error {
 	for _, index := range f.drawNodes(1 + f.random.IntN(len(f.listMembers()))) {
-		node := f.Nodes()[index]
 		offsetSeconds := []int{30, 3600, 30 * 86400}[f.random.IntN(3)] * (2*f.random.IntN(2) - 1)
 		f.addDetail("%+d s", offsetSeconds)
-		if err := errors.Join(os.WriteFile(node.DataDirectory+".clock-offset", []byte(strconv.Itoa(offsetSeconds)), 0o600), syscall.Kill(node.PID, syscall.SIGUSR2)); err != nil {
+		if err := f.setHookValue(index, ".clock-offset", strconv.Itoa(offsetSeconds)); err != nil {
 			return err
 		}
 	}

@@ -22,8 +22,11 @@ import (
 // diskHangDuration is how long writes still succeed, and syncs no longer, before the power is gone.
 const diskHangDuration = 100 * time.Millisecond
 
+const stallPollInterval = 5 * time.Millisecond
+
 // init wraps the filesystem of a node. SIGUSR1 then discards its unsynced writes and creates
-// DATA_DIR.power-lost. SIGUSR2 offsets its wall clock by the seconds in DATA_DIR.clock-offset.
+// DATA_DIR.power-lost. SIGUSR2 offsets its wall clock by the seconds in DATA_DIR.clock-offset, and blocks
+// or unblocks its syncs according to the boolean in DATA_DIR.sync-stalled.
 func init() {
 	if slices.Equal(os.Args[1:], []string{"has-fault-hooks"}) {
 		os.Exit(0)
@@ -48,6 +51,8 @@ func init() {
 				disk.cutPower()
 			}
 			loadClockOffset()
+			text, _ := os.ReadFile(disk.directory + ".sync-stalled")
+			disk.isStalled.Store(string(text) == "true")
 		}
 	}()
 }
@@ -71,6 +76,7 @@ type volatileDisk struct {
 	vfs.FS
 	directory string
 	isHanging atomic.Bool
+	isStalled atomic.Bool
 
 	mutex    sync.Mutex // Guards the fields below. It is never released after the power loss.
 	files    map[uint64]*dirtyFile
@@ -187,6 +193,9 @@ func (f *volatileFile) runSync(sync func() error) error {
 	d.mutex.Lock()
 	sequence := d.sequence
 	d.mutex.Unlock()
+	for d.isStalled.Load() {
+		time.Sleep(stallPollInterval)
+	}
 	if err := sync(); err != nil {
 		return err
 	}
