@@ -357,6 +357,74 @@ It reported failure for 3,567 disconnections, its latency and its generator lag;
 the hypervisor's steal time was 27–32%, and up to 1,077 threads waited for the disk. That is the likely cause, but the run was not traced, and a run of `027c648` passed although its steal time peaked at 55%.
 The six alternating runs looked for a regression from the dial budgets and show none. They do not replace the failed run.
 
+## Seventh check, after the backup collectors and the paced searches
+
+This section was written by an AI model that wrote none of the product code or tests that it judges. It did write the fault `slow_sync`, which nobody else has reviewed. Its reviews are model-labelled.
+
+### New promises
+
+The guarantees are unchanged since `a42d6e1`. The changes touch these promises:
+
+| Promise | Checked by |
+|---|---|
+| Doorbells are ordered, name committed roots and converge, and stale shards are listed, also through a backup collector | `doorbell_order`, `roots_committed`, `convergence` and `staleness_reported`, with `-large-cluster`. The uses of a backup were not counted |
+| A slow fsync delays only a follower's first campaign | **Missed:** no fault delayed an fsync. The new `slow_sync` blocks syncs and then forces elections; by hand, a stall of 2 s made a write take 1.9 s. It checks the guarantees, not the order of campaigns, and was not run on the old code |
+| A client of a large cluster keeps a relay with few stale shards for up to 10 s | `staleness_reported`, and `convergence` after healing. The manual still promised 0.5 to 1 s, and was corrected. With 8 shards the timeout is at most 7 s |
+| A client that only watches finds replaced relays, with fewer topology requests | `convergence`; seed 1510 had mostly removals, replacements and kills |
+| Searches for the metadata leader are paced; a silent relay keeps its role | Only package tests check the rates and times. The default 4 nodes have no delegates, so seeds 1522 and 1523 had 36 |
+
+### Changed tests
+
+No limit, workload or seed changed from `a42d6e1` to `08acd7c`.
+
+| Change | Judgement |
+|---|---|
+| `synctest.Wait()` before the kill in `TestHeartbeatsThroughDelegates` | As strict: it advances no virtual time, and the assertion is the same. The test passed 200 of 200 runs with it and 194 without. It failed 10 of 10 if the delegate reported no disconnection, and 10 of 10 if it did so 1 ms after the test's limit. A kill between two calls is found only by the 5 s timeout, and the manual promises no more |
+| A function replaces the DNS server in `TestDialerTriesTheNextAddressOfAHost` | The same assertions, which fail if the dialer tries only the first address or prefers a refusal to a timeout. **Narrower by one line:** the dialer's tests now pass if `NewDialer` supplies a lookup that returns the host unresolved. The old test failed for that defect |
+| The client's fake node omits placements if the known version is at least its own | It matches the changed server |
+| `virtualtime.RunTest` replaces `synctest.Test` | No assertion changed. Under the race detector, bubbles now have one thread in six more packages, and the other tests of three packages no longer do |
+
+### Runs
+
+All ran on one 32-core machine, with the product code of `08acd7c` unless stated. Nothing ran on separate machines. No run lost a write or returned a wrong root, diff or scan.
+Idle and steal time are from `vmstat 1` over the whole run, as shares of all 32 cores.
+
+`TestLargeClusterConvergesAfterPartition` ran alone and unchanged, with 1,000 nodes, 512 shards and 1,500 subscribers. All four runs passed. Each cell has the slowest watcher and the slowest consumer that reads diffs, in seconds.
+
+| Cores | 10 s | 1.6 s | 3.3 s | 5 s | 7 s | 20 s | Idle: mean, worst 5 s | Steal: mean, maximum |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 32 | 0.51, 1.16 | 0.71, 0.54 | 1.03, 1.10 | 0.96, 1.00 | 1.20, 1.48 | 0.79, 1.15 | 50%, 5% | 8.2%, 22% |
+| 32 | 0.61, 1.10 | 0.55, 0.44 | 0.59, 0.75 | 0.72, 1.17 | 0.55, 1.03 | 0.62, 1.16 | 56%, 34% | 3.5%, 9% |
+| 32 | 0.45, 0.97 | 0.52, 0.52 | 0.78, 0.67 | 0.63, 1.12 | 0.69, 1.04 | 0.57, 1.21 | 61%, 43% | 0.7%, 4% |
+| 22 | 0.71, 0.97 | 0.63, 0.63 | 0.88, 0.82 | 1.32, 1.14 | 1.22, 1.07 | 0.81, 1.26 | 65%, 45% | 0.1%, 1% |
+
+The 10 unused cores are 31 points of the last row's idle time. No run had the 27–32% of steal time of the sixth check's failure.
+
+| Seeds | Run | Result | Idle: mean, worst 5 s | Maximum steal |
+|---|---|---|--:|--:|
+| 1501–1521 | Plain, 2 minutes each, seven at a time | Passed: 526 faults, slowest doorbell 0.81 s | 18–21%, 12% | 2% |
+| 1522, 1523 | The same with 36 nodes and 16 shards, two at a time | Passed: 49 faults, 0.23 s | 36%, 19% | 0% |
+| 1531 | Peak, reboot, with the times of 1431 | Passed, 1.73 s | 28%, 7% | 3% |
+| 1532 | The same | Passed, **1.95 s** | 29%, 6% | 1% |
+| 1532 | The same on `a42d6e1`, as a control | Passed, **2.00 s** | 27%, 6% | 1% |
+| 1533 | The same on `08acd7c` | Passed, **1.99 s** | 29%, 7% | 2% |
+| | `bench large-cluster` | Passed | 35%, 0% | 5% |
+
+Seeds 1506, 1509, 1510, 1517 and 1523 had chosen faults, and 1509 had 8 nodes. Seeds 1503, 1511, 1517 and 1520 had 5 replicas on 6 nodes. The plain runs injected `slow_sync` 59 times.
+
+**The peak runs have no margin.** The last three were added because 1531 was much slower than the 1.11 s of 1431. The control, a single run, shows no regression. The slowest node was up after 0.61, 1.17, 1.08 and 0.98 s,
+against 0.52 s in 1431. Why is unknown; the script was rebuilt from the schedule, and no run was traced. Each time the benchmark verified 10,960 shard copies with no violation or failed write. As before, it reported failure for about
+3,600 disconnections, its latency and its generator lag. Its longest write gaps were 9.3–10.8 s.
+
+In `bench large-cluster` the cluster was ready in 14.6 s, and the largest idle node had 41.4 MB. The lost zone was repaired 28.2 s after the kill, with a grace of 15 s, and the latest roots came 0.30 s after its restart.
+All 10,960 shard copies were exact, and no write failed.
+
+| Phase | Write p99 | Doorbell p99.9 | Worst apply p99 | Longest write gap |
+|---|--:|--:|--:|--:|
+| Steady | 34 ms | 324 ms | 340 ms | 102 ms |
+| The zone's loss, repair and restart, which has no latency bound | 713 ms | 713 ms | 1,573 ms | 1,634 ms |
+| The next 10 s | 35 ms | 324 ms | 348 ms | 70 ms |
+
 ## Not covered
 
 Independent faults that overlap on one machine, full disks, failed syncs, TLS, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.
