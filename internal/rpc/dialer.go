@@ -42,9 +42,7 @@ func WithDialer(dial Dialer) grpc.DialOption {
 
 // NewDialer returns a Dialer of TCP connections from source, or from any local address if source is nil.
 // It tries a host's IP addresses in turn by itself, because net.Dialer can only be cancelled for all of them.
-func NewDialer(source net.IP) Dialer { return newDialer(source, net.DefaultResolver.LookupHost) }
-
-func newDialer(source net.IP, lookUpHost func(ctx context.Context, host string) ([]string, error)) Dialer {
+func NewDialer(source net.IP) Dialer {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
@@ -52,7 +50,7 @@ func newDialer(source net.IP, lookUpHost func(ctx context.Context, host string) 
 		if err != nil {
 			return nil, err
 		}
-		ipAddresses, err := lookUpHost(ctx, cmp.Or(host, "localhost"))
+		ipAddresses, err := net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
 		if err != nil {
 			return nil, err
 		}

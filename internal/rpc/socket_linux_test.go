@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/dns/dnsmessage"
 )
 
 // startUnresponsiveListener returns a listener that ignores handshakes, and the connection that fills its backlog.
@@ -61,21 +63,51 @@ func TestDialerTakesTheConnectionOfAnOverdueHandshake(t *testing.T) {
 	require.Equal(t, expected.String(), connection.LocalAddr().String())
 }
 
+// Handshakes outlive their tests and read net.DefaultResolver, so it is replaced before the first.
+func init() { installResolver([4]byte{127, 0, 0, 1}, [4]byte{127, 0, 0, 2}) }
+
+// installResolver makes every name resolve to ipAddresses, in memory.
+func installResolver(ipAddresses ...[4]byte) {
+	const lengthBytes = 2
+	answerQuery := func(server net.Conn) {
+		defer server.Close()
+		var message dnsmessage.Message
+		query := make([]byte, 512)
+		if size, err := server.Read(query); err != nil || message.Unpack(query[lengthBytes:size]) != nil {
+			return
+		}
+		message.Response, message.Authoritative = true, true
+		if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
+			for _, ipAddress := range ipAddresses {
+				header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
+				message.Answers = append(message.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: ipAddress}})
+			}
+		}
+		if answer, err := message.Pack(); err == nil {
+			_, _ = server.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))
+		}
+	}
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		client, server := net.Pipe()
+		go answerQuery(server)
+		return client, nil
+	}}
+}
+
 func TestDialerTriesTheNextAddressOfAHost(t *testing.T) {
 	unresponsiveListener, _ := startUnresponsiveListener(t)
 	unresponsive := unresponsiveListener.Addr().(*net.TCPAddr)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: unresponsive.Port})
 	require.NoError(t, err)
 	defer listener.Close()
-	dial := newDialer(nil, func(context.Context, string) ([]string, error) { return []string{"127.0.0.1", "127.0.0.2"}, nil })
 
-	connection, err := dial(t.Context(), fmt.Sprint("nodes.test.:", unresponsive.Port))
+	connection, err := NewDialer(nil)(t.Context(), fmt.Sprint("nodes.test.:", unresponsive.Port))
 	require.NoError(t, err)
 	defer connection.Close()
 	require.Equal(t, listener.Addr().String(), connection.RemoteAddr().String())
 
 	require.NoError(t, listener.Close())
-	_, err = dial(t.Context(), fmt.Sprint("nodes.test.:", unresponsive.Port))
+	_, err = NewDialer(nil)(t.Context(), fmt.Sprint("nodes.test.:", unresponsive.Port))
 	require.ErrorIs(t, err, errConnectTimeout, "a refusal at one address does not prove that the process is gone")
 }
 
