@@ -380,7 +380,7 @@ No limit, workload or seed changed from `a42d6e1` to `08acd7c`.
 | Change | Judgement |
 |---|---|
 | `synctest.Wait()` before the kill in `TestHeartbeatsThroughDelegates` | As strict: it advances no virtual time, and the assertion is the same. The test passed 200 of 200 runs with it and 194 without. It failed 10 of 10 if the delegate reported no disconnection, and 10 of 10 if it did so 1 ms after the test's limit. A kill between two calls is found only by the 5 s timeout, and the manual promises no more |
-| A function replaces the DNS server in `TestDialerTriesTheNextAddressOfAHost` | The same assertions, which fail if the dialer tries only the first address or prefers a refusal to a timeout. **Narrower by one line:** the dialer's tests now pass if `NewDialer` supplies a lookup that returns the host unresolved. The old test failed for that defect |
+| A function replaces the DNS server in `TestDialerTriesTheNextAddressOfAHost` | The same assertions, which fail if the dialer tries only the first address or prefers a refusal to a timeout. **Narrower by one line:** the dialer's tests now pass if `NewDialer` supplies a lookup that returns the host unresolved. The old test failed for that defect. `1e297ff` restored it, and installs its resolver before the first test |
 | The client's fake node omits placements if the known version is at least its own | It matches the changed server |
 | `virtualtime.RunTest` replaces `synctest.Test` | No assertion changed. Under the race detector, bubbles now have one thread in six more packages, and the other tests of three packages no longer do |
 
