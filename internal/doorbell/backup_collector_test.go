@@ -13,12 +13,7 @@ var eightRelayIDs = []uint32{93, 94, 95, 96, 97, 98, 99, 100}
 
 func TestOneBackupCollectorReplacesASilentCollector(t *testing.T) {
 	runCluster(t, wire.LargeClusterNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
-		c.topology.RelayNodeIds = eightRelayIDs
-		var subscribers []*testSubscriber
-		for _, id := range eightRelayIDs {
-			subscribers = append(subscribers, c.subscribe(id))
-		}
-		requireAllShards(time.Second, 1, subscribers)
+		subscribers := c.startRelays(eightRelayIDs)
 		collector := c.nodes[wire.ChooseRelay(0, eightRelayIDs)-1]
 		collector.isCutOff.Store(true)
 		c.publishAll(2, 0)

@@ -19,14 +19,18 @@ var testRelayIDs = []uint32{98, 99, 100}
 // runLargeCluster subscribes to all shards on each relay.
 func runLargeCluster(t *testing.T, test func(*testing.T, *testCluster, []*testSubscriber)) {
 	runCluster(t, wire.LargeClusterNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
-		c.topology.RelayNodeIds = testRelayIDs
-		var subscribers []*testSubscriber
-		for _, id := range testRelayIDs {
-			subscribers = append(subscribers, c.subscribe(id))
-		}
-		requireAllShards(time.Second, 1, subscribers)
-		test(t, c, subscribers)
+		test(t, c, c.startRelays(testRelayIDs))
 	})
+}
+
+// startRelays makes relayIDs the relays, and returns a subscriber on each that has all shards.
+func (c *testCluster) startRelays(relayIDs []uint32) (subscribers []*testSubscriber) {
+	c.topology.RelayNodeIds = relayIDs
+	for _, id := range relayIDs {
+		subscribers = append(subscribers, c.subscribe(id))
+	}
+	requireAllShards(time.Second, 1, subscribers)
+	return subscribers
 }
 
 func (c *testCluster) publishAll(generation uint64, depth uint8) {

@@ -20,7 +20,7 @@ const (
 	maxSearchCallCount = 4
 )
 
-// getSearchInterval returns 0 for a cluster without delegates. Two searches fit in the repair grace.
+// getSearchInterval returns 0 for a cluster without delegates. A short repair grace shortens it.
 func getSearchInterval(state *peerpb.ClusterState) time.Duration {
 	if !hasDelegates(state) {
 		return 0
