@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // BenchmarkPutAsync writes 250-byte values from one goroutine to a fake that only counts transactions.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // staleLag is how far behind a shard whose reads fail must be for OnHeartbeat to list it.

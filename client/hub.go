@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fourwinds-freight/rootdiff/internal/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // A subscription has one mark per shard: one of these, or the minimum depth of undelivered doorbells.

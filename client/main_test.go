@@ -7,7 +7,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster/clustertest"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
 
 func TestMain(m *testing.M) {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"iter"
 	"math"
 
-	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // scanBufferBytes is divided among the shards of a scan. Each holds one page and prefetches another.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // This file holds the failure paths of shardWriter. Unless a method locks the mutex, it requires it.

@@ -3,7 +3,7 @@ package client
 import (
 	"crypto/tls"
 
-	"github.com/fourwinds-freight/rootdiff/internal/trust"
+	"github.com/fourwinds-freight/rootdiff/internal/security/trust"
 )
 
 // LoadTLSConfig returns a value for Config.TLS that trusts the cluster's CA file at caPath, and refuses a

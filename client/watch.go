@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // doorbellPool lets the watches of a process share a few buffers, which then stay in the CPU cache.

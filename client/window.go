@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func TestWindowFollowsTheRateAndSizeOfPages(t *testing.T) {

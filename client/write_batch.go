@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (

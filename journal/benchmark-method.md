@@ -21,7 +21,7 @@ The rejected options were ruled out by arithmetic, not built.
 
 ## Measured
 
-- Drawing an operation and generating its key and JSON value: 0.55 µs (`go test ./internal/bench/dataset -bench .`).
+- Drawing an operation and generating its key and JSON value: 0.55 µs (`go test ./internal/testing/bench/dataset -bench .`).
 - In a profile of `peak` on a busy machine, checking a doorbell took about 12 ns. The `bench` process used 7 cores, most of them in gRPC, the client and system calls.
 - zstd compressed the first JSON values 3.46 to 1, more than the guess of about 3. A 24-character scan ID brought it to 3.23. No real parcel data was available to compare.
 

@@ -44,8 +44,8 @@ The second pass found the first five, and the third fixed them. None loses data.
 | Finding | Change |
 |---|---|
 | Nothing enforced the direction of imports, which was right | `test/layering`, which also lists the libraries that `client` may link |
-| Directory sync in four packages | `internal/fsync`. The two versions of directory creation differed, and the one that also syncs the deepest existing ancestor was kept: one more fsync per new replica |
-| Six cancellable sleeps, eight non-blocking sends, two bound contexts | `internal/wait` |
+| Directory sync in four packages | `internal/base/fsync`. The two versions of directory creation differed, and the one that also syncs the deepest existing ancestor was kept: one more fsync per new replica |
+| Six cancellable sleeps, eight non-blocking sends, two bound contexts | `internal/base/wait` |
 | Three encoders of protobuf fields, with twelve field numbers copied from the schema | `rpc.AppendField`; the numbers come from the descriptors |
 | Shard selection and varint lists, each twice | `wire.SelectShards`, `wire.AppendUvarints` |
 | `known_doorbells` was never sent, and gave the relay a map and a separate frame per subscriber | Removed with its unit test. The client drops the roots that it has, which `TestScenarioResumeDuplicate` covers in `client` and `test/scenarios` |
@@ -55,7 +55,7 @@ The second pass found the first five, and the third fixed them. None loses data.
 | Metaphors and everyday words in names: detour, debt, victim, reluctance, orphan, useless | fallback replica, pending delay, target, extra campaign delay, leaderless, down or damaged |
 | Mutexes that did not say what they guard | Comments |
 | Two averages of commit latency, in `shard.Manager` and `pacing.Governor` | The governor keeps both, with their time constants. One average was not tried: the intervals need a steady, capped value, and catch-up's throttle a fast one |
-| The size of a large cluster, durable creation of a directory, and running a function after each garbage collection were each written again | `wire.LargeClusterNodeCount`, `fsync.CreateDirectory`, `internal/goheap` |
+| The size of a large cluster, durable creation of a directory, and running a function after each garbage collection were each written again | `wire.LargeClusterNodeCount`, `fsync.CreateDirectory`, `internal/node/goheap` |
 | `Transport.Send` took several parts and its caller passed one; `tree.NewBuilder` returned the zero value | One slice; removed |
 | Files with a second job: history's `policy.go`, placement's `agent.go` and `forward.go`, localcluster's `readiness.go` | `budget.go`, `call.go`, `leader_connection.go`, `start.go`, `topology.go` |
 | Booleans without `is` or `has`, methods named after builtins, and everyday words: calm, usual, crowded, worth, shed | Renamed |
@@ -64,9 +64,9 @@ The second pass found the first five, and the third fixed them. None loses data.
 
 | Finding | Reason |
 |---|---|
-| `atomicfile` syncs a directory itself | Calling `internal/fsync` was tried. It added Pebble and its dependencies to the modules of the billing example and the etcd benchmark |
+| `atomicfile` syncs a directory itself | Calling `internal/base/fsync` was tried. It added Pebble and its dependencies to the modules of the billing example and the etcd benchmark |
 | `tree` has its own decoder beside `wire.Decoder` | `tree` is public and must not depend on gRPC |
-| `internal/check` has its own tree, proof parser and JSON types | It must not share a fault with what it checks |
+| `internal/testing/check` has its own tree, proof parser and JSON types | It must not share a fault with what it checks |
 | `history.Store.Put` and `Delete`, and `wire.AppendChange`, are called only by tests | The tests of several packages share them |
 | A closed store's entries stay in the history cache | They are unreachable, within the cache's budget, and evicted in time. Invalidating them needs a pass over the whole cache for each replica that closes |
 | `client` and `tree` each have a loop that prefetches cache lines | `tree` must stay independent, and neither should export it |

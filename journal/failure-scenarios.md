@@ -95,6 +95,6 @@ All on a machine that was busy with other work. The five-minute partitions ran t
 - `catch-up-blocks-writes` asserts the cost of a page and that writes progress. Latency is a benchmark's subject.
 - `reconnect-storm` runs 300 consumers by default, and does not measure how retries spread.
 - `endless-rebuild` rebuilds over a slow link under writes, but stays below the log size that forces truncation.
-  `internal/multiraft` tests that with a small limit.
+  `internal/replication/multiraft` tests that with a small limit.
 - `hot-fan-out`, `diff-slot-hog`, `failed-fsync`, `expiry-during-diff`, `gc-races-writes`, `prune-after-replay`, `unreadable-node`
   and `order-dependent-root` have package tests only. `restore-rewinds` is in `test/cli`.

@@ -34,7 +34,7 @@ No fixed setting serves both ends: the short intervals give the best latency at 
 
 ## Choice
 
-`internal/pacing` derives all three intervals from the node's mean commit latency, which was 11 ms at 300,000/s, 28 ms at 700,000/s
+`internal/node/pacing` derives all three intervals from the node's mean commit latency, which was 11 ms at 300,000/s, 28 ms at 700,000/s
 and 51 ms at 900,000/s. Latency rises with a shortage of either CPU or disk, on any hardware, which a write rate would not show.
 Longer intervals lower it, so the feedback is negative. Each interval is capped so that their sum stays well under a second.
 

@@ -9,7 +9,7 @@ at all, because a shard of 390 keys never filled a memtable, so it merged every 
 
 ## Options
 
-`go test -run '^$' -bench LongDiff ./internal/history`: one store, pages of 1 MiB, warm page cache, a shared 32-core machine.
+`go test -run '^$' -bench LongDiff ./internal/storage/history`: one store, pages of 1 MiB, warm page cache, a shared 32-core machine.
 The first two rows are from the earlier entry. The others are one run of three diffs each, at a load average of 8 to 34.
 
 | Variant | 529,388 of 3.9M keys | 1,623,562 of 3.9M | 199,990 of 200,000 |

@@ -18,7 +18,7 @@ the VM's memory during the first runs, so the first gain is overstated.
 | Both | 31 / 199 | 389 | 79 |
 | Huge pages, 6 in the nodes and 12 in the generator | 28 / 219 | 475 | 16 |
 
-Go does not request transparent huge pages, and most distributions grant them only on request. `internal/goheap` allocates one
+Go does not request transparent huge pages, and most distributions grant them only on request. `internal/node/goheap` allocates one
 untouched slice of the memory limit's size, advises it and frees it; the heap then grows into that mapping. A local cluster divides
 the cores among its processes. A node that has a machine to itself needs no setting.
 

@@ -8,7 +8,7 @@ allocation. The profile showed cache misses of one lookup at a time, a second de
 
 ## Changes
 
-`go test -run '^$' -bench BusyNode/diffs -benchtime 5000000x -cpu 1 ./internal/history`: 300 stores of 10,000 keys, log entries of 20 writes,
+`go test -run '^$' -bench BusyNode/diffs -benchtime 5000000x -cpu 1 ./internal/storage/history`: 300 stores of 10,000 keys, log entries of 20 writes,
 100 writes per root, with flushes, live diffs, the load generator and garbage collection on one core. Each row removes one change from
 the final code. All rows ran side by side on a busy machine, so compare them only within a run.
 

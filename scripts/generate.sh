@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates the Go code of the given .proto files, or of all of them.
+# Regenerates the Go code of the .proto files.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 export PATH="$PATH:$(go env GOPATH)/bin"
@@ -10,4 +10,5 @@ for tool in \
   github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0; do
   command -v "$(basename "${tool%@*}")" >/dev/null || go install "$tool"
 done
-buf generate "${@/#/--path=}"
+buf generate
+buf generate --template buf.gen.hot.yaml

@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"github.com/fourwinds-freight/rootdiff/internal/batchhash"
+	"github.com/fourwinds-freight/rootdiff/internal/base/batchhash"
 )
 
 // HashSize is the length of a Hash in bytes.

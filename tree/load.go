@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fourwinds-freight/rootdiff/internal/batchhash"
+	"github.com/fourwinds-freight/rootdiff/internal/base/batchhash"
 )
 
 // nodeLoad is a child that is absent or a pending delta, and the node that has been read for it.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fourwinds-freight/rootdiff/internal/batchhash"
+	"github.com/fourwinds-freight/rootdiff/internal/base/batchhash"
 )
 
 // maxHashBatch bounds the messages of one call to batchhash.

@@ -18,7 +18,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/bench"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench"
 )
 
 const (

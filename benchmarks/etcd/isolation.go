@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
 // A run that isolates a node has a network namespace of its own, whose only interface is the loopback.

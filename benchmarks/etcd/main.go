@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
-	"github.com/fourwinds-freight/rootdiff/internal/bench"
-	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/base/bytesize"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
 const memberSubcommand = "member"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/bench"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench"
 )
 
 // mainVariable makes the test binary, and so its child processes too, run main.

@@ -19,8 +19,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/fourwinds-freight/rootdiff/internal/bench"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
 const (

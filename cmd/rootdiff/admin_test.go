@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
 // mockAdmin records the requests that change something.

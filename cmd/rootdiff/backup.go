@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fourwinds-freight/rootdiff/internal/backup"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/backup"
 )
 
 func init() { addCommand(newBackupCommand) }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fourwinds-freight/rootdiff/internal/bench"
-	"github.com/fourwinds-freight/rootdiff/internal/bench/rootdiffdriver"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/rootdiffdriver"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
 func init() { addCommand(newBenchCommand) }

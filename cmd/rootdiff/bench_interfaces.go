@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fourwinds-freight/rootdiff/internal/bench/interfaces"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/interfaces"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
 func newBenchInterfacesCommand(global *globalFlags) *cobra.Command {

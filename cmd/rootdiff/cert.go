@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fourwinds-freight/rootdiff/internal/certificate"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
 
 func init() { addCommand(newCertCommand) }

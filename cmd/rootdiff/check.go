@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fourwinds-freight/rootdiff/internal/check"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/check"
 )
 
 func init() { addCommand(newCheckCommand) }

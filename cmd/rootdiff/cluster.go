@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/placement"
+	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
 func init() { addCommand(newClusterCommand) }

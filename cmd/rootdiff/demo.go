@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fourwinds-freight/rootdiff/internal/demo"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/demo"
 )
 
 func init() { addCommand(newDemoCommand) }

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/recordfile"
-	"github.com/fourwinds-freight/rootdiff/internal/transfer"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
 func init() { addCommand(newExportCommand) }

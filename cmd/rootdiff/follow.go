@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 )
 
 func init() { addCommand(newFollowCommand) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fourwinds-freight/rootdiff/internal/recordfile"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 )
 
 // choiceFlag is a flag with a fixed set of values.

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/goheap"
+	"github.com/fourwinds-freight/rootdiff/internal/node/goheap"
 )
 
 const bulkTimeout = time.Minute

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/certificate"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
 
 // globalFlags holds the flags that every command takes.

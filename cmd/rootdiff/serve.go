@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fourwinds-freight/rootdiff/internal/bytesize"
-	"github.com/fourwinds-freight/rootdiff/internal/goheap"
-	"github.com/fourwinds-freight/rootdiff/internal/server"
+	"github.com/fourwinds-freight/rootdiff/internal/base/bytesize"
+	"github.com/fourwinds-freight/rootdiff/internal/node/goheap"
+	"github.com/fourwinds-freight/rootdiff/internal/node/server"
 )
 
 func init() { addCommand(newServeCommand) }

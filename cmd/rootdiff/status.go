@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
 func init() { addCommand(newStatusCommand) }

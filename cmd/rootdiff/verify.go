@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/copycheck"
-	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
-	"github.com/fourwinds-freight/rootdiff/internal/recordfile"
-	"github.com/fourwinds-freight/rootdiff/internal/transfer"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/copycheck"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 

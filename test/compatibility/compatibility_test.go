@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/atomicfile"
-	"github.com/fourwinds-freight/rootdiff/internal/backup"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/backup"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
 )
 

@@ -18,9 +18,9 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/backup"
-	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/backup"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
 )
 
@@ -134,7 +134,7 @@ func (g *generator) readFilteredSnapshot() resumption {
 }
 
 // writeHistory leaves states before, between and after several checkpoints. The last are only in the log.
-// TestCompatibilityFixturesHaveEveryStoredForm in internal/history checks the segments.
+// TestCompatibilityFixturesHaveEveryStoredForm in internal/storage/history checks the segments.
 func (g *generator) writeHistory() {
 	g.IdempotentResult, g.SessionResult = sendIdempotentWrite(g.t, g.Cluster), sendSessionWrite(g.t, g.Cluster)
 	g.writeKey(idempotentKey, "overwritten")

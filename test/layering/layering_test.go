@@ -16,20 +16,21 @@ const modulePrefix = "github.com/fourwinds-freight/rootdiff/"
 // sharedPackages may be linked into a consumer. They import only each other.
 var sharedPackages = []string{
 	"api/rootdiff/v1", "client", "mirror", "tree",
-	"internal/apierror", "internal/batchhash", "internal/keyspace", "internal/rpc", "internal/trust", "internal/wait", "internal/wire",
+	"internal/protocol/apierror", "internal/base/batchhash", "internal/protocol/keyspace", "internal/protocol/rpc", "internal/security/trust", "internal/base/wait",
+	"internal/base/failpoint", "internal/base/invariants", "internal/protocol/wire",
 }
 
 // nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.
 var nodeLayers = [][]string{
-	{"internal/server"},
-	{"internal/gateway"},
-	{"internal/placement", "internal/catchup", "internal/doorbell"},
-	{"internal/shard"},
-	{"internal/multiraft"},
-	{"internal/raftlog", "internal/history", "internal/transport", "internal/auth"},
-	{"internal/segment"},
-	{"internal/certificate", "internal/fsync", "internal/goheap", "internal/jsonform", "internal/pacing", "internal/peerpb", "internal/placement/planner", "internal/sendlimit"},
-	{"internal/atomicfile"},
+	{"internal/node/server"},
+	{"internal/node/gateway"},
+	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
+	{"internal/replication/shard"},
+	{"internal/replication/multiraft"},
+	{"internal/storage/raftlog", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
+	{"internal/storage/segment"},
+	{"internal/security/certificate", "internal/base/fsync", "internal/node/goheap", "internal/protocol/jsonform", "internal/node/pacing", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/sendlimit"},
+	{"internal/base/atomicfile"},
 }
 
 // listDependencies returns the transitive dependencies of a package, with "." as the path of this module.
@@ -70,6 +71,6 @@ func TestClientHasNoServerDependency(t *testing.T) {
 }
 
 func TestTreeIsIndependent(t *testing.T) {
-	assertOnlyImports(t, "tree", []string{"internal/batchhash"})
+	assertOnlyImports(t, "tree", []string{"internal/base/batchhash", "internal/base/invariants"})
 	assert.NotContains(t, listDependencies(t, "tree"), "net")
 }

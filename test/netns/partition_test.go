@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster/clustertest"
-	"github.com/fourwinds-freight/rootdiff/internal/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
 )
 

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
 func TestRetentionChangesOnLiveCluster(t *testing.T) {

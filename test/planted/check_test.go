@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/check"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/check"
 )
 
 func buildBinary(t *testing.T, patches []Patch) string {

@@ -29,7 +29,7 @@ var hookPatches = []Patch{
 // checkpoints, evictions, tree diffs, compactions, log truncations, snapshots and replay steps, which otherwise
 // need gigabytes of writes.
 var SmallLimits = []Patch{
-	{"internal/history/policy.go", "// interval accumulates", `func init() {
+	{"internal/storage/history/policy.go", "// interval accumulates", `func init() {
 	p := &defaultPolicy
 	p.maxMemtableRoots, p.maxIntervalSegments, p.checkpointRatio = 24, 4, 1000
 	p.durableMemtableLifetime, p.compactedFileBytes, p.compactionWindowBytes = 100*time.Millisecond, 1<<20, 8<<20
@@ -38,27 +38,27 @@ var SmallLimits = []Patch{
 
 // interval accumulates`},
 	// Each start of a node draws a tree budget from 16 KiB, where even internal nodes are evicted, to 2 MiB, where the trees fit.
-	{"internal/history/environment.go", "\tconfig.UnflushedBytes = ", "\tconfig.TreeBytes = 16 << 10 << (config.JitterSeed % 8)\n\tconfig.UnflushedBytes = "},
-	{"internal/history/eviction.go", "maxUnreportedTreeBytes = 256 << 10", "maxUnreportedTreeBytes = 8 << 10"},
-	{"internal/history/get.go", "minNodesPerGoroutine = 24", "minNodesPerGoroutine = 2"},
-	{"internal/history/replay.go", "replayBatchBytes = 4 << 20", "replayBatchBytes = 64 << 10"},
-	{"internal/history/replay.go", "replayLookupCount = 2048", "replayLookupCount = 16"},
-	{"internal/history/replay.go", ">= s.environment.policy.maxMemtableBytes", ">= 16<<10"},
-	{"internal/raftlog/window.go", "windowBytes = 1 << 20", "windowBytes = 4 << 10"},
-	{"internal/raftlog/config.go", "(config.CacheBytes, 32<<20)", "(config.CacheBytes, 256<<10)"},
-	{"internal/raftlog/config.go", "(config.MaxFileBytes, 64<<20)", "(config.MaxFileBytes, 512<<10)"},
-	{"internal/raftlog/config.go", "(config.RetentionBytes, 512<<20)", "(config.RetentionBytes, 2<<20)"},
-	{"internal/multiraft/host.go", "(config.MaxLogBytes, defaultMaxLogBytes)", "(config.MaxLogBytes, 3<<20)"},
-	{"internal/multiraft/replay.go", "replayStepEntryCount = 128", "replayStepEntryCount = 3"},
-	{"internal/multiraft/replay.go", "maxBackgroundReplaySteps = 10, 5", "maxBackgroundReplaySteps = 2, 1"},
+	{"internal/storage/history/environment.go", "\tconfig.UnflushedBytes = ", "\tconfig.TreeBytes = 16 << 10 << (config.JitterSeed % 8)\n\tconfig.UnflushedBytes = "},
+	{"internal/storage/history/eviction.go", "maxUnreportedTreeBytes = 256 << 10", "maxUnreportedTreeBytes = 8 << 10"},
+	{"internal/storage/history/get.go", "minNodesPerGoroutine = 24", "minNodesPerGoroutine = 2"},
+	{"internal/storage/history/replay.go", "replayBatchBytes = 4 << 20", "replayBatchBytes = 64 << 10"},
+	{"internal/storage/history/replay.go", "replayLookupCount = 2048", "replayLookupCount = 16"},
+	{"internal/storage/history/replay.go", ">= s.environment.policy.maxMemtableBytes", ">= 16<<10"},
+	{"internal/storage/raftlog/window.go", "windowBytes = 1 << 20", "windowBytes = 4 << 10"},
+	{"internal/storage/raftlog/config.go", "(config.CacheBytes, 32<<20)", "(config.CacheBytes, 256<<10)"},
+	{"internal/storage/raftlog/config.go", "(config.MaxFileBytes, 64<<20)", "(config.MaxFileBytes, 512<<10)"},
+	{"internal/storage/raftlog/config.go", "(config.RetentionBytes, 512<<20)", "(config.RetentionBytes, 2<<20)"},
+	{"internal/replication/multiraft/host.go", "(config.MaxLogBytes, defaultMaxLogBytes)", "(config.MaxLogBytes, 3<<20)"},
+	{"internal/replication/multiraft/replay.go", "replayStepEntryCount = 128", "replayStepEntryCount = 3"},
+	{"internal/replication/multiraft/replay.go", "maxBackgroundReplaySteps = 10, 5", "maxBackgroundReplaySteps = 2, 1"},
 }
 
 // LargeCluster makes four nodes and their clients behave as a hundred do: relays collect shards for each other,
 // and clients close idle streams and connections. The patched binary
 // must also run the check, since that holds the clients.
 var LargeCluster = []Patch{
-	{"internal/wire/relay.go", "LargeClusterNodeCount = 100", "LargeClusterNodeCount = 4"},
-	{"internal/rpc/pool_sweep.go", "keptConnectionCount = 16", "keptConnectionCount = 1"},
+	{"internal/protocol/wire/relay.go", "LargeClusterNodeCount = 100", "LargeClusterNodeCount = 4"},
+	{"internal/protocol/rpc/pool_sweep.go", "keptConnectionCount = 16", "keptConnectionCount = 1"},
 	{"client/node.go", "keptStreamCount        = 16", "keptStreamCount = 0"},
 	{"client/node.go", "idleStreamTicks        = 30", "idleStreamTicks = 2"},
 	{"client/node.go", "idlePrimaryStreamTicks = 600", "idlePrimaryStreamTicks = 2"},

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func TestStreamsAndHeadersOfAConnectionAreLimited(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 
 	v1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/certificate"
-	"github.com/fourwinds-freight/rootdiff/internal/localcluster/clustertest"
-	"github.com/fourwinds-freight/rootdiff/internal/trust"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
+	"github.com/fourwinds-freight/rootdiff/internal/security/trust"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
 
 func (a authority) revokeCertificate(t *testing.T, name string) {

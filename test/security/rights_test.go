@@ -29,10 +29,10 @@ import (
 
 	v1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/keyspace"
-	_ "github.com/fourwinds-freight/rootdiff/internal/peerpb" // It registers the peer services' descriptors.
-	"github.com/fourwinds-freight/rootdiff/internal/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	_ "github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb" // It registers the peer services' descriptors.
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // The limited tokens have allowedPrefix, which sorts between the other keys.
@@ -363,7 +363,7 @@ func (f *rightsFixture) listHTTPCases() []httpCase {
 func (f *rightsFixture) testHTTP(t *testing.T) {
 	cases := f.listHTTPCases()
 	// HTTP has no reflection, so the routes are read from the source.
-	for _, path := range []string{"../../internal/gateway/http.go", "../../internal/server/listeners.go"} {
+	for _, path := range []string{"../../internal/node/gateway/http.go", "../../internal/node/server/listeners.go"} {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		routes := regexp.MustCompile(`"(?:GET )?(/(?:v1|debug)/[^"]*|/[a-z]+)"[:,]`).FindAllSubmatch(source, -1)

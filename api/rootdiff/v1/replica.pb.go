@@ -78,7 +78,9 @@ type Topology struct {
 	// Indexed by shard.
 	Shards []*ShardPlacement `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The nodes that clients should prefer as relays.
-	RelayNodeIds  []uint32 `protobuf:"varint,8,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
+	RelayNodeIds []uint32 `protobuf:"varint,8,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
+	// The highest format version that every node supports. It never falls. 0 means 1.
+	FormatVersion uint32 `protobuf:"varint,9,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,13 @@ func (x *Topology) GetRelayNodeIds() []uint32 {
 		return x.RelayNodeIds
 	}
 	return nil
+}
+
+func (x *Topology) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 type Node struct {
@@ -1538,7 +1547,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/rootdiff/v1/replica.proto\x12\vrootdiff.v1\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xb0\x02\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xd7\x02\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1549,7 +1558,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\fretention_ms\x18\x05 \x01(\x04R\vretentionMs\x12'\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x11.rootdiff.v1.NodeR\x05nodes\x123\n" +
 	"\x06shards\x18\a \x03(\v2\x1b.rootdiff.v1.ShardPlacementR\x06shards\x12$\n" +
-	"\x0erelay_node_ids\x18\b \x03(\rR\frelayNodeIds\"p\n" +
+	"\x0erelay_node_ids\x18\b \x03(\rR\frelayNodeIds\x12%\n" +
+	"\x0eformat_version\x18\t \x01(\rR\rformatVersion\"p\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12!\n" +

@@ -1,0 +1,262 @@
+package catchup
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+const (
+	// pageLifetime is also the longest time for which a page is served after its root has expired.
+	pageLifetime = time.Second
+	// longDiffLifetime applies instead to a bulk diff of several pages, whose consumers drift seconds
+	// apart. Their requests check that the root is still retained.
+	longDiffLifetime = 10 * time.Second
+	// minCachedWork is the read size in bytes below which a page is cheaper to read again than to cache.
+	minCachedWork      = 1 << 10
+	entryOverheadBytes = 256
+)
+
+// pageQuery is a page of one store, with both roots resolved.
+type pageQuery struct {
+	shard uint32
+	store *history.Store
+	diff  history.DiffRequest
+}
+
+// The first byte of a cache key keeps pages and targets apart, whatever roots a request names.
+const (
+	pageKeyKind byte = iota
+	targetKeyKind
+)
+
+func (q *pageQuery) appendPageKey(key []byte) []byte {
+	return q.appendParameters(appendRoot(append(key, pageKeyKind), &q.diff.To))
+}
+
+// getTargetKey returns the key of the entry that holds the target of the latest such query.
+func (q *pageQuery) getTargetKey() string {
+	return string(q.appendParameters(append(make([]byte, 0, 256), targetKeyKind)))
+}
+
+// appendParameters appends every field that affects the page, except the target.
+func (q *pageQuery) appendParameters(key []byte) []byte {
+	diff := &q.diff
+	key = binary.AppendUvarint(key, uint64(q.shard))
+	var flags byte
+	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues} {
+		if isSet {
+			flags |= 1 << bit
+		}
+	}
+	key = append(key, flags)
+	if diff.From != nil {
+		key = appendRoot(key, diff.From)
+	}
+	key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(diff.MaxBytes)), uint64(diff.MaxChanges))
+	key = wire.AppendBytes(key, diff.AfterKey)
+	for _, prefix := range diff.Prefixes {
+		key = wire.AppendBytes(key, prefix)
+	}
+	return key
+}
+
+func appendRoot(key []byte, root *wire.Root) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(key, root.Epoch), root.Generation), root.Hash[:]...)
+}
+
+// cacheEntry is a page that is being read, or has been, or else only a target. It is immutable once
+// expiresAt is set.
+type cacheEntry struct {
+	key       string
+	waiters   []*task
+	page      history.DiffPage
+	buffer    *pageBuffer // nil unless page.Changes is recycled.
+	target    wire.Root
+	expiresAt time.Time
+}
+
+func (e *cacheEntry) getSizeBytes() int64 {
+	return int64(len(e.key) + cap(e.page.Changes) + entryOverheadBytes)
+}
+
+// pageCache holds pages for a fixed time. Each lifetime has a FIFO, which serves for both expiry and
+// eviction. A page is valid on every replica, although where it ends depends on the replica's
+// checkpoints, so it survives a rebuild.
+type pageCache struct {
+	entries             map[string]*cacheEntry
+	shortFIFO, longFIFO []*cacheEntry
+	bytes, maxBytes     int64
+	isSweepScheduled    bool
+}
+
+// evictEntries removes the expired entries, and then the oldest while the cache is too large.
+func (c *pageCache) evictEntries(now time.Time) {
+	for _, fifo := range [...]*[]*cacheEntry{&c.shortFIFO, &c.longFIFO} {
+		for len(*fifo) > 0 && now.After((*fifo)[0].expiresAt) {
+			c.evictFirst(fifo)
+		}
+	}
+	for c.bytes > c.maxBytes {
+		if len(c.longFIFO) == 0 || len(c.shortFIFO) > 0 && c.longFIFO[0].expiresAt.Sub(c.shortFIFO[0].expiresAt) > longDiffLifetime-pageLifetime {
+			c.evictFirst(&c.shortFIFO)
+		} else {
+			c.evictFirst(&c.longFIFO)
+		}
+	}
+}
+
+func (c *pageCache) evictFirst(fifo *[]*cacheEntry) {
+	entry := (*fifo)[0]
+	c.bytes -= entry.getSizeBytes()
+	delete(c.entries, entry.key)
+	entry.buffer.addReferences(-1)
+	(*fifo)[0], *fifo = nil, (*fifo)[1:]
+}
+
+// scheduleSweep frees the cache of a node that becomes idle. The caller holds s.mutex.
+func (s *Service) scheduleSweep() {
+	if s.cache.isSweepScheduled || s.cache.bytes == 0 {
+		return
+	}
+	s.cache.isSweepScheduled = true
+	time.AfterFunc(pageLifetime, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.cache.isSweepScheduled = false
+		s.cache.evictEntries(time.Now())
+		s.scheduleSweep()
+	})
+}
+
+// runTask answers t, or leaves it to the goroutine that is reading the same page. It returns the
+// number of bytes that it delivered.
+func (s *Service) runTask(t *task) int {
+	err := t.resolveBareRoots()
+	if err == nil && t.class == bulk && !t.isRetained {
+		_, err = t.readEmptyDiff()
+	}
+	if err != nil {
+		t.complete(nil, err)
+		return 0
+	}
+	if t.acceptsEarlierTarget() {
+		s.adoptSharedTarget(t)
+	}
+	return s.readPage(&t.query, t)
+}
+
+// adoptSharedTarget gives t the target of a long diff that has recently begun at the same root. On a shard
+// that is being written, consumers that return together would otherwise share almost no page.
+func (s *Service) adoptSharedTarget(t *task) {
+	key := t.query.getTargetKey()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cache.evictEntries(time.Now())
+	if entry := s.cache.entries[key]; entry != nil && entry.target.Compare(t.query.diff.To.Position) < 0 {
+		t.query.diff.To, t.isToEarlier = entry.target, true
+	}
+}
+
+// addEntry caches entry. The caller holds s.mutex.
+func (s *Service) addEntry(entry *cacheEntry, isLongDiff bool) {
+	now, fifo, lifetime := time.Now(), &s.cache.shortFIFO, pageLifetime
+	if isLongDiff {
+		fifo, lifetime = &s.cache.longFIFO, longDiffLifetime
+	}
+	entry.expiresAt = now.Add(lifetime)
+	entry.buffer.addReferences(1)
+	s.cache.entries[entry.key] = entry
+	*fifo = append(*fifo, entry)
+	s.cache.bytes += entry.getSizeBytes()
+	s.cache.evictEntries(now)
+	s.scheduleSweep()
+}
+
+// readPage gets a page from the cache or the store for t, which is nil for a readahead. It returns the
+// number of bytes that it delivered.
+func (s *Service) readPage(query *pageQuery, t *task) int {
+	var keyBuffer [256]byte
+	key := query.appendPageKey(keyBuffer[:0])
+	s.mutex.Lock()
+	s.cache.evictEntries(time.Now())
+	entry, isShared := s.cache.entries[string(key)]
+	if !isShared {
+		entry = &cacheEntry{key: string(key)}
+		s.cache.entries[entry.key] = entry
+	}
+	isCached := !entry.expiresAt.IsZero()
+	switch {
+	case t == nil:
+	case isCached:
+		entry.buffer.addReferences(1)
+		s.readAhead(query, &entry.page)
+	default:
+		entry.waiters = append(entry.waiters, t)
+	}
+	if t != nil && isShared {
+		s.stats.SharedPages++
+	} else if t == nil && !isShared {
+		s.stats.ReadaheadPages++
+	}
+	s.mutex.Unlock()
+
+	if !isShared {
+		return s.fillEntry(query, entry, t != nil && t.class == live)
+	}
+	if t == nil || !isCached {
+		return 0
+	}
+	t.complete(entry, nil)
+	return len(entry.page.Changes)
+}
+
+// fillEntry reads a page and answers the tasks that wait for it.
+func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry, isLive bool) int {
+	request := query.diff
+	if isLive {
+		request.Allocate = entry.allocateChanges
+	}
+	page, err := query.store.ReadDiffPage(request)
+	if entry.buffer == nil || len(page.Changes) == cap(page.Changes) {
+		entry.buffer, page.Changes = nil, slices.Clip(page.Changes)
+	}
+	s.mutex.Lock()
+	s.stats.NodesRead += uint64(page.NodesRead)
+	s.stats.ChangeEntriesRead += uint64(page.ChangeEntriesRead)
+	s.stats.BytesRead += uint64(page.BytesRead)
+	waiters := entry.waiters
+	entry.waiters, entry.page = nil, page
+	entry.buffer.addReferences(len(waiters))
+	if err == nil && len(page.Changes)+page.BytesRead >= minCachedWork {
+		s.addEntry(entry, !isLive && (!page.Done || len(request.AfterKey) > 0))
+	} else {
+		delete(s.cache.entries, entry.key)
+	}
+	if err == nil && !page.Done && len(waiters) > 0 && waiters[0].acceptsEarlierTarget() && !waiters[0].isToEarlier {
+		if key := query.getTargetKey(); s.cache.entries[key] == nil {
+			s.addEntry(&cacheEntry{key: key, target: query.diff.To}, true)
+		}
+	}
+	if err == nil && len(waiters) > 0 {
+		s.readAhead(query, &page)
+	}
+	s.mutex.Unlock()
+	for _, t := range waiters {
+		t.complete(entry, err)
+	}
+	return len(waiters) * len(page.Changes)
+}
+
+// readAhead schedules the page after one that is being delivered. A request with a change limit
+// probably stops there. The caller holds s.mutex.
+func (s *Service) readAhead(query *pageQuery, page *history.DiffPage) {
+	if !page.Done && query.diff.MaxChanges == 0 {
+		next := *query
+		next.diff.AfterKey, next.diff.MaxBytes = page.LastKey, wire.GetNextPageBytes(query.diff.MaxBytes)
+		s.scheduleReadahead(next)
+	}
+}

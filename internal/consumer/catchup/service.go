@@ -1,0 +1,106 @@
+package catchup
+
+import (
+	"cmp"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+const (
+	defaultCacheBytes = 64 << 20
+	// DefaultMaxUndeliveredBytes is the default of Config.MaxUndeliveredBytes.
+	DefaultMaxUndeliveredBytes = 384 << 20
+)
+
+// Shard is a local replica. Its callbacks may run on any goroutine; those of this package do not block.
+type Shard interface {
+	GetStore() *history.Store
+	GetClockMs() uint64
+	// ReportReadError receives each failure to read the store.
+	ReportReadError(error)
+	// AwaitPosition calls done once the published root is at or past position, or with an error after
+	// at most timeout.
+	AwaitPosition(position wire.Position, timeout time.Duration, done func(error))
+	// ReadCurrentRoot calls done with a published root that covers every acknowledged write.
+	ReadCurrentRoot(done func(wire.Root, error))
+}
+
+// Config configures a Service.
+type Config struct {
+	// GetShard returns a serving replica, or the error with which to answer the request.
+	GetShard func(shard uint32) (Shard, error)
+	// GetCommitLatency returns the node's recent commit latency. It must not block.
+	GetCommitLatency func() time.Duration
+	// CacheBytes bounds the page cache. 0 means 64 MiB.
+	CacheBytes int64
+	// MaxUndeliveredBytes is the node's budget for results that are not yet released. Beyond it, each
+	// consumer is limited to one small page. 0 means 384 MiB.
+	MaxUndeliveredBytes int64
+	Logger              *slog.Logger
+}
+
+// Result is the answer to one request. Its byte slices are shared and immutable.
+type Result = *rootdiffv1.PageReadResult
+
+// Stats is a snapshot of a Service's gauges and counters.
+type Stats struct {
+	ConsumerCount, QueuedRequestCount, BulkWorkerLimit int
+	UndeliveredBytes, CacheBytes                       int64
+	// LivePages and BulkPages count delivered pages, and SharedPages those that needed no read of their
+	// own. ReadaheadPages counts pages that were read before they were requested.
+	LivePages, BulkPages, SharedPages, ReadaheadPages    uint64
+	BytesServed, NodesRead, ChangeEntriesRead, BytesRead uint64
+	ResnapshotCount, OverloadedCount, ReadErrorCount     uint64
+}
+
+// Service answers the page requests of one node. When idle it has no goroutine and no timer.
+type Service struct {
+	config  Config
+	workers sync.WaitGroup
+
+	mutex    sync.Mutex // Guards the fields below.
+	isClosed bool
+	pools    [classCount]pool
+	// inlineCount is the number of live pages that are being read on their callers' goroutines.
+	inlineCount int
+	// reservedBytes sums the page sizes of the running tasks, of which any number may wait for one read.
+	reservedBytes int64
+	throttle      throttle
+	cache         pageCache
+	stats         Stats
+}
+
+// NewService returns an idle Service.
+func NewService(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.MaxUndeliveredBytes = cmp.Or(config.MaxUndeliveredBytes, DefaultMaxUndeliveredBytes)
+	s := &Service{config: config}
+	s.cache = pageCache{entries: map[string]*cacheEntry{}, maxBytes: cmp.Or(config.CacheBytes, defaultCacheBytes)}
+	s.throttle.maxWorkers = max(2, runtime.GOMAXPROCS(0)/4)
+	s.pools[live] = pool{class: live, workerLimit: max(2, runtime.GOMAXPROCS(0)/2)}
+	s.pools[bulk] = pool{class: bulk, workerLimit: s.throttle.maxWorkers}
+	return s
+}
+
+// Close waits for the reads in progress on workers. Requests that are still queued get no answer.
+func (s *Service) Close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.workers.Wait()
+}
+
+// Stats returns the current gauges and counters.
+func (s *Service) Stats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats := s.stats
+	stats.BulkWorkerLimit, stats.CacheBytes = s.pools[bulk].workerLimit, s.cache.bytes
+	return stats
+}

@@ -1,0 +1,171 @@
+package doorbell
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const collectedShardCount = 12
+
+// The relays have no replicas.
+var testRelayIDs = []uint32{98, 99, 100}
+
+// runLargeCluster subscribes to all shards on each relay.
+func runLargeCluster(t *testing.T, test func(*testing.T, *testCluster, []*testSubscriber)) {
+	runCluster(t, wire.LargeClusterNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
+		test(t, c, c.startRelays(testRelayIDs))
+	})
+}
+
+// startRelays makes relayIDs the relays, and returns a subscriber on each that has all shards.
+func (c *testCluster) startRelays(relayIDs []uint32) (subscribers []*testSubscriber) {
+	c.topology.RelayNodeIds = relayIDs
+	for _, id := range relayIDs {
+		subscribers = append(subscribers, c.subscribe(id))
+	}
+	requireAllShards(time.Second, 1, subscribers)
+	return subscribers
+}
+
+func (c *testCluster) publishAll(generation uint64, depth uint8) {
+	for shard := range c.topology.ShardCount {
+		c.publish(shard, generation, depth)
+	}
+}
+
+func requireAllShards(delay time.Duration, generation uint64, subscribers []*testSubscriber) {
+	expected := map[uint32]uint64{}
+	for shard := range uint32(collectedShardCount) {
+		expected[shard] = generation
+	}
+	time.Sleep(delay)
+	for _, s := range subscribers {
+		s.requireGenerations(0, expected)
+		require.Empty(s.t, s.observeAfter(0).staleShards)
+	}
+}
+
+func (c *testCluster) requireOneFeedPerLeader() {
+	for _, node := range c.nodes[:collectedShardCount] {
+		require.Equal(c.t, 1, node.relay.Stats().OutboundFeedCount, "node %d", node.id)
+	}
+}
+
+func TestLeaderFeedsOnlyItsCollector(t *testing.T) {
+	runLargeCluster(t, func(t *testing.T, c *testCluster, subscribers []*testSubscriber) {
+		time.Sleep(3 * idleTimeout)
+		c.publishAll(2, 5)
+		requireAllShards(20*time.Millisecond, 2, subscribers)
+		require.EqualValues(t, 5, subscribers[0].observeAfter(0).depth)
+		c.requireOneFeedPerLeader()
+		require.EqualValues(t, collectedShardCount+3*2, c.dials.Load())
+
+		// A relay without subscribers collects for as long as another relay needs it.
+		subscribers[0].cancel()
+		time.Sleep(3 * idleTimeout)
+		c.publishAll(3, 0)
+		requireAllShards(20*time.Millisecond, 3, subscribers[1:])
+		c.requireOneFeedPerLeader()
+		subscribers[1].cancel()
+		subscribers[2].cancel()
+		time.Sleep(5 * idleTimeout)
+		for _, node := range c.nodes {
+			require.Zero(t, node.relay.Stats().OutboundFeedCount, "node %d", node.id)
+		}
+	})
+}
+
+func TestRelayAsksLeadersWhenCollectorIsSilent(t *testing.T) {
+	runLargeCluster(t, func(_ *testing.T, c *testCluster, subscribers []*testSubscriber) {
+		collector := c.nodes[testRelayIDs[0]-1]
+		collector.isCutOff.Store(true)
+		c.publishAll(2, 0)
+		requireAllShards(700*time.Millisecond, 2, subscribers)
+		requireAllShards(5*time.Second, 2, subscribers)
+		collector.isCutOff.Store(false)
+		time.Sleep(3 * idleTimeout)
+		c.requireOneFeedPerLeader()
+	})
+}
+
+func TestCutOffRelayRecoversThroughCollectorsWithinOneConnectTimeout(t *testing.T) {
+	const nodeCount, shardCount, dialTimeout = 300, 290, 400 * time.Millisecond
+	runCluster(t, nodeCount, shardCount, func(t *testing.T, c *testCluster) {
+		c.topology.RelayNodeIds = []uint32{297, 298, 299, 300}
+		c.dialTimeout.Store(int64(dialTimeout))
+		subscriber := c.subscribe(nodeCount)
+		setCutOff := func(isCutOff bool) {
+			for _, node := range c.nodes {
+				node.isCutOff.Store(isCutOff)
+			}
+		}
+		// The outages end in different phases of the retry intervals.
+		for index, outage := range []time.Duration{2500 * time.Millisecond, 2700 * time.Millisecond} {
+			time.Sleep(idleTimeout + time.Second)
+			setCutOff(true)
+			expected := map[uint32]uint64{}
+			for shard := range uint32(shardCount) {
+				expected[shard] = uint64(index + 2)
+			}
+			c.publishAll(uint64(index+2), 0)
+			time.Sleep(outage)
+			setCutOff(false)
+			subscriber.requireGenerations(dialTimeout+maxFeedFrameInterval+planInterval, expected)
+		}
+	})
+}
+
+func TestCutOffRelayRarelyRedialsItsSubstituteFeeds(t *testing.T) {
+	const nodeCount, shardCount = 300, 290
+	runCluster(t, nodeCount, shardCount, func(t *testing.T, c *testCluster) {
+		// With 25 relays, about 60 feeds are not substitutes, and each of those is dialled 10 times.
+		for index := range uint32(25) {
+			c.topology.RelayNodeIds = append(c.topology.RelayNodeIds, nodeCount-index)
+		}
+		c.dialTimeout.Store(int64(400 * time.Millisecond))
+		for _, node := range c.nodes {
+			node.isCutOff.Store(true)
+		}
+		c.subscribe(nodeCount)
+		time.Sleep(2 * time.Second)
+		earlierDialCount := c.dials.Load()
+		time.Sleep(4 * time.Second)
+		require.Less(t, c.dials.Load()-earlierDialCount, int64(3*nodeCount))
+	})
+}
+
+func TestCollectorDoesNotRenewConfirmation(t *testing.T) {
+	runLargeCluster(t, func(t *testing.T, c *testCluster, subscribers []*testSubscriber) {
+		for _, node := range c.nodes[:3] {
+			node.freeze()
+		}
+		other := testRelayIDs[slices.IndexFunc(testRelayIDs, func(id uint32) bool { return id != wire.ChooseRelay(0, testRelayIDs) })]
+		time.Sleep(2 * time.Second)
+		c.nodes[0].slots.Publish(0, makeRoot(0, 2), 0)
+		observed := c.subscribe(other, 0).observeAfter(time.Second)
+		require.Empty(t, observed.generations)
+		require.Equal(t, []uint32{0}, observed.staleShards)
+		for _, s := range subscribers {
+			require.EqualValues(t, 1, s.observeAfter(0).generations[0])
+		}
+	})
+}
+
+func TestAddedRelaysShareTheMessageBudget(t *testing.T) {
+	runCluster(t, 1, 1, func(t *testing.T, c *testCluster) {
+		relay := c.nodes[0].relay
+		relay.mutex.Lock()
+		defer relay.mutex.Unlock()
+		relay.stats.SubscriberCount = 400
+		for relayCount, expected := range map[int]time.Duration{3: 100 * time.Millisecond, 16: 200 * time.Millisecond, 25: pacing.MaxTickInterval} {
+			c.topology.RelayNodeIds = make([]uint32, relayCount)
+			require.Equal(t, expected, relay.getTickInterval())
+		}
+	})
+}

@@ -1,0 +1,144 @@
+package doorbell
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+)
+
+const (
+	// messageInterval is the inverse of a relay's message budget: 4,000 frames per second, which cost
+	// about a sixth of a core. The budget is exceeded where it would make a tick longer than
+	// the governor's maximum. See journal/doorbell-fan-out.md.
+	messageInterval = 250 * time.Microsecond
+	// A frame makes a consumer send a request to each node that has news for it, so a frame costs
+	// messageIntervalPerFeed more for each feed, and the tick may grow by tickIntervalPerFeed.
+	messageIntervalPerFeed = time.Microsecond
+	tickIntervalPerFeed    = time.Millisecond
+	// More relays than budgetedRelayCount share the budget of that many, because each frame also causes diff
+	// requests, which added relays do not serve. See journal/scale.md.
+	budgetedRelayCount = 8
+	// minTickCost and checkCost pace ticks that send few frames.
+	minTickCost = 2 * time.Millisecond
+	checkCost   = 5 * time.Microsecond
+	// dispatchBurst is the pacing credit that an idle relay accumulates.
+	dispatchBurst = 20 * time.Millisecond
+	// cohortSize bounds how many subscribers are woken together. Each cohort gets the roots that are
+	// current at its turn in the tick. Larger cohorts save CPU, but their bursts delay writes.
+	cohortSize = 128
+	// heartbeatInterval is the longest gap between two frames of a subscriber.
+	heartbeatInterval = 240 * time.Millisecond
+	// pollInterval is the tick of a relay on which no root advances.
+	pollInterval = 100 * time.Millisecond
+)
+
+type cohort struct {
+	subscribers []*subscriber
+	visitedAt   time.Time
+}
+
+// getTickInterval returns the tick when every subscriber gets a frame. The caller holds r.mutex.
+func (r *Relay) getTickInterval() time.Duration {
+	feedCount := time.Duration(r.sourceCount)
+	limit := max(r.config.Governor.GetMaxTickInterval(time.Now()), min(feedCount*tickIntervalPerFeed, pacing.MaxTickInterval))
+	interval := min(time.Duration(r.stats.SubscriberCount)*(messageInterval+feedCount*messageIntervalPerFeed), limit)
+	relayCount := max(len(r.config.GetTopology().GetRelayNodeIds()), budgetedRelayCount)
+	return min(interval*time.Duration(relayCount)/budgetedRelayCount, pacing.MaxTickInterval)
+}
+
+// schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.
+func (r *Relay) schedulePlan() {
+	r.plannedAt = time.Time{}
+	wait.Notify(r.wake)
+}
+
+// runDispatcher ticks until the relay closes. Without subscribers and feeds it has no timer.
+func (r *Relay) runDispatcher() {
+	poll := time.NewTimer(pollInterval)
+	poll.Stop()
+	defer poll.Stop()
+	var pacer pacer
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.wake:
+		case <-poll.C:
+		}
+		poll.Reset(getGridDelay(pollInterval))
+		var tickCost time.Duration
+		for index := 0; ; index++ {
+			cost, hasCohort := r.runStep(index)
+			if !hasCohort {
+				break
+			}
+			pacer.spend(r.ctx, cost, dispatchBurst)
+			tickCost += cost
+		}
+		pacer.spend(r.ctx, max(0, minTickCost-tickCost), dispatchBurst)
+
+		r.mutex.Lock()
+		r.cohorts = slices.DeleteFunc(r.cohorts, func(c *cohort) bool { return len(c.subscribers) == 0 })
+		if len(r.cohorts) == 0 && len(r.feeds) == 0 {
+			poll.Stop()
+		}
+		r.mutex.Unlock()
+	}
+}
+
+// runStep plans the feeds if that is due, visits one cohort, and returns the visit's share of the tick.
+func (r *Relay) runStep(cohortIndex int) (cost time.Duration, hasCohort bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(r.plannedAt) >= planInterval {
+		r.plannedAt = now
+		r.planFeeds(now)
+	}
+	if cohortIndex >= len(r.cohorts) {
+		return 0, false
+	}
+	c := r.cohorts[cohortIndex]
+	// The cap keeps a pause of this process from counting against a subscriber.
+	elapsed := min(now.Sub(c.visitedAt), heartbeatInterval)
+	c.visitedAt = now
+	r.visit++
+	frameCost := r.getTickInterval() / time.Duration(max(1, r.stats.SubscriberCount))
+	for _, s := range c.subscribers {
+		if r.visitSubscriber(s, now, elapsed) {
+			cost += frameCost
+		} else {
+			cost += min(checkCost, frameCost)
+		}
+	}
+	return cost, true
+}
+
+// visitSubscriber reports whether it passed a frame to s. elapsed is the time since the previous visit.
+func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Duration) bool {
+	if count := s.unservedVisits.Load(); count > 0 && s.unservedVisits.CompareAndSwap(count, count+1) {
+		wasInTime := s.blockedDuration < SlowSubscriberTimeout
+		if s.blockedDuration += elapsed; wasInTime && s.blockedDuration >= SlowSubscriberTimeout {
+			r.stats.SlowSubscriberDisconnects++
+			s.disconnect(ErrSlowSubscriber)
+		}
+		return false
+	}
+	// The next visit can be a full tick away, however short the last tick was.
+	isHeartbeatDue := now.Sub(s.sentAt) >= heartbeatInterval-max(elapsed, pollInterval, r.getTickInterval())
+	if !isHeartbeatDue && s.version == r.table.version && len(s.withheldVersions) == 0 {
+		return false
+	}
+	frame := r.getFrame(s, now)
+	if !isHeartbeatDue && !frame.hasDoorbells {
+		return false
+	}
+	s.sentAt, s.blockedDuration = now, 0
+	s.unservedVisits.Store(1)
+	s.frames <- frame
+	r.stats.FramesSent++
+	r.stats.BytesSent += uint64(len(frame.encoded))
+	return true
+}

@@ -1,0 +1,122 @@
+package doorbell
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
+
+var errClosed = apierror.New(apierror.Unavailable, "the relay is closed")
+
+// ReplicaStatus describes a local replica.
+type ReplicaStatus struct {
+	IsLeader bool
+	// ConfirmedAt is the latest time at which the replica's state is known to have been current, or
+	// the zero time.
+	ConfirmedAt time.Time
+}
+
+// Config configures a Relay.
+type Config struct {
+	NodeID uint32
+	Slots  *Slots
+	// GetTopology returns nil until the shard map exists. It must not block.
+	GetTopology func() *rootdiffv1.Topology
+	// GetReplicaStatus returns false unless the node has a serving replica of shard. It must not block.
+	GetReplicaStatus func(shard uint32) (status ReplicaStatus, hosted bool)
+	// Pool must not be shared, because the relay closes the connection of every feed that ends.
+	Pool *rpc.Pool
+	// Governor may be nil.
+	Governor *pacing.Governor
+	Logger   *slog.Logger
+}
+
+// Stats is a snapshot of a Relay's gauges and counters.
+type Stats struct {
+	SubscriberCount, StaleShardCount int
+	// InboundFeedCount includes the node's own feed. OutboundFeedCount counts remote relays.
+	InboundFeedCount, OutboundFeedCount                             int
+	FramesSent, FramesEncoded, BytesSent, SlowSubscriberDisconnects uint64
+	TickInterval                                                    time.Duration
+}
+
+// Relay serves a node's watch streams, and feeds the node's roots to other relays.
+type Relay struct {
+	config            Config
+	clockOrigin       time.Time
+	ctx               context.Context
+	cancel            context.CancelFunc
+	goroutines        sync.WaitGroup
+	wake              signal
+	outboundFeedCount atomic.Int64
+	// silenceTimeout is the present timeout of a feed. Each plan sets it.
+	silenceTimeout atomic.Int64
+	// Substitute feeds have their own dial budget, so that the others never wait behind them.
+	replicaDials, substituteDials *dialBudget
+
+	// mutex guards the remaining fields. It is never held during I/O, and the commit path never takes it.
+	mutex      sync.Mutex
+	table      rootTable
+	selections map[string]*selection
+	cohorts    []*cohort
+	// visit numbers the cohort visits. The table does not change during one.
+	visit          uint64
+	doorbellBuffer []byte
+	feeds          map[feedKey]*feed
+	// collectorIDs are the relays among which the table's entries were last divided.
+	collectorIDs []uint32
+	// sourceCount is the number of nodes whose roots the relay gets, directly or not.
+	sourceCount int
+	// frameDelay is a moving average of the time from sending a feed's frame to applying it.
+	frameDelay time.Duration
+	intervals  feedIntervals
+	plannedAt  time.Time
+	stats      Stats
+}
+
+// NewRelay returns a Relay, which stays idle until it has a subscriber.
+func NewRelay(config Config) *Relay {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	r := &Relay{config: config, clockOrigin: time.Now(), wake: newSignal(), selections: map[string]*selection{}, feeds: map[feedKey]*feed{}}
+	r.replicaDials, r.substituteDials = newDialBudget(0, 0), newDialBudget(substituteSlotDuration, substituteSlotDurationAfterFailure)
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.goroutines.Go(r.runDispatcher)
+	return r
+}
+
+// RegisterPeerService registers the service from which other relays get this node's roots.
+func (r *Relay) RegisterPeerService(server grpc.ServiceRegistrar) {
+	peerpb.RegisterRootFeedServer(server, feedServer{relay: r})
+}
+
+// Close ends every watch stream and feed.
+func (r *Relay) Close() {
+	r.cancel()
+	r.goroutines.Wait()
+}
+
+// Stats returns the current gauges and counters.
+func (r *Relay) Stats() Stats {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stats, now := r.stats, time.Now()
+	stats.InboundFeedCount, stats.OutboundFeedCount = len(r.feeds), int(r.outboundFeedCount.Load())
+	stats.TickInterval = r.getTickInterval()
+	for index := range r.table.entries {
+		if r.table.entries[index].isStale(now) {
+			stats.StaleShardCount++
+		}
+	}
+	return stats
+}

@@ -1,0 +1,113 @@
+package doorbell
+
+import (
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// staleAge is the confirmation age beyond which heartbeats name a shard.
+	staleAge = 1500 * time.Millisecond
+	// firstConfirmationTimeout is how long a newly requested shard may lack a confirmation before it is stale.
+	firstConfirmationTimeout = 500 * time.Millisecond
+	// sendAllowance is the part of the retention margin that is left for passing a frame to gRPC.
+	sendAllowance = 500 * time.Millisecond
+)
+
+// rootTable holds the highest root that a relay has seen for each shard.
+type rootTable struct {
+	entries []tableEntry // Allocated on first use.
+	// version counts root advances and first confirmations.
+	version         uint64
+	retentionMargin time.Duration
+	// collected mirrors the roots for the feeds to other relays. It is nil until there is one.
+	collected *Slots
+}
+
+type tableEntry struct {
+	root wire.Root
+	// version is the table's version when root was set or first confirmed; 0 if there is no root.
+	version uint64
+	depths  depthHistory
+	// confirmedAt is a time at which root was not yet superseded. While it is zero, no subscriber has a root of the shard.
+	confirmedAt time.Time
+
+	// selectionCount is the number of selections that contain the shard.
+	selectionCount int
+	// collectedCount is the number of other relays that get the shard from this one.
+	collectedCount        int
+	isRequested           bool
+	requestedAt, neededAt time.Time
+	// leader is the node that last reported itself as leader, with its confirmation time.
+	leader            uint32
+	leaderConfirmedAt time.Time
+	// collector is zero in a small cluster, and backup unless collector is late.
+	collector, backup collectorState
+	// isCollected is true while no replica is asked.
+	isCollected bool
+}
+
+// decodeDoorbells calls visit for each packed doorbell, whose shard is below shardCount.
+func decodeDoorbells(packed []byte, shardCount int, visit func(*wire.Doorbell)) error {
+	if len(packed)%wire.DoorbellBytes != 0 {
+		return apierror.New(apierror.InvalidArgument, "packed doorbells: expected a multiple of %d bytes, actual %d", wire.DoorbellBytes, len(packed))
+	}
+	var doorbell wire.Doorbell
+	for ; len(packed) > 0; packed = packed[wire.DoorbellBytes:] {
+		doorbell.Decode(packed)
+		if err := wire.ValidateShard(doorbell.Shard, uint32(shardCount)); err != nil {
+			return err
+		}
+		visit(&doorbell)
+	}
+	return nil
+}
+
+func (t *rootTable) applyDoorbells(packed []byte) error {
+	return decodeDoorbells(packed, len(t.entries), func(doorbell *wire.Doorbell) {
+		entry := &t.entries[doorbell.Shard]
+		if entry.version == 0 || doorbell.Root.Compare(entry.root.Position) > 0 {
+			t.version++
+			entry.root, entry.version = doorbell.Root, t.version
+			entry.depths = entry.depths.addMark(t.version, doorbell.Depth)
+			if t.collected != nil {
+				t.collected.Publish(doorbell.Shard, doorbell.Root, doorbell.Depth)
+			}
+		}
+	})
+}
+
+// confirmRoot records a confirmation. The first one counts as an advance, because frames have skipped the root so far.
+func (t *rootTable) confirmRoot(entry *tableEntry, confirmedAt time.Time) {
+	if entry.confirmedAt.IsZero() && entry.version != 0 {
+		t.version++
+		entry.version, entry.depths = t.version, entry.depths.addMark(t.version, entry.depths.getMinimumAfter(0))
+	}
+	entry.confirmedAt = confirmedAt
+}
+
+func (t *rootTable) isDeliverable(entry *tableEntry, now time.Time) bool {
+	return entry.confirmedAt.After(now.Add(sendAllowance - t.retentionMargin))
+}
+
+func (e *tableEntry) isStale(now time.Time) bool {
+	if e.confirmedAt.IsZero() {
+		return e.isRequested && now.Sub(e.requestedAt) > firstConfirmationTimeout
+	}
+	return now.Sub(e.confirmedAt) > staleAge
+}
+
+// prepareEntries allocates the entries on first use, and adopts the retention period of topology.
+func (t *rootTable) prepareEntries(topology *rootdiffv1.Topology) {
+	if t.entries == nil {
+		t.entries = make([]tableEntry, topology.ShardCount)
+	}
+	t.setRetention(topology)
+}
+
+func (t *rootTable) setRetention(topology *rootdiffv1.Topology) {
+	t.retentionMargin = wire.GetRetentionMargin(time.Duration(topology.GetRetentionMs()) * time.Millisecond)
+}

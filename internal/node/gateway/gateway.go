@@ -1,0 +1,54 @@
+// Package gateway serves the public any-node API, rootdiff.v1.Store over gRPC and /v1/ over HTTP, on
+// an embedded Go client.
+//
+// That client has the node's own rights. Both protocols therefore reach it only through the functions
+// in operations.go, which authorize each request with the auth.Principal of its context.
+package gateway
+
+import (
+	"cmp"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
+)
+
+// Config configures a Gateway.
+type Config struct {
+	Client *client.Client
+	// SendLimiter is required.
+	SendLimiter *sendlimit.Limiter
+	Logger      *slog.Logger
+}
+
+// Gateway is safe for concurrent use. Its streams end when their requests do, or when its client closes.
+type Gateway struct {
+	client      *client.Client
+	sendLimiter *sendlimit.Limiter
+	logger      *slog.Logger
+	// streamCount is the number of open Watch and Follow streams.
+	streamCount atomic.Int64
+	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
+	pendingWriteBytes atomic.Int64
+	// scanSlots holds one element per running scan of all shards.
+	scanSlots chan struct{}
+}
+
+// New returns a Gateway.
+func New(config Config) *Gateway {
+	return &Gateway{client: config.Client, sendLimiter: config.SendLimiter, logger: cmp.Or(config.Logger, slog.Default()), scanSlots: make(chan struct{}, maxScanCount)}
+}
+
+// Register registers rootdiff.v1.Store with a server that has rpc.NewServerOptions.
+func (g *Gateway) Register(server grpc.ServiceRegistrar) {
+	rootdiffv1.RegisterStoreServer(server, storeServer{gateway: g})
+}
+
+// Handler serves every path under /v1/. It must get paths as they were sent: http.ServeMux would
+// redirect those with "//", "." or "..", which are valid in keys.
+func (g *Gateway) Handler() http.Handler { return http.HandlerFunc(g.serveHTTP) }

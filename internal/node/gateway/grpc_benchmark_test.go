@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
+
+func BenchmarkAppendChanges(b *testing.B) {
+	changes := make([]client.Change, 10_000)
+	for index := range changes {
+		changes[index] = client.Change{Kind: client.ChangeAdd, Key: fmt.Appendf(nil, "parcel/%09d", index), Value: make([]byte, 16)}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		rpc.RecycleBuffer(diffFields.encodeMessage(&rootdiffv1.DiffResponse{}, changes, false))
+	}
+}

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+)
+
+const (
+	contentTypeJSON   = "application/json"
+	contentTypeLines  = "application/x-ndjson"
+	contentTypeEvents = "text/event-stream"
+	contentTypeValue  = "application/octet-stream"
+	// writeChunkBytes is how much a reader must accept within a send timeout.
+	writeChunkBytes = 64 << 10
+)
+
+// exchange is one HTTP request and its response.
+type exchange struct {
+	request  *http.Request
+	response http.ResponseWriter
+	writes   *sendlimit.Stream
+	query    query
+	// pathArgument is the key or the shard in the path.
+	pathArgument string
+	// streamType is the content type of the streamed response once its header is sent.
+	streamType string
+}
+
+type handlersByMethod map[string]func(*Gateway, *exchange) error
+
+var (
+	keyHandlers = handlersByMethod{
+		http.MethodGet: (*Gateway).serveGet, http.MethodHead: (*Gateway).serveGet,
+		http.MethodPut: (*Gateway).serveWrite, http.MethodDelete: (*Gateway).serveWrite,
+	}
+	diffHandlers   = handlersByMethod{http.MethodGet: (*Gateway).serveDiff}
+	handlersByPath = map[string]handlersByMethod{
+		"/v1/kv":     keyHandlers,
+		"/v1/batch":  {http.MethodPost: (*Gateway).serveBatch},
+		"/v1/scan":   {http.MethodGet: (*Gateway).serveScan},
+		"/v1/shards": {http.MethodGet: (*Gateway).serveShards},
+		"/v1/locate": {http.MethodGet: (*Gateway).serveLocate},
+		"/v1/watch":  {http.MethodGet: (*Gateway).serveWatch, http.MethodPost: (*Gateway).serveWatch},
+		"/v1/follow": {http.MethodGet: (*Gateway).serveFollow, http.MethodPost: (*Gateway).serveFollow},
+	}
+)
+
+func findRoute(path string) (handlers handlersByMethod, pathArgument string) {
+	if key, found := strings.CutPrefix(path, "/v1/kv/"); found {
+		return keyHandlers, key
+	}
+	if rest, found := strings.CutPrefix(path, "/v1/shards/"); found {
+		if shard, found := strings.CutSuffix(rest, "/diff"); found {
+			return diffHandlers, shard
+		}
+	}
+	return handlersByPath[path], ""
+}
+
+func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request) {
+	response.Header().Set("X-Content-Type-Options", "nosniff")
+	response.Header().Set("Cache-Control", "no-store")
+	e := &exchange{request: request, response: response, writes: g.sendLimiter.NewStream(request.Context(), nil)}
+	var handlers handlersByMethod
+	handlers, e.pathArgument = findRoute(request.URL.Path)
+	if handlers == nil {
+		e.writeError(apierror.New(apierror.NotFound, "path %q is not a route", request.URL.Path))
+		return
+	}
+	handler := handlers[request.Method]
+	if handler == nil {
+		methods := strings.Join(slices.Sorted(maps.Keys(handlers)), ", ")
+		response.Header().Set("Allow", methods)
+		e.writeJSON(http.StatusMethodNotAllowed, jsonform.AppendError(nil, newInvalidArgument("method is %s, expected %s", request.Method, methods)))
+		return
+	}
+	err := e.query.addEncoded(request.URL.RawQuery)
+	if err == nil {
+		err = handler(g, e)
+	}
+	if err != nil {
+		e.writeError(err)
+	}
+}
+
+func (e *exchange) writeJSON(status int, body []byte) {
+	e.writeBody(status, contentTypeJSON, append(body, '\n'))
+}
+
+func (e *exchange) writeBody(status int, contentType string, body []byte) {
+	e.response.Header().Set("Content-Type", contentType)
+	e.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	e.response.WriteHeader(status)
+	_ = e.writeWithTimeout(body, bodyPolicy) // Nothing can be reported to a reader that is gone.
+}
+
+// writeError sends err with its status, or as the last item of a stream that has begun.
+func (e *exchange) writeError(err error) {
+	switch e.streamType {
+	case contentTypeLines:
+		_ = e.writeWithTimeout(append(jsonform.AppendError(nil, err), '\n'), watchPolicy)
+	case contentTypeEvents:
+		_ = e.writeWithTimeout(endEvent(jsonform.AppendError([]byte("event: error\ndata: "), err)), watchPolicy)
+	default:
+		apierror.WriteHTTP(e.response, err)
+	}
+}
+
+// writeStream sends a part of a streamed response, and before the first part the header.
+func (e *exchange) writeStream(contentType string, data []byte, policy sendPolicy) error {
+	if e.streamType == "" {
+		e.streamType = contentType
+		e.response.Header().Set("Content-Type", contentType)
+		e.response.Header().Set("X-Accel-Buffering", "no") // Reverse proxies must not hold events back.
+	}
+	return e.writeWithTimeout(data, policy)
+}
+
+// writeWithTimeout writes and flushes data. After a timeout the connection is unusable.
+func (e *exchange) writeWithTimeout(data []byte, policy sendPolicy) error {
+	heldBytes := cap(data) + policy.readAheadBytes
+	e.writes.BeginWrite(heldBytes)
+	defer e.writes.EndWrite(heldBytes)
+	controller := http.NewResponseController(e.response)
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		if err := controller.SetWriteDeadline(time.Now().Add(policy.timeout)); err != nil {
+			return err
+		}
+		if _, err := e.response.Write(chunk); err != nil {
+			return err
+		}
+	}
+	if err := controller.Flush(); err != nil {
+		return err
+	}
+	return controller.SetWriteDeadline(time.Time{})
+}

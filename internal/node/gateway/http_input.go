@@ -1,0 +1,178 @@
+package gateway
+
+import (
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	bodyReadTimeout = time.Minute
+	// drainTimeout bounds how long an oversized body is discarded before the refusal. Many clients
+	// report a reset connection instead of the response if it closes while they are still sending.
+	drainTimeout = 250 * time.Millisecond
+)
+
+// query holds the parameters of a request. Each getter consumes its parameter, and the first failure is
+// kept for finish, so that no parameter is silently ignored.
+type query struct {
+	values     url.Values
+	knownNames []string
+	err        error
+}
+
+func (q *query) addEncoded(encoded string) error {
+	values, err := url.ParseQuery(encoded)
+	if err != nil {
+		return newInvalidArgument("parameters are malformed: %v", err)
+	}
+	for name, earlier := range q.values {
+		values[name] = slices.Concat(earlier, values[name])
+	}
+	q.values = values
+	return nil
+}
+
+func (q *query) fail(format string, arguments ...any) {
+	if q.err == nil {
+		q.err = newInvalidArgument(format, arguments...)
+	}
+}
+
+func (q *query) takeAll(name string) []string {
+	values := q.values[name]
+	delete(q.values, name)
+	q.knownNames = append(q.knownNames, name)
+	return values
+}
+
+func (q *query) takeOptional(name string) (value string, found bool) {
+	values := q.takeAll(name)
+	if len(values) > 1 {
+		q.fail("parameter %q is given %d times, expected at most once", name, len(values))
+	}
+	if len(values) == 0 {
+		return "", false
+	}
+	return values[0], true
+}
+
+func (q *query) takeString(name string) string {
+	value, _ := q.takeOptional(name)
+	return value
+}
+
+func (q *query) takeBool(name string) bool {
+	text, found := q.takeOptional(name)
+	value, err := strconv.ParseBool(text)
+	if found && err != nil {
+		q.fail("parameter %q is %q, expected true or false", name, text)
+	}
+	return value
+}
+
+func (q *query) takeNumber(name string, bitSize int) uint64 {
+	if text, found := q.takeOptional(name); found {
+		return q.parseNumber(name, text, bitSize)
+	}
+	return 0
+}
+
+func (q *query) parseNumber(name, text string, bitSize int) uint64 {
+	value, err := strconv.ParseUint(text, 10, bitSize)
+	if err != nil {
+		q.fail("%s is %q, expected an unsigned %d-bit integer", name, text, bitSize)
+	}
+	return value
+}
+
+// takeList accepts both repetition and commas. An empty parameter is an empty list.
+func (q *query) takeList(name string) (items []string) {
+	for _, value := range q.takeAll(name) {
+		if value != "" {
+			items = append(items, strings.Split(value, ",")...)
+		}
+	}
+	return items
+}
+
+func (q *query) takeShards() (shards []uint32) {
+	for _, text := range q.takeList("shards") {
+		shards = append(shards, uint32(q.parseNumber("shard", text, 32)))
+	}
+	return shards
+}
+
+func (q *query) takePrefixes() (prefixes [][]byte) {
+	for _, prefix := range q.takeAll("prefix") {
+		prefixes = append(prefixes, []byte(prefix))
+	}
+	return prefixes
+}
+
+// finish returns the first failure, or an error for a parameter that no getter consumed.
+func (q *query) finish() error {
+	if len(q.values) > 0 {
+		q.fail("parameter %q is unknown; this route takes %q", slices.Min(slices.Collect(maps.Keys(q.values))), q.knownNames)
+	}
+	return q.err
+}
+
+// checkBodyHeaders refuses a partial or encoded body, which would otherwise be stored as the whole value.
+func (e *exchange) checkBodyHeaders() error {
+	if ranges := e.request.Header.Values("Content-Range"); ranges != nil {
+		return newInvalidArgument("Content-Range is %q, expected none: a write replaces the whole value", ranges[0])
+	}
+	for _, encoding := range e.request.Header.Values("Content-Encoding") {
+		if encoding != "" && !strings.EqualFold(encoding, "identity") {
+			return newInvalidArgument("Content-Encoding is %q, expected none: a body is not decoded", encoding)
+		}
+	}
+	return nil
+}
+
+// readBody returns the request's body, or too_large without buffering more than limitBytes.
+func (e *exchange) readBody(subject string, limitBytes int) ([]byte, error) {
+	if err := e.checkBodyHeaders(); err != nil {
+		return nil, err
+	}
+	controller := http.NewResponseController(e.response)
+	if size := e.request.ContentLength; size > int64(limitBytes) {
+		if e.request.Header.Get("Expect") == "" {
+			_, _ = e.drainBody()
+		}
+		return nil, wire.CheckSize(subject+" size in bytes", int(size), limitBytes)
+	}
+	if err := controller.SetReadDeadline(time.Now().Add(bodyReadTimeout)); err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(io.LimitReader(e.request.Body, int64(limitBytes)+1))
+	if err != nil {
+		return nil, newInvalidArgument("request body is incomplete after %d bytes: %v", len(body), err)
+	}
+	if len(body) <= limitBytes {
+		return body, controller.SetReadDeadline(time.Time{})
+	}
+	drainedBytes, err := e.drainBody()
+	if err != nil {
+		return nil, apierror.New(apierror.TooLarge, "%s size in bytes is at least %d, limit is %d", subject, len(body)+drainedBytes, limitBytes)
+	}
+	return nil, wire.CheckSize(subject+" size in bytes", len(body)+drainedBytes, limitBytes)
+}
+
+func (e *exchange) drainBody() (byteCount int, err error) {
+	e.response.Header().Set("Connection", "close")
+	if err := http.NewResponseController(e.response).SetReadDeadline(time.Now().Add(drainTimeout)); err != nil {
+		return 0, err
+	}
+	count, err := io.Copy(io.Discard, e.request.Body)
+	return int(count), err
+}

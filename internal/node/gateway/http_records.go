@@ -1,0 +1,270 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	depthHeader = "Rootdiff-Depth"
+	// maxBatchBodyBytes admits the largest batch even if JSON escapes each of its bytes as six.
+	maxBatchBodyBytes = 7 * wire.MaxBatchBytes
+)
+
+// takeKey returns the key in the path or in the parameter "key". Browsers need the parameter for a
+// key with a "." or ".." segment, which they remove from a path even if it is percent-encoded.
+func (e *exchange) takeKey() []byte {
+	key, found := e.query.takeOptional("key")
+	if !found {
+		return []byte(e.pathArgument)
+	}
+	if e.pathArgument != "" {
+		e.query.fail("the key is given both in the path and as a parameter")
+	}
+	return []byte(key)
+}
+
+func formatETag(valueHash tree.Hash) string { return `"` + valueHash.String() + `"` }
+
+// getETags returns the entity tags of a header without their quotes.
+func (e *exchange) getETags(header string) (tags []string) {
+	for _, value := range e.request.Header.Values(header) {
+		for tag := range strings.SplitSeq(value, ",") {
+			tags = append(tags, strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`))
+		}
+	}
+	return tags
+}
+
+func matchesETag(tags []string, valueHash tree.Hash) bool {
+	return slices.Contains(tags, "*") || slices.Contains(tags, valueHash.String())
+}
+
+func (g *Gateway) serveGet(e *exchange) error {
+	key, withProof := e.takeKey(), e.query.takeBool("proof")
+	if err := e.query.finish(); err != nil {
+		return err
+	}
+	if withProof {
+		record, err := g.getProvenRecord(e.request.Context(), key)
+		if err == nil {
+			e.writeJSON(http.StatusOK, jsonform.AppendProvenRecord(nil, key, &record))
+		}
+		return err
+	}
+	record, err := g.getRecord(e.request.Context(), key)
+	if err != nil {
+		return err
+	}
+	e.response.Header().Set("ETag", formatETag(record.ValueHash))
+	if tags := e.getETags("If-Match"); tags != nil && !matchesETag(tags, record.ValueHash) {
+		return apierror.New(apierror.ConditionFailed, "If-Match is %q, and the value's hash is %s", tags, record.ValueHash)
+	}
+	if matchesETag(e.getETags("If-None-Match"), record.ValueHash) {
+		e.response.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	e.writeBody(http.StatusOK, contentTypeValue, record.Value)
+	return nil
+}
+
+// parseCondition sets the condition of operation from the request's headers.
+func (e *exchange) parseCondition(operation *client.Operation) error {
+	match, noneMatch := e.getETags("If-Match"), e.getETags("If-None-Match")
+	switch {
+	case len(match)+len(noneMatch) == 0:
+	case len(match)+len(noneMatch) > 1 || len(noneMatch) == 1 && noneMatch[0] != "*":
+		return newInvalidArgument("If-Match is %q and If-None-Match is %q; a write takes If-Match with one ETag or *, or If-None-Match: *", match, noneMatch)
+	case len(noneMatch) == 1:
+		operation.Condition = client.ConditionAbsent
+	case match[0] == "*":
+		operation.Condition = client.ConditionPresent
+	default:
+		valueHash, err := tree.ParseHash(match[0])
+		if err != nil {
+			return apierror.New(apierror.ConditionFailed, "If-Match is %q, which matches no value: an ETag has 64 hexadecimal digits", match[0])
+		}
+		operation.Condition, operation.ValueHash = client.ConditionValueHash, valueHash
+	}
+	return nil
+}
+
+// parseWriteOptions reads the write headers and finishes the query.
+func (e *exchange) parseWriteOptions() (*rootdiffv1.WriteOptions, error) {
+	options := &rootdiffv1.WriteOptions{IdempotencyKey: e.request.Header.Get("Idempotency-Key")}
+	if keys := e.request.Header.Values("Idempotency-Key"); len(keys) > 1 || slices.Contains(keys, "") {
+		e.query.fail("Idempotency-Key is %q, expected one value that is not empty", keys)
+	}
+	if values := e.request.Header.Values(depthHeader); values != nil {
+		options.Depth = uint32(e.query.parseNumber("header "+depthHeader, strings.Join(values, ","), 32))
+	}
+	return options, e.query.finish()
+}
+
+func (g *Gateway) serveWrite(e *exchange) error {
+	operation := client.Operation{Kind: client.OperationDelete, Key: e.takeKey()}
+	options, err := e.parseWriteOptions()
+	if err != nil {
+		return err
+	}
+	if e.request.Method == http.MethodPut {
+		operation.Kind = client.OperationPut
+		if operation.Value, err = e.readBody("value", wire.MaxValueBytes); err != nil {
+			return err
+		}
+	}
+	if err := e.parseCondition(&operation); err != nil {
+		return err
+	}
+	result, err := g.writeOperations(e.request.Context(), []client.Operation{operation}, options)
+	if err != nil {
+		return err
+	}
+	if operation.Kind == client.OperationPut {
+		e.response.Header().Set("ETag", formatETag(tree.HashValue(operation.Value)))
+	}
+	e.writeJSON(http.StatusOK, jsonform.AppendWriteResult(nil, result))
+	return nil
+}
+
+type jsonOperation struct {
+	jsonform.Record
+	Kind        string     `json:"kind"`
+	IfAbsent    bool       `json:"if_absent"`
+	IfPresent   bool       `json:"if_present"`
+	IfValueHash *tree.Hash `json:"if_value_hash"`
+}
+
+var operationKindsByName = map[string]client.OperationKind{"put": client.OperationPut, "delete": client.OperationDelete, "check": client.OperationCheck}
+
+func (j *jsonOperation) parse() (operation client.Operation, err error) {
+	if operation.Kind = operationKindsByName[j.Kind]; operation.Kind == 0 {
+		return operation, newInvalidArgument("kind is %q, expected put, delete or check", j.Kind)
+	}
+	switch {
+	case j.IfAbsent && j.IfPresent || j.IfValueHash != nil && (j.IfAbsent || j.IfPresent):
+		return operation, newInvalidArgument("expected at most one of if_absent, if_present and if_value_hash")
+	case j.IfAbsent:
+		operation.Condition = client.ConditionAbsent
+	case j.IfPresent:
+		operation.Condition = client.ConditionPresent
+	case j.IfValueHash != nil:
+		operation.Condition, operation.ValueHash = client.ConditionValueHash, *j.IfValueHash
+	}
+	if operation.Key, err = j.GetKey(); err != nil {
+		return operation, err
+	}
+	if operation.Kind == client.OperationPut {
+		operation.Value, err = j.GetValue()
+	} else if j.HasValue() {
+		err = newInvalidArgument("%s takes no value", j.Kind)
+	}
+	return operation, err
+}
+
+func parseBatch(body []byte) ([]client.Operation, error) {
+	var batch struct {
+		Operations []json.RawMessage `json:"operations"`
+	}
+	if err := decodeJSON(body, &batch); err != nil {
+		return nil, err
+	}
+	if err := wire.CheckSize("batch operation count", len(batch.Operations), wire.MaxBatchOperations); err != nil {
+		return nil, err
+	}
+	operations := make([]client.Operation, len(batch.Operations))
+	for index, encoded := range batch.Operations {
+		var operation jsonOperation
+		err := decodeJSON(encoded, &operation)
+		if err == nil {
+			operations[index], err = operation.parse()
+		}
+		if err != nil {
+			return nil, newInvalidArgument("operation %d: %s", index, apierror.Convert(err).Message)
+		}
+	}
+	return operations, nil
+}
+
+// decodeJSON refuses unknown and repeated fields, since a condition would otherwise be ignored.
+func decodeJSON(data []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return newInvalidArgument("request body is not the expected JSON: %v", err)
+	}
+	if offset := decoder.InputOffset(); len(bytes.TrimSpace(data[offset:])) > 0 {
+		return newInvalidArgument("request body continues after the JSON object that ends at byte %d", offset)
+	}
+	return jsonform.CheckUniqueFields(data)
+}
+
+func (g *Gateway) serveBatch(e *exchange) error {
+	options, err := e.parseWriteOptions()
+	if err != nil {
+		return err
+	}
+	if e.getETags("If-Match") != nil || e.getETags("If-None-Match") != nil {
+		return newInvalidArgument("a batch takes conditions in its operations, not in If-Match or If-None-Match")
+	}
+	body, err := e.readBody("request body", maxBatchBodyBytes)
+	if err != nil {
+		return err
+	}
+	operations, err := parseBatch(body)
+	if err != nil {
+		return err
+	}
+	result, err := g.writeOperations(e.request.Context(), operations, options)
+	if err == nil {
+		e.writeJSON(http.StatusOK, jsonform.AppendWriteResult(nil, result))
+	}
+	return err
+}
+
+func (g *Gateway) serveShards(e *exchange) error {
+	shards := e.query.takeShards()
+	if err := e.query.finish(); err != nil {
+		return err
+	}
+	roots, err := g.listShards(e.request.Context(), shards)
+	if err != nil {
+		return err
+	}
+	shardCount, err := g.client.GetShardCount(e.request.Context())
+	if err != nil {
+		return err
+	}
+	body := []byte(`{"shards":[`)
+	for index := range roots {
+		if index > 0 {
+			body = append(body, ',')
+		}
+		body = jsonform.AppendShardRoot(body, &roots[index])
+	}
+	e.writeJSON(http.StatusOK, fmt.Appendf(body, `],"shard_count":%d}`, shardCount))
+	return nil
+}
+
+func (g *Gateway) serveLocate(e *exchange) error {
+	key := e.query.takeString("key")
+	if err := e.query.finish(); err != nil {
+		return err
+	}
+	shard, err := g.locateKey(e.request.Context(), []byte(key))
+	if err == nil {
+		e.writeJSON(http.StatusOK, fmt.Appendf(nil, `{"shard":%d}`, shard))
+	}
+	return err
+}

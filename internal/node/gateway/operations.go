@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+)
+
+const (
+	// maxPendingWriteBytes bounds the requests that wait for space in the client's write buffer, or for their commit.
+	maxPendingWriteBytes = 256 << 20
+	// maxScanCount bounds the scans of all shards, each of which buffers up to 32 MiB while its reader is slow.
+	maxScanCount    = 32
+	scanSlotTimeout = 5 * time.Second
+)
+
+func newInvalidArgument(format string, arguments ...any) error {
+	return apierror.New(apierror.InvalidArgument, format, arguments...)
+}
+
+func (g *Gateway) writeOperations(ctx context.Context, operations []client.Operation, options *rootdiffv1.WriteOptions) (client.WriteResult, error) {
+	if err := auth.GetPrincipal(ctx).CheckOperations(operations); err != nil {
+		return client.WriteResult{}, err
+	}
+	var byteCount int64
+	for index := range operations {
+		byteCount += int64(len(operations[index].Key) + len(operations[index].Value))
+	}
+	defer g.pendingWriteBytes.Add(-byteCount)
+	if pendingBytes := g.pendingWriteBytes.Add(byteCount); pendingBytes > maxPendingWriteBytes {
+		return client.WriteResult{}, apierror.New(apierror.Overloaded, "this node's unanswered writes would hold %d bytes, limit is %d", pendingBytes, maxPendingWriteBytes)
+	}
+	writeOptions := []client.WriteOption{client.WithDepth(options.GetDepth())}
+	if key := options.GetIdempotencyKey(); key != "" {
+		writeOptions = append(writeOptions, client.WithIdempotencyKey(key))
+	}
+	return g.client.Batch(ctx, operations, writeOptions...)
+}
+
+func (g *Gateway) getRecord(ctx context.Context, key []byte) (client.Record, error) {
+	if err := auth.GetPrincipal(ctx).CheckKey(auth.Read, key); err != nil {
+		return client.Record{}, err
+	}
+	return g.client.Get(ctx, key)
+}
+
+func (g *Gateway) getProvenRecord(ctx context.Context, key []byte) (client.ProvenRecord, error) {
+	principal := auth.GetPrincipal(ctx)
+	if err := principal.CheckRight(auth.Read); err != nil {
+		return client.ProvenRecord{}, err
+	}
+	if principal.CheckFilter(auth.Read, nil) != nil {
+		return client.ProvenRecord{}, apierror.New(apierror.PermissionDenied, "a proof reveals adjacent keys, and credential %q is limited to prefixes %q", principal.Name, principal.Prefixes)
+	}
+	return g.client.GetWithProof(ctx, key)
+}
+
+func (g *Gateway) scanRecords(ctx context.Context, request *rootdiffv1.ScanRequest, handle func(client.Record) error) error {
+	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, [][]byte{request.Prefix}); err != nil {
+		return err
+	}
+	if _, isOneShard := keyspace.LocatePrefix(request.Prefix, 1); !isOneShard {
+		select {
+		case g.scanSlots <- struct{}{}:
+			defer func() { <-g.scanSlots }()
+		case <-time.After(scanSlotTimeout):
+			return apierror.New(apierror.Overloaded, "this node runs its limit of %d scans of all shards, and none became free within %s", maxScanCount, scanSlotTimeout)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	options := client.ScanOptions{Prefix: request.Prefix, AfterKey: request.AfterKey, Limit: request.Limit, KeysOnly: request.KeysOnly}
+	for record, err := range g.client.Scan(ctx, options) {
+		if err == nil {
+			err = handle(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) listShards(ctx context.Context, shards []uint32) ([]client.ShardRoot, error) {
+	if err := authorizeShards(ctx, shards); err != nil {
+		return nil, err
+	}
+	return g.client.ListShards(ctx, shards...)
+}
+
+func authorizeShards(ctx context.Context, shards []uint32) error {
+	if err := auth.GetPrincipal(ctx).CheckRight(auth.Read); err != nil {
+		return err
+	}
+	return wire.CheckSize("shard list length", len(shards), wire.MaxShardCount)
+}
+
+func (g *Gateway) locateKey(ctx context.Context, key []byte) (uint32, error) {
+	if err := auth.GetPrincipal(ctx).CheckRight(auth.Read); err != nil {
+		return 0, err
+	}
+	return g.client.Locate(ctx, key)
+}
+
+// authorizeCursor checks the filter inside a cursor. A cursor without one, between two diffs, only
+// names a root, as does a bare root; the client refuses whatever else does not parse.
+func authorizeCursor(principal auth.Principal, cursor client.Cursor) error {
+	info, err := client.ParseCursor(cursor)
+	if err != nil || len(info.Prefixes) == 0 && len(info.LastKey) == 0 {
+		return nil
+	}
+	return principal.CheckFilter(auth.Read, info.Prefixes)
+}
+
+// readDiff requires that handle retains no key or value.
+func (g *Gateway) readDiff(ctx context.Context, request *rootdiffv1.DiffRequest, handle func(client.Page) error) error {
+	principal := auth.GetPrincipal(ctx)
+	options := client.DiffOptions{
+		Shard: request.Shard, From: client.Cursor(request.From), To: client.Cursor(request.To),
+		Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
+	}
+	if err := principal.CheckFilter(auth.Read, options.Prefixes); err != nil {
+		return err
+	}
+	if err := authorizeCursor(principal, options.From); err != nil {
+		return err
+	}
+	return g.client.Diff(ctx, options, handle)
+}
+
+// indexCursors returns cursors by shard.
+func indexCursors(cursors []string) (map[uint32]client.Cursor, error) {
+	cursorsByShard := map[uint32]client.Cursor{}
+	for _, cursor := range cursors {
+		info, err := client.ParseCursor(client.Cursor(cursor))
+		if err != nil {
+			return nil, err
+		}
+		if _, found := cursorsByShard[info.Shard]; found {
+			return nil, newInvalidArgument("more than one cursor is for shard %d", info.Shard)
+		}
+		cursorsByShard[info.Shard] = client.Cursor(cursor)
+	}
+	return cursorsByShard, nil
+}
+
+func (g *Gateway) watchRoots(ctx context.Context, request *rootdiffv1.WatchRequest, sink streamSink, encode func([]byte, []client.Doorbell) []byte) error {
+	if err := authorizeShards(ctx, request.Shards); err != nil {
+		return err
+	}
+	cursors, err := indexCursors(request.Cursors)
+	if err != nil {
+		return err
+	}
+	options := client.WatchOptions{Shards: request.Shards}
+	for _, cursor := range cursors {
+		options.Cursors = append(options.Cursors, cursor)
+	}
+	// With a limit of one byte, doorbells wait in the client, which coalesces them.
+	return g.runStream(ctx, sink, 1, func(ctx context.Context, outbox *outbox) error {
+		options.OnHeartbeat = outbox.setHeartbeat
+		return g.client.Watch(ctx, options, func(ctx context.Context, doorbells []client.Doorbell) error {
+			return outbox.appendData(ctx, func(buffer []byte) []byte { return encode(buffer, doorbells) })
+		})
+	})
+}
+
+func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowRequest, sink streamSink, encode func([]byte, *client.Batch) []byte) error {
+	principal := auth.GetPrincipal(ctx)
+	if err := authorizeShards(ctx, request.Shards); err != nil {
+		return err
+	}
+	if err := principal.CheckFilter(auth.Read, request.Prefixes); err != nil {
+		return err
+	}
+	cursors, err := indexCursors(request.Cursors)
+	if err != nil {
+		return err
+	}
+	for _, cursor := range cursors {
+		if err := authorizeCursor(principal, cursor); err != nil {
+			return err
+		}
+	}
+	return g.runStream(ctx, sink, streamChunkBytes, func(ctx context.Context, outbox *outbox) error {
+		options := client.FollowOptions{
+			Shards: request.Shards, Partition: client.Partition{Index: request.PartitionIndex, Count: request.PartitionCount},
+			Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
+			AllowResnapshot: request.AllowResnapshot, ConsumerName: request.ConsumerName, OnHeartbeat: outbox.setHeartbeat,
+			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
+		}
+		return g.client.Follow(ctx, options, func(ctx context.Context, batch *client.Batch) error {
+			if err := outbox.appendData(ctx, func(buffer []byte) []byte { return encode(buffer, batch) }); err != nil {
+				return client.StopFollow(err)
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+const (
+	// streamChunkBytes is the size at which small results are sent without waiting for more.
+	streamChunkBytes = 256 << 10
+	// heartbeatInterval also delays the first heartbeat, so that an early failure gets its HTTP status.
+	heartbeatInterval = 400 * time.Millisecond
+	// After a send, a stream pauses for pausePerStream per open stream, which keeps the node's
+	// streams to about 4,000 messages per second, but never for longer than maxPause.
+	pausePerStream = 250 * time.Microsecond
+	maxPause       = 100 * time.Millisecond
+)
+
+// sendPolicy describes a kind of response whose reader may be slow.
+type sendPolicy struct {
+	// A reader that blocks one send for timeout is disconnected.
+	timeout time.Duration
+	// readAheadBytes estimates what the embedded client holds for the response while a send blocks.
+	readAheadBytes int
+	// recyclesMessages is true if the gRPC messages come from rpc.TakeBuffer.
+	recyclesMessages bool
+}
+
+// Reading data slowly is ordinary back-pressure, so dataSendTimeout only ends a reader that has stopped.
+const dataSendTimeout = 2 * time.Minute
+
+var (
+	bodyPolicy  = sendPolicy{timeout: dataSendTimeout}
+	watchPolicy = sendPolicy{timeout: doorbell.SlowSubscriberTimeout}
+	// pagePolicy is that of diffs and scans. maxScanCount bounds what scans of all shards hold beyond it.
+	pagePolicy   = sendPolicy{timeout: dataSendTimeout, readAheadBytes: 3 << 20}
+	followPolicy = sendPolicy{timeout: dataSendTimeout, readAheadBytes: 8 << 20}
+)
+
+func newSlowReaderError(timeout time.Duration) error {
+	return apierror.New(apierror.SlowSubscriber, "the stream was not read for %s; resume from the last cursors", timeout)
+}
+
+// streamSink is the protocol of a Watch or Follow stream. In both protocols the concatenation of
+// encoded messages is a valid message.
+type streamSink struct {
+	appendHeartbeat func(buffer []byte, staleShards []uint32) []byte
+	// send owns its argument.
+	send func([]byte) error
+}
+
+// outbox passes encoded messages from the client's callbacks to the goroutine that sends them.
+type outbox struct {
+	limitBytes        int
+	hasOutput, isFree chan struct{}
+
+	mutex        sync.Mutex // Guards the fields below.
+	data         []byte
+	staleShards  []uint32
+	heartbeatAt  time.Time
+	hasHeartbeat bool
+}
+
+// appendData waits until the outbox holds less than limitBytes. Calls must not overlap.
+func (o *outbox) appendData(ctx context.Context, encode func([]byte) []byte) error {
+	o.mutex.Lock()
+	for len(o.data) >= o.limitBytes {
+		o.mutex.Unlock()
+		select {
+		case <-o.isFree:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		o.mutex.Lock()
+	}
+	o.data = encode(o.data)
+	o.mutex.Unlock()
+	wait.Notify(o.hasOutput)
+	return nil
+}
+
+// setHeartbeat replaces the pending heartbeat and does not wait for the reader.
+func (o *outbox) setHeartbeat(staleShards []uint32) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if now := time.Now(); now.Sub(o.heartbeatAt) >= heartbeatInterval {
+		o.staleShards, o.heartbeatAt, o.hasHeartbeat = slices.Clone(staleShards), now, true
+		wait.Notify(o.hasOutput)
+	}
+}
+
+// flush sends what the outbox holds and returns its size.
+func (o *outbox) flush(sink streamSink) (byteCount int, err error) {
+	o.mutex.Lock()
+	data := o.data
+	if o.hasHeartbeat {
+		data = sink.appendHeartbeat(data, o.staleShards)
+	}
+	o.data, o.hasHeartbeat = nil, false
+	o.mutex.Unlock()
+	wait.Notify(o.isFree)
+	if len(data) == 0 {
+		return 0, nil
+	}
+	return len(data), sink.send(data)
+}
+
+// runStream sends what produce puts into its outbox, until either fails.
+func (g *Gateway) runStream(ctx context.Context, sink streamSink, limitBytes int, produce func(context.Context, *outbox) error) error {
+	g.streamCount.Add(1)
+	defer g.streamCount.Add(-1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outbox := &outbox{limitBytes: limitBytes, hasOutput: make(chan struct{}, 1), isFree: make(chan struct{}, 1), heartbeatAt: time.Now()}
+	produced := make(chan error, 1)
+	go func() { produced <- produce(ctx, outbox) }()
+	for {
+		select {
+		case err := <-produced:
+			if _, sendErr := outbox.flush(sink); sendErr != nil {
+				return sendErr
+			}
+			return err
+		case <-outbox.hasOutput:
+		}
+		byteCount, err := outbox.flush(sink)
+		if err != nil {
+			g.logger.Debug("stream ended", "error", err)
+			return err
+		}
+		if byteCount < streamChunkBytes {
+			time.Sleep(min(time.Duration(g.streamCount.Load())*pausePerStream, maxPause))
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+)
+
+// view is an immutable state with what is derived from it.
+type view struct {
+	state    *peerpb.ClusterState // nil until the node has an identity.
+	topology *rootdiffv1.Topology
+	tokens   tokenIndex
+	// superseded is closed when a newer view is published.
+	superseded chan struct{}
+}
+
+// Agent is one node's part of placement. It is safe for concurrent use.
+type Agent struct {
+	config    Config
+	directory directory
+	processID uint64
+	// pool carries the calls to the metadata leader. It is private because silent connections are reset.
+	pool      *rpc.Pool
+	ctx       context.Context
+	cancel    context.CancelFunc
+	fatalOnce sync.Once
+
+	// identityMutex serialises joining and founding. identity is stored before the first view with a state.
+	identityMutex sync.Mutex
+	identity      atomic.Pointer[Identity]
+	isFounding    atomic.Bool
+	// firstSavedState is the state that this process stored with a new identity.
+	firstSavedState *peerpb.ClusterState
+
+	view   atomic.Pointer[view]
+	host   atomic.Pointer[multiraft.Host] // nil before Start.
+	leader atomic.Pointer[leader]         // Set while this node leads the metadata group.
+	// leaderID is the metadata leader that answered the last Sync, or 0.
+	leaderID       atomic.Uint32
+	lastSyncedAt   atomic.Pointer[time.Time]
+	hostVersion    atomic.Uint64 // The last state version that was handed to the host.
+	isBootstrapped atomic.Bool
+	rates          rateTracker
+	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
+	lastContactAt atomic.Pointer[time.Time]
+	tokenLease    tokenLease
+
+	heartbeatQueue heartbeatQueue
+	leaderCalls    leaderCalls
+
+	// mutex guards the fields below, the publication of views, and additions to workers.
+	mutex           sync.Mutex
+	workers         sync.WaitGroup
+	addressHints    map[uint32]*peerpb.AddressHint
+	consumerReports map[consumerKey]queuedReport
+}
+
+// NewAgent loads the identity and the local copy of the metadata, if there are any.
+func NewAgent(config Config) (*Agent, error) {
+	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithChainUnaryInterceptor(ReportUnknownOutcome))
+	a := &Agent{
+		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(),
+		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{},
+	}
+	if err := a.directory.create(); err != nil {
+		return nil, err
+	}
+	membership, err := a.directory.readMembership()
+	if err != nil {
+		return nil, fmt.Errorf("the node's identity is unreadable; empty the data directory to rejoin and rebuild: %w", err)
+	}
+	a.pool = rpc.NewPool(config.DialOptions...)
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.view.Store(&view{superseded: make(chan struct{})})
+	a.lastSyncedAt.Store(new(time.Now()))
+	if membership != nil {
+		a.adoptMembership(membership)
+	}
+	return a, nil
+}
+
+// HasIdentity reports whether the node belongs to a cluster.
+func (a *Agent) HasIdentity() bool { return a.getState() != nil }
+
+// Register adds the Admin and Placement services. They may be called before the node has an identity.
+func (a *Agent) Register(server grpc.ServiceRegistrar) {
+	rootdiffv1.RegisterAdminServer(server, adminService{agent: a})
+	peerpb.RegisterPlacementServer(server, peerService{agent: a})
+}
+
+// Start hands placements to host, now and whenever they change, and starts the heartbeat.
+func (a *Agent) Start(host *multiraft.Host) error {
+	state := a.getState()
+	if state.Version == foundingVersion {
+		if err := host.BootstrapGroups(map[multiraft.GroupID][]multiraft.NodeID{multiraft.MetadataGroup: state.Metadata.Placement.NodeIds}); err != nil {
+			return fmt.Errorf("bootstrap the metadata group: %w", err)
+		}
+	}
+	a.host.Store(host)
+	a.startWorker(a.runApplyLoop)
+	a.startWorker(a.runSyncLoop)
+	a.startWorker(a.runGossipLoop)
+	return nil
+}
+
+// Close stops the agent and ends the calls that wait in it.
+func (a *Agent) Close() {
+	a.mutex.Lock()
+	a.cancel()
+	a.mutex.Unlock()
+	a.workers.Wait()
+	a.pool.Close()
+}
+
+// GetTopology returns the immutable topology without locking, or nil until the shard map exists.
+func (a *Agent) GetTopology() *rootdiffv1.Topology { return a.view.Load().topology }
+
+// GetReplicaCount returns the number of replicas per shard, or 0 if the node has no identity.
+func (a *Agent) GetReplicaCount() uint32 { return a.getState().GetConfig().GetReplicaCount() }
+
+// ResolveAddress returns the gRPC address of a member.
+func (a *Agent) ResolveAddress(nodeID uint32) (address string, found bool) {
+	record := getNode(a.getState(), nodeID)
+	if record == nil || record.State == nodeRemoved {
+		return "", false
+	}
+	if nodeID == a.identity.Load().NodeID {
+		return a.config.GRPCAddress, true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if hint := a.addressHints[nodeID]; hint != nil && hint.RecordVersion >= record.Version {
+		return hint.GrpcAddress, true
+	}
+	return record.Node.GrpcAddress, true
+}
+
+// Stats returns the agent's gauges.
+func (a *Agent) Stats() Stats {
+	stats := Stats{TopologyVersion: a.GetTopology().GetVersion(), SyncAge: time.Since(*a.lastSyncedAt.Load())}
+	if l := a.leader.Load(); l != nil {
+		l.addStats(&stats)
+	}
+	return stats
+}
+
+func (a *Agent) getState() *peerpb.ClusterState { return a.view.Load().state }
+
+// getMemberState returns the state, or unavailable if the node has no identity.
+func (a *Agent) getMemberState() (*peerpb.ClusterState, error) {
+	if state := a.getState(); state != nil {
+		return state, nil
+	}
+	return nil, apierror.New(apierror.Unavailable, `node %s belongs to no cluster yet: run "rootdiff cluster init", or start it with --join`, a.config.GRPCAddress)
+}
+
+// publishState makes state the current one, unless it is nil or not newer.
+func (a *Agent) publishState(state *peerpb.ClusterState) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	old := a.view.Load()
+	if state.GetVersion() <= old.state.GetVersion() {
+		return
+	}
+	next := &view{state: state, topology: buildTopology(state), tokens: old.tokens, superseded: make(chan struct{})}
+	if state.Tokens.GetVersion() != old.state.GetTokens().GetVersion() {
+		next.tokens = buildTokenIndex(state.Tokens)
+	}
+	a.view.Store(next)
+	close(old.superseded)
+}
+
+// startWorker runs work in a goroutine that Close waits for, unless the agent is closed.
+func (a *Agent) startWorker(work func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.ctx.Err() == nil {
+		a.workers.Go(work)
+	}
+}
+
+func (a *Agent) reportFatal(err error) { a.fatalOnce.Do(func() { a.config.OnFatal(err) }) }
+
+// describeSelf returns this node as it should be registered.
+func (a *Agent) describeSelf(id uint32) *rootdiffv1.Node {
+	return &rootdiffv1.Node{Id: id, GrpcAddress: a.config.GRPCAddress, HttpAddress: a.config.HTTPAddress, Zone: a.config.Zone}
+}

@@ -1,0 +1,174 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+const (
+	maxConsumerCount     = 20_000
+	maxConsumerNameBytes = 128
+	// consumerOfflineTimeout is the age of the last report from which a consumer's lag is taken to grow.
+	consumerOfflineTimeout = 30 * time.Second
+	// consumerSaveInterval is how old a replicated report may get while a newer one exists. A metadata
+	// failover can overstate an offline consumer's lag by this much.
+	consumerSaveInterval = 10 * time.Second
+	maxConsumersPerEntry = 2000
+	// An offline consumer stays listed for this long after its cursors may have expired.
+	expiredConsumerListing = 24 * time.Hour
+)
+
+type consumerKey struct{ name, instance string }
+
+func getConsumerKey(report *rootdiffv1.ConsumerReport) consumerKey {
+	return consumerKey{report.Name, report.Instance}
+}
+
+// consumerTable holds immutable records.
+type consumerTable map[consumerKey]*peerpb.ConsumerRecord
+
+func (t consumerTable) merge(records []*peerpb.ConsumerRecord) {
+	for _, record := range records {
+		t[getConsumerKey(record.Report)] = record
+	}
+}
+
+func (t consumerTable) forgetBefore(unixMs int64) {
+	maps.DeleteFunc(t, func(_ consumerKey, record *peerpb.ConsumerRecord) bool { return record.ReportedUnixMs < unixMs })
+}
+
+// ReportConsumer queues a report for the next heartbeat. It never blocks.
+func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
+	if report.Name == "" || max(len(report.Name), len(report.Instance)) > maxConsumerNameBytes || !utf8.ValidString(report.Name) || !utf8.ValidString(report.Instance) {
+		return apierror.New(apierror.InvalidArgument, "consumer name and instance have %d and %d bytes, expected UTF-8 of 1 to %d and at most %[3]d",
+			len(report.Name), len(report.Instance), maxConsumerNameBytes)
+	}
+	// A clone would keep unknown fields of any size, and strings that alias the whole request.
+	report = &rootdiffv1.ConsumerReport{
+		Name: strings.Clone(report.Name), Instance: strings.Clone(report.Instance), ShardCount: report.ShardCount,
+		BehindShardCount: report.BehindShardCount, LagMs: min(report.LagMs, uint64(maximumDuration.Milliseconds())),
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	key := getConsumerKey(report)
+	if len(a.consumerReports) >= maxConsumerCount && a.consumerReports[key].report == nil {
+		return apierror.New(apierror.Overloaded, "%d consumer reports are already queued", maxConsumerCount)
+	}
+	a.consumerReports[key] = queuedReport{report, time.Now()}
+	return nil
+}
+
+// queuedReport is a report that no metadata leader has received yet.
+type queuedReport struct {
+	report     *rootdiffv1.ConsumerReport
+	receivedAt time.Time
+}
+
+func (a *Agent) listConsumerReports() []*peerpb.AgedConsumerReport {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var reports []*peerpb.AgedConsumerReport
+	for _, queued := range a.consumerReports {
+		reports = append(reports, &peerpb.AgedConsumerReport{Report: queued.report, AgeMs: time.Since(queued.receivedAt).Milliseconds()})
+	}
+	return reports
+}
+
+// dropConsumerReports dequeues the delivered reports, except those that a newer one has replaced.
+func (a *Agent) dropConsumerReports(delivered []*peerpb.AgedConsumerReport) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, aged := range delivered {
+		if key := getConsumerKey(aged.Report); a.consumerReports[key].report == aged.Report {
+			delete(a.consumerReports, key)
+		}
+	}
+}
+
+// recordConsumers dates reports by the leader's wall clock, which is what a later leader can compare with its own.
+func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, aged := range reports {
+		key, reportedUnixMs := getConsumerKey(aged.Report), now.UnixMilli()-aged.AgeMs
+		if old := l.unsavedConsumers[key]; reportedUnixMs >= old.GetReportedUnixMs() && (old != nil || len(l.unsavedConsumers) < maxConsumerCount) {
+			l.unsavedConsumers[key] = &peerpb.ConsumerRecord{Report: aged.Report, ReportedUnixMs: reportedUnixMs}
+		}
+	}
+}
+
+// saveConsumers replicates the reports that are new or due, and forgets consumers that are long gone,
+// or the longest gone if there are too many.
+func (l *leader) saveConsumers(now time.Time) {
+	saved := l.machine.getConsumers()
+	entry := &peerpb.MetadataEntry{}
+	l.mutex.Lock()
+	for key, record := range l.unsavedConsumers {
+		if savedUnixMs := saved[key].GetReportedUnixMs(); record.ReportedUnixMs <= savedUnixMs {
+			delete(l.unsavedConsumers, key)
+		} else if now.UnixMilli()-savedUnixMs > consumerSaveInterval.Milliseconds() && len(entry.Consumers) < maxConsumersPerEntry {
+			entry.Consumers = append(entry.Consumers, record)
+		}
+	}
+	l.mutex.Unlock()
+	var times []int64
+	for _, record := range saved {
+		times = append(times, record.ReportedUnixMs)
+	}
+	horizon := now.Add(-expiredConsumerListing).UnixMilli() - int64(l.agent.getState().Config.RetentionMs)
+	if excess := len(times) - maxConsumerCount; excess > 0 {
+		slices.Sort(times)
+		horizon = max(horizon, times[excess-1]+1)
+	}
+	if len(times) > 0 && slices.Min(times) < horizon {
+		entry.ConsumerHorizonUnixMs = horizon
+	} else if len(entry.Consumers) == 0 {
+		return
+	}
+	l.proposalMutex.Lock()
+	defer l.proposalMutex.Unlock()
+	entry.BaseVersion = l.machine.getVersion()
+	l.propose(entry) // The reports stay unsaved until a later round finds them in the machine.
+}
+
+func (l *leader) listConsumers(now time.Time) []*rootdiffv1.ConsumerStatus {
+	// The machine is read under the lock so that no report moves from unsaved to saved unseen.
+	l.mutex.Lock()
+	records := l.machine.getConsumers()
+	for key, record := range l.unsavedConsumers {
+		if record.ReportedUnixMs > records[key].GetReportedUnixMs() {
+			records[key] = record
+		}
+	}
+	l.mutex.Unlock()
+	retentionMs := l.agent.getState().Config.RetentionMs
+	var consumers []*rootdiffv1.ConsumerStatus
+	for _, record := range records {
+		consumers = append(consumers, describeConsumer(record, retentionMs, now))
+	}
+	slices.SortFunc(consumers, func(a, b *rootdiffv1.ConsumerStatus) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Instance, b.Instance))
+	})
+	return consumers
+}
+
+func describeConsumer(record *peerpb.ConsumerRecord, retentionMs uint64, now time.Time) *rootdiffv1.ConsumerStatus {
+	report := record.Report
+	status := &rootdiffv1.ConsumerStatus{
+		Name: report.Name, Instance: report.Instance, ShardCount: report.ShardCount, BehindShardCount: report.BehindShardCount,
+		LagMs: report.LagMs, ReportAgeMs: uint64(max(now.UnixMilli()-record.ReportedUnixMs, 0)),
+	}
+	if status.IsOnline = status.ReportAgeMs < uint64(consumerOfflineTimeout.Milliseconds()); !status.IsOnline {
+		status.LagMs += status.ReportAgeMs
+	}
+	status.ExpiresInMs = int64(retentionMs) - int64(status.LagMs)
+	return status
+}

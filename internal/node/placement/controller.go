@@ -1,0 +1,223 @@
+package placement
+
+import (
+	"net"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+)
+
+const (
+	// livenessTimeout is the silence after which a node counts as down. It exceeds syncTimeout, which a
+	// node may spend on a silent former leader.
+	livenessTimeout = 5 * time.Second
+	// A node with less than 1/lowDiskDivisor of its disk free receives no replicas.
+	lowDiskDivisor = 20
+)
+
+// heartbeat is a node's latest report to this leader.
+type heartbeat struct {
+	report     *peerpb.NodeReport
+	receivedAt time.Time
+	// knownVersion is the state that the node had published.
+	knownVersion uint64
+	// delegateID is the node that forwarded the heartbeat, or 0.
+	delegateID uint32
+	// isDisconnected is set when the node's call broke off, which a killed process causes at once.
+	isDisconnected bool
+}
+
+func (h heartbeat) isLive(now time.Time) bool {
+	return h.report != nil && !h.isDisconnected && now.Sub(h.receivedAt) < livenessTimeout
+}
+
+// getHealth counts silence from listeningSince at the earliest, so that a new leader takes nobody for dead.
+func (h heartbeat) getHealth(now, listeningSince time.Time, repairGrace time.Duration) planner.Health {
+	silence := min(now.Sub(h.receivedAt), now.Sub(listeningSince))
+	switch {
+	case h.isLive(now):
+		return planner.Live
+	case silence < livenessTimeout && !h.isDisconnected:
+		return planner.Unknown
+	case silence < repairGrace:
+		return planner.Down
+	}
+	return planner.Dead
+}
+
+// getReconnectTimeout returns the silence that a running node can reach when its delegate and the leader fail
+// together, which takes two searches.
+func getReconnectTimeout(state *peerpb.ClusterState) time.Duration {
+	return livenessTimeout + 3*getSearchInterval(state)
+}
+
+// isSilenceInconclusive reports whether a slow or failed leader or delegate can explain the silence after h. A broken
+// call is no evidence against that, because a timeout also causes one. It requires l.mutex.
+func (l *leader) isSilenceInconclusive(state *peerpb.ClusterState, h heartbeat, now time.Time) bool {
+	return hasDelegates(state) && min(now.Sub(h.receivedAt), now.Sub(l.listeningSince), now.Sub(l.majoritySilentAt)) < getReconnectTimeout(state)
+}
+
+// getBusyInterval returns the heartbeat interval while something waits for reports. It grows with the
+// cluster, so that the leader receives at most about 1,000 heartbeats a second.
+func getBusyInterval(state *peerpb.ClusterState) time.Duration {
+	return min(max(time.Duration(len(state.Nodes))*time.Millisecond, 50*time.Millisecond), heartbeatInterval)
+}
+
+// getInterval returns the present interval of heartbeats and of the controller.
+func (l *leader) getInterval(state *peerpb.ClusterState) time.Duration {
+	switch {
+	case l.initCallCount.Load() > 0 || len(state.Shards) == 0:
+		return getBusyInterval(state)
+	case l.hasMoves.Load():
+		return max(getBusyInterval(state), heartbeatInterval/4)
+	}
+	return heartbeatInterval
+}
+
+// getReports returns the reports of the live nodes.
+func (l *leader) getReports(now time.Time) nodeReports {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	reports := make(nodeReports, len(l.heartbeats))
+	for id, h := range l.heartbeats {
+		if h.isLive(now) {
+			reports[id] = h.report
+		}
+	}
+	return reports
+}
+
+func (l *leader) runController() {
+	l.agent.config.Logger.Info("leading the metadata group")
+	for lastRound := time.Now(); wait.Sleep(l.ctx, l.getInterval(l.agent.getState())); lastRound = time.Now() {
+		if time.Since(lastRound) > livenessTimeout/2 {
+			// This process was paused, so the silence says nothing about the other nodes.
+			l.mutex.Lock()
+			l.listeningSince = time.Now()
+			l.mutex.Unlock()
+		}
+		// A round that fails is superseded by the next one.
+		_ = l.submitMutation(l.ctx, mutation{edit: func(d *draft) error { l.planRound(d, time.Now()); return nil }})
+		l.saveConsumers(time.Now())
+	}
+}
+
+func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []planner.Node {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	nodes := make([]planner.Node, 0, len(state.Nodes))
+	liveCount, silentCount := 0, 0
+	for _, record := range state.Nodes {
+		id := record.Node.Id
+		if record.State == nodeRemoved {
+			delete(l.heartbeats, id)
+			continue
+		}
+		h, found := l.heartbeats[id]
+		if !found {
+			// The node's silence starts now, also if it joined long after the term began.
+			h = heartbeat{receivedAt: now}
+			l.heartbeats[id] = h
+		}
+		host, _, _ := net.SplitHostPort(record.Node.GrpcAddress)
+		node := planner.Node{
+			ID: id, Zone: record.Node.Zone, Host: host, IsDraining: record.State != nodeActive,
+			Health:    h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond),
+			IsDiskLow: h.report.GetFreeDiskBytes() < h.report.GetTotalDiskBytes()/lowDiskDivisor, IsDiskFull: h.report.GetIsDiskFull(),
+		}
+		if node.Health == planner.Live {
+			liveCount++
+		} else if node.Health != planner.Dead {
+			silentCount++
+		}
+		if node.Health == planner.Down && !node.IsDraining && l.isSilenceInconclusive(state, h, now) {
+			node.Health = planner.Unknown
+		}
+		node.IsReconnecting = node.Health == planner.Down && now.Sub(h.receivedAt) < livenessTimeout
+		if node.Health == planner.Live && len(state.Shards) > 0 && !h.report.HasBootstrapped {
+			node.Health = planner.Unknown
+		}
+		nodes = append(nodes, node)
+	}
+	if silentCount >= liveCount {
+		l.majoritySilentAt = now
+		if hasDelegates(state) && !l.agent.hasLeader() {
+			l.listeningSince = now // This node's own heartbeat fails too, so the repair grace must not run either.
+		}
+	}
+	return nodes
+}
+
+func describeGroup(record *peerpb.PlacementRecord, observed groupObservation) planner.Group {
+	group := planner.Group{
+		Nodes: record.Placement.NodeIds, Leaving: record.Placement.LeavingNodeIds,
+		WriteRate: observed.writeRate, SustainedWriteRate: observed.sustainedWriteRate,
+	}
+	if leader := observed.leader; leader != nil {
+		group.Report = &planner.Report{
+			Leader: observed.leaderID, Voters: leader.Voters, Learners: leader.Learners, CaughtUp: leader.CaughtUp,
+			IsCurrent: observed.leaderStateVersion >= record.Version,
+		}
+	}
+	return group
+}
+
+// planRound is one round of the controller.
+func (l *leader) planRound(d *draft, now time.Time) {
+	cluster := &planner.Cluster{Nodes: l.describeNodes(d.ClusterState, now), Relays: d.RelayNodeIds}
+	if len(d.Shards) == 0 {
+		if d.placeShards(slices.Clone(cluster.Nodes)); len(d.Shards) == 0 {
+			l.finishRemovals(d)
+			return
+		}
+		l.agent.config.Logger.Info("placed the shards", "shard_count", len(d.Shards), "node_count", len(cluster.Nodes))
+	}
+	reports := l.getReports(now)
+	for id, report := range reports {
+		cluster.SubscriberCount += int(report.SubscriberCount)
+		if report.HasBootstrapped && len(getNode(d.ClusterState, id).InitialShards) > 0 {
+			d.editNode(id).InitialShards = nil
+		}
+	}
+	observations := indexReports(reports)
+	cluster.Metadata = describeGroup(d.Metadata, observations[multiraft.MetadataGroup])
+	cluster.Shards = make([]planner.Group, len(d.Shards))
+	for shard, record := range d.Shards {
+		cluster.Shards[shard] = describeGroup(record, observations[record.Group])
+	}
+
+	planner.Plan(cluster)
+
+	hasMoves := l.adoptGroup(d, d.Metadata, cluster.Metadata)
+	for shard, group := range cluster.Shards {
+		hasMoves = l.adoptGroup(d, d.Shards[shard], group) || hasMoves
+	}
+	l.hasMoves.Store(hasMoves)
+	if !slices.Equal(d.RelayNodeIds, cluster.Relays) {
+		d.RelayNodeIds, d.isChanged = cluster.Relays, true
+	}
+	l.finishRemovals(d)
+}
+
+// adoptGroup copies a planned placement into the draft and reports whether a move is making progress.
+func (l *leader) adoptGroup(d *draft, old *peerpb.PlacementRecord, planned planner.Group) bool {
+	if slices.ContainsFunc(planned.Nodes, func(id uint32) bool { return !slices.Contains(old.Placement.NodeIds, id) }) {
+		l.agent.config.Logger.Info("moving a replica", "group", nameGroup(old.Group), "from", old.Placement.NodeIds, "to", planned.Nodes)
+	}
+	d.setPlacement(old.Group, planned.Nodes, planned.Leaving)
+	return len(planned.Leaving) > 0 && planned.Report != nil
+}
+
+func (l *leader) finishRemovals(d *draft) {
+	for _, record := range d.Nodes {
+		if id := record.Node.Id; record.State == nodeRemoving && countHostedGroups(d.ClusterState, id) == 0 {
+			removed := d.editNode(id)
+			removed.State, removed.InitialShards = nodeRemoved, nil
+			l.agent.config.Logger.Info("removed a node", "removed_node_id", id)
+		}
+	}
+}

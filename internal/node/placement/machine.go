@@ -1,0 +1,191 @@
+package placement
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+)
+
+// flushIntervalEntries bounds the log that a metadata replica replays at a restart.
+const flushIntervalEntries = 256
+
+// machineFactory handles the metadata group and delegates the shards.
+type machineFactory struct {
+	agent  *Agent
+	shards multiraft.MachineFactory
+}
+
+// WrapMachineFactory returns a factory that handles MetadataGroup and passes other groups to shards.
+func (a *Agent) WrapMachineFactory(shards multiraft.MachineFactory) multiraft.MachineFactory {
+	return machineFactory{a, shards}
+}
+
+func (f machineFactory) Open(group *multiraft.Group) (multiraft.StateMachine, error) {
+	if group.GetID() != multiraft.MetadataGroup {
+		return f.shards.Open(group)
+	}
+	snapshot := &peerpb.MetadataSnapshot{}
+	if _, err := f.agent.directory.readFile(metadataFileName, snapshot); err != nil {
+		return nil, err
+	}
+	m := &machine{agent: f.agent, group: group, appliedIndex: snapshot.AppliedIndex, state: snapshot.State, consumers: consumerTable{}}
+	m.consumers.merge(snapshot.Consumers)
+	m.durableIndex.Store(snapshot.AppliedIndex)
+	f.agent.publishState(m.state)
+	return m, nil
+}
+
+func (f machineFactory) Restore(group multiraft.GroupID, input io.Reader) error {
+	if group != multiraft.MetadataGroup {
+		return f.shards.Restore(group, input)
+	}
+	data, err := io.ReadAll(input)
+	if err != nil {
+		return err
+	}
+	snapshot := &peerpb.MetadataSnapshot{}
+	if err := decodeFile(data, snapshot); err != nil {
+		return fmt.Errorf("metadata snapshot: %w", err)
+	}
+	return f.agent.directory.writeFiles(snapshot, metadataFileName)
+}
+
+func (f machineFactory) Destroy(group multiraft.GroupID) error {
+	if group != multiraft.MetadataGroup {
+		return f.shards.Destroy(group)
+	}
+	return f.agent.directory.removeFile(metadataFileName)
+}
+
+// machine is the state machine of the metadata group. It makes no decisions: the leader computes each
+// change, and an entry is the resulting delta.
+type machine struct {
+	agent        *Agent
+	group        *multiraft.Group
+	durableIndex atomic.Uint64
+	leader       atomic.Pointer[leader]
+
+	mutex        sync.Mutex // Guards the fields below.
+	appliedIndex uint64
+	state        *peerpb.ClusterState // nil before the first entry.
+	consumers    consumerTable
+}
+
+func (m *machine) TakeProposal(time.Time) (multiraft.Proposal, time.Duration) {
+	if l := m.leader.Load(); l != nil {
+		select {
+		case proposal := <-l.proposals:
+			return proposal, 0
+		default:
+		}
+	}
+	return multiraft.Proposal{}, 0
+}
+
+func (m *machine) Apply(entries []multiraft.Entry) error {
+	for _, entry := range entries {
+		isApplied, err := m.applyEntry(entry)
+		if err != nil {
+			return fmt.Errorf("metadata entry %d: %w", entry.Index, err)
+		}
+		m.agent.publishState(m.state)
+		if result, isOwn := entry.Context.(chan bool); isOwn {
+			result <- isApplied
+		}
+	}
+	if m.appliedIndex >= m.durableIndex.Load()+flushIntervalEntries {
+		m.RequestFlush()
+	}
+	return nil
+}
+
+func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) {
+	command := &peerpb.MetadataEntry{}
+	if len(entry.Data) > 0 {
+		if err := proto.Unmarshal(entry.Data, command); err != nil {
+			return false, err
+		}
+		if command.FormatVersion != formatVersion {
+			return false, fmt.Errorf("expected format version %d, actual %d", formatVersion, command.FormatVersion)
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.appliedIndex = entry.Index
+	if len(entry.Data) == 0 || command.BaseVersion != m.state.GetVersion() {
+		return false, nil
+	}
+	if command.Delta != nil {
+		m.state = mergeDelta(m.state, command.Delta)
+	}
+	m.consumers.merge(command.Consumers)
+	if command.ConsumerHorizonUnixMs > 0 {
+		m.consumers.forgetBefore(command.ConsumerHorizonUnixMs)
+	}
+	return true, nil
+}
+
+func (m *machine) SetLeader(isLeader bool) {
+	if isLeader {
+		m.leader.Store(startLeader(m))
+	} else if l := m.leader.Swap(nil); l != nil {
+		l.stop()
+	}
+}
+
+func (m *machine) getVersion() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.GetVersion()
+}
+
+func (m *machine) getConsumers() consumerTable {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.consumers)
+}
+
+func (m *machine) takeSnapshot() *peerpb.MetadataSnapshot {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &peerpb.MetadataSnapshot{AppliedIndex: m.appliedIndex, State: m.state, Consumers: slices.Collect(maps.Values(m.consumers))}
+}
+
+func (m *machine) GetDurableIndex() uint64 { return m.durableIndex.Load() }
+
+// RequestFlush only logs a failure: the entries stay in the Raft log until a later flush succeeds.
+func (m *machine) RequestFlush() {
+	snapshot := m.takeSnapshot()
+	if snapshot.AppliedIndex == m.durableIndex.Load() {
+		return
+	}
+	if err := m.agent.directory.writeFiles(snapshot, metadataFileName); err != nil {
+		m.agent.config.Logger.Error("cannot save the metadata replica", "error", err)
+		return
+	}
+	m.durableIndex.Store(snapshot.AppliedIndex)
+}
+
+func (m *machine) WriteSnapshot(output io.Writer) (uint64, error) {
+	snapshot := m.takeSnapshot()
+	data, err := encodeFile(snapshot)
+	if err == nil {
+		_, err = output.Write(data)
+	}
+	return snapshot.AppliedIndex, err
+}
+
+// The metadata group has no digests: applying an entry copies records and computes nothing that could diverge.
+func (*machine) GetLatestDigest() (uint64, [32]byte) { return 0, [32]byte{} }
+func (*machine) GetDigest(uint64) ([32]byte, bool)   { return [32]byte{}, false }
+
+func (*machine) Close() error { return nil }

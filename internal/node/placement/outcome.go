@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+// mutatingMethods are the administrative changes, except Init, whose request ID makes it idempotent.
+var mutatingMethods = []string{
+	rootdiffv1.Admin_Drain_FullMethodName,
+	rootdiffv1.Admin_Remove_FullMethodName,
+	rootdiffv1.Admin_SetConfig_FullMethodName,
+	rootdiffv1.Admin_CreateToken_FullMethodName,
+	rootdiffv1.Admin_RevokeToken_FullMethodName,
+	rootdiffv1.Admin_ConfirmDisk_FullMethodName,
+	peerpb.Placement_ConfirmDisk_FullMethodName,
+}
+
+// ReportUnknownOutcome is a grpc.UnaryClientInterceptor. It returns outcome_unknown for an administrative
+// change that was sent and got no response, which apierror.Convert would classify as unavailable.
+func ReportUnknownOutcome(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if !slices.Contains(mutatingMethods, method) {
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	var server peer.Peer
+	err := invoke(ctx, method, request, response, connection, append(slices.Clip(options), grpc.Peer(&server))...)
+	// gRPC sets server.Addr only if it opened a stream. Only an error that a node returned has details.
+	if failure := status.Convert(err); err != nil && server.Addr != nil && len(failure.Details()) == 0 {
+		return apierror.New(apierror.OutcomeUnknown, "the change was sent to %s and may have been applied, but no response arrived: %s", server.Addr, failure.Message())
+	}
+	return err
+}

@@ -1,0 +1,202 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+const (
+	runningNodeCount = 2 * blockNodeCount
+	// A large cluster has the intervals of nodeRecordCount nodes. The records beyond its running nodes are tombstones.
+	nodeRecordCount = 1000
+	faultDuration   = 20 * time.Second
+)
+
+type largeCluster struct {
+	*testCluster
+	relayIDs []uint32
+	voters   []*testNode
+}
+
+func startLargeCluster(t *testing.T) *largeCluster {
+	c := &largeCluster{testCluster: startCluster(t, runningNodeCount, &rootdiffv1.ClusterConfig{ShardCount: 1, RepairGraceMs: uint64(time.Hour.Milliseconds())})}
+	require.NoError(t, c.getMetadataLeader().agent.leader.Load().mutate(t.Context(), func(d *draft) error {
+		for id := uint32(len(d.Nodes)) + 1; id <= nodeRecordCount; id++ {
+			d.Nodes = append(d.Nodes, &peerpb.NodeRecord{Node: &rootdiffv1.Node{Id: id}})
+			d.editNode(id).State = nodeRemoved
+		}
+		return nil
+	}))
+	c.waitUntilSettled()
+	c.waitUntilRecovered()
+	state := c.getMetadataLeader().agent.getState()
+	c.relayIDs, c.voters = state.RelayNodeIds, c.selectNodes(state.Metadata.Placement.NodeIds)
+	return c
+}
+
+func (c *largeCluster) selectNodes(ids []uint32) []*testNode {
+	return slices.DeleteFunc(c.listRunning(), func(n *testNode) bool { return !slices.Contains(ids, n.getID()) })
+}
+
+func (c *largeCluster) listDelegates() []*testNode {
+	var ids []uint32
+	for _, node := range c.listRunning() {
+		ids = append(ids, node.getHeartbeat().delegateID)
+	}
+	return c.selectNodes(ids)
+}
+
+func (c *largeCluster) getRelayIDs() []uint32 {
+	return c.getMetadataLeader().agent.getState().RelayNodeIds
+}
+
+// waitUntilRecovered waits until every running node is live, and only voters, relays and delegates call the leader.
+func (c *largeCluster) waitUntilRecovered() {
+	c.waitUntil("the nodes are live and use delegates", func() bool {
+		running := c.listRunning()
+		return !slices.ContainsFunc(running, func(n *testNode) bool { return !n.agent.hasLeader() || !n.getHeartbeat().isLive(time.Now()) }) &&
+			len(c.listDelegated()) >= len(running)-5-8-runningNodeCount/blockNodeCount
+	})
+}
+
+// injectFaults applies injected for duration, requires recovery with the same relays, and returns the traffic during the faults.
+func (c *largeCluster) injectFaults(injected faults, duration time.Duration) *trafficCounts {
+	c.faults.setFaults(injected)
+	time.Sleep(duration)
+	counts := c.faults.setFaults(faults{})
+	c.waitUntilRecovered()
+	assert.Equal(c.t, c.relayIDs, c.getRelayIDs(), "relay IDs")
+	return counts
+}
+
+func mapAddresses[Value any](nodes []*testNode, value Value) map[string]Value {
+	values := map[string]Value{}
+	for _, node := range nodes {
+		values[node.address] = value
+	}
+	return values
+}
+
+func sumCounts(counts map[string]int, nodes []*testNode) (sum int) {
+	for _, node := range nodes {
+		sum += counts[node.address]
+	}
+	return sum
+}
+
+// The voters have the capacity for the delegates' batches, but not for a heartbeat from each node.
+func TestSaturatedVotersRecoverFromLatencySpike(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		costs := mapAddresses(c.voters, 1500*time.Millisecond/runningNodeCount)
+		c.faults.setFaults(faults{requestCosts: costs, requestLatencies: mapAddresses(c.voters, 2*syncTimeout)})
+		time.Sleep(livenessTimeout)
+		counts := c.injectFaults(faults{requestCosts: costs}, faultDuration)
+		assert.LessOrEqual(t, sumCounts(counts.acceptedConnections, c.voters), runningNodeCount)
+	})
+}
+
+func TestSlowLeaderGetsFewConnectionsAndKeepsRelays(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		// The leader records no heartbeat for longer than the repair grace.
+		_, err := c.getMetadataLeader().getAdmin().SetConfig(c.newContext(testTimeout), &rootdiffv1.SetConfigRequest{RepairGraceMs: 30_000})
+		require.NoError(t, err)
+		counts := c.injectFaults(faults{requestLatencies: mapAddresses([]*testNode{c.getMetadataLeader()}, 2*faultDuration)}, 2*faultDuration)
+		assert.LessOrEqual(t, sumCounts(counts.acceptedConnections, c.voters), 10*runningNodeCount)
+	})
+}
+
+func TestVotersWithoutQuorumGetFewConnections(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		for _, voter := range c.voters[:3] {
+			voter.stop()
+		}
+		c.faults.setFaults(faults{})
+		time.Sleep(faultDuration)
+		assert.LessOrEqual(t, sumCounts(c.faults.setFaults(faults{}).acceptedConnections, c.voters), 3*runningNodeCount)
+		for _, voter := range c.voters[:3] {
+			voter.start().waitUntilRunning()
+		}
+		c.waitUntilRecovered()
+		assert.Equal(t, c.relayIDs, c.getRelayIDs())
+	})
+}
+
+func TestPartitionOfLeaderAndDelegatesKeepsRelays(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		counts := c.injectFaults(faults{isInMinority: mapAddresses(append(c.listDelegates(), c.getMetadataLeader()), true)}, faultDuration)
+		assert.LessOrEqual(t, sumCounts(counts.acceptedConnections, c.voters), 3*runningNodeCount)
+	})
+}
+
+func TestSilenceOfMostNodesKeepsRelays(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		c.injectFaults(faults{isInMinority: mapAddresses(c.voters, true)}, 2*faultDuration)
+	})
+}
+
+func TestRequestEndsWaitForNextSearch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		members := c.listDelegated()
+		c.faults.setFaults(faults{isInMinority: mapAddresses(c.listDelegates(), true)})
+		time.Sleep(syncTimeout)
+		for _, member := range members {
+			_, err := member.getAdmin().ListTokens(c.newContext(testTimeout), &rootdiffv1.ListTokensRequest{})
+			require.NoError(t, err, member.address)
+		}
+	})
+}
+
+func TestOneSearchPassesHungDelegateAndTwoHungVoters(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		leader := c.getMetadataLeader()
+		follower := c.voters[slices.IndexFunc(c.voters, func(n *testNode) bool { return n != leader })]
+		for _, node := range append(c.listDelegates(), leader, follower) {
+			c.mutex.Lock()
+			c.listeners[node.address] = bufconn.Listen(1) // It accepts no connection, so every call times out.
+			c.mutex.Unlock()
+			node.stop()
+		}
+		time.Sleep(faultDuration)
+		for _, node := range c.listRunning() {
+			require.Less(t, node.agent.Stats().SyncAge, faultDuration, node.address)
+		}
+	})
+}
+
+func TestMinorityDialsLittle(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		minority := c.listDelegated()
+		rand.New(rand.NewPCG(1, 0)).Shuffle(len(minority), func(i, j int) { minority[i], minority[j] = minority[j], minority[i] })
+		minority = minority[:runningNodeCount/5]
+		counts := c.injectFaults(faults{isInMinority: mapAddresses(minority, true)}, faultDuration)
+		assert.LessOrEqual(t, sumCounts(counts.dials, minority), 12*len(minority))
+	})
+}
+
+func TestLargeClusterReplacesDeadRelay(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		relay := slices.DeleteFunc(c.selectNodes(c.relayIDs), func(n *testNode) bool { return slices.Contains(c.voters, n) })[0]
+		relay.stop()
+		time.Sleep(2 * faultDuration)
+		require.NotContains(t, c.getRelayIDs(), relay.getID())
+		require.Len(t, c.getRelayIDs(), len(c.relayIDs))
+	})
+}

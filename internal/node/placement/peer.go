@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"bytes"
+	"context"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+// peerService implements the Placement service. The server admits only peers to it.
+type peerService struct {
+	peerpb.UnimplementedPlacementServer
+	agent *Agent
+}
+
+func (s peerService) Identify(_ context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
+	// isFounding is cleared after the state is published, so reading it first cannot miss both.
+	response := &peerpb.IdentifyResponse{ProcessId: s.agent.processID, IsFounding: s.agent.isFounding.Load()}
+	if state := s.agent.getState(); state != nil {
+		response.ClusterId, response.NodeId = state.ClusterId, s.agent.identity.Load().NodeID
+		response.RegisteredAddress, _ = s.agent.ResolveAddress(request.NodeId)
+	}
+	return response, nil
+}
+
+func (s peerService) Join(ctx context.Context, request *peerpb.JoinRequest) (*peerpb.JoinResponse, error) {
+	return tryLeader(ctx, s.agent, joinTimeout, peerpb.Placement_Join_FullMethodName, request, (*leader).admitNode)
+}
+
+func (s peerService) Sync(ctx context.Context, request *peerpb.SyncRequest) (*peerpb.SyncResponse, error) {
+	if err := s.checkCluster(request.ClusterId); err != nil {
+		return nil, err
+	}
+	return s.agent.answerSync(ctx, request)
+}
+
+func (s peerService) FetchState(_ context.Context, request *peerpb.FetchStateRequest) (*peerpb.FetchStateResponse, error) {
+	if err := s.checkCluster(request.ClusterId); err != nil {
+		return nil, err
+	}
+	return s.agent.answerFetchState(request)
+}
+
+func (s peerService) ForwardHeartbeats(ctx context.Context, request *peerpb.ForwardHeartbeatsRequest) (*peerpb.ForwardHeartbeatsResponse, error) {
+	if err := s.checkCluster(request.ClusterId); err != nil {
+		return nil, err
+	}
+	if l := s.agent.leader.Load(); l != nil {
+		return l.receiveForwardedHeartbeats(ctx, request)
+	}
+	return nil, errNotLeader
+}
+
+func (s peerService) GetReport(_ context.Context, target *peerpb.NodeTarget) (*peerpb.NodeReport, error) {
+	if err := s.checkTarget(target); err != nil {
+		return nil, err
+	}
+	return s.agent.buildReport(), nil
+}
+
+func (s peerService) ConfirmDisk(_ context.Context, target *peerpb.NodeTarget) (*rootdiffv1.ConfirmDiskResponse, error) {
+	if err := s.checkTarget(target); err != nil {
+		return nil, err
+	}
+	s.agent.config.Logger.Warn("an operator confirmed that the disk is current")
+	s.agent.host.Load().ConfirmDisk()
+	return &rootdiffv1.ConfirmDiskResponse{}, nil
+}
+
+func (s peerService) checkCluster(clusterID []byte) error {
+	state, err := s.agent.getMemberState()
+	if err == nil && !bytes.Equal(state.ClusterId, clusterID) {
+		return apierror.New(apierror.Unavailable, "%s: expected cluster %x, actual %x", s.agent.config.GRPCAddress, clusterID, state.ClusterId)
+	}
+	return err
+}
+
+// checkTarget fails unless this is the running node that target names; its address may have been reused.
+func (s peerService) checkTarget(target *peerpb.NodeTarget) error {
+	if err := s.checkCluster(target.ClusterId); err != nil {
+		return err
+	}
+	if nodeID := s.agent.identity.Load().NodeID; nodeID != target.NodeId {
+		return apierror.New(apierror.Unavailable, "%s: expected node %d, actual %d", s.agent.config.GRPCAddress, target.NodeId, nodeID)
+	}
+	if s.agent.host.Load() == nil || s.agent.ctx.Err() != nil {
+		return apierror.New(apierror.Unavailable, "node %d is starting or stopping", target.NodeId)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+)
+
+const (
+	// rateTimeConstant smooths write rates.
+	rateTimeConstant = 10 * time.Second
+	// The sustained rate is the lowest of the present rate and the last rateSampleCount samples.
+	rateSampleInterval = time.Minute
+	rateSampleCount    = 5
+
+	maxConcurrentPolls = 128
+	pollTimeout        = time.Second
+)
+
+type shardRate struct {
+	writeCount uint64
+	rate       float64
+	samples    [rateSampleCount]float64
+}
+
+// rateTracker turns write counts into rates. It runs on each replica, so rates survive a change of
+// shard leader or metadata leader.
+type rateTracker struct {
+	mutex                sync.Mutex // Guards the fields below.
+	load                 Load
+	updatedAt, sampledAt time.Time
+	shards               map[uint32]shardRate
+}
+
+// update returns the load and the rates, which the caller must not modify. It calls getLoad at most twice a second.
+func (t *rateTracker) update(now time.Time, getLoad func() Load) (Load, map[uint32]shardRate) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	elapsed := now.Sub(t.updatedAt).Seconds()
+	if elapsed < heartbeatInterval.Seconds()/2 {
+		return t.load, t.shards
+	}
+	t.load, t.updatedAt = getLoad(), now
+	isSampleDue := now.Sub(t.sampledAt) >= rateSampleInterval
+	if isSampleDue {
+		t.sampledAt = now
+	}
+	smoothing := 1 - math.Exp(-elapsed/rateTimeConstant.Seconds())
+	shards := make(map[uint32]shardRate, len(t.load.WriteCounts))
+	for shard, count := range t.load.WriteCounts {
+		rate, found := t.shards[shard]
+		if found && count >= rate.writeCount {
+			rate.rate += smoothing * (float64(count-rate.writeCount)/elapsed - rate.rate)
+		}
+		if rate.writeCount = count; isSampleDue {
+			copy(rate.samples[1:], rate.samples[:])
+			rate.samples[0] = rate.rate
+		}
+		shards[shard] = rate
+	}
+	t.shards = shards
+	return t.load, shards
+}
+
+func (r shardRate) getSustainedRate() float64 { return min(r.rate, slices.Min(r.samples[:])) }
+
+// buildReport describes this node. It requires Start.
+func (a *Agent) buildReport() *peerpb.NodeReport {
+	load, rates := a.rates.update(time.Now(), a.config.GetLoad)
+	report := &peerpb.NodeReport{
+		StateVersion: a.hostVersion.Load(), HasBootstrapped: a.isBootstrapped.Load(), SubscriberCount: uint32(load.SubscriberCount),
+		FreeDiskBytes: load.FreeDiskBytes, TotalDiskBytes: load.TotalDiskBytes, IsDiskFull: load.IsDiskFull,
+	}
+	for _, group := range a.host.Load().ListGroups() {
+		status, rate := group.GetStatus(), rates[group.GetID()]
+		replica := &peerpb.ReplicaReport{
+			Group: group.GetID(), Term: status.Term, IsLeader: status.IsLeader, StalledReason: status.StalledReason,
+			WriteRate: float32(rate.rate), SustainedWriteRate: float32(rate.getSustainedRate()),
+		}
+		if status.IsLeader {
+			members := group.GetMembers()
+			replica.Voters, replica.Learners, replica.CaughtUp = members.Voters, members.Learners, members.CaughtUp
+		}
+		report.Replicas = append(report.Replicas, replica)
+	}
+	return report
+}
+
+// nodeReports holds the reports of the live nodes, by node ID.
+type nodeReports map[uint32]*peerpb.NodeReport
+
+// pollReports asks each of ids that reports lacks for its report, and adds those that answer.
+func (a *Agent) pollReports(ctx context.Context, reports nodeReports, ids []uint32) {
+	ctx, cancel := shortenDeadline(ctx, forwardTimeout)
+	defer cancel()
+	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id uint32) bool { return reports[id] != nil })
+	polled := make([]*peerpb.NodeReport, len(ids))
+	var pollers errgroup.Group
+	pollers.SetLimit(maxConcurrentPolls)
+	for index, id := range ids {
+		pollers.Go(func() error {
+			if address, found := a.ResolveAddress(id); found {
+				target := &peerpb.NodeTarget{ClusterId: a.getState().ClusterId, NodeId: id}
+				// A node that does not answer is reported as down.
+				polled[index], _ = callOnce[peerpb.NodeReport](ctx, a, address, pollTimeout, peerpb.Placement_GetReport_FullMethodName, target)
+			}
+			return nil
+		})
+	}
+	_ = pollers.Wait()
+	for index, report := range polled {
+		if report != nil {
+			reports[ids[index]] = report
+		}
+	}
+}
+
+// groupObservation is what the replicas of one group reported.
+type groupObservation struct {
+	// leader is nil if no live node reported leadership.
+	leader                        *peerpb.ReplicaReport
+	leaderID                      uint32
+	leaderStateVersion            uint64
+	writeRate, sustainedWriteRate float64
+	stalledReasons                map[uint32]string // By node ID.
+}
+
+func indexReports(reports nodeReports) map[multiraft.GroupID]groupObservation {
+	observations := map[multiraft.GroupID]groupObservation{}
+	for id, report := range reports {
+		for _, replica := range report.Replicas {
+			observed := observations[replica.Group]
+			if replica.IsLeader && replica.Term > observed.leader.GetTerm() {
+				observed.leader, observed.leaderID, observed.leaderStateVersion = replica, id, report.StateVersion
+			}
+			// A new replica has not seen the earlier writes, so the highest rate is the right one.
+			observed.writeRate = max(observed.writeRate, float64(replica.WriteRate))
+			observed.sustainedWriteRate = max(observed.sustainedWriteRate, float64(replica.SustainedWriteRate))
+			if replica.StalledReason != "" {
+				if observed.stalledReasons == nil {
+					observed.stalledReasons = map[uint32]string{}
+				}
+				observed.stalledReasons[id] = replica.StalledReason
+			}
+			observations[replica.Group] = observed
+		}
+	}
+	return observations
+}
+
+func nameGroup(group multiraft.GroupID) string {
+	if group == multiraft.MetadataGroup {
+		return "the metadata group"
+	}
+	return fmt.Sprintf("shard %d", group)
+}

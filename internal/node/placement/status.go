@@ -1,0 +1,231 @@
+package placement
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+)
+
+const (
+	// Up to maxPolledNodes, Status asks every node directly; beyond it, only those without a recent heartbeat.
+	maxPolledNodes = 16
+	// statusForwardTimeout leaves time to answer without the leader if that is silent.
+	statusForwardTimeout = 2 * time.Second
+	maxStopReasons       = 20
+)
+
+// getStatus asks the metadata leader, or else polls the nodes in this node's copy of the state.
+func (a *Agent) getStatus(ctx context.Context, request *rootdiffv1.StatusRequest) (*rootdiffv1.StatusResponse, error) {
+	state, err := a.getMemberState()
+	if err != nil {
+		return nil, err
+	}
+	l := a.leader.Load()
+	if l == nil || isForwarded(ctx) {
+		timeout := statusForwardTimeout
+		if deadline, found := ctx.Deadline(); found {
+			timeout = min(timeout, time.Until(deadline)/2)
+		}
+		response, err := tryLeader(ctx, a, timeout, rootdiffv1.Admin_Status_FullMethodName, request,
+			func(l *leader, ctx context.Context, request *rootdiffv1.StatusRequest) (*rootdiffv1.StatusResponse, error) {
+				return a.collectStatus(ctx, a.getState(), l, request), nil
+			})
+		if err == nil || isForwarded(ctx) {
+			return response, err
+		}
+	}
+	return a.collectStatus(ctx, state, l, request), nil
+}
+
+func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l *leader, request *rootdiffv1.StatusRequest) *rootdiffv1.StatusResponse {
+	var ids []uint32
+	for _, record := range listMembers(state) {
+		ids = append(ids, record.Node.Id)
+	}
+	reports := nodeReports{}
+	if l != nil && len(ids) > maxPolledNodes {
+		reports = l.getReports(time.Now())
+	}
+	a.pollReports(ctx, reports, ids)
+	return buildStatus(state, reports, request.AllShards)
+}
+
+func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation, reports nodeReports) *rootdiffv1.GroupStatus {
+	status := &rootdiffv1.GroupStatus{
+		Shard: record.Group, Leader: observed.leaderID, WriteRate: observed.writeRate,
+		NodeIds: record.Placement.NodeIds, LeavingNodeIds: record.Placement.LeavingNodeIds,
+	}
+	for _, id := range observed.leader.GetCaughtUp() {
+		if reports[id] != nil {
+			status.CaughtUpNodeIds = append(status.CaughtUpNodeIds, id)
+		}
+	}
+	if observed.leader == nil {
+		status.Problems = []string{"no leader"}
+	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) {
+		return status
+	}
+	for _, id := range listHosts(record) {
+		switch reason := observed.stalledReasons[id]; {
+		case reports[id] == nil:
+			status.Problems = append(status.Problems, fmt.Sprintf("node %d is down", id))
+		case reason != "":
+			status.Problems = append(status.Problems, fmt.Sprintf("node %d: %s", id, reason))
+		case observed.leader != nil && !slices.Contains(status.CaughtUpNodeIds, id) && slices.Contains(status.NodeIds, id):
+			status.Problems = append(status.Problems, fmt.Sprintf("node %d is catching up", id))
+		}
+	}
+	return status
+}
+
+// buildStatus treats every node without a report as down.
+func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool) *rootdiffv1.StatusResponse {
+	observations := indexReports(reports)
+	response := &rootdiffv1.StatusResponse{
+		ClusterId: hex.EncodeToString(state.ClusterId), Config: state.Config, TopologyVersion: state.Version,
+		Metadata: buildGroupStatus(state.Metadata, observations[multiraft.MetadataGroup], reports),
+	}
+	response.Metadata.Shard = 0
+	addProblem := func(format string, arguments ...any) {
+		response.Problems = append(response.Problems, fmt.Sprintf(format, arguments...))
+	}
+	nodesByID, hasFullDisk := map[uint32]*rootdiffv1.NodeStatus{}, false
+	for _, record := range listMembers(state) {
+		node, report := record.Node, reports[record.Node.Id]
+		nodesByID[node.Id] = &rootdiffv1.NodeStatus{
+			Id: node.Id, GrpcAddress: node.GrpcAddress, HttpAddress: node.HttpAddress, Zone: node.Zone, State: record.State, IsLive: report != nil,
+			IsMetadataVoter: isHostedOn(state.Metadata, node.Id), IsRelay: slices.Contains(state.RelayNodeIds, node.Id),
+			FreeDiskBytes: report.GetFreeDiskBytes(), TotalDiskBytes: report.GetTotalDiskBytes(), SubscriberCount: report.GetSubscriberCount(),
+		}
+		response.Nodes = append(response.Nodes, nodesByID[node.Id])
+		if report.GetIsDiskFull() {
+			hasFullDisk = true
+			addProblem("the disk of node %d is full", node.Id)
+		} else if report.GetFreeDiskBytes() < report.GetTotalDiskBytes()/lowDiskDivisor {
+			addProblem("node %d has less than %d%% of its disk free and receives no replicas", node.Id, 100/lowDiskDivisor)
+		}
+	}
+	stalledShardCount := 0
+	for _, record := range state.Shards {
+		status := buildGroupStatus(record, observations[record.Group], reports)
+		for _, id := range listHosts(record) {
+			nodesByID[id].ReplicaCount++
+		}
+		if leader := nodesByID[status.Leader]; leader != nil {
+			leader.LeaderCount++
+			leader.WriteRate += status.WriteRate
+		}
+		if status.Leader == 0 {
+			response.LeaderlessShardCount++
+			if len(observations[record.Group].stalledReasons) > 0 && slices.ContainsFunc(status.NodeIds, func(id uint32) bool { return reports[id] == nil }) {
+				stalledShardCount++
+			}
+		} else if len(status.Problems) > 0 {
+			response.UnderReplicatedShardCount++
+		}
+		if len(status.LeavingNodeIds) > 0 {
+			response.MovingShardCount++
+		}
+		if allShards || len(status.Problems)+len(status.LeavingNodeIds) > 0 {
+			response.Shards = append(response.Shards, status)
+		}
+	}
+	if stalledShardCount > 0 {
+		addProblem(`%d shards wait for a node that is down: start it or, if another node merely rebooted, see "rootdiff node confirm-disk --help"`, stalledShardCount)
+	}
+	if len(state.Shards) == 0 {
+		addProblem("%s", describeInitWait(state, reports))
+	}
+	if response.Metadata.Leader == 0 {
+		addProblem("the metadata group has no leader: shards that have a leader keep working, but joins, repairs and changes of settings wait")
+	}
+	response.IsHealthy = len(state.Shards) > 0 && len(response.Metadata.Problems) == 0 && !hasFullDisk &&
+		response.LeaderlessShardCount+response.UnderReplicatedShardCount == 0
+	return response
+}
+
+func (l *leader) addStats(stats *Stats) {
+	now := time.Now()
+	reports := l.getReports(now)
+	status := buildStatus(l.agent.getState(), reports, false)
+	stats.IsMetadataLeader = true
+	stats.NodeCount, stats.LiveNodeCount = len(status.Nodes), len(reports)
+	stats.LeaderlessShardCount = int(status.LeaderlessShardCount)
+	stats.UnderReplicatedShardCount = int(status.UnderReplicatedShardCount)
+	stats.MovingShardCount = int(status.MovingShardCount)
+	for _, consumer := range l.listConsumers(now) {
+		stats.ConsumerCount++
+		if !consumer.IsOnline {
+			stats.OfflineConsumerCount++
+		}
+		stats.MaxConsumerLag = max(stats.MaxConsumerLag, time.Duration(consumer.LagMs)*time.Millisecond)
+	}
+}
+
+// checkSafeToStop asks the affected nodes directly, so the answer is fresh and needs no metadata group.
+func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdiffv1.SafeToStopResponse, error) {
+	state, err := a.getMemberState()
+	if err != nil {
+		return nil, err
+	}
+	if len(stopping) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "node_ids is empty")
+	}
+	for _, id := range stopping {
+		if _, err := findMember(state, id); err != nil {
+			return nil, err
+		}
+	}
+	affected := slices.DeleteFunc(listGroups(state), func(record *peerpb.PlacementRecord) bool {
+		return !slices.ContainsFunc(stopping, func(id uint32) bool { return isHostedOn(record, id) })
+	})
+	ids := slices.Clone(stopping)
+	for _, record := range affected {
+		ids = append(ids, listHosts(record)...)
+	}
+	reports := nodeReports{}
+	a.pollReports(ctx, reports, ids)
+	reasons := findStopReasons(affected, reports, stopping)
+	for _, id := range stopping {
+		for _, replica := range reports[id].GetReplicas() {
+			if reports[id].StateVersion > state.Version && !slices.ContainsFunc(affected, func(r *peerpb.PlacementRecord) bool { return r.Group == replica.Group }) {
+				reasons = append(reasons, fmt.Sprintf("%s is moving to node %d", nameGroup(replica.Group), id))
+			}
+		}
+	}
+	if len(reasons) > maxStopReasons {
+		reasons = append(reasons[:maxStopReasons], fmt.Sprintf("and %d more", len(reasons)-maxStopReasons))
+	}
+	return &rootdiffv1.SafeToStopResponse{IsSafe: len(reasons) == 0, Reasons: reasons}, nil
+}
+
+// findStopReasons returns a reason for each group that would lack a quorum of current voters without
+// stopping, in its present configuration or in the one that it is moving to.
+func findStopReasons(groups []*peerpb.PlacementRecord, reports nodeReports, stopping []uint32) (reasons []string) {
+	observations := indexReports(reports)
+	for _, record := range groups {
+		leader := observations[record.Group].leader
+		if leader == nil {
+			reasons = append(reasons, nameGroup(record.Group)+" has no leader")
+			continue
+		}
+		for _, voters := range [][]uint32{leader.Voters, record.Placement.NodeIds} {
+			// A desired node that is not a voter yet becomes one only when it is current.
+			remaining := slices.DeleteFunc(slices.Clone(voters), func(id uint32) bool {
+				return slices.Contains(stopping, id) || reports[id] == nil || slices.Contains(leader.Voters, id) && !slices.Contains(leader.CaughtUp, id)
+			})
+			if quorum := len(voters)/2 + 1; len(remaining) < quorum {
+				reasons = append(reasons, fmt.Sprintf("%s needs %d current voters of nodes %v and would have %d", nameGroup(record.Group), quorum, voters, len(remaining)))
+				break
+			}
+		}
+	}
+	return reasons
+}

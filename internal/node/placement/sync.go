@@ -1,0 +1,187 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// syncTimeout covers the leader's holding of the call.
+	syncTimeout = 2500 * time.Millisecond
+)
+
+// errSyncTimeout means that the receiver is slow or the connection is silent.
+var errSyncTimeout = fmt.Errorf("no answer to a heartbeat within %s", syncTimeout)
+
+// hasLeader reports whether the metadata leader recorded this node's last heartbeat.
+func (a *Agent) hasLeader() bool { return a.leaderID.Load() != 0 }
+
+// syncWith sends one heartbeat and adopts what the response carries.
+func (a *Agent) syncWith(address string, isDelegated, acceptsDelegate bool) (*peerpb.SyncResponse, error) {
+	identity, base := a.identity.Load(), a.getState()
+	request := &peerpb.SyncRequest{
+		ClusterId: base.ClusterId, Node: a.describeSelf(identity.NodeID), DiskId: identity.DiskID, ProcessId: a.processID,
+		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(),
+		IsDelegated: isDelegated, AcceptsDelegate: acceptsDelegate,
+	}
+	sentAt := time.Now()
+	response, err := call[peerpb.SyncResponse](a.ctx, a.pool, address, syncTimeout, peerpb.Placement_Sync_FullMethodName, request)
+	if err != nil {
+		if time.Since(sentAt) >= syncTimeout {
+			err = errSyncTimeout
+		}
+		return nil, err
+	}
+	if response.Delta != nil {
+		a.publishState(mergeDelta(base, response.Delta))
+	}
+	if response.IsRecorded {
+		a.leaderID.Store(response.Leader)
+		a.lastSyncedAt.Store(new(time.Now()))
+		a.dropConsumerReports(request.Consumers)
+	}
+	for _, hint := range response.AddressHints {
+		a.addAddressHint(hint)
+	}
+	return response, nil
+}
+
+func (a *Agent) addAddressHint(hint *peerpb.AddressHint) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if getNode(a.getState(), hint.NodeId) != nil && hint.RecordVersion >= a.addressHints[hint.NodeId].GetRecordVersion() {
+		a.addressHints[hint.NodeId] = proto.CloneOf(hint)
+	}
+}
+
+// listAddressHints returns the hints that still apply to metadata voters, this node included.
+func (a *Agent) listAddressHints(state *peerpb.ClusterState) []*peerpb.AddressHint {
+	if self := getNode(state, a.identity.Load().NodeID); self.Node.GrpcAddress != a.config.GRPCAddress {
+		a.addAddressHint(&peerpb.AddressHint{NodeId: self.Node.Id, GrpcAddress: a.config.GRPCAddress, RecordVersion: self.Version})
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(a.addressHints)), func(hint *peerpb.AddressHint) bool {
+		return !isHostedOn(state.Metadata, hint.NodeId) || hint.RecordVersion < getNode(state, hint.NodeId).GetVersion()
+	})
+}
+
+// answerSync serves a heartbeat on any member.
+func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*peerpb.SyncResponse, error) {
+	state := a.getState()
+	node := request.Node
+	if node == nil || request.Report == nil {
+		return nil, apierror.New(apierror.InvalidArgument, "a heartbeat needs node and report")
+	}
+	record := getNode(state, node.Id)
+	if record.GetState() == nodeRemoved {
+		return nil, newRemovedError(node.Id)
+	}
+	if registered := record.GetNode().GetGrpcAddress(); record != nil && registered != node.GrpcAddress {
+		if err := a.checkSoleClaimant(ctx, node.Id, request.ProcessId, identifyTimeout, registered); err != nil {
+			return nil, err
+		}
+		a.addAddressHint(&peerpb.AddressHint{NodeId: node.Id, GrpcAddress: node.GrpcAddress, RecordVersion: record.Version})
+	}
+	if ctx.Err() != nil {
+		// The node has abandoned this heartbeat. Recording it would mark the node as disconnected despite a later one.
+		return nil, apierror.Convert(ctx.Err())
+	}
+	response := &peerpb.SyncResponse{}
+	if l := a.leader.Load(); l != nil && record != nil {
+		if err := l.receiveHeartbeat(ctx, request, record); err != nil {
+			return nil, err
+		}
+		response.IsRecorded, response.DelegateId = l.ctx.Err() == nil, l.chooseDelegate(a.getState(), node.Id, time.Now())
+	} else if request.IsDelegated && record != nil {
+		var err error
+		if response.DelegateId, response.IsRecorded, err = a.delegateHeartbeat(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	state = a.getState()
+	if response.Leader = a.getLeaderID(); !response.IsRecorded {
+		response.AddressHints = a.listAddressHints(state)
+	}
+	if state.Version > request.KnownVersion {
+		response.Delta = computeDelta(state, request.KnownVersion)
+	}
+	return response, nil
+}
+
+// receiveHeartbeat records a report and then holds the call, unless the node can move to a delegate or,
+// in a cluster with delegates, has just found this leader and may have requests that wait for the answer.
+func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncRequest, record *peerpb.NodeRecord) error {
+	if !isRegistered(record, request.Node, request.DiskId) {
+		if err := l.mutate(ctx, func(d *draft) error { d.registerNode(request.Node, request.DiskId); return nil }); err != nil {
+			return err
+		}
+	}
+	now := time.Now()
+	previous := l.recordHeartbeat(request, 0, now)
+	if hasDelegates(l.agent.getState()) && (previous.delegateID != 0 || !previous.isLive(now)) {
+		return nil
+	}
+	if request.AcceptsDelegate && l.chooseDelegate(l.agent.getState(), request.Node.Id, now) != 0 {
+		return nil
+	}
+	err := l.agent.holdHeartbeat(ctx, l.ctx, request, now, l.getInterval(l.agent.getState()))
+	if err != nil {
+		l.markDisconnected(request.Node.Id, func(h heartbeat) bool { return h.report == request.Report })
+	}
+	return err
+}
+
+// recordHeartbeat stores a heartbeat that came through delegateID, or directly if that is 0.
+func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, delegateID uint32, now time.Time) (previous heartbeat) {
+	l.mutex.Lock()
+	previous = l.heartbeats[request.Node.Id]
+	l.heartbeats[request.Node.Id] = heartbeat{report: request.Report, receivedAt: now, knownVersion: request.KnownVersion, delegateID: delegateID}
+	l.mutex.Unlock()
+	l.recordConsumers(request.Consumers, now)
+	return previous
+}
+
+// markDisconnected records that a node's call was interrupted, if its latest heartbeat came with that call.
+func (l *leader) markDisconnected(nodeID uint32, isFromCall func(heartbeat) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if h := l.heartbeats[nodeID]; isFromCall(h) {
+		l.heartbeats[nodeID] = heartbeat{report: h.report, receivedAt: h.receivedAt, isDisconnected: true}
+	}
+}
+
+// holdHeartbeat waits until there is something to send, interval has passed since receivedAt, or roleContext
+// ends. In a large cluster it waits for a while in any case, so that a burst of changes reaches each
+// node as one delta. It fails if ctx ends.
+func (a *Agent) holdHeartbeat(ctx, roleContext context.Context, request *peerpb.SyncRequest, receivedAt time.Time, interval time.Duration) error {
+	current := a.view.Load()
+	busyInterval := getBusyInterval(current.state)
+	if request.Report.StateVersion < request.KnownVersion {
+		interval = busyInterval // The report predates a change, so the leader needs the next one soon.
+	}
+	if current.state.Version <= request.KnownVersion {
+		timer := time.NewTimer(interval - time.Since(receivedAt))
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-current.superseded:
+		case <-roleContext.Done():
+		case <-ctx.Done():
+		}
+	}
+	if !wait.Sleep(ctx, busyInterval/4-time.Since(receivedAt)) {
+		return apierror.Convert(ctx.Err())
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+)
+
+const (
+	secretPrefix = "rdt_"
+	// maxTokenSetBytes bounds what every node receives and saves at each change of a token.
+	maxTokenSetBytes = 1 << 20
+)
+
+var (
+	tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+	// rightsByName leaves out auth.Peer, which no token can have.
+	rightsByName = map[string]auth.Rights{"read": auth.Read, "write": auth.Write, "admin": auth.Admin}
+)
+
+// tokenIndex maps the hash of a secret to its principal. A secret has 128 random bits, so an unsalted
+// fast hash suffices, and the timing of a lookup reveals nothing about it.
+type tokenIndex map[[sha256.Size]byte]auth.Principal
+
+func buildTokenIndex(tokens *peerpb.TokenSet) tokenIndex {
+	index := tokenIndex{}
+	for _, record := range tokens.GetRecords() {
+		principal := auth.Principal{Name: record.Token.Name, Prefixes: record.Token.Prefixes}
+		for _, right := range record.Token.Rights {
+			principal.Rights |= rightsByName[right]
+		}
+		index[[sha256.Size]byte(record.SecretHash)] = principal
+	}
+	return index
+}
+
+// LookupToken returns the principal of a token's secret. It takes no lock.
+func (a *Agent) LookupToken(secret string) (auth.Principal, bool) {
+	principal, found := a.view.Load().tokens[sha256.Sum256([]byte(secret))]
+	return principal, found
+}
+
+// HasCurrentTokens is false while LookupToken may miss a new token.
+func (a *Agent) HasCurrentTokens() bool { return a.hasLeader() }
+
+func checkTokenRequest(request *rootdiffv1.CreateTokenRequest) error {
+	if !tokenNamePattern.MatchString(request.Name) {
+		return apierror.New(apierror.InvalidArgument, "token name %q does not match %s", request.Name, tokenNamePattern)
+	}
+	if len(request.Rights) == 0 || slices.ContainsFunc(request.Rights, func(right string) bool { return rightsByName[right] == 0 }) {
+		return apierror.New(apierror.InvalidArgument, "rights are %q, expected one or more of read, write and admin", request.Rights)
+	}
+	if slices.ContainsFunc(request.Prefixes, func(prefix []byte) bool { return len(prefix) == 0 }) {
+		return apierror.New(apierror.InvalidArgument, "a prefix is empty; give no prefix to allow all keys")
+	}
+	if len(request.Prefixes) > 0 && slices.Contains(request.Rights, "admin") {
+		return apierror.New(apierror.InvalidArgument, "an admin token cannot be limited to prefixes, because it can create other tokens")
+	}
+	return nil
+}
+
+func findToken(records []*peerpb.TokenRecord, name string) (index int, found bool) {
+	return slices.BinarySearchFunc(records, name, func(record *peerpb.TokenRecord, name string) int { return strings.Compare(record.Token.Name, name) })
+}
+
+func (l *leader) createToken(ctx context.Context, request *rootdiffv1.CreateTokenRequest) (*rootdiffv1.CreateTokenResponse, error) {
+	if err := checkTokenRequest(request); err != nil {
+		return nil, err
+	}
+	secret := secretPrefix + rand.Text()
+	hash := sha256.Sum256([]byte(secret))
+	record := &peerpb.TokenRecord{SecretHash: hash[:], Token: &rootdiffv1.Token{
+		Name: request.Name, Rights: slices.Compact(slices.Sorted(slices.Values(request.Rights))),
+		Prefixes: keyspace.NormalizePrefixes(request.Prefixes), CreatedUnixMs: time.Now().UnixMilli(),
+	}}
+	err := l.mutate(ctx, func(d *draft) error {
+		index, found := findToken(d.Tokens.GetRecords(), request.Name)
+		if found {
+			return apierror.New(apierror.ConditionFailed, "token %q already exists", request.Name)
+		}
+		if size := proto.Size(d.Tokens) + proto.Size(record); size > maxTokenSetBytes {
+			return apierror.New(apierror.TooLarge, "all tokens would take %d bytes, limit %d", size, maxTokenSetBytes)
+		}
+		d.setTokens(slices.Insert(slices.Clone(d.Tokens.GetRecords()), index, record))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.awaitDistribution(ctx)
+	return &rootdiffv1.CreateTokenResponse{Token: record.Token, Secret: secret}, nil
+}
+
+// listTokens reads through mutate, because a deposed leader's own state may hold a revoked token.
+func (l *leader) listTokens(ctx context.Context, _ *rootdiffv1.ListTokensRequest) (*rootdiffv1.ListTokensResponse, error) {
+	response := &rootdiffv1.ListTokensResponse{}
+	err := l.mutate(ctx, func(d *draft) error {
+		for _, record := range d.Tokens.GetRecords() {
+			response.Tokens = append(response.Tokens, record.Token)
+		}
+		return nil
+	})
+	if errors.Is(err, apierror.OutcomeUnknown) {
+		return nil, apierror.New(apierror.Unavailable, "the metadata leader could not confirm with a quorum that its tokens are current")
+	} else if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func (l *leader) revokeToken(ctx context.Context, request *rootdiffv1.RevokeTokenRequest) (*rootdiffv1.RevokeTokenResponse, error) {
+	err := l.mutate(ctx, func(d *draft) error {
+		index, found := findToken(d.Tokens.GetRecords(), request.Name)
+		if !found {
+			return apierror.New(apierror.NotFound, "token %q does not exist", request.Name)
+		}
+		d.setTokens(slices.Delete(slices.Clone(d.Tokens.Records), index, index+1))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &rootdiffv1.RevokeTokenResponse{UnconfirmedNodeIds: l.awaitDistribution(ctx)}, nil
+}

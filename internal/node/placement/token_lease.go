@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+const (
+	// tokenLeaseDuration is how long a node accepts tokens after its start or the last confirmation of its state.
+	tokenLeaseDuration = 10 * time.Minute
+	// maxCycleRoundCount bounds the gossip rounds that ask every member once. The order is random, so two
+	// cycles must fit in the lease.
+	maxCycleRoundCount = int(tokenLeaseDuration/gossipTimeout)/2 - 1
+)
+
+// tokenLease records when other members last confirmed this node's state: one that has a metadata leader,
+// or a majority of all members. Any two majorities intersect, so a revocation that a majority holds takes
+// effect everywhere within tokenLeaseDuration. See journal/security-and-operations.md.
+type tokenLease struct {
+	mutex sync.Mutex // Guards answeredAt, and serializes the writers of confirmedAt.
+	// answeredAt holds, by member ID, when the last answered request was sent.
+	answeredAt  map[uint32]time.Time
+	confirmedAt atomic.Pointer[time.Time]
+}
+
+// recordAnswer notes that state covers what the member nodeID knew at sentAt, which never decreases.
+func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, nodeID uint32, hasLeader bool, sentAt time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if hasLeader {
+		clear(l.answeredAt) // Earlier answers would move confirmedAt backward.
+		l.confirmedAt.Store(&sentAt)
+		return
+	}
+	if l.answeredAt == nil {
+		l.answeredAt = map[uint32]time.Time{}
+	}
+	l.answeredAt[nodeID] = sentAt
+	members := listMembers(state)
+	var answerTimes []time.Time
+	for _, record := range members {
+		if answeredAt, found := l.answeredAt[record.Node.Id]; found {
+			answerTimes = append(answerTimes, answeredAt)
+		}
+	}
+	// This node completes the majority.
+	if requiredCount := max(len(members)/2, 1); len(answerTimes) >= requiredCount {
+		slices.SortFunc(answerTimes, time.Time.Compare)
+		l.confirmedAt.Store(new(answerTimes[len(answerTimes)-requiredCount]))
+	}
+}
+
+// CheckTokenLease returns unavailable once this node's tokens have been unconfirmed for tokenLeaseDuration.
+// It takes no lock.
+func (a *Agent) CheckTokenLease() error {
+	for _, confirmedAt := range []*time.Time{a.lastSyncedAt.Load(), a.tokenLease.confirmedAt.Load()} {
+		if confirmedAt != nil && time.Since(*confirmedAt) < tokenLeaseDuration {
+			return nil
+		}
+	}
+	return apierror.New(apierror.Unavailable,
+		"this node has reached neither the metadata leader nor a majority of the nodes for %s, so it cannot tell whether the token was revoked", tokenLeaseDuration)
+}

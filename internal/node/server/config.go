@@ -1,0 +1,97 @@
+package server
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
+)
+
+// Config configures a node. The flags of "rootdiff serve" describe the fields.
+type Config struct {
+	DataDirectory, MarkerDirectory   string
+	ListenAddress, HTTPListenAddress string
+	AdvertiseAddress                 string
+	SourceAddress                    net.IP
+	Zone                             string
+	JoinAddresses                    []string
+	CacheBytes, MemoryLimitBytes     int64
+	TLS                              certificate.Files
+	AllowInsecure                    bool
+	AllowedOrigins                   []string
+	Logger                           *slog.Logger
+}
+
+// GetDefaultMarkerDirectory returns a directory that a reboot empties.
+func GetDefaultMarkerDirectory() string {
+	parent := os.TempDir()
+	if runtime.GOOS == "linux" {
+		parent = "/dev/shm"
+	}
+	return filepath.Join(parent, fmt.Sprintf("rootdiff-%d", os.Getuid()))
+}
+
+func newConfigError(format string, arguments ...any) error {
+	return apierror.New(apierror.InvalidArgument, format, arguments...)
+}
+
+// validate refuses unsafe settings and fills in default addresses.
+func (c *Config) validate() error {
+	if c.DataDirectory == "" {
+		return newConfigError("--data-dir is required")
+	}
+	dataPath, _ := filepath.Abs(c.DataDirectory)
+	markerPath, _ := filepath.Abs(c.MarkerDirectory)
+	if relative, err := filepath.Rel(dataPath, markerPath); err == nil && filepath.IsLocal(relative) {
+		return newConfigError("--marker-dir %s is inside --data-dir %s, so a restored copy would pass as current", c.MarkerDirectory, c.DataDirectory)
+	}
+	if c.AdvertiseAddress == "" {
+		c.AdvertiseAddress = c.ListenAddress
+	}
+	if c.HTTPListenAddress == "" {
+		host, portText, _ := net.SplitHostPort(c.ListenAddress)
+		port, _ := strconv.Atoi(portText)
+		c.HTTPListenAddress = net.JoinHostPort(host, strconv.Itoa(port+1))
+	}
+	for _, address := range append([]string{c.ListenAddress, c.HTTPListenAddress, c.AdvertiseAddress}, c.JoinAddresses...) {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return newConfigError("expected HOST:PORT: %v", err)
+		}
+	}
+	for _, address := range []string{c.ListenAddress, c.HTTPListenAddress} {
+		if c.TLS.IsEmpty() && !c.AllowInsecure && !rpc.IsLoopback(address) {
+			return newConfigError("listening on %s, beyond loopback, needs --cacert, --cert and --key (see \"rootdiff cert\"), or --insecure to let anyone read and write", address)
+		}
+	}
+	if host, port, _ := net.SplitHostPort(c.AdvertiseAddress); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return newConfigError("other nodes cannot dial %q: set --advertise HOST:PORT", c.AdvertiseAddress)
+	}
+	for _, origin := range c.AllowedOrigins {
+		if parsed, err := url.Parse(origin); err != nil || parsed.Host == "" || origin != parsed.Scheme+"://"+parsed.Host {
+			return newConfigError("--allow-origin is %q, expected SCHEME://HOST[:PORT]", origin)
+		}
+	}
+	return nil
+}
+
+func (c *Config) getAdvertisedHost() string {
+	host, _, _ := net.SplitHostPort(c.AdvertiseAddress)
+	return host
+}
+
+// getAdvertisedHTTPAddress returns the HTTP listen address, with the advertised host if it names none.
+func (c *Config) getAdvertisedHTTPAddress() string {
+	host, port, _ := net.SplitHostPort(c.HTTPListenAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = c.getAdvertisedHost()
+	}
+	return net.JoinHostPort(host, port)
+}

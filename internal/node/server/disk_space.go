@@ -1,0 +1,173 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
+
+const (
+	// maxReserveBytes leaves room to flush what is in memory and to compact.
+	maxReserveBytes = 4 << 30
+	// fullDiskLifetime is how long a disk counts as full after a report. It outlasts a lost report.
+	fullDiskLifetime = 3 * maintenanceInterval
+	// reportTimeout keeps an unreachable peer from delaying the next report.
+	reportTimeout = maintenanceInterval / 2
+	// peerDownTimeout is the silence after which a voter counts as down. It outlasts an election.
+	peerDownTimeout = 2 * time.Second
+)
+
+func getReserveBytes(usage *vfs.DiskUsage) uint64 { return min(usage.TotalBytes/20, maxReserveBytes) }
+
+// isDiskLow reports whether less than twice the reserve is free. The margin lets the log release
+// entries that only other replicas need before writes are refused.
+func (n *node) isDiskLow() bool {
+	usage := n.diskUsage.Load()
+	return usage.AvailBytes < 2*getReserveBytes(usage)
+}
+
+// fullDisks records which of this node and its shard peers are short of space. A shard refuses writes
+// only if its other replicas are no quorum, so one full disk costs no availability.
+type fullDisks struct {
+	mutex sync.Mutex // Serializes writers of byNode.
+	// byNode is immutable, and nil until the first report.
+	byNode atomic.Pointer[map[uint32]fullDisk]
+}
+
+type fullDisk struct {
+	expiresAt   time.Time
+	isExhausted bool
+}
+
+func (f *fullDisks) recordFullDisk(report *peerpb.FullDiskReport) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	next := map[uint32]fullDisk{}
+	if previous := f.byNode.Load(); previous != nil {
+		maps.Copy(next, *previous)
+	}
+	next[report.NodeId] = fullDisk{time.Now().Add(fullDiskLifetime), report.IsExhausted}
+	f.byNode.Store(&next)
+}
+
+// diskSpaceService implements the DiskSpace service.
+type diskSpaceService struct {
+	peerpb.UnimplementedDiskSpaceServer
+	node *node
+}
+
+func (s diskSpaceService) ReportFullDisk(ctx context.Context, report *peerpb.FullDiskReport) (*peerpb.FullDiskResponse, error) {
+	if err := rpc.CheckClusterID(ctx, s.node.identity.ClusterID[:]); err != nil {
+		return nil, err
+	}
+	s.node.fullDisks.recordFullDisk(report)
+	return &peerpb.FullDiskResponse{}, nil
+}
+
+// checkQuorumSpace returns disk_full if the shard's quorum needs a node without space. Space
+// includes the reserve if mayUseReserve.
+func (n *node) checkQuorumSpace(shardIndex uint32, mayUseReserve bool) error {
+	disks := n.fullDisks.byNode.Load()
+	if disks == nil {
+		return nil
+	}
+	nodeIDs, now := n.agent.GetTopology().Shards[shardIndex].NodeIds, time.Now()
+	var fullNodeIDs []uint32
+	for _, id := range nodeIDs {
+		if disk := (*disks)[id]; now.Before(disk.expiresAt) && (disk.isExhausted || !mayUseReserve) {
+			fullNodeIDs = append(fullNodeIDs, id)
+		}
+	}
+	if len(fullNodeIDs) == 0 {
+		return nil
+	}
+	if 2*len(fullNodeIDs) >= len(nodeIDs) {
+		return apierror.New(apierror.DiskFull, "shard %d is on nodes %v, and the free disk space of nodes %v is below the reserve", shardIndex, nodeIDs, fullNodeIDs)
+	}
+	return n.checkLiveQuorumSpace(shardIndex, fullNodeIDs)
+}
+
+// checkLiveQuorumSpace returns disk_full if the voters that are live and have space are no quorum, and
+// would be one with fullNodeIDs. Only a leader or a candidate knows which voters are live. A full node
+// does not decide, because the others may have formed a quorum without it.
+func (n *node) checkLiveQuorumSpace(shardIndex uint32, fullNodeIDs []uint32) error {
+	ownID, group := n.identity.NodeID, n.host.GetGroup(shardIndex)
+	if group == nil || slices.Contains(fullNodeIDs, ownID) {
+		return nil
+	}
+	if status := group.GetStatus(); !status.Serving || !status.IsLeader && status.Leader != 0 {
+		return nil
+	}
+	voters := group.GetMembers().Voters
+	var downNodeIDs []uint32
+	usableCount := 0
+	for _, id := range voters {
+		switch {
+		case slices.Contains(fullNodeIDs, id):
+		case id != ownID && n.host.GetPeerSilence(id) > peerDownTimeout:
+			downNodeIDs = append(downNodeIDs, id)
+		default:
+			usableCount++
+		}
+	}
+	if 2*usableCount > len(voters) || 2*len(downNodeIDs) >= len(voters) {
+		return nil
+	}
+	return apierror.New(apierror.DiskFull, "shard %d has voters %v; nodes %v are down, and the free disk space of nodes %v is below the reserve",
+		shardIndex, voters, downNodeIDs, fullNodeIDs)
+}
+
+// measureDiskSpace updates diskUsage and isDiskFull.
+func (n *node) measureDiskSpace() {
+	usage, err := n.fs.GetDiskUsage(n.config.DataDirectory)
+	if err != nil {
+		n.fail(err)
+	}
+	n.diskUsage.Store(&usage)
+	isFull := usage.AvailBytes < getReserveBytes(&usage) || n.fs.waiterCount.Load() > 0
+	if n.isDiskFull.Swap(isFull) != isFull {
+		n.logger.Warn("free disk space crossed the reserve", "is_full", isFull, "free_bytes", usage.AvailBytes, "reserve_bytes", getReserveBytes(&usage))
+	}
+}
+
+// reportFullDisk tells this node and its shard peers that its disk is full.
+func (n *node) reportFullDisk(ctx context.Context) {
+	ownID := n.identity.NodeID
+	report := &peerpb.FullDiskReport{NodeId: ownID, IsExhausted: n.fs.waiterCount.Load() > 0}
+	n.fullDisks.recordFullDisk(report)
+	peerIDs := map[uint32]bool{}
+	for _, placement := range n.agent.GetTopology().GetShards() {
+		if slices.Contains(placement.NodeIds, ownID) {
+			for _, id := range slices.Concat(placement.NodeIds, placement.LeavingNodeIds) {
+				peerIDs[id] = true
+			}
+		}
+	}
+	delete(peerIDs, ownID)
+	ctx, cancel := context.WithTimeout(rpc.WithClusterID(ctx, n.identity.ClusterID[:]), reportTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for id := range peerIDs {
+		address, found := n.agent.ResolveAddress(id)
+		if !found {
+			continue
+		}
+		calls.Go(func() {
+			if connection, err := n.reportPool.Get(address); err == nil {
+				if _, err := peerpb.NewDiskSpaceClient(connection).ReportFullDisk(ctx, report); err != nil {
+					n.reportPool.Reset(address, connection)
+				}
+			}
+		})
+	}
+	calls.Wait()
+}

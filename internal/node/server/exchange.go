@@ -1,0 +1,264 @@
+package server
+
+import (
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	// maxUnansweredRequests bounds the memory of one stream's requests.
+	maxUnansweredRequests = 1 << 16
+	// maxUnsentReads bounds the values that one stream holds in memory.
+	maxUnsentReads = 64
+)
+
+// exchange validates, authorizes and dispatches the requests of one Replica.Exchange stream.
+type exchange struct {
+	node       *node
+	principal  auth.Principal
+	shardCount uint32
+	outbox     *outbox
+	consumer   *catchup.Consumer
+	// readSlots holds one element per value that is being read or is not yet sent.
+	readSlots    chan struct{}
+	done         <-chan struct{}
+	transactions wire.TransactionReader
+}
+
+func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) error {
+	e := &exchange{
+		node: node, principal: auth.GetPrincipal(stream.Context()), shardCount: shardCount,
+		readSlots: make(chan struct{}, maxUnsentReads), done: stream.Context().Done(),
+	}
+	e.outbox = newOutbox(stream, node.sendLimiter.NewStream(stream.Context(), e.getQueuedBytes), e.prepareRelease)
+	e.consumer = node.catchup.OpenConsumer(e.completePage)
+	defer e.consumer.Close()
+	go e.outbox.runSender()
+	for {
+		var requests rootdiffv1.Requests
+		if err := stream.RecvMsg(&requests); errors.Is(err, io.EOF) {
+			return e.outbox.drain()
+		} else if err != nil {
+			return err
+		}
+		if count := e.outbox.beginRequests(len(requests.Writes) + len(requests.Reads) + len(requests.Roots) + len(requests.Pages)); count > maxUnansweredRequests {
+			return apierror.New(apierror.Overloaded, "the stream has %d unanswered requests, limit is %d", count, maxUnansweredRequests)
+		}
+		for _, request := range requests.Writes {
+			e.submitWrite(request)
+		}
+		for _, request := range requests.Reads {
+			e.submitKeyRead(request)
+		}
+		for _, request := range requests.Roots {
+			e.submitRootRead(request)
+		}
+		e.submitPageReads(requests.Pages)
+		if err := e.outbox.endRequests(); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *exchange) getQueuedBytes() int {
+	return e.outbox.getQueuedBytes() + e.consumer.GetPendingBytes()
+}
+
+// prepareRelease returns a function that frees what message holds. It retains no value, since the encoding
+// has a copy.
+func (e *exchange) prepareRelease(message *rootdiffv1.Responses) func() {
+	pages, slotCount := message.Pages, 0
+	for _, read := range message.Reads {
+		if read.Error == nil {
+			slotCount++
+		}
+	}
+	return func() {
+		e.consumer.Release(pages...)
+		for range slotCount {
+			<-e.readSlots
+		}
+	}
+}
+
+func (e *exchange) submitWrite(request *rootdiffv1.ShardWrite) {
+	id := request.Id
+	complete := func(result shard.Result, refusal *apierror.Error) {
+		response := &rootdiffv1.ShardWriteResult{Id: id, Epoch: result.Position.Epoch, Generation: result.Position.Generation, Outcomes: result.Outcomes}
+		if refusal != nil {
+			response.Error = apierror.ToProto(refusal)
+		}
+		e.outbox.addResponse(len(result.Outcomes), func(message *rootdiffv1.Responses) { message.Writes = append(message.Writes, response) })
+	}
+	write, err := e.validateWrite(request)
+	if err == nil {
+		err = e.node.checkQuorumSpace(request.Shard, request.MayBeApplied)
+	}
+	var replica *shard.Replica
+	if err == nil {
+		replica, err = e.node.getServingReplica(request.Shard)
+	}
+	if err != nil {
+		complete(shard.Result{}, apierror.Convert(err))
+		return
+	}
+	write.Done = complete
+	replica.Propose(write)
+}
+
+func (e *exchange) validateWrite(request *rootdiffv1.ShardWrite) (write shard.Write, err error) {
+	if len(request.Session) != len(write.Session) || request.Sequence == 0 {
+		return write, apierror.New(apierror.InvalidArgument, "expected a session of %d bytes and a sequence above 0, actual %d bytes and %d", len(write.Session), len(request.Session), request.Sequence)
+	}
+	if err := errors.Join(
+		wire.CheckSize("packed transaction size in bytes", len(request.Transactions), wire.MaxShardWriteBytes),
+		wire.CheckSize("idempotency key size in bytes", len(request.IdempotencyKey), wire.MaxIdempotencyKeyBytes),
+		e.principal.CheckRight(auth.Write),
+	); err != nil {
+		return write, err
+	}
+	write.IsWriteBack = true
+	reader := &e.transactions
+	for reader.Reset(request.Transactions); reader.Next(); write.TransactionCount++ {
+		if err := e.validateTransaction(request.Shard, reader.Depth, reader.Operations); err != nil {
+			return write, err
+		}
+		write.IsWriteBack = write.IsWriteBack && reader.Depth > 0
+	}
+	if err := reader.Err(); err != nil {
+		return write, err
+	}
+	if write.TransactionCount == 0 || request.IdempotencyKey != "" && write.TransactionCount > 1 {
+		return write, apierror.New(apierror.InvalidArgument, "the write has %d transactions; expected at least 1, and exactly 1 with an idempotency key", write.TransactionCount)
+	}
+	write.Command = shard.Command{
+		Session: shard.SessionID(request.Session), Sequence: request.Sequence, AcknowledgedSequence: request.AcknowledgedSequence,
+		KnownIndex: request.KnownIndex, IdempotencyKey: []byte(request.IdempotencyKey), Transactions: request.Transactions,
+	}
+	return write, nil
+}
+
+func (e *exchange) validateTransaction(expectedShard uint32, depth uint8, operations []wire.Operation) error {
+	actualShard, err := wire.ValidateTransaction(depth, operations, e.shardCount)
+	if err != nil {
+		return err
+	}
+	if actualShard != expectedShard {
+		return apierror.New(apierror.InvalidArgument, "key %q belongs to shard %d, not %d", operations[0].Key, actualShard, expectedShard)
+	}
+	return e.principal.CheckOperations(operations)
+}
+
+func (e *exchange) submitKeyRead(request *rootdiffv1.KeyRead) {
+	complete := func(response *rootdiffv1.KeyReadResult, err error) {
+		if err != nil {
+			response = &rootdiffv1.KeyReadResult{Error: apierror.ToProto(err)}
+		}
+		response.Id = request.Id
+		e.outbox.addResponse(len(response.Value)+len(response.Proof), func(message *rootdiffv1.Responses) { message.Reads = append(message.Reads, response) })
+	}
+	err := errors.Join(wire.ValidateKey(request.Key), e.principal.CheckKey(auth.Read, request.Key))
+	if err == nil && request.WithProof {
+		// A proof shows the key's neighbours, which may lie outside the principal's prefixes.
+		err = e.principal.CheckFilter(auth.Read, nil)
+	}
+	var replica *shard.Replica
+	if err == nil {
+		replica, err = e.node.getServingReplica(keyspace.LocateKey(request.Key, e.shardCount))
+	}
+	if err != nil {
+		complete(nil, err)
+		return
+	}
+	startRead := func(err error) {
+		if err != nil {
+			complete(nil, err)
+			return
+		}
+		// The callback runs on an apply worker, which must not wait for a disk or a client.
+		go func() {
+			select {
+			case e.readSlots <- struct{}{}:
+			case <-e.done:
+				return
+			}
+			response, err := readKey(replica, request)
+			if err != nil {
+				<-e.readSlots
+				replica.ReportReadError(err)
+				err = apierror.New(apierror.Unavailable, "read key %q: %v", request.Key, err)
+			}
+			complete(response, err)
+		}()
+	}
+	if request.WithProof {
+		replica.ReadCurrentRoot(func(_ wire.Root, err error) { startRead(err) })
+	} else {
+		replica.AwaitCurrent(startRead)
+	}
+}
+
+func readKey(replica *shard.Replica, request *rootdiffv1.KeyRead) (response *rootdiffv1.KeyReadResult, err error) {
+	response = &rootdiffv1.KeyReadResult{}
+	var valueHash tree.Hash
+	if request.WithProof {
+		var root wire.Root
+		root, response.Value, response.Found, response.Proof, err = replica.GetStore().GetWithProof(request.Key)
+		response.Root, valueHash = root.ToProto(), tree.HashValue(response.Value)
+	} else {
+		response.Value, valueHash, response.Found, err = replica.GetStore().Get(request.Key)
+	}
+	if response.Found {
+		response.ValueHash = valueHash[:]
+	}
+	return response, err
+}
+
+func (e *exchange) submitRootRead(request *rootdiffv1.RootRead) {
+	var replica *shard.Replica
+	complete := func(root wire.Root, err error) {
+		response := &rootdiffv1.RootReadResult{Id: request.Id, Error: apierror.ToProto(err)}
+		if err == nil {
+			response.Root, response.Leader = root.ToProto(), replica.GetStatus().Leader
+		}
+		e.outbox.addResponse(0, func(message *rootdiffv1.Responses) { message.Roots = append(message.Roots, response) })
+	}
+	err := errors.Join(e.principal.CheckRight(auth.Read), wire.ValidateShard(request.Shard, e.shardCount))
+	if err == nil {
+		replica, err = e.node.getServingReplica(request.Shard)
+	}
+	if err != nil {
+		complete(wire.Root{}, err)
+		return
+	}
+	replica.ReadCurrentRoot(complete)
+}
+
+func (e *exchange) submitPageReads(requests []*rootdiffv1.PageRead) {
+	admitted := requests[:0]
+	for _, request := range requests {
+		if err := errors.Join(wire.ValidateShard(request.Shard, e.shardCount), e.principal.CheckFilter(auth.Read, request.Prefixes)); err != nil {
+			e.completePage(request.Id, &rootdiffv1.PageReadResult{Id: request.Id, Error: apierror.ToProto(err)})
+		} else {
+			admitted = append(admitted, request)
+		}
+	}
+	if len(admitted) > 0 {
+		e.consumer.Submit(admitted)
+	}
+}
+
+func (e *exchange) completePage(_ uint64, result catchup.Result) {
+	e.outbox.addResponse(len(result.Changes)+len(result.LastKey), func(message *rootdiffv1.Responses) { message.Pages = append(message.Pages, result) })
+}

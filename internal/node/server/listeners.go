@@ -1,0 +1,164 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/node/gateway"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+)
+
+// listeners runs the gRPC and HTTP servers. They start before the node has joined a cluster, so that
+// it can be initialized and probed.
+type listeners struct {
+	grpc   *grpc.Server
+	http   *http.Server
+	health *health.Server
+	client *client.Client
+	// These services need the node's identity. gRPC requires them registered before it serves, so they
+	// are filled in later and refused until then.
+	transport struct{ peerpb.TransportServer }
+	feed      struct{ peerpb.RootFeedServer }
+}
+
+const drainTimeout = 500 * time.Millisecond
+
+func startListeners(n *node) (_ *listeners, err error) {
+	go growDescriptorTable()
+	grpcListener, grpcErr := net.Listen("tcp", n.config.ListenAddress)
+	httpListener, httpErr := net.Listen("tcp", n.config.HTTPListenAddress)
+	defer func() {
+		for _, listener := range []net.Listener{grpcListener, httpListener} {
+			if err != nil && listener != nil {
+				_ = listener.Close()
+			}
+		}
+	}()
+	if err := errors.Join(grpcErr, httpErr); err != nil {
+		return nil, err
+	}
+	l := &listeners{health: health.NewServer()}
+	if l.client, err = client.New(client.Config{Endpoints: []string{n.config.AdvertiseAddress}, DialOptions: n.dialOptions}); err != nil {
+		return nil, err
+	}
+	limitedGRPC, limitedHTTP := limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)
+	grpcListener, httpListener, n.sendLimiter = limitedGRPC, limitedHTTP, n.newSendLimiter(limitedGRPC, limitedHTTP)
+	publicAPI := gateway.New(gateway.Config{Client: l.client, SendLimiter: n.sendLimiter, Logger: n.logger})
+	authenticator := &auth.Authenticator{
+		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
+	}
+
+	options := slices.Concat(rpc.NewServerOptions(), n.newLimitOptions(), authenticator.NewServerOptions(), n.newStartupInterceptors())
+	if n.certificates != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
+		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())
+	}
+	l.grpc = grpc.NewServer(options...)
+	l.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	grpc_health_v1.RegisterHealthServer(l.grpc, l.health)
+	reflection.Register(l.grpc)
+	rootdiffv1.RegisterReplicaServer(l.grpc, &replicaService{node: n})
+	peerpb.RegisterTransportServer(l.grpc, &l.transport)
+	peerpb.RegisterRootFeedServer(l.grpc, &l.feed)
+	peerpb.RegisterDiskSpaceServer(l.grpc, diskSpaceService{node: n})
+	publicAPI.Register(l.grpc)
+	n.agent.Register(l.grpc)
+
+	l.http = &http.Server{
+		Handler: n.newHTTPHandler(authenticator, publicAPI.Handler()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount}, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+		ConnContext: addPeer,
+	}
+	go func() { n.fail(fmt.Errorf("gRPC server stopped: %w", l.grpc.Serve(grpcListener))) }()
+	go func() { n.fail(fmt.Errorf("HTTP server stopped: %w", l.http.Serve(httpListener))) }()
+	return l, nil
+}
+
+// RegisterService implements grpc.ServiceRegistrar for the services that start late.
+func (l *listeners) RegisterService(_ *grpc.ServiceDesc, service any) {
+	switch service := service.(type) {
+	case peerpb.TransportServer:
+		l.transport.TransportServer = service
+	case peerpb.RootFeedServer:
+		l.feed.RootFeedServer = service
+	}
+}
+
+// drain refuses new requests, and gives the accepted ones drainTimeout to finish. Streams do not
+// finish, so it usually takes that long.
+func (l *listeners) drain() {
+	l.health.Shutdown()
+	// The gateway's client knows only this node until its first request, so it needs the topology before
+	// the listener closes. Without it, accepted requests end at the timeout below.
+	topologyContext, cancelTopology := context.WithTimeout(context.Background(), drainTimeout)
+	_, _ = l.client.GetTopology(topologyContext)
+	cancelTopology()
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	isGRPCDrained := make(chan struct{})
+	go func() { l.grpc.GracefulStop(); close(isGRPCDrained) }()
+	_ = l.http.Shutdown(ctx) // After a timeout, stop closes the connections.
+	select {
+	case <-isGRPCDrained:
+	case <-ctx.Done():
+	}
+}
+
+func (l *listeners) stop() {
+	_ = l.http.Close()
+	l.grpc.Stop()
+	_ = l.client.Close()
+}
+
+func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.Handler) http.Handler {
+	const anyRight = auth.Read | auth.Write | auth.Admin
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	operations := http.NewServeMux()
+	operations.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+		apierror.WriteHTTP(response, apierror.New(apierror.NotFound, "path %q does not exist; the API is under /v1/", request.URL.Path))
+	})
+	operations.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	operations.HandleFunc("GET /readyz", n.serveReadiness)
+	// Metrics hold no key or value, and the alert for an isolated node needs them.
+	metricsAuthenticator := *authenticator
+	metricsAuthenticator.CheckTokenState = nil
+	operations.Handle("GET /metrics", metricsAuthenticator.Authenticate(anyRight, n.metrics.newHandler()))
+	operations.Handle("/debug/pprof/", authenticator.Authenticate(auth.Admin, profiles))
+	publicAPI = authenticator.Authenticate(anyRight, publicAPI)
+
+	policy := auth.OriginPolicy{AllowedOrigins: n.config.AllowedOrigins, RequireLoopbackHost: n.certificates == nil && !n.config.AllowInsecure}
+	return policy.Enforce(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		// ServeMux would redirect keys that contain "//" or "..".
+		switch {
+		case !strings.HasPrefix(request.URL.Path, "/v1/"):
+			operations.ServeHTTP(response, request)
+		case hasEnded(n.gates.started):
+			publicAPI.ServeHTTP(response, request)
+		default:
+			apierror.WriteHTTP(response, n.gates.getRefusal())
+		}
+	}))
+}

@@ -1,0 +1,302 @@
+// Package server wires the packages of one node together and serves its gRPC and HTTP listeners.
+package server
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
+	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
+	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
+)
+
+// The subdirectories of a data directory.
+const (
+	logDirectory       = "log"
+	shardsDirectory    = "shards"
+	placementDirectory = "placement"
+)
+
+const handoverTimeout = 3 * time.Second
+
+// node holds the components of a running node.
+type node struct {
+	config       Config
+	logger       *slog.Logger
+	certificates *certificate.Node // nil without TLS.
+	dialOptions  []grpc.DialOption
+	agent        *placement.Agent
+	listeners    *listeners
+	metrics      *metrics
+	// fs holds the data directory.
+	fs        *waitingFS
+	fullDisks fullDisks
+	governor  pacing.Governor
+	gates     *startupGates
+	// fail stops the node with an error.
+	fail context.CancelCauseFunc
+	// closers run in reverse order.
+	closers []func() error
+
+	// The fields below are set before gates.started closes, and do not change afterwards.
+	identity  placement.Identity
+	log       *raftlog.Log
+	history   *history.Environment
+	shards    *shard.Manager
+	transport *transport.GRPC
+	host      *multiraft.Host
+	relay     *doorbell.Relay
+	catchup   *catchup.Service
+	// sendLimiter bounds the responses that clients do not read.
+	sendLimiter *sendlimit.Limiter
+	// reportPool carries the reports of a full disk.
+	reportPool *rpc.Pool
+
+	isStopping, isDiskFull atomic.Bool
+	diskUsage              atomic.Pointer[vfs.DiskUsage]
+}
+
+// Run runs a node until ctx ends, which stops it gracefully, or until it fails.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(config.DataDirectory, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("lock %s, which another node may be using: %w", config.DataDirectory, err)
+	}
+	defer lock.Close()
+
+	err = runNode(ctx, config)
+	if lost, ok := errors.AsType[*lostLogError](err); ok {
+		if err := quarantineData(config, lost); err != nil {
+			return err
+		}
+		config.JoinAddresses = append(slices.Clone(config.JoinAddresses), lost.peerAddresses...)
+		return runNode(ctx, config)
+	}
+	return err
+}
+
+func runNode(parent context.Context, config Config) (err error) {
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), fs: newWaitingFS(ctx, vfs.Default, config.Logger)}
+	defer func() {
+		n.isStopping.Store(true)
+		for _, closer := range slices.Backward(n.closers) {
+			if closeErr := closer(); err == nil {
+				err = closeErr
+			}
+		}
+	}()
+	if err = n.start(ctx); err == nil {
+		n.logger.Info("node started", "grpc_address", config.AdvertiseAddress, "http_address", config.getAdvertisedHTTPAddress())
+		n.runMaintenance(ctx)
+	}
+	switch {
+	case ctx.Err() == nil:
+		return err
+	case parent.Err() == nil:
+		return context.Cause(ctx)
+	case hasEnded(n.gates.started):
+		n.isStopping.Store(true)
+		n.handOverLeaderships(context.WithoutCancel(ctx))
+		n.listeners.drain()
+	}
+	return nil
+}
+
+func (n *node) handOverLeaderships(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	if err := n.host.TransferLeaderships(ctx); err != nil {
+		n.logger.Warn("some leaderships were not handed over", "error", err)
+	}
+}
+
+func (n *node) addCloser(closer io.Closer) { n.closers = append(n.closers, closer.Close) }
+
+func (n *node) addCleanup(cleanup func()) {
+	n.closers = append(n.closers, func() error { cleanup(); return nil })
+}
+
+func (n *node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
+
+func (n *node) start(ctx context.Context) (err error) {
+	config := &n.config
+	n.dialOptions = []grpc.DialOption{rpc.WithDialer(rpc.NewDialer(config.SourceAddress))}
+	if !config.TLS.IsEmpty() {
+		if n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost()); err != nil {
+			return newConfigError("%v", err)
+		}
+		n.dialOptions = append(n.dialOptions, grpc.WithTransportCredentials(n.certificates.NewPeerCredentials()))
+	}
+	n.agent, err = placement.NewAgent(placement.Config{
+		FS: n.fs, Directory: n.getPath(placementDirectory),
+		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone,
+		JoinAddresses: config.JoinAddresses, DialOptions: n.dialOptions,
+		GetLoad: n.getLoad, OnFatal: n.fail, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	hadIdentity := n.agent.HasIdentity()
+	n.gates.isMember.Store(hadIdentity)
+	// The agent and the listeners start first and stop first.
+	defer n.addCleanup(n.agent.Close)
+	if n.listeners, err = startListeners(n); err != nil {
+		return err
+	}
+	defer n.addCleanup(n.listeners.stop)
+
+	if n.identity, err = n.agent.AwaitIdentity(ctx); err != nil {
+		return err
+	}
+	n.logger = n.logger.With("node", n.identity.NodeID)
+	slots := doorbell.NewSlots(wire.MaxShardCount)
+	if err := n.openShards(slots); err != nil {
+		return err
+	}
+	if err := n.openLog(hadIdentity); err != nil {
+		return err
+	}
+	if err := n.startDataPath(slots); err != nil {
+		return err
+	}
+	n.metrics.registerComponents(n)
+	n.transport.Register(n.listeners)
+	n.relay.RegisterPeerService(n.listeners)
+	close(n.gates.started)
+	go n.gates.awaitRecovery(ctx, n.listShardGroups())
+	return n.agent.Start(n.host)
+}
+
+// openLog opens the write-ahead log. A node that may have voted before and has lost its log gets a
+// lostLogError.
+func (n *node) openLog(hadIdentity bool) (err error) {
+	n.log, err = raftlog.Open(raftlog.Config{
+		FS: n.fs, Directory: n.getPath(logDirectory), MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity), Logger: n.logger,
+	})
+	if errors.Is(err, raftlog.ErrDamaged) {
+		return n.newLostLogError(err)
+	} else if err != nil {
+		return err
+	}
+	n.addCloser(n.log)
+	if state := n.log.GetDiskState(); hadIdentity == (state == raftlog.Empty) {
+		return n.newLostLogError(fmt.Errorf("the write-ahead log (%s) and the node's identity (present: %t) do not belong together", state, hadIdentity))
+	}
+	return nil
+}
+
+// openShards also starts to open the stores of the shards that this node should lead.
+func (n *node) openShards(slots *doorbell.Slots) (err error) {
+	historyConfig := n.config.getHistoryConfig()
+	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
+	n.history = history.NewEnvironment(historyConfig)
+	n.addCloser(n.history)
+	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
+	n.shards, err = shard.NewManager(shard.Config{
+		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
+		GetRetention:  func() time.Duration { return time.Duration(n.agent.GetTopology().GetRetentionMs()) * time.Millisecond },
+		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	var preferredShards []uint32
+	for shardIndex, replicas := range n.agent.GetTopology().GetShards() {
+		if slices.Index(replicas.GetNodeIds(), n.identity.NodeID) == 0 {
+			preferredShards = append(preferredShards, uint32(shardIndex))
+		}
+	}
+	n.addCleanup(n.shards.PreloadStores(preferredShards))
+	return nil
+}
+
+func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
+	n.measureDiskSpace()
+	n.reportPool = rpc.NewPool(n.dialOptions...)
+	n.addCleanup(n.reportPool.Close)
+
+	n.transport = transport.NewGRPC(transport.Config{
+		NodeID: n.identity.NodeID, ClusterID: hex.EncodeToString(n.identity.ClusterID[:]), Resolve: n.agent.ResolveAddress,
+		DialOptions: n.dialOptions, Dial: rpc.NewDialer(n.config.SourceAddress), Logger: n.logger,
+	})
+	n.addCleanup(n.transport.Close)
+	n.host, err = multiraft.NewHost(multiraft.Config{
+		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
+		Governor: &n.governor, Logger: n.logger, OnFatal: n.fail, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(n.host)
+
+	feedPool := rpc.NewPool(n.dialOptions...)
+	n.addCleanup(feedPool.Close)
+	n.relay = doorbell.NewRelay(doorbell.Config{
+		NodeID: n.identity.NodeID, Slots: slots, GetTopology: n.agent.GetTopology, GetReplicaStatus: n.getReplicaStatus,
+		Pool: feedPool, Governor: &n.governor, Logger: n.logger,
+	})
+	n.addCleanup(n.relay.Close)
+	n.catchup = catchup.NewService(catchup.Config{
+		GetShard:         func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
+		GetCommitLatency: func() time.Duration { return n.governor.GetRecentLatency(time.Now()) },
+		CacheBytes:       n.config.CacheBytes / 4, MaxUndeliveredBytes: n.config.getMaxUndeliveredBytes(), Logger: n.logger,
+	})
+	n.addCleanup(n.catchup.Close)
+	return nil
+}
+
+func (n *node) listShardGroups() []*multiraft.Group {
+	return slices.DeleteFunc(n.host.ListGroups(), func(group *multiraft.Group) bool { return group.GetID() == multiraft.MetadataGroup })
+}
+
+func (n *node) getReplicaStatus(shardIndex uint32) (_ doorbell.ReplicaStatus, hosted bool) {
+	replica := n.shards.GetReplica(shardIndex)
+	if replica == nil {
+		return doorbell.ReplicaStatus{}, false
+	}
+	status := replica.GetPublishedStatus()
+	return doorbell.ReplicaStatus{IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt}, status.Serving
+}
+
+func (n *node) getLoad() placement.Load {
+	usage := n.diskUsage.Load()
+	load := placement.Load{
+		WriteCounts: map[uint32]uint64{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
+		IsDiskFull: n.isDiskFull.Load(), SubscriberCount: n.relay.Stats().SubscriberCount,
+	}
+	for shardIndex, replica := range n.shards.ListReplicas() {
+		load.WriteCounts[shardIndex] = replica.GetWriteCount()
+	}
+	return load
+}

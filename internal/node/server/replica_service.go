@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"encoding/hex"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+)
+
+// replicaService implements rootdiff.v1.Replica.
+type replicaService struct {
+	rootdiffv1.UnimplementedReplicaServer
+	node *node
+}
+
+var errNotInitialized = apierror.New(apierror.Unavailable, `this node has no shard map yet; a new cluster needs "rootdiff cluster init"`)
+
+func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetTopologyRequest) (*rootdiffv1.Topology, error) {
+	topology := s.node.agent.GetTopology()
+	if topology == nil {
+		return nil, errNotInitialized
+	}
+	if request.KnownVersion < topology.Version {
+		return topology, nil
+	}
+	return &rootdiffv1.Topology{
+		ClusterId: topology.ClusterId, Version: topology.Version, ShardCount: topology.ShardCount,
+		ReplicaCount: topology.ReplicaCount, RetentionMs: topology.RetentionMs, RelayNodeIds: topology.RelayNodeIds,
+	}, nil
+}
+
+// admitStream returns the shard count if the stream is meant for this cluster.
+func (s *replicaService) admitStream(ctx context.Context) (shardCount uint32, err error) {
+	topology := s.node.agent.GetTopology()
+	if topology == nil {
+		return 0, errNotInitialized
+	}
+	expected := hex.EncodeToString(topology.ClusterId)
+	if actual := metadata.ValueFromIncomingContext(ctx, wire.ClusterIDHeader); len(actual) != 1 || actual[0] != expected {
+		return 0, apierror.New(apierror.Resnapshot, "this node belongs to cluster %s, the request to %q", expected, actual)
+	}
+	return topology.ShardCount, nil
+}
+
+func (s *replicaService) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Requests, rootdiffv1.Responses]) error {
+	shardCount, err := s.admitStream(stream.Context())
+	if err != nil {
+		return err
+	}
+	// The header tells the client that a later refusal, as of a revoked token, may follow applied writes.
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
+	return serveExchange(s.node, stream, shardCount)
+}
+
+func (s *replicaService) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream grpc.ServerStreamingServer[rootdiffv1.Frame]) error {
+	if err := auth.GetPrincipal(stream.Context()).CheckRight(auth.Read); err != nil {
+		return err
+	}
+	if _, err := s.admitStream(stream.Context()); err != nil {
+		return err
+	}
+	return s.node.relay.ServeWatch(request, stream)
+}
+
+func (s *replicaService) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerReport) (*rootdiffv1.ReportConsumerResponse, error) {
+	if err := auth.GetPrincipal(ctx).CheckRight(auth.Read); err != nil {
+		return nil, err
+	}
+	return &rootdiffv1.ReportConsumerResponse{}, s.node.agent.ReportConsumer(report)
+}
+
+// getServingReplica returns this node's replica of shardIndex if it may answer requests.
+func (n *node) getServingReplica(shardIndex uint32) (*shard.Replica, error) {
+	replica := n.shards.GetReplica(shardIndex)
+	if replica == nil {
+		if group := n.host.GetGroup(shardIndex); group != nil && shardIndex != multiraft.MetadataGroup {
+			return nil, n.newStalledError(shardIndex, group.GetStatus())
+		}
+		return nil, apierror.New(apierror.NotLeader, "node %d has no replica of shard %d", n.identity.NodeID, shardIndex)
+	}
+	if status := replica.GetStatus(); !status.Serving {
+		return nil, n.newStalledError(shardIndex, status)
+	}
+	return replica, nil
+}
+
+func (n *node) newStalledError(shardIndex uint32, status multiraft.Status) error {
+	return apierror.New(apierror.Unavailable, "shard %d is not serving on node %d: %s", shardIndex, n.identity.NodeID, status.StalledReason)
+}

@@ -1,0 +1,142 @@
+// Package jsonform is the JSON form of records, changes, doorbells and errors, shared by the HTTP API
+// and the CLI. Each Append function appends one object without a line break. A byte field is a string
+// under its name if it is UTF-8, and otherwise base64 under its name with the suffix "_base64".
+package jsonform
+
+import (
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// Fields says which values a diff carries, since an empty value differs from an omitted one.
+type Fields struct{ KeysOnly, OldValues bool }
+
+// AppendRecord appends {"key", "value"}.
+func AppendRecord(buffer, key, value []byte, keysOnly bool) []byte {
+	o := beginObject(buffer).addBytes("key", key)
+	if !keysOnly {
+		o = o.addBytes("value", value)
+	}
+	return o.end()
+}
+
+// AppendProvenRecord appends {"key", "found", "value", "value_hash", "proof_base64"} and the fields of its root.
+func AppendProvenRecord(buffer, key []byte, record *client.ProvenRecord) []byte {
+	o := beginObject(buffer).addBytes("key", key).addBool("found", record.Found)
+	if record.Found {
+		o = o.addBytes("value", record.Value).addHash("value_hash", record.ValueHash)
+	}
+	return o.addBase64("proof", record.Proof).addShardRoot(&record.Root).end()
+}
+
+// AppendChange appends {"kind", "key", "value", "old_value"}, and "depth" if it is not 0.
+func AppendChange(buffer []byte, change *client.Change, fields Fields) []byte {
+	return beginObject(buffer).addChange(change, fields).end()
+}
+
+// AppendShardChange is AppendChange with a leading "shard".
+func AppendShardChange(buffer []byte, shard uint32, change *client.Change, fields Fields) []byte {
+	return beginObject(buffer).addNumber("shard", uint64(shard)).addChange(change, fields).end()
+}
+
+func (o object) addChange(change *client.Change, fields Fields) object {
+	o = append(append(append(o.addName("kind"), '"'), change.Kind.String()...), '"')
+	o = o.addBytes("key", change.Key)
+	if !fields.KeysOnly && change.Kind != client.ChangeDelete {
+		o = o.addBytes("value", change.Value)
+	}
+	if fields.OldValues && !fields.KeysOnly && change.Kind != client.ChangeAdd {
+		o = o.addBytes("old_value", change.OldValue)
+	}
+	if change.Depth > 0 {
+		o = o.addNumber("depth", uint64(change.Depth))
+	}
+	return o
+}
+
+// AppendPageEnd appends what follows a page's changes: {"cursor"}, or for the last page
+// {"done": true, "epoch", "generation", "root", "cursor"}.
+func AppendPageEnd(buffer []byte, page *client.Page) []byte {
+	o := beginObject(buffer)
+	if page.Done {
+		o = o.addBool("done", true).addPosition(page.Position).addHash("root", page.Root)
+	}
+	return o.addString("cursor", string(page.Cursor)).end()
+}
+
+// AppendScanEnd appends {"done": true, "count"}.
+func AppendScanEnd(buffer []byte, recordCount uint64) []byte {
+	return beginObject(buffer).addBool("done", true).addNumber("count", recordCount).end()
+}
+
+// AppendBatch appends {"shard", "previous_cursor", "cursor", "snapshot_begin", "snapshot_end",
+// "caught_up", "depth", "changes"}, with "epoch", "generation" and "root" if the batch ends a diff.
+func AppendBatch(buffer []byte, batch *client.Batch, fields Fields) []byte {
+	o := beginObject(buffer).addBatchFields(batch).addName("changes")
+	o = append(o, '[')
+	for index := range batch.Changes {
+		if index > 0 {
+			o = append(o, ',')
+		}
+		o = AppendChange(o, &batch.Changes[index], fields)
+	}
+	return append(o, ']').end()
+}
+
+// AppendBatchEnd is AppendBatch without "changes", for output with one line per change.
+func AppendBatchEnd(buffer []byte, batch *client.Batch) []byte {
+	return beginObject(buffer).addBatchFields(batch).end()
+}
+
+func (o object) addBatchFields(batch *client.Batch) object {
+	o = o.addNumber("shard", uint64(batch.Shard)).
+		addString("previous_cursor", string(batch.PreviousCursor)).addString("cursor", string(batch.Cursor)).
+		addBool("snapshot_begin", batch.SnapshotBegin).addBool("snapshot_end", batch.SnapshotEnd).
+		addBool("caught_up", batch.CaughtUp).addNumber("depth", uint64(batch.Depth))
+	if batch.Done {
+		o = o.addPosition(batch.Position).addHash("root", batch.Root)
+	}
+	return o
+}
+
+// AppendDoorbell appends {"shard", "epoch", "generation", "prior_root", "root", "cursor", "depth"}.
+// "prior_root" is empty if there is none.
+func AppendDoorbell(buffer []byte, doorbell *client.Doorbell) []byte {
+	o := beginObject(buffer).addNumber("shard", uint64(doorbell.Shard)).addPosition(doorbell.Position)
+	if doorbell.PriorRoot == (tree.Hash{}) {
+		o = o.addString("prior_root", "")
+	} else {
+		o = o.addHash("prior_root", doorbell.PriorRoot)
+	}
+	return o.addHash("root", doorbell.Root).addString("cursor", string(doorbell.Cursor())).addNumber("depth", uint64(doorbell.Depth)).end()
+}
+
+// AppendHeartbeat appends {"stale_shards"}.
+func AppendHeartbeat(buffer []byte, staleShards []uint32) []byte {
+	return beginObject(buffer).addNumbers("stale_shards", staleShards).end()
+}
+
+// AppendShardRoot appends {"shard", "epoch", "generation", "root", "cursor", "leader"}.
+func AppendShardRoot(buffer []byte, root *client.ShardRoot) []byte {
+	return beginObject(buffer).addShardRoot(root).addNumber("leader", uint64(root.Leader)).end()
+}
+
+func (o object) addShardRoot(root *client.ShardRoot) object {
+	return o.addNumber("shard", uint64(root.Shard)).addPosition(root.Position).addHash("root", root.Root).addString("cursor", string(root.Cursor))
+}
+
+// AppendWriteResult appends {"shard", "epoch", "generation", "changed"}.
+func AppendWriteResult(buffer []byte, result client.WriteResult) []byte {
+	return beginObject(buffer).addNumber("shard", uint64(result.Shard)).addPosition(result.Position).addBool("changed", result.Changed).end()
+}
+
+// AppendError appends {"code", "message"}.
+func AppendError(buffer []byte, err error) []byte {
+	converted := apierror.Convert(err)
+	return beginObject(buffer).addString("code", string(converted.Code)).addString("message", converted.Message).end()
+}
+
+func (o object) addPosition(position client.Position) object {
+	return o.addNumber("epoch", position.Epoch).addNumber("generation", position.Generation)
+}

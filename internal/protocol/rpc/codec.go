@@ -1,0 +1,140 @@
+// Package rpc holds the gRPC settings that clients and nodes share: the codec, connection options
+// that recover from a partition in well under a second, and a connection pool.
+package rpc
+
+import (
+	"bytes"
+	"fmt"
+
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Raw is an encoded message. Sending one does not copy it, so many streams can share it and it must
+// not be modified afterwards. Receiving into a *Raw yields a buffer that the receiver owns.
+type Raw []byte
+
+// RawParts is an encoded message that is the concatenation of its parts, sent without copying.
+type RawParts [][]byte
+
+// encodingPool has a size for each power of two. The default pool has none between 32 KiB and 1 MiB,
+// so a topology that 1,000 callers fetch at once would take 1 GiB. It fails only for an exponent above 63.
+var encodingPool, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20)
+
+type fastMessage interface {
+	protoreflect.ProtoMessage
+	Encodable
+	UnmarshalVTUnsafe([]byte) error
+}
+
+// codec is wire-compatible with the standard protobuf codec. The bytes and string fields of a
+// decoded message alias one buffer that is never reused, so whatever retains a field retains the
+// whole message.
+type codec struct {
+	// maxNestedCount, unless 0, bounds the messages within a received message. An empty one takes
+	// 2 bytes encoded and over 100 decoded, so the size limit alone allows gigabytes.
+	maxNestedCount int
+}
+
+// countNestedMessages counts each element of a repeated string or bytes field as a message too. It refuses
+// malformed data, because the generated decoder skips some malformed fields and would then decode
+// messages that were not counted.
+func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescriptor) (count int, _ error) {
+	for len(encoded) > 0 {
+		number, wireType, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return 0, fmt.Errorf("%s: %w", descriptor.FullName(), protowire.ParseError(size))
+		}
+		if wireType == protowire.BytesType {
+			if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil {
+				_, _, tagSize := protowire.ConsumeTag(encoded)
+				nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
+				nestedCount, err := countNestedMessages(nested, field.Message())
+				if err != nil {
+					return 0, err
+				}
+				count += 1 + nestedCount
+			} else if field != nil && field.IsList() {
+				count++
+			}
+		}
+		encoded = encoded[size:]
+	}
+	return count, nil
+}
+
+func (codec) Name() string { return grpcproto.Name }
+
+func (c codec) Marshal(message any) (mem.BufferSlice, error) {
+	switch message := message.(type) {
+	case TrackedMessage:
+		return c.marshalTracked(message)
+	case Raw:
+		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
+	case RawParts:
+		buffers := make(mem.BufferSlice, len(message))
+		for index, part := range message {
+			buffers[index] = mem.SliceBuffer(part)
+		}
+		return buffers, nil
+	case fastMessage:
+		size := message.SizeVT()
+		if mem.IsBelowBufferPoolingThreshold(size) {
+			data := make([]byte, size)
+			_, err := message.MarshalToSizedBufferVT(data)
+			return mem.BufferSlice{mem.SliceBuffer(data)}, err
+		}
+		data := encodingPool.Get(size)
+		_, err := message.MarshalToSizedBufferVT(*data)
+		return mem.BufferSlice{mem.NewBuffer(data, encodingPool)}, err
+	}
+	return encoding.GetCodecV2(grpcproto.Name).Marshal(message)
+}
+
+// Reused receives an encoded message into Data, reusing its capacity.
+type Reused struct{ Data []byte }
+
+// joinBuffers returns a copy of data. Unlike BufferSlice.Materialize, it does not first zero the memory.
+func joinBuffers(data mem.BufferSlice) []byte {
+	parts := make([][]byte, len(data))
+	for index, buffer := range data {
+		parts[index] = buffer.ReadOnlyData()
+	}
+	return bytes.Join(parts, nil)
+}
+
+func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
+	switch message := message.(type) {
+	case *Raw:
+		if buffer := TakeBuffer(data.Len()); buffer != nil {
+			*message = buffer[:data.CopyTo(buffer[:data.Len()])]
+		} else {
+			*message = joinBuffers(data)
+		}
+		return nil
+	case *Reused:
+		message.Data = message.Data[:0]
+		for _, buffer := range data {
+			message.Data = append(message.Data, buffer.ReadOnlyData()...)
+		}
+		return nil
+	case proto.Message:
+		encoded := joinBuffers(data)
+		if c.maxNestedCount > 0 && len(encoded) > 2*c.maxNestedCount {
+			if count, err := countNestedMessages(encoded, message.ProtoReflect().Descriptor()); err != nil {
+				return err
+			} else if count > c.maxNestedCount {
+				return fmt.Errorf("the request has %d nested messages, limit is %d", count, c.maxNestedCount)
+			}
+		}
+		if fast, isFast := message.(fastMessage); isFast {
+			return fast.UnmarshalVTUnsafe(encoded)
+		}
+		return proto.Unmarshal(encoded, message)
+	}
+	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, message)
+}

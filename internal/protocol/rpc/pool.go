@@ -1,0 +1,137 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+// Pool shares one lazily dialled connection per address. It is safe for concurrent use.
+type Pool struct {
+	dial    Dialer
+	options []grpc.DialOption
+	redials redialPacer
+
+	mutex       sync.Mutex
+	connections map[string]*pooledConnection // nil after Close.
+	// recentAddresses counts down the sweeps since an address's last Get. It is nil unless a sweep is scheduled.
+	recentAddresses map[string]int
+}
+
+type pooledConnection struct {
+	*grpc.ClientConn
+	dial Dialer
+	// socket is the latest result of dial that has a file descriptor.
+	socket atomic.Pointer[syscall.Conn]
+}
+
+func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := c.dial(ctx, address)
+	if socket, hasDescriptor := connection.(syscall.Conn); err == nil && hasDescriptor {
+		c.socket.Store(&socket)
+	}
+	return connection, err
+}
+
+// NewPool returns a pool that dials with NewDialOptions followed by options. Set a dialer with WithDialer.
+func NewPool(options ...grpc.DialOption) *Pool {
+	p := &Pool{dial: NewDialer(nil), connections: map[string]*pooledConnection{}}
+	for _, option := range options {
+		if dialer, isDialer := option.(dialerOption); isDialer {
+			p.dial = dialer.dial
+		} else {
+			p.options = append(p.options, option)
+		}
+	}
+	return p
+}
+
+// Get returns the connection to address (host:port) without waiting for it to be established.
+func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections == nil {
+		return nil, apierror.New(apierror.Unavailable, "connection pool is closed")
+	}
+	p.protectFromSweep(address)
+	if connection := p.connections[address]; connection != nil {
+		return connection.ClientConn, nil
+	}
+	connection := &pooledConnection{dial: p.redials.wrapDialer(p.dial)}
+	options := slices.Concat(NewDialOptions(), []grpc.DialOption{grpc.WithContextDialer(connection.dialSocket)}, p.options)
+	var err error
+	if connection.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "address %q: %v", address, err)
+	}
+	p.connections[address] = connection
+	return connection.ClientConn, nil
+}
+
+// HasUnreadBytes reports whether the kernel holds bytes from address that this process has yet to read.
+// In a process that is short of CPU they can wait for seconds, while its timers fire on time.
+func (p *Pool) HasUnreadBytes(address string) bool {
+	socket := p.getSocket(address)
+	return socket != nil && hasUnreadBytes(socket)
+}
+
+// GetRoundTripTime returns the shortest round trip that the kernel has measured on the connection to
+// address, which neither load nor a partition can raise. It is 0 if it is unknown, as outside Linux.
+func (p *Pool) GetRoundTripTime(address string) time.Duration {
+	if socket := p.getSocket(address); socket != nil {
+		return getMinRoundTripTime(socket)
+	}
+	return 0
+}
+
+// getSocket returns the latest socket of the connection to address, or nil.
+func (p *Pool) getSocket(address string) syscall.RawConn {
+	p.mutex.Lock()
+	connection := p.connections[address]
+	p.mutex.Unlock()
+	if connection == nil || connection.socket.Load() == nil {
+		return nil
+	}
+	socket, err := (*connection.socket.Load()).SyscallConn()
+	if err != nil {
+		return nil
+	}
+	return socket
+}
+
+// Reset closes connection, which Get returned for address, so that the next Get dials anew. Call it
+// when a connection falls silent: after a partition, TCP's retransmission backoff keeps the old one
+// silent for minutes. Also call it for an address that is no longer needed, to end redialling.
+func (p *Pool) Reset(address string, connection *grpc.ClientConn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if pooled := p.connections[address]; pooled != nil && pooled.ClientConn == connection {
+		p.removeLocked(address, connection)
+	}
+}
+
+func (p *Pool) removeLocked(address string, connection *grpc.ClientConn) {
+	delete(p.connections, address)
+	// Close waits for a blocked writer for several seconds.
+	go connection.Close()
+}
+
+// Close closes every connection. Later calls to Get fail.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	connections := p.connections
+	p.connections = nil
+	p.mutex.Unlock()
+	var closers sync.WaitGroup
+	for _, connection := range connections {
+		closers.Go(func() { _ = connection.Close() })
+	}
+	closers.Wait()
+}

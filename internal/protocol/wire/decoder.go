@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+// ErrMalformed reports packed data that is truncated or has an unknown tag.
+var ErrMalformed = apierror.New(apierror.InvalidArgument, "packed data is malformed")
+
+// AppendBytes appends data with a varint length prefix.
+func AppendBytes(buffer, data []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
+}
+
+// AppendUvarints appends each value as a varint.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+// Decoder reads packed fields. After the first failure every read returns a zero value, so callers
+// check Err once at the end.
+type Decoder struct {
+	data      []byte
+	hasFailed bool
+}
+
+// NewDecoder returns a Decoder whose results alias data.
+func NewDecoder(data []byte) Decoder { return Decoder{data: data} }
+
+// Len returns the number of unread bytes.
+func (d *Decoder) Len() int { return len(d.data) }
+
+// Fail marks the input as malformed.
+func (d *Decoder) Fail() { d.data, d.hasFailed = nil, true }
+
+// Err returns ErrMalformed after a failure.
+func (d *Decoder) Err() error {
+	if d.hasFailed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// ReadUint8 reads one byte.
+func (d *Decoder) ReadUint8() uint8 {
+	if len(d.data) == 0 {
+		d.Fail()
+		return 0
+	}
+	value := d.data[0]
+	d.data = d.data[1:]
+	return value
+}
+
+// ReadUvarint reads a varint.
+func (d *Decoder) ReadUvarint() uint64 {
+	value, size := binary.Uvarint(d.data)
+	if size <= 0 {
+		d.Fail()
+		return 0
+	}
+	d.data = d.data[size:]
+	return value
+}
+
+// ReadFixed reads size bytes.
+func (d *Decoder) ReadFixed(size uint64) []byte {
+	if size > uint64(len(d.data)) {
+		d.Fail()
+		return nil
+	}
+	field := d.data[:size:size]
+	d.data = d.data[size:]
+	return field
+}
+
+// ReadBytes reads what AppendBytes wrote.
+func (d *Decoder) ReadBytes() []byte {
+	// Most lengths take one byte.
+	if data := d.data; len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		d.data = d.data[end:]
+		return data[1:end:end]
+	}
+	return d.ReadFixed(d.ReadUvarint())
+}

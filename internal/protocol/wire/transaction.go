@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// OperationKind says what an Operation does to its key.
+type OperationKind uint8
+
+// The operation kinds. OperationCheck only evaluates its condition.
+const (
+	OperationPut OperationKind = iota + 1
+	OperationDelete
+	OperationCheck
+)
+
+// ConditionKind says what must hold for an Operation's key before its transaction.
+type ConditionKind uint8
+
+// The condition kinds.
+const (
+	ConditionNone ConditionKind = iota
+	ConditionAbsent
+	ConditionPresent
+	ConditionValueHash
+)
+
+// Operation is one step of a transaction.
+type Operation struct {
+	Kind      OperationKind
+	Condition ConditionKind
+	Key       []byte
+	Value     []byte
+	// ValueHash is the expected hash under ConditionValueHash.
+	ValueHash tree.Hash
+}
+
+// Outcome is the result of one transaction.
+type Outcome = byte
+
+// The outcomes. Only OutcomeChanged changes the shard.
+const (
+	OutcomeChanged Outcome = iota
+	OutcomeUnchanged
+	OutcomeConditionFailed
+	// OutcomeIdempotencyMismatch means that the idempotency key was used for another transaction.
+	OutcomeIdempotencyMismatch
+)
+
+// ValidateTransaction checks operations against the limits and returns the one shard that they belong to.
+func ValidateTransaction(depth uint8, operations []Operation, shardCount uint32) (shard uint32, err error) {
+	if len(operations) == 0 {
+		return 0, apierror.New(apierror.InvalidArgument, "batch has no operations")
+	}
+	if err := CheckSize("batch operation count", len(operations), MaxBatchOperations); err != nil {
+		return 0, err
+	}
+	if depth > MaxDepth {
+		return 0, apierror.New(apierror.WriteLoop, "write-back depth is %d, limit is %d", depth, MaxDepth)
+	}
+	totalBytes := 0
+	for index := range operations {
+		operation := &operations[index]
+		if operation.Kind < OperationPut || operation.Kind > OperationCheck || operation.Condition > ConditionValueHash {
+			return 0, apierror.New(apierror.InvalidArgument, "operation %d has unknown kind %d or condition %d", index, operation.Kind, operation.Condition)
+		}
+		if err := ValidateKey(operation.Key); err != nil {
+			return 0, err
+		}
+		if err := CheckSize("value size in bytes", len(operation.Value), MaxValueBytes); err != nil {
+			return 0, err
+		}
+		totalBytes += len(operation.Key) + len(operation.Value)
+		keyShard := keyspace.LocateKey(operation.Key, shardCount)
+		if index > 0 && keyShard != shard {
+			return 0, apierror.New(apierror.InvalidArgument, "batch spans shards: key %q is in shard %d and key %q in shard %d; give its keys the same {tag}",
+				operations[0].Key, shard, operation.Key, keyShard)
+		}
+		shard = keyShard
+	}
+	return shard, CheckSize("batch size in bytes", totalBytes, MaxBatchBytes)
+}
+
+// AppendTransaction appends one packed transaction: depth, operation count, and per operation a tag
+// (kind | condition << 4), the key, the expected hash if any, and for a put the value.
+func AppendTransaction(buffer []byte, depth uint8, operations []Operation) []byte {
+	buffer = binary.AppendUvarint(append(buffer, depth), uint64(len(operations)))
+	for index := range operations {
+		operation := &operations[index]
+		buffer = AppendBytes(append(buffer, byte(operation.Kind)|byte(operation.Condition)<<4), operation.Key)
+		if operation.Condition == ConditionValueHash {
+			buffer = append(buffer, operation.ValueHash[:]...)
+		}
+		if operation.Kind == OperationPut {
+			buffer = AppendBytes(buffer, operation.Value)
+		}
+	}
+	return buffer
+}
+
+// TransactionReader iterates over packed transactions. Its fields are valid until the next call.
+type TransactionReader struct {
+	Depth      uint8
+	Operations []Operation
+	decoder    Decoder
+}
+
+// Reset starts reading data and keeps the reader's buffer.
+func (r *TransactionReader) Reset(data []byte) { r.decoder = NewDecoder(data) }
+
+// Next reads a transaction. It returns false at the end or on malformed input; see Err.
+func (r *TransactionReader) Next() bool {
+	decoder := &r.decoder
+	if decoder.Len() == 0 {
+		return false
+	}
+	r.Depth, r.Operations = decoder.ReadUint8(), r.Operations[:0]
+	operationCount := decoder.ReadUvarint()
+	if operationCount > MaxBatchOperations {
+		decoder.Fail()
+		return false
+	}
+	for range operationCount {
+		tag := decoder.ReadUint8()
+		operation := Operation{Kind: OperationKind(tag & 0xf), Condition: ConditionKind(tag >> 4), Key: decoder.ReadBytes()}
+		if operation.Condition == ConditionValueHash {
+			copy(operation.ValueHash[:], decoder.ReadFixed(uint64(len(operation.ValueHash))))
+		}
+		if operation.Kind == OperationPut {
+			operation.Value = decoder.ReadBytes()
+		}
+		r.Operations = append(r.Operations, operation)
+	}
+	return !decoder.hasFailed
+}
+
+// Err returns ErrMalformed if Next stopped before the end.
+func (r *TransactionReader) Err() error { return r.decoder.Err() }

@@ -1,0 +1,307 @@
+package multiraft
+
+import (
+	"fmt"
+	"math"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// packetVersion is the first byte of every packet. Messages follow, each as
+// kind, group, from, to and a body; integers are unsigned varints.
+const packetVersion = 1
+
+type messageKind uint8
+
+const (
+	kindRaft messageKind = iota + 1
+	kindHeartbeat
+	kindHeartbeatReply
+	kindAbsent
+	kindPoll
+	kindPollReply
+	kindCreate
+	kindCreateReply
+	kindLogReset
+)
+
+// message is one peer message about one group.
+type message struct {
+	group    GroupID
+	from, to ReplicaID
+	body     messageBody
+}
+
+type messageBody interface {
+	getKind() messageKind
+	appendTo(buffer []byte) []byte
+}
+
+// raftMessage is a message of the Raft protocol.
+type raftMessage struct{ *pb.Message }
+
+// indexedDigest is a state machine's digest at an index; index 0 means none.
+type indexedDigest struct {
+	index  uint64
+	digest [32]byte
+}
+
+// heartbeat accompanies Raft's periodic heartbeat, from a leader to each member.
+type heartbeat struct {
+	term uint64
+	// sentAt is on the leader's clock, and is echoed in the reply.
+	sentAt timestamp
+	// commitIndex is the leader's, even if the receiver lacks those entries.
+	commitIndex uint64
+	// confirmedAt is a time on the receiver's clock, or 0, at which nothing after
+	// commitIndex was committed.
+	confirmedAt timestamp
+	// matchedIndex is the highest index that every member has.
+	matchedIndex uint64
+	// pinnedIndex, unless 0, is the first entry that a snapshot's receiver needs.
+	pinnedIndex uint64
+	// auditIndex, unless 0, asks for the digest at that index instead of the latest.
+	auditIndex uint64
+	// majorityDigest is set if the receiver's digest differs from a majority's.
+	majorityDigest indexedDigest
+}
+
+type replicaFlags uint64
+
+const (
+	// flagCurrent: the replica is proven, and applies entries within maxCurrentLag.
+	flagCurrent replicaFlags = 1 << iota
+	flagDamaged
+	flagRestoring
+	// flagAvoidsLeadership: the node is draining, or its disk is slow.
+	flagAvoidsLeadership
+)
+
+type heartbeatReply struct {
+	term            uint64
+	heartbeatSentAt timestamp
+	sentAt          timestamp
+	flags           replicaFlags
+	// configurationIndex is that of the sender's durable configuration.
+	configurationIndex uint64
+	digest             indexedDigest
+}
+
+// absent says that the replica named as the sender does not exist on its node.
+// That is final, because a replica ID is never created twice.
+type absent struct{}
+
+// poll asks a node what it knows about a group.
+type poll struct{ nonce uint64 }
+
+type pollReply struct {
+	nonce uint64
+	// isAddressee is false if a tombstone or a successor answers for the polled
+	// replica. Such a reply cannot vouch for a log.
+	isAddressee           bool
+	term                  uint64
+	lastEntry             entryID
+	configuration         *configuration
+	pendingConfigurations []*configuration
+}
+
+// createRequest asks a node for a fresh replica. message.to holds only a node ID.
+type createRequest struct{ configuration *configuration }
+
+// createReply comes from the fresh replica, once that is durable.
+type createReply struct{ configurationIndex uint64 }
+
+// logReset is a snapshot without state, for a damaged replica that is behind the
+// leader's log. It lets that replica store entries again, which a quorum may need.
+type logReset struct{ snapshotTrailer }
+
+func (*logReset) getKind() messageKind       { return kindLogReset }
+func (raftMessage) getKind() messageKind     { return kindRaft }
+func (*heartbeat) getKind() messageKind      { return kindHeartbeat }
+func (*heartbeatReply) getKind() messageKind { return kindHeartbeatReply }
+func (absent) getKind() messageKind          { return kindAbsent }
+func (*poll) getKind() messageKind           { return kindPoll }
+func (*pollReply) getKind() messageKind      { return kindPollReply }
+func (*createRequest) getKind() messageKind  { return kindCreate }
+func (*createReply) getKind() messageKind    { return kindCreateReply }
+
+func (m raftMessage) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarints(buffer, uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
+		encodeBool(m.GetReject()), m.GetRejectHint())
+	buffer = wire.AppendBytes(buffer, m.GetContext())
+	buffer = wire.AppendUvarints(buffer, uint64(len(m.GetEntries())))
+	for _, entry := range m.GetEntries() {
+		buffer = wire.AppendUvarints(buffer, entry.GetTerm(), uint64(entry.GetType()))
+		buffer = wire.AppendBytes(buffer, entry.GetData())
+	}
+	return buffer
+}
+
+// raftMessageFields backs a pb.Message and its pointer fields with one allocation.
+type raftMessageFields struct {
+	message                                            pb.Message
+	kind                                               pb.MessageType
+	from, to, term, logTerm, index, commit, rejectHint uint64
+	reject                                             bool
+}
+
+// entryFields backs a pb.Entry and its pointer fields with one allocation.
+type entryFields struct {
+	entry       pb.Entry
+	term, index uint64
+	kind        pb.EntryType
+}
+
+func newEntry(term, index uint64, kind pb.EntryType, data []byte) *pb.Entry {
+	f := &entryFields{term: term, index: index, kind: kind}
+	f.entry.Term, f.entry.Index, f.entry.Type, f.entry.Data = &f.term, &f.index, &f.kind, data
+	return &f.entry
+}
+
+// readOptionalBytes returns nil for an empty string, as Raft's own messages have.
+func readOptionalBytes(decoder *wire.Decoder) []byte {
+	if data := decoder.ReadBytes(); len(data) > 0 {
+		return data
+	}
+	return nil
+}
+
+func readRaftMessage(decoder *wire.Decoder, from, to ReplicaID) raftMessage {
+	f := &raftMessageFields{
+		from: uint64(from), to: uint64(to),
+		kind: pb.MessageType(decoder.ReadUint8()), term: decoder.ReadUvarint(), logTerm: decoder.ReadUvarint(),
+		index: decoder.ReadUvarint(), commit: decoder.ReadUvarint(), reject: readBool(decoder), rejectHint: decoder.ReadUvarint(),
+	}
+	m := &f.message
+	m.Type, m.From, m.To, m.Term, m.LogTerm = &f.kind, &f.from, &f.to, &f.term, &f.logTerm
+	m.Index, m.Commit, m.Reject, m.RejectHint = &f.index, &f.commit, &f.reject, &f.rejectHint
+	m.Context = readOptionalBytes(decoder)
+	for i := range uint64(readCount(decoder)) {
+		term, kind := decoder.ReadUvarint(), pb.EntryType(decoder.ReadUint8())
+		if kind != pb.EntryNormal && kind != pb.EntryConfChange {
+			decoder.Fail()
+		}
+		m.Entries = append(m.Entries, newEntry(term, f.index+1+i, kind, readOptionalBytes(decoder)))
+	}
+	if !isValidPeerMessage(m) {
+		decoder.Fail()
+	}
+	return raftMessage{m}
+}
+
+// isValidPeerMessage refuses Raft's local messages, and shapes that Raft indexes without a check.
+func isValidPeerMessage(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgTimeoutNow:
+		return m.GetTerm() != 0
+	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
+		return m.GetTerm() != 0 && (len(m.GetContext()) == 0 || len(m.GetContext()) == 8)
+	case pb.MsgReadIndex, pb.MsgReadIndexResp:
+		return len(m.GetEntries()) == 1
+	}
+	return false
+}
+
+func appendDigest(buffer []byte, d indexedDigest) []byte {
+	buffer = wire.AppendUvarints(buffer, d.index)
+	if d.index == 0 {
+		return buffer
+	}
+	return append(buffer, d.digest[:]...)
+}
+
+func readDigest(decoder *wire.Decoder) indexedDigest {
+	d := indexedDigest{index: decoder.ReadUvarint()}
+	if d.index != 0 {
+		copy(d.digest[:], decoder.ReadFixed(uint64(len(d.digest))))
+	}
+	return d
+}
+
+func (m *heartbeat) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.sentAt), m.commitIndex, uint64(m.confirmedAt),
+		m.matchedIndex, m.pinnedIndex, m.auditIndex)
+	return appendDigest(buffer, m.majorityDigest)
+}
+
+func (m *heartbeatReply) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.heartbeatSentAt), uint64(m.sentAt), uint64(m.flags), m.configurationIndex)
+	return appendDigest(buffer, m.digest)
+}
+
+func (absent) appendTo(buffer []byte) []byte { return buffer }
+
+func (m *poll) appendTo(buffer []byte) []byte { return wire.AppendUvarints(buffer, m.nonce) }
+
+func (m *pollReply) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarints(buffer, m.nonce, encodeBool(m.isAddressee), m.term, m.lastEntry.term, m.lastEntry.index)
+	return appendConfigurations(appendConfiguration(buffer, m.configuration), m.pendingConfigurations)
+}
+
+func (m *createRequest) appendTo(buffer []byte) []byte {
+	return appendConfiguration(buffer, m.configuration)
+}
+
+func (m *createReply) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, m.configurationIndex)
+}
+
+// appendMessage appends m to a packet, which it starts if packet is empty.
+func appendMessage(packet []byte, m message) []byte {
+	if len(packet) == 0 {
+		packet = append(packet, packetVersion)
+	}
+	packet = wire.AppendUvarints(packet, uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to))
+	return m.body.appendTo(packet)
+}
+
+func readMessage(d *wire.Decoder) message {
+	kind, group := messageKind(d.ReadUint8()), d.ReadUvarint()
+	m := message{group: GroupID(group), from: ReplicaID(d.ReadUvarint()), to: ReplicaID(d.ReadUvarint())}
+	if group > math.MaxUint32 || !m.from.isValid() || !m.to.isValid() {
+		d.Fail()
+	}
+	switch kind {
+	case kindRaft:
+		m.body = readRaftMessage(d, m.from, m.to)
+	case kindHeartbeat:
+		m.body = &heartbeat{d.ReadUvarint(), timestamp(d.ReadUvarint()), d.ReadUvarint(), timestamp(d.ReadUvarint()),
+			d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), readDigest(d)}
+	case kindHeartbeatReply:
+		m.body = &heartbeatReply{d.ReadUvarint(), timestamp(d.ReadUvarint()), timestamp(d.ReadUvarint()),
+			replicaFlags(d.ReadUvarint()), d.ReadUvarint(), readDigest(d)}
+	case kindAbsent:
+		m.body = absent{}
+	case kindPoll:
+		m.body = &poll{d.ReadUvarint()}
+	case kindPollReply:
+		m.body = &pollReply{d.ReadUvarint(), readBool(d), d.ReadUvarint(), readEntryID(d), readConfiguration(d), readConfigurations(d)}
+	case kindCreate:
+		m.body = &createRequest{readConfiguration(d)}
+	case kindCreateReply:
+		m.body = &createReply{d.ReadUvarint()}
+	case kindLogReset:
+		m.body = &logReset{readSnapshotTrailer(d)}
+	default:
+		d.Fail()
+	}
+	return m
+}
+
+// decodePacket returns a packet's messages, whose entry data aliases packet.
+func decodePacket(packet []byte) ([]message, error) {
+	decoder := wire.NewDecoder(packet)
+	if version := decoder.ReadUint8(); version != packetVersion {
+		return nil, fmt.Errorf("expected packet version %d, actual %d", packetVersion, version)
+	}
+	var messages []message
+	for decoder.Len() > 0 {
+		messages = append(messages, readMessage(&decoder))
+	}
+	if err := decoder.Err(); err != nil {
+		return nil, fmt.Errorf("message %d of a packet of %d bytes: %w", len(messages), len(packet), err)
+	}
+	return messages, nil
+}

@@ -1,0 +1,226 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
+)
+
+// Flow control, per group.
+const (
+	maxAppendBytes      = 256 << 10
+	maxInflightBytes    = 2 << 20
+	maxInflightMessages = 256
+	maxApplyingBytes    = 2 << 20
+)
+
+// raftLogger drops Raft's messages, which name neither group nor node. It still panics.
+var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// replica is one member of a group. Only its worker uses it.
+type replica struct {
+	worker *worker
+	slot   *groupSlot
+	group  *Group
+	log    *raftlog.Group
+	logger *slog.Logger
+	replicaRecord
+
+	// node is nil while the replica takes no part in Raft: before a new machine is
+	// open, while it polls, and while its log is replaced by a snapshot.
+	node *raft.RawNode
+	// nodeGeneration changes when node stops, which invalidates work in flight for it.
+	nodeGeneration uint64
+	isDirty        bool
+	isClosed       bool
+	isServing      bool
+	// isAnsweringHeartbeat is true while Raft steps a MsgHeartbeatResp, for each of which it reads
+	// a probe's entries again. A node that was paused sends seconds of those at once.
+	isAnsweringHeartbeat bool
+
+	// These follow Raft as of the latest Ready, so they cover every message sent.
+	term, vote, commitIndex uint64
+	lastEntry               entryID
+	leader                  ReplicaID
+	// leadership is non-nil while Raft is the leader.
+	leadership *leadership
+
+	// lastWrite is the latest write that is not yet durable, or nil.
+	lastWrite                 *pendingWrite
+	durableConfigurationIndex uint64
+
+	applyState
+	electionState
+	followerState
+	readState
+	recovery *recovery
+}
+
+func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
+	r := &replica{
+		worker: w, slot: slot, replicaRecord: record, log: w.host.config.Log.GetGroup(slot.id),
+		logger: w.host.config.Logger.With("group", slot.id, "replica", uint64(record.id)),
+	}
+	r.group = &Group{id: slot.id, worker: w, replica: r}
+	r.group.configuration.Store(record.configuration)
+	// A random start keeps a reply meant for an earlier process from confirming a read.
+	r.lastReadID = w.random.Uint64() >> 1
+	if record.isDiverged {
+		r.damage = errors.New("its digest differed from a majority's")
+	}
+	if record.proof == proofPolling {
+		r.startPolling()
+	}
+	r.publishStatus()
+	return r
+}
+
+// startNodeIfPossible joins Raft. It waits for all writes, because a new RawNode
+// treats everything in the log as durable.
+func (r *replica) startNodeIfPossible() {
+	if r.node != nil || r.isClosed || r.lastWrite != nil || r.proof == proofPolling || r.machineState == machineOpening {
+		return
+	}
+	// The machine may be ahead of the durable commit index. That does not make the
+	// log's entries up to there committed: the machine may come from a snapshot.
+	r.appliedIndex = r.commitIndex
+	r.scheduleReplay()
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.id), Storage: raftStorage{r.log, r}, Applied: r.appliedIndex, Logger: raftLogger,
+		HeartbeatTick: 1, ElectionTick: checkQuorumHeartbeats,
+		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyingBytes,
+	})
+	if err != nil {
+		r.worker.host.fail(fmt.Errorf("group %d: start Raft: %w", r.slot.id, err))
+		return
+	}
+	r.node = node
+	r.markDirty()
+	r.applyCommittedConfigurations()
+	r.finishRecoveryIfCaughtUp()
+	r.startElectionTimer()
+}
+
+// stopNode leaves Raft. For peers it is the same as a crash.
+func (r *replica) stopNode() {
+	r.node, r.leader = nil, 0
+	r.nodeGeneration++
+	r.endLeadership()
+	r.publishStatus()
+}
+
+func (r *replica) close() {
+	r.isClosed = true
+	r.stopNode()
+	r.closeMachine()
+	r.failReads(ErrClosed)
+}
+
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.worker.dirtyReplicas = append(r.worker.dirtyReplicas, r)
+	}
+}
+
+// step ignores Raft's errors, which only say that a message was dropped.
+func (r *replica) step(m *pb.Message) {
+	_ = r.node.Step(m)
+	r.markDirty()
+}
+
+func (r *replica) send(to ReplicaID, body messageBody) {
+	r.worker.send(transport.Control, message{group: r.slot.id, from: r.id, to: to, body: body})
+}
+
+func (r *replica) sendRaftMessage(m *pb.Message) {
+	class := transport.Control
+	if m.GetType() == pb.MsgApp {
+		class = transport.Bulk
+	}
+	r.worker.send(class, message{group: r.slot.id, from: r.id, to: ReplicaID(m.GetTo()), body: raftMessage{m}})
+}
+
+func (r *replica) handleMessage(m message) {
+	switch body := m.body.(type) {
+	case raftMessage:
+		if r.node != nil {
+			r.handleRaftMessage(m.from, body.Message)
+		}
+	case *heartbeat:
+		r.handleHeartbeat(m.from, body)
+	case *heartbeatReply:
+		r.handleHeartbeatReply(m.from, body)
+	case absent:
+		if p := r.findPeer(m.from); p != nil {
+			p.isAbsent = true
+		}
+	case *poll:
+		r.handlePoll(m.from, body)
+	case *pollReply:
+		r.handlePollReply(m.from, body)
+	case *createReply:
+		r.handleCreateReply(m.from, body)
+	case *logReset:
+		r.handleLogReset(body)
+	}
+}
+
+func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if m.GetTerm() < r.term {
+			break
+		}
+		if m.GetType() == pb.MsgHeartbeat && m.GetCommit() > r.lastEntry.index {
+			r.handleLostEntries(m.GetCommit())
+			return
+		}
+		r.silentTicks, r.electionTicks = 0, 0
+	case pb.MsgPreVote, pb.MsgVote:
+		if !r.prepareVote(from, m) {
+			return
+		}
+	case pb.MsgPreVoteResp:
+		if r.hasConceded && !m.GetReject() {
+			return
+		}
+		if m.GetReject() && m.GetTerm() > r.term {
+			r.adoptTermOfRejection(m)
+			return
+		}
+	case pb.MsgVoteResp:
+		// Raft would lead before its own term is durable. After a crash it could then
+		// win the same term again, with a different log.
+		r.respondWhenDurable([]*pb.Message{m})
+		return
+	case pb.MsgTimeoutNow:
+		if r.proof != proofComplete {
+			return
+		}
+	case pb.MsgHeartbeatResp, pb.MsgAppResp:
+		if m.GetType() == pb.MsgAppResp && r.deferAcknowledgement(m) {
+			return
+		}
+		if r.leadership != nil && (m.GetReject() || m.GetType() == pb.MsgHeartbeatResp) {
+			r.leadership.isProbing = true
+		}
+	case pb.MsgReadIndex:
+		if !r.canConfirmReads() {
+			return
+		}
+	}
+	r.isAnsweringHeartbeat = m.GetType() == pb.MsgHeartbeatResp
+	r.step(m)
+	r.isAnsweringHeartbeat = false
+}

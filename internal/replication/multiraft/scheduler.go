@@ -1,0 +1,104 @@
+package multiraft
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
+)
+
+// scheduler is a host's only source of time and concurrency. No method blocks,
+// except stop, and none calls back synchronously.
+type scheduler interface {
+	getTime() time.Time
+	// wakeWorker has the worker's runRound called soon, and again at each deadline that it returns.
+	wakeWorker(*worker)
+	// runQueue has the queue's takeTasks and runTasks called once.
+	runQueue(*machineQueue)
+	startTask(func())
+	// sendSnapshot is an asynchronous Transport.SendSnapshot.
+	sendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error, done func(error))
+	// stop waits for the scheduler's goroutines, after all workers have shut down.
+	stop()
+}
+
+// minApplyWorkerCount lets a small machine overlap the disk waits of several groups.
+const minApplyWorkerCount = 8
+
+// liveScheduler runs a host on goroutines and the real clock.
+type liveScheduler struct {
+	transport transport.Transport
+	// queues holds each group's queue at most once.
+	queues     chan *machineQueue
+	stopOnce   sync.Once
+	goroutines sync.WaitGroup
+}
+
+func newLiveScheduler(transport transport.Transport) *liveScheduler {
+	return &liveScheduler{
+		transport: transport, queues: make(chan *machineQueue, wire.MaxShardCount+1),
+	}
+}
+
+func (s *liveScheduler) start(workers []*worker) {
+	for _, w := range workers {
+		s.goroutines.Go(func() { s.runWorker(w) })
+	}
+	for range max(minApplyWorkerCount, runtime.GOMAXPROCS(0)) {
+		s.goroutines.Go(s.runApplyWorker)
+	}
+}
+
+func (s *liveScheduler) runWorker(w *worker) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var armedDeadline timestamp
+	for !w.isShutDown {
+		select {
+		case <-w.wakeSignal:
+		case <-timer.C:
+			armedDeadline = 0
+		}
+		// An early timer costs only an empty round, so a busy worker does not move it back.
+		if deadline := w.runRound(); deadline != 0 && (armedDeadline == 0 || deadline < armedDeadline || deadline > armedDeadline && w.deferredUntil != 0) {
+			armedDeadline = deadline
+			timer.Reset(time.Duration(deadline - w.host.getTimestamp()))
+		}
+	}
+}
+
+func (s *liveScheduler) runApplyWorker() {
+	for queue := range s.queues {
+		if tasks, isLong := queue.takeTasks(); isLong {
+			s.goroutines.Go(func() { queue.runTasks(tasks) })
+		} else {
+			queue.runTasks(tasks)
+		}
+	}
+}
+
+func (s *liveScheduler) getTime() time.Time { return time.Now() }
+
+func (s *liveScheduler) wakeWorker(w *worker) {
+	wait.Notify(w.wakeSignal)
+}
+
+func (s *liveScheduler) runQueue(queue *machineQueue) { s.queues <- queue }
+
+func (s *liveScheduler) startTask(task func()) { go task() }
+
+func (s *liveScheduler) sendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error, done func(error)) {
+	s.goroutines.Go(func() {
+		done(s.transport.SendSnapshot(ctx, to, header, writeBody))
+	})
+}
+
+func (s *liveScheduler) stop() {
+	s.stopOnce.Do(func() { close(s.queues) })
+	s.goroutines.Wait()
+}

@@ -1,0 +1,155 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
+)
+
+// groupSlot is a node's state for one group. It outlives the group's replicas, of
+// which it holds one at a time.
+type groupSlot struct {
+	id      GroupID
+	queue   machineQueue
+	replica *replica
+	// tombstone is the latest removed replica's knowledge, while there is no replica.
+	tombstone *tombstone
+	// isCreating is true while leftover state is deleted for a requested replica.
+	isCreating bool
+}
+
+type tombstone struct {
+	term          uint64
+	configuration *configuration
+}
+
+func (w *worker) getSlot(id GroupID) *groupSlot {
+	slot := w.slots[id]
+	if slot == nil {
+		slot = &groupSlot{id: id, queue: machineQueue{scheduler: w.host.scheduler}}
+		w.slots[id] = slot
+	}
+	return slot
+}
+
+func (w *worker) restartGroup(id GroupID, record replicaRecord, onRestarted func()) {
+	slot, log := w.getSlot(id), w.host.config.Log.GetGroup(id)
+	hardState := log.GetHardState()
+	if record.isRemoved {
+		slot.tombstone = &tombstone{hardState.GetTerm(), record.configuration}
+		w.destroyMachine(slot, onRestarted)
+		return
+	}
+	r := w.addReplica(slot, record)
+	r.term, r.vote = hardState.GetTerm(), hardState.GetVote()
+	r.lastEntry.index, _ = log.LastIndex()
+	r.lastEntry.term, _ = log.Term(r.lastEntry.index)
+	r.commitIndex = max(hardState.GetCommit(), r.getBaseIndex())
+	r.durableConfigurationIndex = record.configuration.entry.index
+	r.appliedIndex = r.commitIndex
+	if id == MetadataGroup {
+		r.openMachine(onRestarted)
+		return
+	}
+	r.machineState, r.restartLastIndex = machineRestarting, r.lastEntry.index
+	r.scheduleReplay()
+	r.startNodeIfPossible()
+	onRestarted()
+}
+
+// handleCreateRequest creates a replica that is not yet a member. The leader can
+// add it only as the next change after the configuration in the request.
+func (w *worker) handleCreateRequest(m message, request *createRequest) {
+	slot, index := w.getSlot(m.group), request.configuration.entry.index
+	if request.configuration.findReplica(w.host.config.NodeID) != 0 || len(request.configuration.voters) == 0 {
+		return
+	}
+	if r := slot.replica; r != nil {
+		r.adoptConfiguration(request.configuration)
+		if !r.isClosed {
+			if r.configuration.entry.index == index {
+				r.runWhenDurable(func() { r.send(m.from, &createReply{index}) })
+			}
+			return
+		}
+	}
+	if slot.isCreating || slot.tombstone != nil && slot.tombstone.configuration.entry.index > index {
+		return
+	}
+	slot.isCreating = true
+	w.destroyMachine(slot, func() {
+		slot.isCreating = false
+		incarnation := 1 + w.random.Uint64N(1<<(63-nodeIDBits)-1)
+		id := ReplicaID(incarnation<<nodeIDBits) | ReplicaID(w.host.config.NodeID)
+		w.batch.Remove(slot.id)
+		r := w.addReplica(slot, replicaRecord{id: id, configuration: request.configuration})
+		r.saveRecord()
+		r.runWhenDurable(func() { r.openMachine(func() { r.send(m.from, &createReply{index}) }) })
+	})
+}
+
+func (w *worker) addReplica(slot *groupSlot, record replicaRecord) *replica {
+	r := newReplica(w, slot, record)
+	slot.replica, slot.tombstone = r, nil
+	w.replicas = append(w.replicas, r)
+	w.host.setGroup(slot.id, r.group)
+	return r
+}
+
+// remove deletes a replica that is in no configuration from r.configuration on.
+func (r *replica) remove() {
+	w := r.worker
+	r.logger.Info("deleting a replica that is not a member", "configuration_index", r.configuration.entry.index)
+	r.close()
+	r.slot.replica, r.slot.tombstone = nil, &tombstone{r.term, r.configuration}
+	w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(other *replica) bool { return other == r })
+	w.host.setGroup(r.slot.id, nil)
+
+	w.batch.Remove(r.slot.id)
+	w.batch.SetMetadata(r.slot.id, (&replicaRecord{id: r.id, isRemoved: true, configuration: r.configuration}).encode())
+	w.batch.SetHardState(r.slot.id, &pb.HardState{Term: new(r.term)})
+	w.destroyMachine(r.slot, func() {})
+}
+
+func (w *worker) destroyMachine(slot *groupSlot, onDestroyed func()) {
+	slot.queue.pushLong(func() {
+		if err := w.host.config.Machines.Destroy(slot.id); err != nil {
+			w.host.fail(fmt.Errorf("group %d: delete state machine: %w", slot.id, err))
+			return
+		}
+		w.post(onDestroyed)
+	})
+}
+
+// routeMessage passes a message to its replica, or answers for a replica that does not exist.
+func (w *worker) routeMessage(m message) {
+	slot := w.slots[m.group]
+	if request, isCreate := m.body.(*createRequest); isCreate {
+		w.handleCreateRequest(m, request)
+		return
+	}
+	if slot != nil && slot.replica != nil && slot.replica.id == m.to {
+		slot.replica.handleMessage(m)
+		return
+	}
+	reply := message{group: m.group, from: m.to, to: m.from}
+	switch body := m.body.(type) {
+	case *heartbeat:
+		// A shard's bootstrap replica may merely not have been created yet.
+		if m.group == MetadataGroup || m.to > ReplicaID(MaxNodeID) || w.host.getRecord().hasBootstrappedShards {
+			reply.body = absent{}
+		}
+	case *poll:
+		if slot != nil && slot.replica != nil {
+			reply.body = &pollReply{nonce: body.nonce, term: slot.replica.term, configuration: slot.replica.configuration}
+		} else if slot != nil && slot.tombstone != nil {
+			reply.body = &pollReply{nonce: body.nonce, term: slot.tombstone.term, configuration: slot.tombstone.configuration}
+		}
+	}
+	if reply.body != nil {
+		w.send(transport.Control, reply)
+	}
+}

@@ -1,0 +1,94 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+)
+
+const (
+	// transferTimeoutTicks bounds the pause in proposals that a failed transfer causes.
+	transferTimeoutTicks = ticksPerSecond / 2
+	// transferRetryTicks separates transfers that are not urgent.
+	transferRetryTicks = 10 * ticksPerSecond
+	// drainDuration is how long a node avoids leadership after TransferLeaderships.
+	drainDuration     = 30 * time.Second
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// TransferLeaderships hands every leadership to a caught-up voter on another node,
+// and makes this node avoid leadership for 30 s. It returns an error if ctx ends
+// first, or if a group with other voters has none that can take over.
+func (h *Host) TransferLeaderships(ctx context.Context) error {
+	h.drainUntil.Store(int64(h.getTimestamp()) + int64(drainDuration))
+	for {
+		var transferringCount, remainingCount atomic.Int32
+		counted := make(chan struct{})
+		counting := newCountdown(func() { close(counted) })
+		for _, w := range h.workers {
+			done := counting.add()
+			w.post(func() {
+				w.visitReplicas(func(r *replica) {
+					if r.leadership != nil && len(r.configuration.voters) > 1 {
+						remainingCount.Add(1)
+						if r.yieldLeadership() {
+							transferringCount.Add(1)
+						}
+					}
+				})
+				done()
+			})
+		}
+		counting.finish()
+		if err := h.waitFor(counted); err != nil || remainingCount.Load() == 0 {
+			return err
+		}
+		if transferringCount.Load() == 0 {
+			return fmt.Errorf("%d groups have no voter that can take over leadership", remainingCount.Load())
+		}
+		if !wait.Sleep(ctx, drainPollInterval) {
+			return fmt.Errorf("still the leader of %d groups: %w", remainingCount.Load(), ctx.Err())
+		}
+	}
+}
+
+func (r *replica) canTakeOver(p *peer) bool {
+	return p != nil && p.isCaughtUp && p.reply.flags&flagAvoidsLeadership == 0 && r.configuration.isVoter(p.id) &&
+		p.reply.configurationIndex >= r.configuration.entry.index
+}
+
+func (r *replica) transferToPreferred(desired []NodeID) {
+	l, tick := r.leadership, r.worker.tickCount
+	p := r.findPeer(r.configuration.findReplica(desired[0]))
+	if r.canTakeOver(p) && tick-p.caughtUpTick >= stableTicks && tick >= l.transferRetryTick && r.pinnedIndex == 0 {
+		r.transferLeadership(p.id)
+	}
+}
+
+// yieldLeadership starts a transfer to the most preferred voter that can take over,
+// and reports whether one is in progress.
+func (r *replica) yieldLeadership() bool {
+	if r.leadership.transferTarget != 0 {
+		return true
+	}
+	for _, id := range r.listVotersByPreference() {
+		if r.canTakeOver(r.findPeer(id)) {
+			r.transferLeadership(id)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *replica) transferLeadership(to ReplicaID) {
+	l, tick := r.leadership, r.worker.tickCount
+	l.transferTarget, l.transferTimeoutTick, l.transferRetryTick = to, tick+transferTimeoutTicks, tick+transferRetryTicks
+	// On a follower Raft would forward the request, and the role may have changed in this round.
+	if r.handleReady(); r.leadership == l {
+		r.node.TransferLeader(uint64(to))
+		r.markDirty()
+	}
+}

@@ -1,0 +1,234 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
+)
+
+const (
+	// maxInboxMessages bounds an inbox; Raft's flow control bounds the messages' bytes.
+	maxInboxMessages = 1 << 16
+	// maxPacketBytes is the size at which a packet is sent before the round ends.
+	maxPacketBytes = 512 << 10
+)
+
+// event is a message if run is nil.
+type event struct {
+	message message
+	run     func()
+}
+
+// packet collects one round's messages for one peer and class.
+type packet struct {
+	to    NodeID
+	class transport.Class
+	data  []byte
+}
+
+// worker is the event loop of a subset of the groups.
+type worker struct {
+	host        *Host
+	wakeSignal  chan struct{}
+	batchWindow atomic.Int64
+
+	inboxMutex sync.Mutex // Guards inbox and proposers.
+	inbox      []event
+	proposers  []*replica
+
+	// The remaining fields belong to the goroutine in runRound.
+	random     *rand.Rand
+	slots      map[GroupID]*groupSlot
+	placements map[GroupID]placement
+	// replicas is replaced, not modified, on removal, so it may be ranged over meanwhile.
+	replicas   []*replica
+	isShutDown bool
+
+	now, tickedAt, nextTickAt timestamp
+	// Ticks up to deferredUntil have no timer, and run at the start of the next round.
+	deferredUntil timestamp
+	tickCount     int64
+	roundNumber   uint64
+	spareInbox    []event
+	dirtyReplicas []*replica
+	packets       []packet
+
+	batch  raftlog.Batch
+	writes []*pendingWrite
+	// writeStartTicks holds the tick at which each batch in flight was appended.
+	writeStartTicks   []int64
+	slowDiskUntilTick int64
+
+	// replayQueue holds the replicas that wait for a step of their replay; replayStepCount steps are running.
+	replayQueue     []*replica
+	replayStepCount int
+
+	logGrowth logGrowth
+
+	proposalState
+	backlogState
+}
+
+func newWorker(host *Host, random *rand.Rand) *worker {
+	return &worker{
+		host: host, random: random, wakeSignal: make(chan struct{}, 1),
+		slots: map[GroupID]*groupSlot{}, placements: map[GroupID]placement{},
+	}
+}
+
+// post runs a function on the worker, unless the host has stopped by then.
+func (w *worker) post(run func()) {
+	w.inboxMutex.Lock()
+	w.inbox = append(w.inbox, event{run: run})
+	isFirst := len(w.inbox) == 1
+	w.inboxMutex.Unlock()
+	if isFirst {
+		w.host.scheduler.wakeWorker(w)
+	}
+}
+
+// postMessages queues those of a peer's messages that belong to this worker.
+func (w *worker) postMessages(from NodeID, messages []message) {
+	w.inboxMutex.Lock()
+	wasEmpty := len(w.inbox) == 0
+	for _, m := range messages {
+		isAddressed := m.from.GetNodeID() == from && m.to.GetNodeID() == w.host.config.NodeID
+		if isAddressed && w.host.getWorker(m.group) == w && len(w.inbox) < maxInboxMessages {
+			w.inbox = append(w.inbox, event{message: m})
+		}
+	}
+	needsWake := wasEmpty && len(w.inbox) > 0
+	w.inboxMutex.Unlock()
+	if needsWake {
+		w.host.scheduler.wakeWorker(w)
+	}
+}
+
+// runRound does all work that is due. It returns the time of the next round, or 0
+// if only an event can cause work.
+func (w *worker) runRound() (deadline timestamp) {
+	if w.host.stopped.Err() != nil {
+		w.shutDown()
+		return 0
+	}
+	defer func() {
+		// Raft has no way to return a storage error.
+		if cause := recover(); cause != nil {
+			failure, isLogFailure := cause.(logReadFailure)
+			if !isLogFailure {
+				panic(cause)
+			}
+			w.host.fail(failure.err)
+		}
+	}()
+	w.roundNumber++
+	w.runDeferredTicks()
+	w.handleInbox()
+	w.handleDirtyReplicas()
+	if w.now >= w.nextTickAt {
+		w.tick(w.now)
+		w.handleDirtyReplicas()
+	}
+	w.collectProposals()
+	w.handleDirtyReplicas()
+	w.startReplaySteps()
+	w.sendBacklog()
+	w.sendPackets()
+	w.appendBatch()
+
+	if w.deferredUntil = w.findTickDeferral(); len(w.replicas) == 0 {
+		return 0
+	}
+	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline(), w.getBacklogDeadline())
+}
+
+func (w *worker) handleInbox() {
+	w.inboxMutex.Lock()
+	events := w.inbox
+	w.inbox = w.spareInbox
+	w.inboxMutex.Unlock()
+	w.now = w.host.getTimestamp()
+	for i := range events {
+		if events[i].run != nil {
+			events[i].run()
+		} else {
+			w.routeMessage(events[i].message)
+		}
+	}
+	clear(events)
+	w.spareInbox = events[:0]
+}
+
+func (w *worker) handleDirtyReplicas() {
+	for i := 0; i < len(w.dirtyReplicas); i++ {
+		r := w.dirtyReplicas[i]
+		r.handleReady()
+		r.isDirty = false
+	}
+	clear(w.dirtyReplicas)
+	w.dirtyReplicas = w.dirtyReplicas[:0]
+}
+
+func (w *worker) visitReplicas(visit func(*replica)) {
+	for _, r := range w.replicas {
+		if !r.isClosed {
+			visit(r)
+		}
+	}
+}
+
+// send adds a message to this round's packet for its receiver.
+func (w *worker) send(class transport.Class, m message) {
+	to := m.to.GetNodeID()
+	index := slices.IndexFunc(w.packets, func(p packet) bool { return p.to == to && p.class == class })
+	if index < 0 {
+		// Reslicing keeps the buffer of an earlier round.
+		index = len(w.packets)
+		w.packets = slices.Grow(w.packets, 1)[:index+1]
+		w.packets[index].to, w.packets[index].class = to, class
+	}
+	p := &w.packets[index]
+	previousBytes := len(p.data)
+	p.data = appendMessage(p.data, m)
+	if w.sentBytes += len(p.data) - previousBytes; len(p.data) >= maxPacketBytes {
+		w.sendPacket(p)
+	}
+}
+
+func (w *worker) sendPackets() {
+	for i := range w.packets {
+		w.sendPacket(&w.packets[i])
+	}
+	w.packets = w.packets[:0]
+}
+
+// sendPacket ignores a full queue: every message may be lost, and Raft repairs gaps.
+func (w *worker) sendPacket(p *packet) {
+	if len(p.data) > 0 {
+		w.host.config.Transport.Send(p.to, p.class, p.data)
+	}
+	if p.data = p.data[:0]; cap(p.data) > 2*maxPacketBytes {
+		p.data = nil
+	}
+}
+
+// shutDown closes every replica, and reports to the host once the machines are closed.
+func (w *worker) shutDown() {
+	if w.isShutDown {
+		return
+	}
+	w.isShutDown = true
+	closing := newCountdown(w.host.openWorkers.Done)
+	w.visitReplicas(func(r *replica) {
+		r.requestFlush()
+		r.close()
+	})
+	for _, slot := range w.slots {
+		slot.queue.push(closing.add())
+	}
+	closing.finish()
+}

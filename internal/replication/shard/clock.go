@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// maxCountedCommitDelay bounds how much shard time passes between stamping an entry and committing
+	// it. The root that the entry supersedes can be delivered until then, so the horizon allows for it.
+	maxCountedCommitDelay = 500 * time.Millisecond
+	// stampReserve is the last part of maxCountedCommitDelay. The clock gets a millisecond of it for each
+	// uncommitted entry, because roots with equal stamps can only expire together.
+	stampReserve = 100 * time.Millisecond
+	// samplesPerMargin is the number of commit samples per retention margin, which keeps about 200 in all.
+	samplesPerMargin = 10
+)
+
+// commitSample states that every root with a superseding stamp below clock was superseded by committedAt.
+type commitSample struct {
+	clock       time.Duration
+	committedAt time.Time
+}
+
+// leaderClock derives the shard clock and the expiry horizon from the monotonic time of one leader term.
+//
+// A later leader knows the stamps but not when their entries committed, so the shard clock must lose
+// the time by which a commit is late. This leader does know, and its horizon makes up for that loss.
+// See journal/shard-state-machine.md.
+type leaderClock struct {
+	// value is the shard clock at updatedAt. It never runs faster than real time.
+	value     time.Duration
+	updatedAt time.Time
+	// samples is in commit order. The last one was appended at sampledAt, and is overwritten for a while.
+	samples   []commitSample
+	sampledAt time.Time
+}
+
+// advanceTo adds the time since updatedAt, as far as the oldest of uncommitted permits.
+func (c *leaderClock) advanceTo(now time.Time, uncommitted []*proposal) {
+	if !now.After(c.updatedAt) {
+		return
+	}
+	value := c.value + now.Sub(c.updatedAt)
+	if len(uncommitted) > 0 {
+		unusedReserve := max(0, stampReserve-time.Duration(len(uncommitted))*time.Millisecond)
+		value = min(value, uncommitted[0].stamp+maxCountedCommitDelay-unusedReserve)
+	}
+	c.value, c.updatedAt = max(c.value, value), now
+}
+
+// recordPublishPoint notes that a publish point has committed by now, and that only uncommitted follow it.
+func (c *leaderClock) recordPublishPoint(now time.Time, uncommitted []*proposal, retention time.Duration) {
+	sample := commitSample{clock: c.value, committedAt: now}
+	if len(uncommitted) > 0 {
+		sample.clock = uncommitted[0].stamp
+	}
+	if len(c.samples) > 0 && now.Sub(c.sampledAt) < wire.GetRetentionMargin(retention)/samplesPerMargin {
+		c.samples[len(c.samples)-1] = sample
+	} else {
+		c.samples, c.sampledAt = append(c.samples, sample), now
+	}
+}
+
+// advanceHorizon returns the horizon for the next entry, and drops the samples that it covers. It may be
+// below an earlier result; replicas keep the highest. A retention of 0 expires nothing.
+func (c *leaderClock) advanceHorizon(now time.Time, retention time.Duration) (horizonMs uint64) {
+	expiryAge := retention + wire.GetRetentionMargin(retention) + maxCountedCommitDelay
+	horizon := c.value - expiryAge
+	for ; len(c.samples) > 0 && now.Sub(c.samples[0].committedAt) >= expiryAge; c.samples = c.samples[1:] {
+		horizon = max(horizon, c.samples[0].clock)
+	}
+	if retention <= 0 || horizon < 0 {
+		return 0
+	}
+	return uint64(horizon.Milliseconds())
+}

@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// These constants decide replicated state, so changing one needs a new entry version.
+const (
+	sessionLifetimeMs = uint64(wire.SessionLifetime / 1e6)
+	sweepIntervalMs   = 60_000
+	// maxRecordCount bounds a shard's sessions, and separately its idempotency keys.
+	maxRecordCount = 100_000
+	// maxResultBytes bounds the unacknowledged results of all sessions, which every flush stores.
+	maxResultBytes      = 64 << 20
+	resultOverheadBytes = 40
+)
+
+// Result is the result of a Command. It is immutable.
+type Result struct {
+	// Position is the shard's position after the command.
+	Position wire.Position
+	// Outcomes has one element per transaction.
+	Outcomes []wire.Outcome
+}
+
+type session struct {
+	openIndex, usedClockMs, lastSequence uint64
+	// results belong to the last len(results) sequence numbers.
+	results []Result
+}
+
+func sumResultBytes(results ...Result) (byteCount int) {
+	for _, result := range results {
+		byteCount += resultOverheadBytes + len(result.Outcomes)
+	}
+	return byteCount
+}
+
+type fingerprint [16]byte
+
+func computeFingerprint(data []byte) fingerprint {
+	sum := sha256.Sum256(data)
+	return fingerprint(sum[:len(fingerprint{})])
+}
+
+type idempotentWrite struct {
+	transaction fingerprint
+	clockMs     uint64
+	result      Result
+}
+
+// admitCommand returns the session in which command is the next to execute. Otherwise it returns a
+// nil session and either the result of the command's first execution or a refusal.
+func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Error) {
+	current := s.sessions[command.Session]
+	if current == nil {
+		// A session opens at an index above its KnownIndex, so an expired one always fails this test.
+		if command.KnownIndex < s.expiredOpenIndex {
+			refusal := apierror.New(apierror.SessionExpired, "session %x may have expired", command.Session)
+			refusal.KnownIndex = s.appliedIndex
+			return nil, Result{}, refusal
+		}
+		if len(s.sessions) >= maxRecordCount {
+			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard has %d sessions, which is the limit; reuse clients", len(s.sessions))
+		}
+		current = &session{openIndex: s.appliedIndex}
+		s.sessions[command.Session] = current
+	}
+	current.usedClockMs = s.clockMs
+	unacknowledgedCount := current.lastSequence - min(command.AcknowledgedSequence, current.lastSequence)
+	if resultCount := uint64(len(current.results)); resultCount > unacknowledgedCount {
+		acknowledgedCount := int(resultCount - unacknowledgedCount)
+		s.resultBytes -= sumResultBytes(current.results[:acknowledgedCount]...)
+		current.results = slices.Delete(current.results, 0, acknowledgedCount)
+	}
+	switch {
+	case command.Sequence <= current.lastSequence:
+		if age := current.lastSequence - command.Sequence; age < uint64(len(current.results)) {
+			return nil, current.results[len(current.results)-1-int(age)], nil
+		}
+		return nil, Result{}, apierror.New(apierror.OutcomeUnknown, "the result of sequence %d was already acknowledged", command.Sequence)
+	case command.Sequence != current.lastSequence+1 || len(current.results) >= wire.MaxUnacknowledgedWrites:
+		return nil, Result{}, apierror.New(apierror.SequenceGap, "expected sequence %d, actual %d, with %d unacknowledged results",
+			current.lastSequence+1, command.Sequence, len(current.results))
+	case s.resultBytes >= maxResultBytes:
+		return nil, Result{}, apierror.New(apierror.Overloaded, "the shard holds %d bytes of unacknowledged results, limit is %d", s.resultBytes, maxResultBytes)
+	case len(command.IdempotencyKey) > 0 && len(s.idempotentWrites) >= maxRecordCount:
+		if _, found := s.idempotentWrites[computeFingerprint(command.IdempotencyKey)]; !found {
+			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard holds %d idempotency keys, which is the limit", len(s.idempotentWrites))
+		}
+	}
+	return current, Result{}, nil
+}
+
+// executeOnce runs execute unless command repeats an earlier one. A failure of execute is returned
+// as err and leaves the state unusable.
+func (s *state) executeOnce(command *Command, execute func(transactions []byte) (Result, error)) (result Result, refusal *apierror.Error, err error) {
+	current, result, refusal := s.admitCommand(command)
+	if current == nil {
+		return result, refusal, nil
+	}
+	if len(command.IdempotencyKey) == 0 {
+		result, err = execute(command.Transactions)
+	} else {
+		// The first byte of the only transaction is its depth, which a repeat need not share.
+		key, transaction := computeFingerprint(command.IdempotencyKey), computeFingerprint(command.Transactions[1:])
+		switch first, found := s.idempotentWrites[key]; {
+		case !found:
+			result, err = execute(command.Transactions)
+			s.idempotentWrites[key] = idempotentWrite{transaction: transaction, clockMs: s.clockMs, result: result}
+		case first.transaction == transaction:
+			result = first.result
+		default:
+			result = Result{Position: s.position, Outcomes: []wire.Outcome{wire.OutcomeIdempotencyMismatch}}
+		}
+	}
+	current.lastSequence++
+	current.results = append(current.results, result)
+	s.resultBytes += sumResultBytes(result)
+	return result, nil, err
+}
+
+// advanceClock sets the shard clock and expires the records that have outlived wire.SessionLifetime.
+func (s *state) advanceClock(clockMs uint64) {
+	previousMs := s.clockMs
+	s.clockMs = max(previousMs, clockMs)
+	if s.clockMs/sweepIntervalMs == previousMs/sweepIntervalMs {
+		return
+	}
+	for id, session := range s.sessions {
+		if s.clockMs-session.usedClockMs > sessionLifetimeMs {
+			s.expiredOpenIndex = max(s.expiredOpenIndex, session.openIndex)
+			s.resultBytes -= sumResultBytes(session.results...)
+			delete(s.sessions, id)
+		}
+	}
+	maps.DeleteFunc(s.idempotentWrites, func(_ fingerprint, write idempotentWrite) bool {
+		return s.clockMs-write.clockMs > sessionLifetimeMs
+	})
+}

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/minio/minlz"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	entryVersion       = 1
+	flagPublish        = 1 << 0
+	flagCompressed     = 1 << 1
+	minCompressedBytes = 1 << 10
+)
+
+// SessionID names one client's session with one shard.
+type SessionID [16]byte
+
+// Command is the replicated form of a rootdiffv1.ShardWrite, which documents the fields.
+type Command struct {
+	Session                                    SessionID
+	Sequence, AcknowledgedSequence, KnownIndex uint64
+	IdempotencyKey                             []byte
+	Transactions                               []byte
+}
+
+// entryHeader precedes the commands of a log entry.
+type entryHeader struct {
+	publish bool
+	// clockMs is the shard clock. Roots superseded before horizonMs expire.
+	clockMs, horizonMs uint64
+}
+
+const (
+	maxHeaderBytes          = 2 + 2*binary.MaxVarintLen64
+	maxCommandOverheadBytes = len(SessionID{}) + 5*binary.MaxVarintLen32
+)
+
+func (c *Command) getSize() int {
+	return maxCommandOverheadBytes + len(c.IdempotencyKey) + len(c.Transactions)
+}
+
+// bufferPool holds the uncompressed commands of entries that are being encoded or applied.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodeEntry compresses the commands where that pays. The leader does it once, and it shrinks the
+// log and the traffic of every replica.
+func encodeEntry(header entryHeader, writes []Write) []byte {
+	pooled := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(pooled)
+	commands := (*pooled)[:0]
+	for index := range writes {
+		commands = appendCommand(commands, &writes[index].Command)
+	}
+	var flags byte
+	if header.publish {
+		flags |= flagPublish
+	}
+	if size := len(commands); size >= minCompressedBytes {
+		commands = slices.Grow(commands, minlz.MaxEncodedLen(size))
+		*pooled = commands
+		if compressed := minlz.TryEncode(commands[size:cap(commands)], commands, minlz.LevelSuperFast); compressed != nil && len(compressed) <= size-size/8 {
+			commands, flags = compressed, flags|flagCompressed
+		}
+	} else {
+		*pooled = commands
+	}
+	data := append(make([]byte, 0, maxHeaderBytes+len(commands)), entryVersion, flags)
+	return append(wire.AppendUvarints(data, header.clockMs, header.horizonMs), commands...)
+}
+
+func appendCommand(buffer []byte, command *Command) []byte {
+	buffer = wire.AppendUvarints(append(buffer, command.Session[:]...), command.Sequence, command.AcknowledgedSequence, command.KnownIndex)
+	return wire.AppendBytes(wire.AppendBytes(buffer, command.IdempotencyKey), command.Transactions)
+}
+
+// decodeEntry appends the commands of an entry to commands. They alias data or *buffer.
+func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, []Command, error) {
+	decoder := wire.NewDecoder(data)
+	version, flags := decoder.ReadUint8(), decoder.ReadUint8()
+	if version != entryVersion || flags&^(flagPublish|flagCompressed) != 0 {
+		return entryHeader{}, nil, fmt.Errorf("log entry has version %d and flags %#x, expected version %d", version, flags, entryVersion)
+	}
+	header := entryHeader{publish: flags&flagPublish != 0, clockMs: decoder.ReadUvarint(), horizonMs: decoder.ReadUvarint()}
+	if flags&flagCompressed != 0 && decoder.Err() == nil {
+		decoded, err := minlz.Decode((*buffer)[:cap(*buffer)], data[len(data)-decoder.Len():])
+		if err != nil {
+			return header, nil, fmt.Errorf("decompress log entry: %w", err)
+		}
+		*buffer, decoder = decoded, wire.NewDecoder(decoded)
+	}
+	for decoder.Len() > 0 {
+		var command Command
+		copy(command.Session[:], decoder.ReadFixed(uint64(len(command.Session))))
+		command.Sequence, command.AcknowledgedSequence, command.KnownIndex = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
+		command.IdempotencyKey, command.Transactions = decoder.ReadBytes(), decoder.ReadBytes()
+		commands = append(commands, command)
+	}
+	return header, commands, decoder.Err()
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"errors"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+// Publisher receives each replica's latest root. Its methods run on the commit path and must not block.
+type Publisher interface {
+	Publish(shard uint32, root wire.Root, minimumDepth uint8)
+	Clear(shard uint32)
+}
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	FS vfs.FS
+	// Directory gets one subdirectory per replica.
+	Directory string
+	History   *history.Environment
+	Publisher Publisher
+	Governor  *pacing.Governor
+	// GetRetention returns the cluster's retention period, or 0 while it is unknown.
+	GetRetention func() time.Duration
+	// ObserveCommit receives the latency and transaction count of each entry that this node proposed.
+	ObserveCommit func(latency time.Duration, transactionCount int)
+	// OnFatal is called when a flush fails, after which the node must stop.
+	OnFatal func(error)
+}
+
+// Manager owns the replicas of one node. It implements multiraft.MachineFactory.
+type Manager struct {
+	config       Config
+	replicas     [wire.MaxShardCount]atomic.Pointer[Replica]
+	pendingBytes atomic.Int64
+	// preloads maps a shard to its unclaimed *preload.
+	preloads sync.Map
+}
+
+// NewManager prepares config.Directory.
+func NewManager(config Config) (*Manager, error) {
+	manager := &Manager{config: config}
+	return manager, manager.prepareDirectory()
+}
+
+// Open implements multiraft.MachineFactory.
+func (m *Manager) Open(group *multiraft.Group) (multiraft.StateMachine, error) {
+	replica, err := m.openReplica(group.GetID(), group)
+	if err != nil {
+		return nil, classifyError(group.GetID(), err)
+	}
+	return replica, nil
+}
+
+func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
+	if err := wire.ValidateShard(shard, wire.MaxShardCount); err != nil {
+		return nil, err
+	}
+	store, data, err := m.openStore(shard)
+	if err != nil {
+		return nil, err
+	}
+	replica := &Replica{shard: shard, manager: m, group: group, store: store}
+	if replica.state, err = decodeState(data); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	store.SetHorizon(replica.horizonMs)
+	replica.flushedIndex = replica.appliedIndex
+	replica.durableIndex.Store(replica.appliedIndex)
+	replica.proposer.replica = replica
+	root := store.GetCurrentRoot()
+	replica.setApplied(replica.position, replica.clockMs)
+	replica.view.setPublished(root)
+	m.config.Publisher.Publish(shard, root, 0)
+	m.replicas[shard].Store(replica)
+	return replica, nil
+}
+
+// GetReplica returns this node's replica of shard, or nil.
+func (m *Manager) GetReplica(shard uint32) *Replica {
+	if shard >= wire.MaxShardCount {
+		return nil
+	}
+	return m.replicas[shard].Load()
+}
+
+// ListReplicas yields the open replicas by shard.
+func (m *Manager) ListReplicas() iter.Seq2[uint32, *Replica] {
+	return func(yield func(uint32, *Replica) bool) {
+		for shard := range m.replicas {
+			if replica := m.replicas[shard].Load(); replica != nil && !yield(uint32(shard), replica) {
+				return
+			}
+		}
+	}
+}
+
+// GetPendingBytes returns the size of the writes that are queued or proposed on this node.
+func (m *Manager) GetPendingBytes() int64 { return m.pendingBytes.Load() }
+
+func (m *Manager) recordCommit(writes []Write, now time.Time, latency time.Duration) {
+	transactionCount := 0
+	for index := range writes {
+		transactionCount += writes[index].TransactionCount
+	}
+	m.config.Governor.ObserveCommit(now, latency)
+	m.config.ObserveCommit(latency, transactionCount)
+}

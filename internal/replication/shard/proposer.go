@@ -1,0 +1,208 @@
+package shard
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+)
+
+const (
+	// maxEntryBytes is exceeded only by an entry with a single command.
+	maxEntryBytes = 1 << 20
+	// The pending bytes of a shard and of a node are those of writes that are queued or proposed.
+	maxShardPendingBytes = 32 << 20
+	maxNodePendingBytes  = 256 << 20
+	// idleWakeInterval is how often an idle leader checks whether its clock must advance.
+	idleWakeInterval = 500 * time.Millisecond
+	// maxEarlyPublishCount is how many roots a shard may publish within the publish interval after it was idle.
+	maxEarlyPublishCount = 2
+)
+
+// Write is a validated Command and its completion.
+type Write struct {
+	Command
+	TransactionCount int
+	// IsWriteBack is true if every transaction has a depth above 0. Such writes are shed first.
+	IsWriteBack bool
+	// Done is called once, with a result or a refusal. It must not block.
+	Done func(Result, *apierror.Error)
+}
+
+// proposal is a log entry of this leader that is not yet applied.
+type proposal struct {
+	writes     []Write
+	byteCount  int
+	proposedAt time.Time
+	// stamp is the shard clock in the entry.
+	stamp          time.Duration
+	isPublishPoint bool
+}
+
+// proposer queues writes on the leader and packs them into entries.
+type proposer struct {
+	replica            *Replica
+	hasSupersededRoots atomic.Bool
+
+	mutex        sync.Mutex // Guards the fields below. Never held during a callback.
+	isLeader     bool
+	queue        []Write
+	proposals    []*proposal
+	pendingBytes int
+
+	clock leaderClock
+	// proposedAt is the time of the last proposal, or else of the start of the term.
+	proposedAt           time.Time
+	publishedAt          time.Time
+	hasUnpublishedWrites bool
+	// earlyPublishCount grows by one for each whole publish interval in which no root was due.
+	earlyPublishCount int
+}
+
+func failWrites(writes []Write, refusal *apierror.Error) {
+	for index := range writes {
+		writes[index].Done(Result{}, refusal)
+	}
+}
+
+func (p *proposer) newNotLeaderError(mayApply bool) *apierror.Error {
+	refusal := apierror.New(apierror.NotLeader, "this node does not lead shard %d", p.replica.shard)
+	refusal.Leader, refusal.MayApply = p.replica.group.GetStatus().Leader, mayApply
+	return refusal
+}
+
+// addPendingBytes requires the mutex.
+func (p *proposer) addPendingBytes(byteCount int) {
+	p.pendingBytes += byteCount
+	p.replica.manager.pendingBytes.Add(int64(byteCount))
+}
+
+// Propose queues write for the next entry, or refuses it. Writes are proposed in call order.
+func (r *Replica) Propose(write Write) {
+	isFirst, refusal := r.proposer.enqueueWrite(write)
+	if refusal != nil {
+		write.Done(Result{}, refusal)
+	} else if isFirst {
+		r.group.Wake()
+	}
+}
+
+func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Error) {
+	shardLimit, nodeLimit := maxShardPendingBytes, int64(maxNodePendingBytes)
+	if write.IsWriteBack {
+		shardLimit, nodeLimit = shardLimit/4, nodeLimit/4
+	}
+	manager := p.replica.manager
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isLeader {
+		return false, p.newNotLeaderError(false)
+	}
+	if nodeBytes := manager.pendingBytes.Load(); p.pendingBytes > shardLimit || nodeBytes > nodeLimit {
+		return false, apierror.New(apierror.Overloaded, "shard %d has %d pending bytes (limit %d) and its node %d (limit %d)",
+			p.replica.shard, p.pendingBytes, shardLimit, nodeBytes, nodeLimit)
+	}
+	p.addPendingBytes(write.getSize())
+	p.queue = append(p.queue, write)
+	return len(p.queue) == 1, nil
+}
+
+// TakeProposal implements multiraft.StateMachine.
+func (r *Replica) TakeProposal(now time.Time) (multiraft.Proposal, time.Duration) {
+	next, header, wakeAfter := r.proposer.takeWrites(now, r.manager.config.GetRetention())
+	if next == nil {
+		return multiraft.Proposal{}, wakeAfter
+	}
+	return multiraft.Proposal{Data: encodeEntry(header, next.writes), Context: next}, wakeAfter
+}
+
+// takeWrites decides the next entry: queued writes, a publish point after writes stopped, or a clock
+// tick while there are roots to expire. next is nil if none is due.
+func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *proposal, header entryHeader, wakeAfter time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isLeader {
+		return nil, header, 0
+	}
+	publishInterval := p.replica.manager.config.Governor.GetPublishInterval(now)
+	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
+	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && len(p.queue) > 0
+	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention/50, 10*time.Minute)
+	if len(p.queue) > 0 || header.publish && (p.hasUnpublishedWrites || isTickDue) {
+		p.clock.advanceTo(now, p.proposals)
+		next = p.dequeueProposal(now, header.publish)
+		header.clockMs, header.horizonMs = uint64(next.stamp.Milliseconds()), p.clock.advanceHorizon(now, retention)
+		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
+			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
+		}
+		if p.hasUnpublishedWrites = !header.publish; header.publish {
+			p.publishedAt = now
+		}
+	}
+	switch {
+	case len(p.queue) > 0:
+		wakeAfter = multiraft.WakeAtOnce
+	case p.hasUnpublishedWrites:
+		wakeAfter = publishInterval - now.Sub(p.publishedAt)
+	default:
+		wakeAfter = idleWakeInterval
+	}
+	return next, header, wakeAfter
+}
+
+func (p *proposer) dequeueProposal(now time.Time, isPublishPoint bool) *proposal {
+	next := &proposal{proposedAt: now, stamp: p.clock.value, isPublishPoint: isPublishPoint}
+	writeCount := 0
+	for ; writeCount < len(p.queue); writeCount++ {
+		size := p.queue[writeCount].getSize()
+		if writeCount > 0 && next.byteCount+size > maxEntryBytes {
+			break
+		}
+		next.byteCount += size
+	}
+	next.writes = slices.Clone(p.queue[:writeCount])
+	p.queue = slices.Delete(p.queue, 0, writeCount)
+	p.proposals, p.proposedAt = append(p.proposals, next), now
+	return next
+}
+
+// claimProposal makes the caller responsible for completing the writes of a committed proposal. It
+// returns false if they were already failed.
+func (p *proposer) claimProposal(committed *proposal) bool {
+	now, retention := time.Now(), p.replica.manager.config.GetRetention()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.Index(p.proposals, committed)
+	if index < 0 {
+		return false
+	}
+	p.clock.advanceTo(now, p.proposals)
+	p.proposals = slices.Delete(p.proposals, index, index+1)
+	p.addPendingBytes(-committed.byteCount)
+	if committed.isPublishPoint {
+		p.clock.recordPublishPoint(now, p.proposals, retention)
+	}
+	p.replica.manager.recordCommit(committed.writes, now, now.Sub(committed.proposedAt))
+	return true
+}
+
+// SetLeader implements multiraft.StateMachine.
+func (r *Replica) SetLeader(isLeader bool) {
+	p := &r.proposer
+	p.mutex.Lock()
+	queue, proposals := p.queue, p.proposals
+	p.isLeader, p.queue, p.proposals = isLeader, nil, nil
+	p.addPendingBytes(-p.pendingBytes)
+	p.proposedAt = time.Now()
+	p.clock = leaderClock{value: time.Duration(r.clockMs) * time.Millisecond, updatedAt: p.proposedAt}
+	p.publishedAt, p.hasUnpublishedWrites = time.Time{}, r.position != r.store.GetCurrentRoot().Position
+	p.mutex.Unlock()
+
+	for _, abandoned := range proposals {
+		failWrites(abandoned.writes, p.newNotLeaderError(true))
+	}
+	failWrites(queue, p.newNotLeaderError(false))
+}

@@ -1,0 +1,302 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+)
+
+const (
+	// Timeouts count ticks that this process observed, so its own pauses are not
+	// attributed to the peer.
+	tickInterval = 100 * time.Millisecond
+	// maxTicksPerWake is how many ticks a link without an overdue probe counts at once.
+	maxTicksPerWake = 4
+	// backoffDecayTicks in which the base timeout sufficed halve a raised timeout.
+	backoffDecayTicks = 100
+	// maxQueueGrowthBytes is the size beyond which a queue's buffer is not enlarged for a further message.
+	maxQueueGrowthBytes = 2 << 20
+	// minSessionLifetime paces the redialling of a peer that breaks every stream.
+	minSessionLifetime = 50 * time.Millisecond
+)
+
+var classLimits = [classCount]struct {
+	// queueBytes bounds the queue, except that an empty one accepts any message.
+	queueBytes int
+	// backoffShift bounds the doublings of the acknowledgement timeout. Bulk needs
+	// many, so that a large message can cross a slow network.
+	backoffShift uint
+}{
+	Control: {queueBytes: 4 << 20, backoffShift: 2},
+	Bulk:    {queueBytes: 64 << 20, backoffShift: 7},
+}
+
+// messageQueue holds concatenated messages.
+type messageQueue struct {
+	data       []byte
+	endOffsets []int
+}
+
+func (q *messageQueue) getSizeBytes() int {
+	return len(q.data) + len(q.endOffsets)*messageOverheadBytes
+}
+
+// link is the sending side of one class to one peer. While it is in use, one
+// goroutine (run) owns its sessions.
+type link struct {
+	transport *GRPC
+	peerID    NodeID
+	class     Class
+	// redialSignal requests a connection attempt now, if the link is dialling.
+	redialSignal chan struct{}
+	// suspectSignal makes a connected link dial a replacement without waiting for its own timeout.
+	suspectSignal chan struct{}
+
+	// mutex precedes GRPC.mutex, and is never held during I/O or handler calls.
+	mutex sync.Mutex
+	// sealedQueues precede queue. A backlog grows by adding one, so that it is never copied.
+	sealedQueues []messageQueue
+	sealedBytes  int
+	queue        messageQueue
+	isRunning    bool
+	// isUsed is set by each use and cleared by each tick; idleTicks counts the rest.
+	isUsed    bool
+	idleTicks int
+	// session is the only session that may take from the queue; nil if none.
+	session *session
+}
+
+func (l *link) enqueueMessage(message []byte) bool {
+	size := len(message)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := &l.queue
+	wasEmpty := len(queue.endOffsets) == 0
+	queuedBytes := l.sealedBytes + queue.getSizeBytes()
+	if !l.activateLocked() || size > MaxMessageBytes || (!wasEmpty && queuedBytes+size > classLimits[l.class].queueBytes) {
+		return false
+	}
+	if required := len(queue.data) + size; !wasEmpty && required > max(cap(queue.data), maxQueueGrowthBytes) {
+		l.sealedQueues, l.sealedBytes = append(l.sealedQueues, *queue), queuedBytes
+		*queue = messageQueue{data: make([]byte, 0, max(size, maxQueueGrowthBytes))}
+	}
+	queue.data = append(queue.data, message...)
+	queue.endOffsets = append(queue.endOffsets, len(queue.data))
+	if wasEmpty && l.session != nil {
+		wait.Notify(l.session.writeSignal)
+	}
+	return true
+}
+
+// swapQueue exchanges the oldest queue for an empty one, unless session was replaced.
+func (l *link) swapQueue(session *session, empty messageQueue) messageQueue {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.session != session {
+		return empty
+	}
+	if len(l.sealedQueues) > 0 {
+		oldest := l.sealedQueues[0]
+		l.sealedQueues, l.sealedBytes = slices.Delete(l.sealedQueues, 0, 1), l.sealedBytes-oldest.getSizeBytes()
+		wait.Notify(session.writeSignal)
+		return oldest
+	}
+	queue := l.queue
+	l.queue = empty
+	return queue
+}
+
+// activateLocked records a use and starts the link. It fails after Close.
+func (l *link) activateLocked() bool {
+	l.isUsed = true
+	if !l.isRunning && l.transport.beginTask() {
+		l.isRunning = true
+		go l.run()
+	}
+	return l.isRunning
+}
+
+func (l *link) activate() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activateLocked()
+}
+
+func (l *link) setSession(session *session) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.session = session
+	if session != nil {
+		wait.Notify(session.writeSignal)
+	}
+}
+
+// discardQueue drops the queued messages, which would be stale on delivery.
+func (l *link) discardQueue() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.discardQueueLocked()
+}
+
+func (l *link) discardQueueLocked() {
+	for _, queue := range append(l.sealedQueues, l.queue) {
+		l.transport.counters.droppedMessages.Add(uint64(len(queue.endOffsets)))
+	}
+	l.sealedQueues, l.sealedBytes, l.queue = nil, 0, messageQueue{}
+}
+
+// stopIfIdle counts tickCount ticks. It stops the link if that was unused for timeout,
+// or the transport is closed; the next use then starts a new run goroutine.
+func (l *link) stopIfIdle(tickCount int, timeout time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.idleTicks += tickCount; l.isUsed {
+		l.isUsed, l.idleTicks = false, 0
+	}
+	if l.idleTicks <= int(timeout/tickInterval) && l.transport.lifetime.Err() == nil {
+		return false
+	}
+	l.isRunning, l.session = false, nil
+	l.discardQueueLocked()
+	return true
+}
+
+// supervisor is the state of one run of a link.
+type supervisor struct {
+	*link
+	ticker *time.Ticker
+	// current is nil while there is no stream. It remains set during a stall.
+	current *session
+	// backoffShift is the number of doublings of the acknowledgement timeout.
+	backoffShift uint
+	// isSuspect is true if suspectSignal, and no timeout, started the dialling.
+	isSuspect bool
+	lastEvent PeerEvent
+}
+
+func (l *link) run() {
+	t := l.transport
+	defer t.tasks.Done()
+	t.counters.activeLinks.Add(1)
+	defer t.counters.activeLinks.Add(-1)
+	s := supervisor{link: l, ticker: time.NewTicker(tickInterval)}
+	defer s.ticker.Stop()
+	for s.connectSession() && s.watchSession() {
+	}
+	if s.current != nil {
+		s.current.closeGracefully()
+	}
+}
+
+// watchSession returns true when the session has failed, stalled or become suspect, and false
+// when the link has stopped.
+func (s *supervisor) watchSession() bool {
+	session, config := s.current, &s.transport.config
+	stalledTicks, healthyTicks, ticksPerWake := 0, 0, 1
+	setTicksPerWake := func(count int) {
+		if count != ticksPerWake {
+			ticksPerWake = count
+			s.ticker.Reset(time.Duration(count) * tickInterval)
+		}
+	}
+	defer setTicksPerWake(1)
+	s.isSuspect = false
+	select {
+	case <-s.suspectSignal: // The session has answered since.
+	default:
+	}
+	for {
+		select {
+		case <-s.suspectSignal:
+			s.isSuspect = true
+			session.checkProgress() // Discards the acknowledgements of earlier probes.
+			return true
+		case <-session.ctx.Done():
+			s.dropSession(context.Cause(session.ctx))
+			time.Sleep(minSessionLifetime - time.Since(session.startTime))
+			return true
+		case <-session.overdueTimer.C:
+			if ticksPerWake == 1 {
+				continue
+			}
+			setTicksPerWake(1)
+			session.checkProgress() // Discards the acknowledgements of earlier probes.
+		case <-s.ticker.C:
+		}
+		if s.stopIfIdle(ticksPerWake, config.IdleTimeout) {
+			return false
+		}
+		timeoutTicks, waiting := session.checkProgress()
+		if stalledTicks++; !waiting {
+			stalledTicks = 0
+		}
+		if stalledTicks > timeoutTicks<<s.backoffShift {
+			s.transport.counters.stalledStreams.Add(1)
+			return true
+		}
+		if healthyTicks += ticksPerWake; stalledTicks > timeoutTicks {
+			healthyTicks = 0
+		} else if healthyTicks >= backoffDecayTicks && s.backoffShift > 0 {
+			healthyTicks = 0
+			s.backoffShift--
+		}
+		if session.hasOutstandingProbe() {
+			setTicksPerWake(1)
+		} else {
+			stalledTicks = 0
+			setTicksPerWake(min(1+int(config.IdleTimeout/tickInterval/10), maxTicksPerWake))
+		}
+	}
+}
+
+func (s *supervisor) dropSession(cause error) {
+	s.setSession(nil)
+	s.current.cancel(cause)
+	s.current = nil
+	s.reportEvent(PeerUnreachable, cause)
+}
+
+func (s *supervisor) adoptSession(session *session) {
+	if s.current != nil {
+		s.dropSession(errors.New("no acknowledgement within the timeout"))
+	}
+	s.current = session
+	s.transport.counters.openedStreams.Add(1)
+	s.setSession(session)
+	session.start()
+	s.reportEvent(PeerReachable, nil)
+}
+
+func (s *supervisor) handleDialFailure(err error) {
+	s.discardQueue()
+	// A stalled stream contradicts a refusal: it would have been reset.
+	if errors.Is(err, syscall.ECONNREFUSED) && s.current == nil {
+		s.reportEvent(PeerGone, err)
+	} else {
+		s.reportEvent(PeerUnreachable, err)
+	}
+}
+
+// reportEvent reports changes only.
+func (s *supervisor) reportEvent(event PeerEvent, cause error) {
+	t := s.transport
+	if event == s.lastEvent || t.lifetime.Err() != nil {
+		return
+	}
+	if event != PeerReachable {
+		t.config.Logger.Info("peer is unreachable", "peer", s.peerID, "class", s.class, "error", cause)
+		if s.class == Control {
+			// Bulk's connection may be in TCP's retransmission backoff, with no probe outstanding or a raised timeout.
+			wait.Notify(t.getPeer(s.peerID).links[Bulk].suspectSignal)
+		}
+	} else if s.lastEvent != 0 {
+		t.config.Logger.Info("peer is reachable", "peer", s.peerID, "class", s.class)
+	}
+	s.lastEvent = event
+	t.handler.HandlePeerEvent(s.peerID, event)
+}

@@ -1,0 +1,93 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"strings"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
+)
+
+// revocationInterval is how often the token of a running request is looked up again.
+const revocationInterval = time.Second
+
+// Authenticator finds the principal of a request.
+type Authenticator struct {
+	// IsRequired refuses requests without a credential. Otherwise they are unrestricted.
+	IsRequired  bool
+	LookupToken func(secret string) (Principal, bool)
+	// HasCurrentTokens is false while LookupToken may miss a valid token. Clients retry the resulting
+	// unavailable on another node, whereas unauthenticated is final.
+	HasCurrentTokens func() bool
+	// CheckTokenState, unless nil, fails while LookupToken may have missed a revocation. No token is then accepted.
+	CheckTokenState func() error
+}
+
+var (
+	errUnknownToken    = apierror.New(apierror.Unauthenticated, "the token is unknown or revoked")
+	errUnverifiedToken = apierror.New(apierror.Unavailable, "this node does not know the token, and is starting or cannot reach the metadata leader")
+)
+
+// tokenRejectedError is the cause of a request's cancellation once its token is no longer accepted.
+type tokenRejectedError struct{ error }
+
+func (e tokenRejectedError) Unwrap() error { return e.error }
+
+// authenticate returns a context that carries the principal, and that is cancelled with
+// a tokenRejectedError when its token is no longer accepted. A token takes precedence over a certificate.
+func (a *Authenticator) authenticate(ctx context.Context, authorization string, connection *tls.ConnectionState) (context.Context, context.CancelFunc, error) {
+	if authorization == "" {
+		principal, err := a.findCertificatePrincipal(connection)
+		return WithPrincipal(ctx, principal), func() {}, err
+	}
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, nil, apierror.New(apierror.Unauthenticated, `the authorization header must be "Bearer TOKEN"`)
+	}
+	isCurrent := a.HasCurrentTokens() // It is read first, so that it holds for the lookup.
+	principal, found := a.LookupToken(secret)
+	if !found && !isCurrent {
+		return nil, nil, errUnverifiedToken
+	} else if !found {
+		return nil, nil, errUnknownToken
+	} else if err := a.checkTokenState(); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancelCause(WithPrincipal(ctx, principal))
+	var checkToken func()
+	checkToken = func() {
+		if _, found := a.LookupToken(secret); !found {
+			cancel(tokenRejectedError{errUnknownToken})
+		} else if err := a.checkTokenState(); err != nil {
+			cancel(tokenRejectedError{err})
+		} else if ctx.Err() == nil {
+			time.AfterFunc(revocationInterval, checkToken)
+		}
+	}
+	firstCheck := time.AfterFunc(revocationInterval, checkToken)
+	return ctx, func() { firstCheck.Stop(); cancel(nil) }, nil
+}
+
+func (a *Authenticator) checkTokenState() error {
+	if a.CheckTokenState == nil {
+		return nil
+	}
+	return a.CheckTokenState()
+}
+
+func (a *Authenticator) findCertificatePrincipal(connection *tls.ConnectionState) (Principal, error) {
+	if !a.IsRequired {
+		return Unrestricted, nil
+	}
+	if connection != nil && len(connection.VerifiedChains) > 0 {
+		switch leaf := connection.VerifiedChains[0][0]; {
+		case certificate.HasRole(leaf, certificate.RoleNode):
+			return Unrestricted, nil
+		case certificate.HasRole(leaf, certificate.RoleAdmin):
+			return Principal{Name: leaf.Subject.CommonName, Rights: Read | Write | Admin}, nil
+		}
+	}
+	return Principal{}, apierror.New(apierror.Unauthenticated, "the request has neither a token nor an administrator's certificate")
+}

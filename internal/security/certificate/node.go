@@ -1,0 +1,162 @@
+package certificate
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/security/trust"
+)
+
+// Node holds a node's TLS material. New handshakes use what Reload last loaded.
+type Node struct {
+	files  Files
+	host   string
+	config atomic.Pointer[tls.Config]
+	expiry atomic.Pointer[time.Time]
+
+	mutex sync.Mutex // Guards the fields below.
+	// trusted has the authorities of config, and every revocation that this process has read.
+	trusted trust.Store
+	// chainsBySocket holds the connections whose other side presented a certificate.
+	chainsBySocket map[net.Conn][][]*x509.Certificate
+}
+
+// LoadNode loads a node's three files. The certificate must be valid for host.
+func LoadNode(files Files, host string) (*Node, error) {
+	if files.Authority == "" || files.Certificate == "" || files.Key == "" {
+		return nil, fmt.Errorf("a node needs all of a CA (%q), a certificate (%q) and a key (%q)", files.Authority, files.Certificate, files.Key)
+	}
+	node := &Node{files: files, host: host, trusted: trust.Store{Revoked: map[trust.SerialID]bool{}}, chainsBySocket: map[net.Conn][][]*x509.Certificate{}}
+	return node, node.Reload()
+}
+
+// Reload reads the files again, and closes the connections whose certificates are no longer trusted. It
+// refuses a certificate that other nodes would refuse. After an error the previous material stays in use,
+// but new revocations apply. Calls must not overlap.
+func (n *Node) Reload() error {
+	defer n.closeUntrustedConnections()
+	loaded, err := trust.LoadStore(n.files.Authority)
+	if err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	maps.Copy(n.trusted.Revoked, loaded.Revoked)
+	n.mutex.Unlock()
+	pair, err := n.files.loadPair()
+	if err != nil {
+		return err
+	}
+	expiry, err := verifyNodeCertificate(pair, loaded, n.host)
+	if err != nil {
+		return fmt.Errorf("verify %s with the CA file %s: %w", n.files.Certificate, n.files.Authority, err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.trusted.Authorities = loaded.Authorities
+	n.config.Store(&tls.Config{MinVersion: tls.VersionTLS12, RootCAs: loaded.NewPool(), Certificates: []tls.Certificate{pair}})
+	n.expiry.Store(&expiry)
+	return nil
+}
+
+// admitConnection checks the chains that a handshake on socket has verified, and keeps them for later checks.
+func (n *Node) admitConnection(socket net.Conn, chains [][]*x509.Certificate) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	err := n.trusted.CheckChains(chains)
+	if err == nil && len(chains) > 0 {
+		n.chainsBySocket[socket] = chains
+	}
+	return err
+}
+
+func (n *Node) closeUntrustedConnections() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for socket, chains := range n.chainsBySocket {
+		if rpc.IsClosed(socket) || n.trusted.CheckChains(chains) != nil {
+			_ = socket.Close()
+			delete(n.chainsBySocket, socket)
+		}
+	}
+}
+
+// verifyNodeCertificate returns the earliest expiry in the chain of pair.
+func verifyNodeCertificate(pair tls.Certificate, trusted *trust.Store, host string) (time.Time, error) {
+	if err := checkNodeRole(pair.Leaf); err != nil {
+		return time.Time{}, err
+	}
+	options := x509.VerifyOptions{DNSName: host, Roots: trusted.NewPool(), Intermediates: x509.NewCertPool()}
+	for _, encoded := range pair.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return time.Time{}, err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	chains, err := pair.Leaf.Verify(options)
+	if err == nil {
+		err = trusted.CheckChains(chains)
+	}
+	if err != nil {
+		return time.Time{}, err
+	}
+	return slices.MinFunc(chains[0], func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }).NotAfter, nil
+}
+
+func checkNodeRole(certificate *x509.Certificate) error {
+	if !HasRole(certificate, RoleNode) {
+		return fmt.Errorf("certificate %q has organizational units %q, expected %q", certificate.Subject.CommonName, certificate.Subject.OrganizationalUnit, RoleNode)
+	}
+	return nil
+}
+
+// GetExpiry returns when the node's certificate or its CA expires, whichever is earlier.
+func (n *Node) GetExpiry() time.Time { return *n.expiry.Load() }
+
+// NewServerConfig returns the configuration of a listener. A client certificate is optional, since
+// a client may send a token instead.
+func (n *Node) NewServerConfig() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config := n.config.Load().Clone()
+		config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, config.RootCAs
+		config.SessionTicketsDisabled = true // Every connection is verified with the current CA file.
+		config.VerifyConnection = func(state tls.ConnectionState) error { return n.admitConnection(hello.Conn, state.VerifiedChains) }
+		config.NextProtos = []string{"h2", "http/1.1"}
+		return config, nil
+	}}
+}
+
+// NewPeerCredentials returns the credentials for dialling other nodes.
+func (n *Node) NewPeerCredentials() credentials.TransportCredentials {
+	return peerCredentials{credentials.NewTLS(nil), n}
+}
+
+// peerCredentials builds its configuration per handshake, since tls.Config cannot reload RootCAs.
+type peerCredentials struct {
+	credentials.TransportCredentials
+	node *Node
+}
+
+func (c peerCredentials) Clone() credentials.TransportCredentials { return c }
+
+func (c peerCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	config := c.node.config.Load().Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := checkNodeRole(state.PeerCertificates[0]); err != nil {
+			return err
+		}
+		return c.node.admitConnection(connection, state.VerifiedChains)
+	}
+	return credentials.NewTLS(config).ClientHandshake(ctx, authority, connection)
+}

@@ -1,0 +1,206 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// The change index of a segment holds its change sets regrouped by key: each key once, with its
+// state at the start of the segment and one version per change set that changed it. Any range of
+// change sets is therefore one sorted, seekable sequence. Entries are packed into groups, and a
+// fence per group gives its last key and its length.
+
+const (
+	indexGroupBytes = 2 << 10
+	// maxSkippedEntries bounds the search for a change, which every page of a diff would repeat.
+	maxSkippedEntries = 64
+)
+
+// appendValueRef encodes the locator relative to the segment with the given number.
+func appendValueRef(buffer []byte, value valueRef, number uint32) []byte {
+	if !value.isPresent() {
+		return append(buffer, 0)
+	}
+	valueNumber, offset := splitLocator(value.locator)
+	buffer = binary.AppendUvarint(buffer, uint64(number-valueNumber)+1)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(offset)), uint64(value.size))
+	return binary.LittleEndian.AppendUint16(buffer, value.fingerprint)
+}
+
+func decodeValueRef(decoder *wire.Decoder, number uint32) valueRef {
+	distance := decoder.ReadUvarint()
+	if distance == 0 {
+		return valueRef{}
+	}
+	offset, size, fingerprint := decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadFixed(2)
+	if distance > uint64(number) || offset > math.MaxUint32 || size > wire.MaxValueBytes || len(fingerprint) != 2 {
+		decoder.Fail()
+		return valueRef{}
+	}
+	return valueRef{makeLocator(number+1-uint32(distance), int(offset)), uint32(size), binary.LittleEndian.Uint16(fingerprint)}
+}
+
+func appendVersion(buffer []byte, v *version, number uint32) []byte {
+	return appendValueRef(append(binary.AppendUvarint(buffer, uint64(v.ordinal)), v.depth), v.value, number)
+}
+
+func decodeVersion(decoder *wire.Decoder, number uint32) version {
+	return version{ordinal: uint32(decoder.ReadUvarint()), depth: decoder.ReadUint8(), value: decodeValueRef(decoder, number)}
+}
+
+// encodeChangeIndex passes each group to writeGroup, and returns the fences.
+func encodeChangeIndex(groups *keyGroups, number uint32, writeGroup func([]byte)) (fences []byte) {
+	var buffer, earlierVersions, previousKey []byte
+	order := groups.keys.sortIndexes()
+	for position, index := range order {
+		key, group := groups.keys.getKey(index), &groups.groups[index]
+		sharedLength := 0
+		for sharedLength < min(len(key), len(previousKey)) && key[sharedLength] == previousKey[sharedLength] {
+			sharedLength++
+		}
+		earlierVersions = earlierVersions[:0]
+		for versionIndex := group.first; versionIndex != group.last; versionIndex = groups.versions[versionIndex].next {
+			earlierVersions = appendVersion(earlierVersions, &groups.versions[versionIndex], number)
+		}
+		buffer = wire.AppendBytes(binary.AppendUvarint(buffer, uint64(sharedLength)), key[sharedLength:])
+		buffer = appendVersion(appendValueRef(buffer, group.before, number), &groups.versions[group.last], number)
+		buffer, previousKey = wire.AppendBytes(buffer, earlierVersions), key
+		if len(buffer) >= indexGroupBytes || position == len(order)-1 {
+			writeGroup(buffer)
+			fences = binary.AppendUvarint(wire.AppendBytes(fences, key), uint64(len(buffer)))
+			buffer, previousKey = buffer[:0], nil
+		}
+	}
+	return fences
+}
+
+// indexSource yields the composition of the change sets with ordinals in [start, end) of one segment.
+type indexSource struct {
+	readRecord func(tree.Locator, []byte) error
+	number     uint32
+	start, end uint32
+	keyRange   tree.Range
+
+	fences    wire.Decoder // of the unread groups
+	unread    extent       // the unread groups
+	buffer    []byte
+	group     wire.Decoder // the unread entries of the current group
+	lastKey   []byte       // of the current group
+	skipCount *int         // incremented for each entry that is decoded and not yielded
+
+	// The decoded entry, if hasEntry. It outlives a range that ends before its key.
+	hasEntry        bool
+	key             []byte
+	before          valueRef
+	lastVersion     version
+	earlierVersions []byte
+}
+
+func (s *indexSource) seek(keyRange tree.Range) {
+	s.keyRange = keyRange
+	if bytes.Compare(s.lastKey, keyRange.Start) < 0 {
+		s.group, s.hasEntry = wire.Decoder{}, false
+	}
+}
+
+func (s *indexSource) next(current *change) (bool, error) {
+	for skippedCount := 0; ; skippedCount++ {
+		if !s.hasEntry {
+			if found, err := s.decodeEntry(); !found {
+				return false, err
+			}
+		}
+		if isPastEnd(s.key, s.keyRange.End) {
+			return false, nil
+		}
+		s.hasEntry = false
+		isInRange := bytes.Compare(s.key, s.keyRange.Start) >= 0
+		if isInRange && s.lastVersion.ordinal >= s.start {
+			if found, err := s.selectVersions(current); found || err != nil {
+				return found, err
+			}
+		}
+		if isInRange && skippedCount >= maxSkippedEntries {
+			*current = change{key: s.key, isPlaceholder: true}
+			return true, nil
+		}
+		*s.skipCount++
+	}
+}
+
+func (s *indexSource) decodeEntry() (found bool, err error) {
+	if s.group.Len() == 0 {
+		if found, err := s.loadGroup(); !found {
+			return false, err
+		}
+	}
+	sharedLength := s.group.ReadUvarint()
+	if sharedLength > uint64(len(s.key)) {
+		return false, s.makeDecodeError()
+	}
+	s.key = append(s.key[:sharedLength], s.group.ReadBytes()...)
+	s.before, s.lastVersion, s.earlierVersions = decodeValueRef(&s.group, s.number), decodeVersion(&s.group, s.number), s.group.ReadBytes()
+	if s.group.Err() != nil {
+		return false, s.makeDecodeError()
+	}
+	s.hasEntry = true
+	return true, nil
+}
+
+// loadGroup reads the first unread group that has a key at or after the start of the range.
+func (s *indexSource) loadGroup() (found bool, err error) {
+	for s.fences.Len() > 0 {
+		lastKey, length := s.fences.ReadBytes(), s.fences.ReadUvarint()
+		if length == 0 || length > uint64(s.unread.Length) {
+			return false, s.makeDecodeError()
+		}
+		locator := makeLocator(s.number, int(s.unread.Offset))
+		s.unread = extent{s.unread.Offset + uint32(length), s.unread.Length - uint32(length)}
+		if bytes.Compare(lastKey, s.keyRange.Start) < 0 {
+			continue
+		}
+		s.buffer = slices.Grow(s.buffer[:0], int(length))[:length]
+		if err := s.readRecord(locator, s.buffer); err != nil {
+			return false, err
+		}
+		s.group, s.lastKey, s.key = wire.NewDecoder(s.buffer), lastKey, s.key[:0]
+		return true, nil
+	}
+	return false, nil
+}
+
+// selectVersions reports whether a change set in [start, end) changed the decoded entry's key.
+func (s *indexSource) selectVersions(current *change) (found bool, err error) {
+	*current = change{key: s.key, transition: transition{before: s.before}}
+	if s.start > 0 || s.lastVersion.ordinal >= s.end {
+		decoder := wire.NewDecoder(s.earlierVersions)
+		for decoder.Len() > 0 {
+			earlier := decodeVersion(&decoder, s.number)
+			if earlier.ordinal >= s.end {
+				break
+			}
+			if earlier.ordinal < s.start {
+				current.before = earlier.value
+			} else {
+				current.after, current.depth, found = earlier.value, earlier.depth, true
+			}
+		}
+		if decoder.Err() != nil {
+			return false, s.makeDecodeError()
+		}
+	}
+	if s.lastVersion.ordinal < s.end {
+		current.after, current.depth, found = s.lastVersion.value, s.lastVersion.depth, true
+	}
+	return found, nil
+}
+
+func (s *indexSource) makeDecodeError() error {
+	return fmt.Errorf("%w: segment %d: invalid change index before offset %d", ErrCorrupt, s.number, s.unread.Offset)
+}

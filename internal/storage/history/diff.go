@@ -1,0 +1,286 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	defaultPageBytes = 1 << 20
+	// maxUnchangedKeys bounds the keys that one page examines and finds reverted.
+	maxUnchangedKeys = 16 << 10
+	// maxChangeOverheadBytes bounds the tag and the three lengths of a packed change.
+	maxChangeOverheadBytes = 9
+)
+
+// DiffRequest selects one page of a diff.
+type DiffRequest struct {
+	// From is nil for a snapshot.
+	From *wire.Root
+	To   wire.Root
+	// AfterKey is the LastKey of the previous page.
+	AfterKey []byte
+	// Prefixes must be sorted and disjoint. Without any, all keys match.
+	Prefixes [][]byte
+	// KeysOnly omits all values. Otherwise OldValues adds the values at From.
+	KeysOnly, OldValues bool
+	// MaxBytes (default 1 MiB) bounds Changes, except for a page with a single change. MaxChanges
+	// (default unlimited) bounds ChangeCount.
+	MaxBytes, MaxChanges int
+	// Allocate, if set, may be called on the calling goroutine for an empty slice to build Changes in.
+	Allocate func(byteCount int) []byte
+}
+
+// DiffPage is one page of a diff. It may be empty and not Done, with LastKey advanced.
+type DiffPage struct {
+	// Changes is packed by wire.AppendChange, in key order.
+	Changes     []byte
+	ChangeCount int
+	// LastKey is the last key that the page covers; it is AfterKey if the page examined none.
+	LastKey []byte
+	Done    bool
+	// FromSupersededClockMs is 0 if From is nil or the current root.
+	FromSupersededClockMs uint64
+	// The work done for this page. BytesRead counts stored bytes read from files.
+	NodesRead, ChangeEntriesRead, BytesRead int
+}
+
+// ReadDiffPage returns one page of the net changes between two retained roots. The page is exact,
+// or the error is ErrRootNotRetained, ErrReversedRoots or a read failure.
+func (s *Store) ReadDiffPage(request DiffRequest) (page DiffPage, err error) {
+	for index := 1; index < len(request.Prefixes); index++ {
+		if previous, prefix := request.Prefixes[index-1], request.Prefixes[index]; bytes.Compare(previous, prefix) > 0 || bytes.HasPrefix(prefix, previous) {
+			return page, fmt.Errorf("prefixes %q and %q are not sorted and disjoint", previous, prefix)
+		}
+	}
+	request.MaxBytes, request.MaxChanges = cmp.Or(request.MaxBytes, defaultPageBytes), cmp.Or(request.MaxChanges, math.MaxInt)
+	err = s.read(func(r *reader) (err error) {
+		page, err = buildPage(r, request, nil, true)
+		return err
+	})
+	if err != nil {
+		return DiffPage{}, err
+	}
+	return page, nil
+}
+
+// pageBuilder first selects the changes of a page, and then reads their values in one batch.
+type pageBuilder struct {
+	reader  *reader
+	request DiffRequest
+	plan    plan
+	values  valueBatch
+
+	endKey    []byte // the last key of a part; nil for no bound
+	maySplit  bool
+	splitKeys [][]byte // the end keys of the parts that follow the sample
+
+	changes        []change
+	keys           []byte // backs the keys of changes, and lastKey
+	bounds         []byte // backs the key ranges
+	lastKey        []byte
+	pageBytes      int
+	unchangedCount int
+}
+
+var pageBuilderPool = sync.Pool{New: func() any { return new(pageBuilder) }}
+
+func (b *pageBuilder) release() {
+	b.plan.reset()
+	b.values.reset()
+	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount = nil, DiffRequest{}, nil, 0, 0
+	b.endKey, b.splitKeys = nil, nil
+	b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
+	pageBuilderPool.Put(b)
+}
+
+// buildPage builds a page, or the part of one that ends at endKey.
+func buildPage(r *reader, request DiffRequest, endKey []byte, maySplit bool) (page DiffPage, err error) {
+	b := pageBuilderPool.Get().(*pageBuilder)
+	defer b.release()
+	b.reader, b.request, b.lastKey, b.endKey = r, request, request.AfterKey, endKey
+	fromSupersededMs, err := b.addSources()
+	if err != nil {
+		return page, err
+	}
+	b.maySplit = maySplit && !b.plan.trees.to.IsEmpty()
+	done, err := b.selectChanges()
+	if err != nil {
+		return page, err
+	}
+	if len(b.splitKeys) > 0 {
+		b.request.Allocate = nil
+		page, err = b.buildInParts()
+	} else {
+		page, err = b.finishPage(done)
+	}
+	page.FromSupersededClockMs = fromSupersededMs
+	return page, err
+}
+
+// finishPage returns the selected changes.
+func (b *pageBuilder) finishPage(done bool) (page DiffPage, err error) {
+	if page.Changes, err = b.encodeChanges(); err != nil {
+		return page, err
+	}
+	page.ChangeCount, page.LastKey, page.Done = len(b.changes), bytes.Clone(b.lastKey), done
+	page.NodesRead, page.ChangeEntriesRead = b.plan.getNodesRead(), b.plan.entriesRead
+	page.BytesRead = b.reader.blocks.BytesRead + b.values.bytesRead
+	return page, nil
+}
+
+func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
+	to, err := b.reader.locateRoot(b.request.To)
+	if err != nil {
+		return 0, err
+	}
+	if b.request.From == nil {
+		return 0, b.plan.addSnapshot(b.reader, to.point)
+	}
+	from, err := b.reader.locateRoot(*b.request.From)
+	switch {
+	case err != nil:
+		return 0, err
+	case from.root.Compare(to.root.Position) > 0:
+		return 0, fmt.Errorf("%w: from %s to %s", ErrReversedRoots, from.root.Position, to.root.Position)
+	case from.root.Hash == to.root.Hash:
+		return from.supersededMs, nil
+	}
+	return from.supersededMs, b.plan.addDiff(b.reader, from.point, to.point)
+}
+
+// makeKeyRange returns the keys that have prefix, follow AfterKey and do not follow endKey.
+func (b *pageBuilder) makeKeyRange(prefix []byte) (keyRange tree.Range, isEmpty bool) {
+	keyRange.Start = prefix
+	if afterKey := b.request.AfterKey; len(afterKey) > 0 && bytes.Compare(afterKey, prefix) >= 0 {
+		if !bytes.HasPrefix(afterKey, prefix) {
+			return keyRange, true
+		}
+		keyRange.Start = b.appendBound(afterKey, 0)
+	}
+	for length := len(prefix); length > 0; length-- {
+		if last := prefix[length-1]; last < math.MaxUint8 {
+			keyRange.End = b.appendBound(prefix[:length-1], last+1)
+			break
+		}
+	}
+	if b.endKey != nil && !isPastEnd(b.endKey, keyRange.End) {
+		keyRange.End = b.appendBound(b.endKey, 0)
+	}
+	return keyRange, isPastEnd(keyRange.Start, keyRange.End)
+}
+
+func (b *pageBuilder) appendBound(head []byte, last byte) []byte {
+	start := len(b.bounds)
+	b.bounds = append(append(b.bounds, head...), last)
+	return b.bounds[start:]
+}
+
+var allKeysPrefixes = [][]byte{nil}
+
+// selectChanges fills b.changes up to the limits, and reports whether the diff is complete.
+func (b *pageBuilder) selectChanges() (done bool, err error) {
+	prefixes := b.request.Prefixes
+	if len(prefixes) == 0 {
+		prefixes = allKeysPrefixes
+	}
+	for _, prefix := range prefixes {
+		keyRange, isEmpty := b.makeKeyRange(prefix)
+		if isEmpty {
+			continue
+		}
+		if err := b.plan.seek(keyRange); err != nil {
+			return false, err
+		}
+		for b.plan.hasNext() {
+			if isFull, err := b.examineNextKey(); isFull || err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
+	if b.unchangedCount >= maxUnchangedKeys {
+		return true, nil
+	}
+	if b.maySplit {
+		if err := b.planParts(); err != nil || len(b.splitKeys) > 0 {
+			return true, err
+		}
+	}
+	next, err := b.plan.next(&b.keys)
+	if err != nil {
+		return false, err
+	}
+	isEqual, err := b.compareValues(next.before, next.after)
+	if err != nil {
+		return false, err
+	}
+	if isEqual {
+		b.unchangedCount++
+	} else {
+		// From here on, the sizes are those of the values that the page carries.
+		if b.request.KeysOnly {
+			next.after.size = 0
+		}
+		if b.request.KeysOnly || !b.request.OldValues {
+			next.before.size = 0
+		}
+		pageBytes := b.pageBytes + maxChangeOverheadBytes + len(next.key) + int(next.before.size) + int(next.after.size)
+		if len(b.changes) > 0 && (pageBytes > b.request.MaxBytes || len(b.changes) >= b.request.MaxChanges) {
+			return true, nil
+		}
+		b.changes, b.pageBytes = append(b.changes, next), pageBytes
+	}
+	b.lastKey = next.key
+	return false, nil
+}
+
+// compareValues is exact: it reads both values if nothing else tells them apart.
+func (b *pageBuilder) compareValues(first, second valueRef) (isEqual bool, err error) {
+	if first == second {
+		return true, nil
+	}
+	if first.size != second.size || first.fingerprint != second.fingerprint || first.isPresent() != second.isPresent() {
+		return false, nil
+	}
+	defer b.values.clearValues()
+	b.values.add(b.reader, first)
+	b.values.add(b.reader, second)
+	data, err := b.values.read(b.reader)
+	return err == nil && bytes.Equal(data[:first.size], data[first.size:]), err
+}
+
+func (b *pageBuilder) encodeChanges() ([]byte, error) {
+	if len(b.changes) == 0 {
+		return nil, nil
+	}
+	// The values are read straight into the page.
+	values, scratch := &b.values, b.values.data
+	defer func() { values.data = scratch }()
+	if b.request.Allocate != nil {
+		values.data = b.request.Allocate(b.pageBytes)
+	} else {
+		values.data = make([]byte, 0, b.pageBytes)
+	}
+	for index := range b.changes {
+		selected, kind := &b.changes[index], wire.ChangeUpdate
+		if !selected.before.isPresent() {
+			kind = wire.ChangeAdd
+		} else if !selected.after.isPresent() {
+			kind = wire.ChangeDelete
+		}
+		values.data = wire.AppendChangeHeader(values.data, kind, selected.depth, selected.key)
+		values.addWithLength(b.reader, selected.after)
+		values.addWithLength(b.reader, selected.before)
+	}
+	return values.read(b.reader)
+}

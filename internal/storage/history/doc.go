@@ -1,0 +1,47 @@
+// Package history stores one shard's keys, values and retained roots, and computes exact, paged
+// diffs between those roots.
+//
+// Writes are staged until Publish, which applies them to the tree and appends one change set to the
+// active memtable. Flush seals the memtable, and a background goroutine writes it as one immutable,
+// numbered segment file. Some flushes are checkpoints: they also store the tree's dirty nodes.
+//
+// A diff is a merge of sorted sources. With C1 the first checkpoint at or after A, and C2 the last
+// at or before B, the sources of diff(A, B) are the change sets from A to C1, the tree diff of C1
+// and C2, and the change sets from C2 to B.
+//
+// # Invariants
+//
+//   - A locator is a segment number and an offset. It never changes, and is never reused while the
+//     store is open.
+//   - The segment files cover the numbers from 1 to the last durable flush without gaps.
+//   - The base is the oldest retained checkpoint. Later segments refer to a record at or before the
+//     base only if the base's tree reaches that record, so compaction may drop all others.
+//
+// # Concurrency
+//
+// Lookup, Prepare, Stage, Put, Delete, Publish, ShouldFlush, Flush and Close are the writer side:
+// one goroutine at a time may call them. All other methods may be called from any goroutine. Diffs read an immutable
+// view and take no lock that the writer uses. Get and GetWithProof share a mutex with the writer,
+// and release it for I/O.
+//
+// docs/storage-format.md specifies the files.
+package history
+
+import (
+	"errors"
+
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+)
+
+var (
+	// ErrCorrupt is wrapped by every checksum, hash or decoding failure. The replica must be rebuilt.
+	ErrCorrupt = segment.ErrCorrupt
+	// ErrUnsupportedVersion reports intact data in a format that this build does not know.
+	ErrUnsupportedVersion = segment.ErrUnsupportedVersion
+	// ErrClosed reports use after Close.
+	ErrClosed = segment.ErrClosed
+	// ErrRootNotRetained reports an expired or unknown root.
+	ErrRootNotRetained = errors.New("root is not retained")
+	// ErrReversedRoots reports a diff whose target precedes its origin.
+	ErrReversedRoots = errors.New("diff target precedes its origin")
+)

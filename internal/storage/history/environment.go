@@ -1,0 +1,210 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/maypok86/otter/v2"
+
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	defaultMemoryBytes  = 1792 << 20
+	defaultMaxOpenFiles = 8192
+	maxBlockTableBytes  = 64 << 20
+
+	maxConcurrentFlushes     = 8
+	maxConcurrentCompactions = 2
+	// footersPerMaintenanceInterval bounds the disk reads of verifyFooters, over all stores.
+	footersPerMaintenanceInterval = 100
+)
+
+// Config configures an Environment. Zero fields take defaults.
+type Config struct {
+	// FS defaults to the operating system's filesystem.
+	FS vfs.FS
+	// MemoryBytes is the target for the live heap of all stores. Default: 1.75 GiB.
+	MemoryBytes int64
+	// The parts of MemoryBytes, by default 1/8, 5/8 and 1/4: the cache of internal tree nodes, segment
+	// indexes and merged change sets; the live trees; and the memtables.
+	CacheBytes, TreeBytes, UnflushedBytes int64
+	// ExtraTreeBytes is available to the live trees in addition to their part of MemoryBytes.
+	ExtraTreeBytes int64
+	// MaxOpenFiles bounds the segment files that are open for reading. Default: 8,192.
+	MaxOpenFiles int
+	// JitterSeed determines the random factors of the flush thresholds. Nodes use different seeds, so
+	// that the replicas of a shard do not flush together.
+	JitterSeed uint64
+	// Logger receives background failures. Default: discard.
+	Logger *slog.Logger
+}
+
+// Environment holds the caches, budgets and background work that the stores of one node share.
+type Environment struct {
+	config Config
+	policy policy
+	files  *segment.FileCache
+	cache  *otter.Cache[cacheKey, cacheEntry]
+
+	flushPacer                             flushPacer
+	flushSlots, compactionSlots, readSlots chan struct{}
+	footerTicker                           *time.Ticker
+	stop                                   chan struct{}
+	maintenance                            sync.WaitGroup
+
+	storeCount, treeBytes, unflushedBytes        atomic.Int64
+	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
+	flushCount, checkpointCount, compactionCount atomic.Uint64
+
+	mutex       sync.Mutex          // Guards the fields below.
+	stores      map[*Store]struct{} // nil after Close
+	lastStoreID uint64
+}
+
+// cacheKey names a stored record, or a merged block by its segment, first ordinal and size.
+// A storeID is never reused, so a closed store's entries are unreachable. They stay, within the
+// cache's budget, until they are evicted.
+type cacheKey struct {
+	storeID        uint64
+	locator        tree.Locator
+	mergedSetCount int
+}
+
+// cacheEntry holds one of a tree node, a section of a segment's index, and a merged block.
+type cacheEntry struct {
+	node    *tree.Node
+	section []byte
+	merged  *changeList
+}
+
+func weighCacheEntry(_ cacheKey, entry cacheEntry) uint32 {
+	const overheadBytes = 128
+	switch {
+	case entry.node != nil:
+		return uint32(entry.node.MemorySize() + overheadBytes)
+	case entry.merged != nil:
+		return uint32(entry.merged.getMemoryBytes() + overheadBytes)
+	}
+	return uint32(len(entry.section) + overheadBytes)
+}
+
+// EnvironmentStats is a snapshot of node-wide counters.
+type EnvironmentStats struct {
+	StoreCount, OpenFileCount int
+	// MemoryBytes is the size of the live trees and of the memtables that are not yet durable.
+	CacheBytes, MemoryBytes                         int64
+	CacheHits, CacheMisses, BytesWritten, BytesRead uint64
+	FlushCount, CheckpointCount, CompactionCount    uint64
+}
+
+// NewEnvironment starts an Environment. The caller must Close it.
+func NewEnvironment(config Config) *Environment { return newEnvironment(config, defaultPolicy) }
+
+func newEnvironment(config Config, limits policy) *Environment {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	config.CacheBytes = cmp.Or(config.CacheBytes, config.MemoryBytes/8)
+	config.TreeBytes = cmp.Or(config.TreeBytes, config.MemoryBytes/8*5) + config.ExtraTreeBytes
+	config.UnflushedBytes = cmp.Or(config.UnflushedBytes, config.MemoryBytes/4)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	environment := &Environment{
+		config: config,
+		policy: limits,
+		files:  segment.NewFileCache(config.FS, cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles), maxBlockTableBytes),
+		cache: otter.Must(&otter.Options[cacheKey, cacheEntry]{
+			MaximumWeight: uint64(config.CacheBytes),
+			Weigher:       weighCacheEntry,
+		}),
+		flushPacer:      flushPacer{startSlot: make(chan struct{}, 1)},
+		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
+		compactionSlots: make(chan struct{}, maxConcurrentCompactions),
+		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), partsPerPage)),
+		footerTicker:    time.NewTicker(limits.maintenanceInterval / footersPerMaintenanceInterval),
+		stop:            make(chan struct{}),
+		stores:          map[*Store]struct{}{},
+	}
+	environment.maintenance.Go(environment.runMaintenance)
+	return environment
+}
+
+func (e *Environment) runMaintenance() {
+	ticker := time.NewTicker(e.policy.maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-e.stop:
+			return
+		case now := <-ticker.C:
+			e.mutex.Lock()
+			for store := range e.stores {
+				store.releaseDurableMemtable(now)
+				store.scheduleCompaction(now)
+				store.shrinkTree()
+			}
+			e.mutex.Unlock()
+		}
+	}
+}
+
+func (e *Environment) allocateStoreID() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.lastStoreID++
+	return e.lastStoreID
+}
+
+func (e *Environment) register(store *Store) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.stores == nil {
+		return ErrClosed
+	}
+	e.stores[store] = struct{}{}
+	e.storeCount.Store(int64(len(e.stores)))
+	return nil
+}
+
+// unregister guarantees that no maintenance of store starts after it returns.
+func (e *Environment) unregister(store *Store) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.stores, store)
+	e.storeCount.Store(int64(len(e.stores)))
+}
+
+// Stats returns the current counters.
+func (e *Environment) Stats() EnvironmentStats {
+	openFileCount, bytesRead := e.files.GetUsage()
+	return EnvironmentStats{
+		StoreCount: int(e.storeCount.Load()), OpenFileCount: openFileCount,
+		CacheBytes: int64(e.cache.WeightedSize()), MemoryBytes: e.treeBytes.Load() + e.unflushedBytes.Load(),
+		CacheHits: e.cacheHits.Load(), CacheMisses: e.cacheMisses.Load(), BytesWritten: e.bytesWritten.Load(), BytesRead: bytesRead,
+		FlushCount: e.flushCount.Load(), CheckpointCount: e.checkpointCount.Load(), CompactionCount: e.compactionCount.Load(),
+	}
+}
+
+// Close closes the stores that are still open, whose writers must have stopped.
+func (e *Environment) Close() (err error) {
+	e.mutex.Lock()
+	stores := slices.Collect(maps.Keys(e.stores))
+	if e.stores != nil {
+		close(e.stop)
+	}
+	e.stores = nil
+	e.mutex.Unlock()
+	e.maintenance.Wait()
+	for _, store := range stores {
+		err = errors.Join(err, store.Close())
+	}
+	return err
+}

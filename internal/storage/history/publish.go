@@ -1,0 +1,92 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// Publish records a root at position, even if the net change is empty, and marks the previous root
+// as superseded at clockMs. minimumDepth covers the writes since the last publish. If position is
+// not past the current root's, no write may be pending and Publish returns the current root.
+//
+// Publish blocks only while the disk is far behind the writes.
+func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root, minimumDepth uint8, err error) {
+	s.throttleWriter()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return root, 0, s.err
+	}
+	active := &s.active
+	if position.Compare(active.Root.Position) <= 0 {
+		if count := s.getStagedCount(); count > 0 {
+			return root, 0, fmt.Errorf("publish %d writes: expected a position after %s, actual %s", count, active.Root.Position, position)
+		}
+		return active.Root, 0, nil
+	}
+	if s.staging == nil {
+		s.staging = stagingPool.Get().(*stagingArea)
+	}
+	if size := active.records.Len() + len(s.staging.values); size > maxRecordBytes {
+		return root, 0, fmt.Errorf("publish: %d unflushed bytes exceed the limit of %d", size, maxRecordBytes)
+	}
+
+	previousBytes := active.getMemoryBytes()
+	supersededMs := max(clockMs, active.ClockMs)
+	active.appendSet(active.Root, supersededMs, len(s.staging.writes), len(s.staging.keys.keys), s.recordPendingWrites)
+	if err = s.tree.Apply(s.staging.edits); err == nil {
+		err = s.advanceCheckpoint(len(s.staging.edits))
+	}
+	if err == nil {
+		err = s.limitTreeMemory(nodeWriter{active})
+	}
+	s.environment.unflushedBytes.Add(active.getMemoryBytes() - previousBytes)
+	if err != nil {
+		s.err = classifyTreeError(err)
+		return root, 0, s.err
+	}
+	active.Root, active.ClockMs = wire.Root{Position: position, Hash: s.tree.Root()}, supersededMs
+	s.updateView(func(next *view) { next.active = *active })
+
+	minimumDepth = s.staging.minimumDepth
+	s.releaseStaging()
+	return active.Root, minimumDepth, nil
+}
+
+// recordPendingWrites stores the values of the net changes, and appends them to list and the edits in key order.
+func (s *Store) recordPendingWrites(list *changeList) {
+	pending, active := s.staging, &s.active
+	pending.edits = pending.edits[:0]
+	for _, index := range pending.keys.sortIndexes() {
+		key, write := pending.keys.getKey(index), &pending.writes[index]
+		if !write.isNetChange() {
+			continue
+		}
+		if write.before.Locator != 0 {
+			active.KeyCount--
+			active.LiveBytes -= uint64(len(key)) + uint64(write.before.Size)
+		}
+		if !write.isAbsent {
+			write.after.Locator = makeLocator(active.Number, active.records.Len())
+			active.records.Append(pending.getValue(write))
+			active.KeyCount++
+			active.LiveBytes += uint64(len(key)) + uint64(write.after.Size)
+		}
+		list.appendChange(key, transition{makeValueRef(write.before), makeValueRef(write.after), write.after.Depth})
+		pending.edits = append(pending.edits, tree.Edit{Key: key, Value: write.after, Delete: write.isAbsent, Path: write.path})
+		s.interval.changeCount++
+		s.interval.payloadBytes += uint64(len(key)) + uint64(write.after.Size)
+		s.interval.garbageBytes += uint64(len(key)) + uint64(write.before.Size)
+	}
+}
+
+// classifyTreeError makes the tree's corruption errors match ErrCorrupt.
+func classifyTreeError(err error) error {
+	if err != nil && errors.Is(err, tree.ErrCorruptNode) && !errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}

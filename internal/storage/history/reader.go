@@ -1,0 +1,175 @@
+package history
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	// A stored node is preceded by its length.
+	nodeHeaderBytes = 4
+	maxNodeBytes    = 16 << 20
+)
+
+// reader reads the records of one view, on one goroutine.
+type reader struct {
+	store  *Store
+	view   *view
+	blocks segment.Reader
+	buffer []byte
+}
+
+var readerPool = sync.Pool{New: func() any { return new(reader) }}
+
+func (s *Store) acquireReader(current *view) *reader {
+	r := readerPool.Get().(*reader)
+	r.store, r.view, r.blocks.Prefetch = s, current, false
+	return r
+}
+
+func (r *reader) release() {
+	r.store, r.view = nil, nil
+	r.blocks.Reset()
+	readerPool.Put(r)
+}
+
+// read runs operation on the current view. Views pin no files, so operation fails if a compaction
+// deletes one that it needs; read then repeats it on the new view. Files are immutable and their
+// names are not reused, so an operation that succeeds has read exactly the view that it was given.
+func (s *Store) read(operation func(*reader) error) error {
+	for !s.isClosed.Load() {
+		current := s.view.Load()
+		r := s.acquireReader(current)
+		err := operation(r)
+		r.release()
+		if s.isClosed.Load() {
+			break
+		}
+		if err == nil || s.view.Load().compactionCount == current.compactionCount {
+			return err
+		}
+	}
+	return ErrClosed
+}
+
+// copyFromMemory fills destination if the record is in a memtable.
+func (r *reader) copyFromMemory(locator tree.Locator, destination []byte) bool {
+	number, offset := splitLocator(locator)
+	table := r.view.getMemtable(number)
+	if table == nil || offset+len(destination) > table.records.Len() {
+		return false
+	}
+	table.records.CopyAt(destination, offset)
+	return true
+}
+
+func (r *reader) readRecord(locator tree.Locator, destination []byte) error {
+	if r.copyFromMemory(locator, destination) {
+		return nil
+	}
+	number, _ := splitLocator(locator)
+	index := r.view.findFileIndex(number)
+	if index == len(r.view.files) {
+		return fmt.Errorf("%w: locator %#x is past the last segment %d", ErrCorrupt, locator, r.view.getDurableNumber())
+	}
+	return r.blocks.ReadAt(r.view.files[index].File, uint64(locator), destination)
+}
+
+// readTemporary returns a record that is valid until the next call.
+func (r *reader) readTemporary(locator tree.Locator, size int) ([]byte, error) {
+	r.buffer = slices.Grow(r.buffer[:0], size)[:size]
+	return r.buffer, r.readRecord(locator, r.buffer)
+}
+
+// readValue returns a copy of a value after verifying its hash.
+func (r *reader) readValue(value tree.Value) ([]byte, error) {
+	data := make([]byte, value.Size)
+	if err := r.readRecord(value.Locator, data); err != nil {
+		return nil, err
+	}
+	if actual := tree.HashValue(data); actual != value.Hash {
+		return nil, fmt.Errorf("%w: value at %#x: expected hash %s, actual %s", ErrCorrupt, value.Locator, value.Hash, actual)
+	}
+	return data, nil
+}
+
+// readExtent returns a copy of a section of file.
+func (r *reader) readExtent(file *segmentFile, section extent) ([]byte, error) {
+	data := make([]byte, section.Length)
+	return data, r.blocks.ReadAt(file.File, uint64(makeLocator(file.End.Number, int(section.Offset))), data)
+}
+
+// readState returns the state of the last durable flush, or nil.
+func (r *reader) readState() ([]byte, error) {
+	if len(r.view.files) == 0 {
+		return nil, nil
+	}
+	last := r.view.files[len(r.view.files)-1]
+	return r.readExtent(last, last.State)
+}
+
+// readSection returns a section of file from the shared cache. The caller must not modify it.
+func (r *reader) readSection(file *segmentFile, section extent) ([]byte, error) {
+	if section.Length == 0 {
+		return nil, nil
+	}
+	entry, err := r.readCached(cacheKey{locator: makeLocator(file.End.Number, int(section.Offset))}, func() (entry cacheEntry, err error) {
+		entry.section, err = r.readExtent(file, section)
+		return entry, err
+	})
+	return entry.section, err
+}
+
+func (r *reader) readCached(key cacheKey, load func() (cacheEntry, error)) (cacheEntry, error) {
+	environment := r.store.environment
+	key.storeID = r.store.id
+	if entry, found := environment.cache.GetIfPresent(key); found {
+		environment.cacheHits.Add(1)
+		return entry, nil
+	}
+	environment.cacheMisses.Add(1)
+	entry, err := load()
+	if err == nil {
+		environment.cache.Set(key, entry)
+	}
+	return entry, err
+}
+
+// ReadNode implements tree.NodeReader for the internal nodes of diffs. It relies on block checksums.
+func (r *reader) ReadNode(ref tree.Ref) (*tree.Node, error) {
+	entry, err := r.readCached(cacheKey{locator: ref.Locator}, func() (entry cacheEntry, err error) {
+		entry.node, err = tree.DecodeNode(r, ref.Locator)
+		return entry, classifyTreeError(err)
+	})
+	return entry.node, err
+}
+
+// ReadRecord implements tree.RecordReader.
+func (r *reader) ReadRecord(locator tree.Locator) ([]byte, error) {
+	header, err := r.readTemporary(locator, nodeHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	size := int(binary.LittleEndian.Uint32(header))
+	if size == 0 || size > maxNodeBytes {
+		return nil, fmt.Errorf("%w: node at %#x: invalid size %d", ErrCorrupt, locator, size)
+	}
+	return r.readTemporary(locator+nodeHeaderBytes, size)
+}
+
+// readVerifiedNode also checks the node's hash. It is used for nodes from which new data is derived.
+func readVerifiedNode(records tree.RecordReader, ref tree.Ref) (*tree.Node, error) {
+	node, err := tree.DecodeNode(records, ref.Locator)
+	if err != nil {
+		return nil, fmt.Errorf("node at %#x: %w", ref.Locator, classifyTreeError(err))
+	}
+	if actual := node.Hash(); actual != ref.Hash {
+		return nil, fmt.Errorf("%w: node at %#x: expected hash %s, actual %s", ErrCorrupt, ref.Locator, ref.Hash, actual)
+	}
+	return node, nil
+}

@@ -1,0 +1,231 @@
+package history
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	// maxPooledStagingBytes bounds the keys and values of a staging area that is reused.
+	maxPooledStagingBytes = 4 << 20
+	// maxLockedLookups bounds the lookups for which Prepare holds the mutex at once.
+	maxLockedLookups = 128
+)
+
+// stagingArea holds the keys prepared since the last publish, and the last write to each. A store
+// takes one from a pool for each publish interval, so an idle store holds none.
+type stagingArea struct {
+	keys         keyTable
+	writes       []pendingWrite // by key index
+	values       []byte
+	stagedCount  int // the calls of Stage that changed a key
+	minimumDepth uint8
+
+	edits []tree.Edit // used by Publish
+}
+
+var stagingPool = sync.Pool{New: func() any { return new(stagingArea) }}
+
+// pendingWrite is the state of one prepared key.
+type pendingWrite struct {
+	before      tree.Value // as published; Locator is 0 if the key was absent
+	after       tree.Value // equal to before unless isStaged, and then without a Locator
+	path        tree.Path
+	valueOffset int
+	valueSpace  uint32 // the bytes reserved at valueOffset
+	isAbsent    bool
+	isStaged    bool
+}
+
+func (a *stagingArea) getValue(write *pendingWrite) []byte {
+	return a.values[write.valueOffset:][:write.after.Size]
+}
+
+func (w *pendingWrite) isNetChange() bool {
+	if w.before.Locator == 0 {
+		return !w.isAbsent
+	}
+	return w.isAbsent || w.before.Hash != w.after.Hash
+}
+
+// getStagedCount requires s.mutex.
+func (s *Store) getStagedCount() int {
+	if s.staging == nil {
+		return 0
+	}
+	return s.staging.stagedCount
+}
+
+// releaseStaging requires s.mutex.
+func (s *Store) releaseStaging() {
+	area := s.staging
+	if s.staging = nil; area == nil || cap(area.values)+cap(area.keys.keys) > maxPooledStagingBytes {
+		return
+	}
+	area.keys.reset()
+	area.writes, area.values, area.stagedCount, area.minimumDepth = area.writes[:0], area.values[:0], 0, 0
+	stagingPool.Put(area)
+}
+
+// Write is a put or a delete that Prepare makes ready for Stage.
+type Write struct {
+	Key, Value []byte
+	IsDelete   bool
+
+	valueHash tree.Hash
+	keyIndex  int32
+}
+
+// preparer holds the temporary state of one Prepare.
+type preparer struct {
+	hasher  tree.ValueHasher
+	lookups []tree.Lookup
+	missing []*Write // parallel to lookups
+}
+
+var preparerPool = sync.Pool{New: func() any { return new(preparer) }}
+
+// Prepare hashes the values of writes and looks up their keys, which is much faster in a batch. It
+// changes nothing. The writes may be passed to Stage, in any order or not at all, until the next
+// call of Prepare, Put, Delete or Publish.
+func (s *Store) Prepare(writes []Write) error {
+	for index := range writes {
+		if err := wire.ValidateKey(writes[index].Key); err != nil {
+			return err
+		}
+		if err := wire.CheckSize("value size in bytes", len(writes[index].Value), wire.MaxValueBytes); err != nil {
+			return err
+		}
+	}
+	p := preparerPool.Get().(*preparer)
+	defer preparerPool.Put(p)
+	isFirstBatch := true
+	for batch := range slices.Chunk(writes, maxLockedLookups) {
+		for index := range batch {
+			if write := &batch[index]; !write.IsDelete {
+				p.hasher.Add(write.Value, &write.valueHash)
+			}
+		}
+		p.hasher.Finish()
+		if err := s.prepareKeys(p, batch, isFirstBatch); err != nil {
+			return err
+		}
+		isFirstBatch = false
+	}
+	return nil
+}
+
+// prepareKeys enters the keys of writes in the staging area.
+func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return s.err
+	}
+	// Writes that change nothing cause no publish, so their keys would accumulate.
+	if isFirstBatch && s.getStagedCount() == 0 {
+		s.releaseStaging()
+		s.staging = stagingPool.Get().(*stagingArea)
+	}
+	area := s.staging
+	p.lookups, p.missing = p.lookups[:0], p.missing[:0]
+	for index := range writes {
+		write := &writes[index]
+		keyIndex, found := area.keys.findIndex(write.Key)
+		if write.keyIndex = keyIndex; !found {
+			p.lookups, p.missing = append(p.lookups, tree.Lookup{Key: write.Key}), append(p.missing, write)
+		}
+	}
+	defer clear(p.lookups)
+	defer clear(p.missing)
+	if err := s.checkTreeGrowth(); err != nil {
+		return err
+	}
+	if err := s.tree.GetBatch(p.lookups); err != nil {
+		return classifyTreeError(err)
+	}
+	for index, write := range p.missing {
+		keyIndex, isNew := area.keys.insert(write.Key)
+		if write.keyIndex = keyIndex; isNew {
+			lookup := &p.lookups[index]
+			area.writes = append(area.writes, pendingWrite{before: lookup.Value, after: lookup.Value, path: lookup.Path, isAbsent: !lookup.Found})
+		}
+	}
+	return nil
+}
+
+// Stage performs a prepared write and reports whether that changed its key. It retains neither the
+// key nor the value.
+func (s *Store) Stage(write *Write, depth uint8) (changed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	area := s.staging
+	pending := &area.writes[write.keyIndex]
+	if write.IsDelete == pending.isAbsent && (write.IsDelete || write.valueHash == pending.after.Hash) {
+		return false
+	}
+	if area.stagedCount++; area.stagedCount == 1 || depth < area.minimumDepth {
+		area.minimumDepth = depth
+	}
+	pending.after, pending.isAbsent, pending.isStaged = tree.Value{Depth: depth}, write.IsDelete, true
+	if write.IsDelete {
+		return true
+	}
+	pending.after.Hash, pending.after.Size = write.valueHash, uint32(len(write.Value))
+	if pending.after.Size <= pending.valueSpace {
+		copy(area.getValue(pending), write.Value)
+	} else {
+		pending.valueOffset, pending.valueSpace, area.values = len(area.values), pending.after.Size, append(area.values, write.Value...)
+	}
+	return true
+}
+
+// Put sets key to value and reports whether that changed it. It retains neither argument.
+func (s *Store) Put(key, value []byte, depth uint8) (changed bool, err error) {
+	return s.prepareAndStage(Write{Key: key, Value: value}, depth)
+}
+
+// Delete removes key and reports whether it existed.
+func (s *Store) Delete(key []byte, depth uint8) (changed bool, err error) {
+	return s.prepareAndStage(Write{Key: key, IsDelete: true}, depth)
+}
+
+func (s *Store) prepareAndStage(write Write, depth uint8) (changed bool, err error) {
+	writes := []Write{write}
+	if err := s.Prepare(writes); err != nil {
+		return false, err
+	}
+	return s.Stage(&writes[0], depth), nil
+}
+
+// Lookup returns the hash of key's value, including unpublished writes.
+func (s *Store) Lookup(key []byte) (valueHash tree.Hash, found bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, value, found, err := s.findLatest(key)
+	return value.Hash, found, err
+}
+
+// findLatest returns the value of key, and its staged write if it has one. It requires s.mutex.
+func (s *Store) findLatest(key []byte) (staged *pendingWrite, value tree.Value, found bool, err error) {
+	if s.err != nil {
+		return nil, value, false, s.err
+	}
+	if s.staging != nil {
+		if index, isPrepared := s.staging.keys.findIndex(key); isPrepared {
+			write := &s.staging.writes[index]
+			if write.isStaged {
+				staged = write
+			}
+			return staged, write.after, !write.isAbsent, nil
+		}
+	}
+	if err := s.checkTreeGrowth(); err != nil {
+		return nil, value, false, err
+	}
+	value, found, err = s.tree.Get(key)
+	return nil, value, found, classifyTreeError(err)
+}

@@ -1,0 +1,141 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// Store is the state and history of one shard. Lock order: Environment.mutex, mutex, viewMutex.
+type Store struct {
+	environment *Environment
+	id          uint64
+	directory   string
+
+	view              atomic.Pointer[view] // replaced under viewMutex
+	horizonMs         atomic.Uint64
+	isClosed          atomic.Bool
+	closed            chan struct{} // closed by Close; ends the waits of background work
+	runningFlushCount atomic.Int32
+
+	// These fields belong to the writer.
+	active      memtable
+	interval    interval
+	flushJitter float64 // in [0.5, 1); spreads the flushes of a node's stores in time
+	lastFlush   *flush
+	isReplaying bool // the tree has not reached the current root yet, so it must not become a checkpoint
+
+	// mutex guards what Get shares with the writer.
+	mutex            sync.Mutex
+	staging          *stagingArea // nil if no key is prepared
+	tree             *tree.Tree
+	loader           nodeLoader
+	treeBytes        int64 // as last reported to the environment
+	unevictableBytes int64 // treeBytes after an eviction that missed its target, or 0
+	err              error // once set, the tree is unusable
+
+	// viewMutex is never held during I/O.
+	viewMutex     sync.Mutex
+	lastDurableAt time.Time
+	exportCount   int
+	obsoleteFiles []*segmentFile // replaced by compaction, and deleted when no export runs
+
+	catalogEnd catalogEnd // belongs to the running flush
+	compaction compactionState
+	background sync.WaitGroup
+}
+
+// Stats describes one Store.
+type Stats struct {
+	// MemoryBytes is the size of the memtables.
+	DiskBytes, MemoryBytes, KeyCount int64
+	SegmentCount                     int
+}
+
+// Stats returns the current figures.
+func (s *Store) Stats() Stats {
+	current := s.view.Load()
+	stats := Stats{MemoryBytes: current.active.getMemoryBytes(), KeyCount: int64(current.active.KeyCount), SegmentCount: len(current.files)}
+	for _, file := range current.files {
+		stats.DiskBytes += file.fileBytes
+	}
+	for _, table := range current.sealed {
+		stats.MemoryBytes += table.getMemoryBytes()
+	}
+	return stats
+}
+
+// GetCurrentRoot returns the last published root: initially the empty root at position (0, 0).
+func (s *Store) GetCurrentRoot() wire.Root { return s.view.Load().active.Root }
+
+// SetHorizon refuses the roots superseded before clockMs from now on. Their space is reclaimed
+// later, in the background. The horizon never moves back and is not stored: set it again after Open.
+func (s *Store) SetHorizon(clockMs uint64) {
+	for {
+		previous := s.horizonMs.Load()
+		if clockMs <= previous || s.horizonMs.CompareAndSwap(previous, clockMs) {
+			return
+		}
+	}
+}
+
+// HasSupersededRoots reports whether a root other than the current one is retained.
+func (s *Store) HasSupersededRoots() bool {
+	active := &s.view.Load().active
+	return active.Root.Position != wire.Position{} && active.ClockMs >= s.horizonMs.Load()
+}
+
+// recordDamage makes the writer fail if err wraps ErrCorrupt, so that the replica is rebuilt.
+func (s *Store) recordDamage(err error) {
+	if errors.Is(err, ErrCorrupt) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.err = cmp.Or(s.err, err)
+	}
+}
+
+// updateView publishes a modified copy of the current view.
+func (s *Store) updateView(modify func(next *view)) {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	next := *s.view.Load()
+	modify(&next)
+	s.view.Store(&next)
+}
+
+// Close waits for running flushes, including their callbacks, and discards unflushed writes.
+func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	s.environment.unregister(s)
+	close(s.closed)
+	s.background.Wait()
+
+	s.mutex.Lock()
+	s.err, s.tree, s.staging = ErrClosed, tree.New(), nil
+	s.reportTreeBytes()
+	s.mutex.Unlock()
+
+	last := s.view.Load()
+	s.environment.unflushedBytes.Add(-s.active.getMemoryBytes())
+	for _, table := range last.sealed {
+		if table.Number > last.getDurableNumber() {
+			s.environment.unflushedBytes.Add(-table.getMemoryBytes())
+		}
+	}
+	for _, file := range last.files {
+		file.Close()
+	}
+	// The directory may be replaced after Close, so an export that ends later must delete nothing.
+	s.viewMutex.Lock()
+	obsoleteFiles := s.obsoleteFiles
+	s.obsoleteFiles = nil
+	s.viewMutex.Unlock()
+	return s.deleteFiles(obsoleteFiles)
+}

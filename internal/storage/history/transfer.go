@@ -1,0 +1,138 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+)
+
+// An export is a header, each file preceded by its size, and a size of zero. The receiver derives
+// the file names from the files' own metadata.
+
+const exportMagic = 0x58484452 // "RDHX"
+
+type exportHeader struct{ Magic, Version, FileCount uint32 }
+
+// Export writes the last durable Flush with all retained history to w, and returns its state. It
+// verifies every checksum first, so damage does not spread.
+func (s *Store) Export(w io.Writer) (state []byte, err error) {
+	s.viewMutex.Lock()
+	s.exportCount++
+	r := s.acquireReader(s.view.Load())
+	s.viewMutex.Unlock()
+	defer func() {
+		r.release()
+		s.viewMutex.Lock()
+		s.exportCount--
+		s.viewMutex.Unlock()
+		// After Close the directory may hold another store's files under the same names.
+		if s.isClosed.Load() {
+			state, err = nil, ErrClosed
+		}
+	}()
+
+	if state, err = r.readState(); err != nil {
+		return nil, err
+	}
+	if err := binary.Write(w, binary.LittleEndian, exportHeader{exportMagic, formatVersion, uint32(len(r.view.files))}); err != nil {
+		return nil, err
+	}
+	for _, file := range r.view.files {
+		if err := binary.Write(w, binary.LittleEndian, file.fileBytes); err != nil {
+			return nil, err
+		}
+		if err := segment.CopyVerified(w, s.environment.config.FS, file.GetPath(), file.fileBytes); err != nil {
+			return nil, err
+		}
+		if s.isClosed.Load() {
+			return nil, ErrClosed
+		}
+	}
+	return state, binary.Write(w, binary.LittleEndian, int64(0))
+}
+
+// Import reads exactly one export into directory, which must be absent or empty. The files are
+// verified and durable on return. After a failure the directory is removed.
+func (e *Environment) Import(directory string, r io.Reader) error {
+	filesystem := e.config.FS
+	if err := fsync.CreateDirectory(filesystem, directory); err != nil {
+		return fmt.Errorf("import into %s: %w", directory, err)
+	}
+	names, err := filesystem.List(directory)
+	if err != nil {
+		return fmt.Errorf("import into %s: %w", directory, err)
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("import into %s: expected an empty directory, actual %d entries", directory, len(names))
+	}
+	if err := e.importFiles(directory, r); err != nil {
+		return errors.Join(fmt.Errorf("import into %s: %w", directory, err), filesystem.RemoveAll(directory))
+	}
+	return nil
+}
+
+func (e *Environment) importFiles(directory string, r io.Reader) error {
+	var header exportHeader
+	if err := binary.Read(r, binary.LittleEndian, &header); err != nil {
+		return fmt.Errorf("read header: %w", err)
+	}
+	if header.Magic != exportMagic {
+		return fmt.Errorf("%w: expected magic %#x, actual %#x", ErrCorrupt, exportMagic, header.Magic)
+	}
+	if header.Version != formatVersion {
+		return fmt.Errorf("%w: expected export version %d, actual %d", ErrUnsupportedVersion, formatVersion, header.Version)
+	}
+	for {
+		var fileBytes int64
+		if err := binary.Read(r, binary.LittleEndian, &fileBytes); err != nil {
+			return fmt.Errorf("read file size: %w", err)
+		}
+		if fileBytes == 0 {
+			break
+		}
+		if err := e.importFile(directory, r, fileBytes); err != nil {
+			return err
+		}
+	}
+	loaded, err := e.loadDirectory(directory, nil)
+	if err == nil && len(loaded.files) != int(header.FileCount) {
+		err = fmt.Errorf("%w: expected %d files, actual %d", ErrCorrupt, header.FileCount, len(loaded.files))
+	}
+	return err
+}
+
+func (e *Environment) importFile(directory string, r io.Reader, fileBytes int64) error {
+	filesystem := e.config.FS
+	path := filesystem.PathJoin(directory, "import"+segmentSuffix+temporarySuffix)
+	handle, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// The wrapper hides ReadFrom, whose buffer would make small writes.
+	copiedBytes, err := io.CopyBuffer(struct{ io.Writer }{handle}, io.LimitReader(r, fileBytes), make([]byte, 256<<10))
+	if err == nil && copiedBytes != fileBytes {
+		err = fmt.Errorf("%w: expected a file of %d bytes, actual %d", io.ErrUnexpectedEOF, fileBytes, copiedBytes)
+	}
+	if err == nil {
+		err = handle.Sync()
+	}
+	if err = cmp.Or(err, handle.Close()); err != nil {
+		return err
+	}
+	e.bytesWritten.Add(uint64(fileBytes))
+	if err := segment.CopyVerified(io.Discard, filesystem, path, fileBytes); err != nil {
+		return err
+	}
+	file, err := e.readSegmentFile(path)
+	if err != nil {
+		return err
+	}
+	return filesystem.Rename(path, filesystem.PathJoin(directory, file.getFileName()))
+}

@@ -1,0 +1,136 @@
+package raftlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
+)
+
+const (
+	formatVersion = 1
+	fileMagic     = 0x676f6c7466617264 // "draftlog" on disk
+	// The header's size, magic, version field and checksum are the same in every
+	// version, so that an unknown version is never mistaken for damage.
+	fileHeaderBytes = 56
+
+	logSuffix  = ".log"
+	freeSuffix = ".free"
+
+	// maxPrewriteBytes is the largest file that is filled with zeros on creation,
+	// which spares each fdatasync a filesystem journal commit. Larger files occur
+	// under heavy load, where that would double the disk traffic; they get the same
+	// benefit when they are recycled.
+	maxPrewriteBytes = 4 << 20
+)
+
+// logFile is an open file of the log. It is immutable once it is in Log.files.
+type logFile struct {
+	handle  vfs.File
+	lineage uint64 // random; chosen when the log is created
+	number  uint64
+	salt    uint64
+	// capacity is the offset at which the file should be sealed.
+	capacity int64
+	// startPosition is the log position of the first frame. Positions count the
+	// frame bytes since the oldest file at Open, and are never stored.
+	startPosition int64
+}
+
+func (file *logFile) getOffset(position int64) int64 {
+	return position - file.startPosition + fileHeaderBytes
+}
+
+func (log *Log) getPath(number uint64, suffix string) string {
+	return log.config.FS.PathJoin(log.config.Directory, fmt.Sprintf("%016x%s", number, suffix))
+}
+
+func generateRandomUint64() uint64 {
+	var buffer [8]byte
+	rand.Read(buffer[:])
+	return getField(buffer[:], 0)
+}
+
+// createFile durably turns the free file at freePath, which it creates if
+// necessary, into an empty log file.
+func (log *Log) createFile(freePath string, lineage, number uint64, capacity int64) (_ *logFile, err error) {
+	handle, err := log.config.FS.OpenReadWrite(freePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, handle.Close())
+		}
+	}()
+	info, err := handle.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := info.Size()
+	if capacity <= maxPrewriteBytes {
+		zeros := make([]byte, 64<<10)
+		for size < capacity {
+			count, err := handle.WriteAt(zeros[:min(int64(len(zeros)), capacity-size)], size)
+			if err != nil {
+				return nil, err
+			}
+			size += int64(count)
+		}
+	}
+	file := &logFile{handle: handle, lineage: lineage, number: number, salt: generateRandomUint64(), capacity: capacity}
+	header := make([]byte, fileHeaderBytes)
+	putFields(header, fileMagic, formatVersion, lineage, number, file.salt, uint64(capacity))
+	putTrailingChecksum(header)
+	if err := writeDurably(handle, header, 0); err != nil {
+		return nil, err
+	}
+	if err := log.config.FS.Rename(freePath, log.getPath(number, logSuffix)); err != nil {
+		return nil, err
+	}
+	return file, fsync.SyncDirectory(log.config.FS, log.config.Directory)
+}
+
+// decodeHeader fills in the file's identity from the start of data.
+func (file *logFile) decodeHeader(data []byte) error {
+	if len(data) < fileHeaderBytes || !hasTrailingChecksum(data[:fileHeaderBytes]) || getField(data, 0) != fileMagic {
+		return fmt.Errorf("%w: invalid file header", ErrDamaged)
+	}
+	if version := getField(data, 1); version != formatVersion {
+		return fmt.Errorf("%w: expected %d, actual %d", ErrUnsupportedVersion, formatVersion, version)
+	}
+	if number := getField(data, 3); number != file.number {
+		return fmt.Errorf("%w: expected file number %d, actual %d", ErrDamaged, file.number, number)
+	}
+	file.lineage, file.salt, file.capacity = getField(data, 2), getField(data, 4), int64(getField(data, 5))
+	return nil
+}
+
+func readEntryData(files []*logFile, location entryLocation) ([]byte, error) {
+	if location.length == 0 {
+		return nil, nil
+	}
+	file := files[sort.Search(len(files), func(i int) bool { return files[i].startPosition > location.position })-1]
+	offset := file.getOffset(location.position)
+	data := make([]byte, location.length)
+	if _, err := file.handle.ReadAt(data, offset); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read log file %d at offset %d: %w", file.number, offset, err)
+	}
+	if actual := computeDataChecksum(data); actual != location.checksum {
+		return nil, fmt.Errorf("%w: file %d, offset %d: expected checksum %08x, actual %08x",
+			ErrDamaged, file.number, offset, location.checksum, actual)
+	}
+	return data, nil
+}
+
+func writeDurably(handle vfs.File, data []byte, offset int64) error {
+	if _, err := handle.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return handle.SyncData()
+}

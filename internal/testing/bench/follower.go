@@ -1,0 +1,176 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+// shardCopy is a follower's state of one shard.
+type shardCopy struct {
+	cursor client.Cursor
+	// position is that of the last completed diff, if isComplete.
+	position   client.Position
+	isComplete bool
+	// digest is the sum of the fingerprints of the copy's records.
+	digest uint64
+	// observer is nil if the shard's apply latency is not measured.
+	observer *observer
+}
+
+// follower keeps one consumer's copy of a group's keys on some shards, and checks each change against it.
+type follower struct {
+	run       *run
+	name      string
+	group     dataset.Group
+	shards    []uint32
+	oldValues bool
+	arrivals  *queue[arrival]
+
+	mutex  sync.Mutex // Guards the copy.
+	table  *fingerprintTable
+	copies map[uint32]*shardCopy
+	// entries has the table entry of each change of the current batch, or nil if it must have none.
+	entries []*uint64
+	// loadedSum keeps the compiler from removing the reads of loadEntries.
+	loadedSum uint64
+}
+
+// followChanges runs until ctx ends. afterBatch may be nil.
+func (f *follower) followChanges(ctx context.Context, connection Connection, afterBatch func(context.Context, *client.Batch)) error {
+	options := client.FollowOptions{Shards: f.shards, OldValues: f.oldValues, LoadCursors: f.loadCursors}
+	if f.group != dataset.AllKeys {
+		options.Prefixes = [][]byte{f.run.data.GetPrefix(f.group)}
+	}
+	return connection.Follow(ctx, options, func(ctx context.Context, batch *client.Batch) error {
+		f.applyBatch(batch)
+		if afterBatch != nil {
+			afterBatch(ctx, batch)
+		}
+		return nil
+	})
+}
+
+func (f *follower) loadCursors(context.Context) (map[uint32]client.Cursor, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	cursors := make(map[uint32]client.Cursor, len(f.copies))
+	for shard, state := range f.copies {
+		if state.cursor != "" {
+			cursors[shard] = state.cursor
+		}
+	}
+	return cursors, nil
+}
+
+func (f *follower) reportViolation(batch *client.Batch, format string, arguments ...any) {
+	f.run.violations.report("%s, shard %d, diff to %s: %s", f.name, batch.Shard, batch.Position, fmt.Sprintf(format, arguments...))
+}
+
+func (f *follower) applyBatch(batch *client.Batch) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	state := f.copies[batch.Shard]
+	if state == nil {
+		f.reportViolation(batch, "the consumer does not follow this shard")
+		return
+	}
+	if batch.PreviousCursor != state.cursor {
+		f.reportViolation(batch, "expected previous cursor %q, actual %q", state.cursor, batch.PreviousCursor)
+	}
+	if batch.Position.Compare(state.position) < 0 {
+		f.reportViolation(batch, "the copy is at %s already", state.position)
+	}
+	f.loadEntries(batch.Changes)
+	for index := range batch.Changes {
+		change := &batch.Changes[index]
+		if index > 0 && f.run.info.HasNetDiffs && bytes.Compare(batch.Changes[index-1].Key, change.Key) >= 0 {
+			f.reportViolation(batch, "key %q follows key %q", change.Key, batch.Changes[index-1].Key)
+		}
+		if problem := f.applyChange(state, change, f.entries[index]); problem != "" {
+			f.reportViolation(batch, "%s of key %q: %s", change.Kind, change.Key, problem)
+		}
+	}
+	state.cursor = batch.Cursor
+	if batch.Done {
+		state.position, state.isComplete = batch.Position, true
+		if state.observer != nil {
+			f.arrivals.push(arrival{state.observer, batch.Position.Generation, f.run.recorder.getTimeUs()})
+		}
+	}
+}
+
+// loadEntries sets f.entries. It reads them in a loop of its own, in which their cache misses overlap.
+func (f *follower) loadEntries(changes []client.Change) {
+	f.entries = f.entries[:0]
+	for index := range changes {
+		var entry *uint64
+		number, ok := f.run.data.ParseKey(changes[index].Key)
+		if ok && number < maxKeyNumber && (f.group == dataset.AllKeys || f.run.data.GetGroup(number) == f.group) {
+			entry = f.table.getEntry(number)
+		}
+		f.entries = append(f.entries, entry)
+	}
+	for _, entry := range f.entries {
+		if entry != nil {
+			f.loadedSum += *entry
+		}
+	}
+}
+
+// applyChange returns what is wrong with change, or "".
+func (f *follower) applyChange(state *shardCopy, change *client.Change, entry *uint64) (problem string) {
+	if entry == nil {
+		if _, ok := f.run.data.ParseKey(change.Key); !ok {
+			return "" // A write-back, or data that was in the store before this run.
+		}
+		return "the key is outside the consumer's filter"
+	}
+	keyHash := xxhash.Sum64(change.Key)
+	var after uint64
+	if change.Kind != client.ChangeDelete {
+		after = computeFingerprint(keyHash, change.Value)
+	}
+	before := *entry
+	*entry = after
+	state.digest += after - before
+	switch {
+	case change.Kind == client.ChangeAdd && before != 0:
+		return "the copy has the key already"
+	case change.Kind != client.ChangeAdd && before == 0:
+		return "the copy does not have the key"
+	case before == after && f.run.info.HasNetDiffs:
+		return "the value did not change"
+	case f.oldValues && before != 0 && before != computeFingerprint(keyHash, change.OldValue):
+		return "the old value is not the one in the copy"
+	}
+	return ""
+}
+
+// findLaggingShard returns a shard whose copy is before its entry in generations, by timeline index.
+func (f *follower) findLaggingShard(generations []uint64) (shard uint32, found bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, shard := range f.shards {
+		if state := f.copies[shard]; !state.isComplete || state.position.Generation < generations[f.run.recorder.getTimelineIndex(f.group, shard)] {
+			return shard, true
+		}
+	}
+	return 0, false
+}
+
+// copyStateFrom makes f's copy and cursors those of source. Both must be offline and follow the same keys.
+func (f *follower) copyStateFrom(source *follower) {
+	f.table = source.table.cloneTable()
+	for shard, state := range f.copies {
+		ownObserver := state.observer
+		*state = *source.copies[shard]
+		state.observer = ownObserver
+	}
+}

@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+// Options configures a run. AddFlags documents each field and sets the defaults. A count or rate
+// of 0 means the workload's own, multiplied by Scale.
+type Options struct {
+	Workload string
+	Scale    float64
+	Rate     float64
+	Duration time.Duration
+	WarmUp   time.Duration
+	Seed     uint64
+	// RunID tells this run's keys from those of earlier runs in the same store.
+	RunID uint32
+
+	RecordCount, ConsumerCount, WriterCount int
+	NodeCount, ShardCount                   int
+	ValueBytes                              int
+	Incompressible, UniformKeys, BinaryKeys bool
+	DeleteHeavy, SpreadWriters              bool
+	HistoryMultiple                         int
+	Faults                                  []string
+
+	FindCapacity     bool
+	ProfileDirectory string
+	// ConvergenceTimeout bounds each wait for consumers or for the cluster.
+	ConvergenceTimeout time.Duration
+	// RunTimeout, if positive, bounds a run, or each trial of a search for the capacity.
+	RunTimeout time.Duration
+
+	WorkerIndex, WorkerCount int
+	StartTime                time.Time
+	// HealTime, if set, is when the operator of an existing cluster heals a fault that follows the steady phase.
+	HealTime time.Time
+
+	// WriterArgv starts a process that calls serveWriters. Without it, all writes are sent from this one.
+	WriterArgv []string
+	// Progress receives a line per second. It may be nil.
+	Progress io.Writer
+}
+
+// AddFlags binds the options to flags.
+func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	flags.Float64Var(&o.Scale, "scale", 1, "multiplies the workload's rates, keys and consumers")
+	flags.Float64Var(&o.Rate, "rate", 0, "writes per second (default: the workload's, scaled)")
+	flags.DurationVar(&o.Duration, "duration", 0, "length of the measured phase (default 30s; storm 60s), or of the missed history in catch-up and offline-hour (20s)")
+	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "unmeasured load before the first measured phase")
+	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the keys, values and schedule")
+	flags.IntVar(&o.RecordCount, "records", 0, "initial number of records (default: the workload's, scaled)")
+	flags.IntVar(&o.ConsumerCount, "consumers", 0, "number of consumers (default: the workload's, scaled)")
+	flags.IntVar(&o.WriterCount, "writers", 8, "number of writers, each with its own client")
+	flags.IntVar(&o.NodeCount, "nodes", 0, "number of nodes to start (default: the workload's)")
+	flags.IntVar(&o.ShardCount, "shards", 0, "number of shards to create (default: the workload's)")
+	flags.IntVar(&o.ValueBytes, "value-size", 0, "size of every value in bytes (default: 150 to 400, mean 250)")
+	flags.BoolVar(&o.Incompressible, "incompressible", false, "write random bytes instead of JSON")
+	flags.BoolVar(&o.UniformKeys, "uniform-keys", false, "choose keys uniformly instead of by Zipf 0.99")
+	flags.BoolVar(&o.BinaryKeys, "binary-keys", false, "use random binary keys")
+	flags.BoolVar(&o.DeleteHeavy, "delete-heavy", false, "make 40% of the writes deletes and 40% inserts")
+	flags.BoolVar(&o.SpreadWriters, "spread-writers", false, "let every writer write to every shard, which makes batches smaller")
+	flags.IntVar(&o.HistoryMultiple, "history-multiple", 10, "catch-up: repeat with this many times the writes; 0 skips it")
+	flags.StringSliceVar(&o.Faults, "faults", faultNames, "failover: the faults to inject")
+	flags.BoolVar(&o.FindCapacity, "find-capacity", false, "peak: search for the highest rate that passes, starting at --rate")
+	flags.StringVar(&o.ProfileDirectory, "profile-dir", "", "save CPU profiles of the nodes and the load generator here")
+	flags.DurationVar(&o.ConvergenceTimeout, "convergence-timeout", 2*time.Minute, "longest wait for consumers to catch up or the cluster to recover")
+	flags.DurationVar(&o.RunTimeout, "run-timeout", 0, "fail a run after this long, and report its figures so far (default: none)")
+	flags.IntVar(&o.WorkerIndex, "worker-index", 0, "which of the --worker-count load processes this is, from 0")
+	flags.IntVar(&o.WorkerCount, "worker-count", 1, "number of processes that share the load")
+	flags.TimeVar(&o.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "when all workers start the load, in RFC 3339; leave time to write the records")
+	flags.TimeVar(&o.HealTime, "heal-time", time.Time{}, []string{time.RFC3339}, "large-cluster with --endpoints: when you heal a fault that you inject after the steady phase")
+}
+
+func newOptionError(format string, arguments ...any) error {
+	return apierror.New(apierror.InvalidArgument, format, arguments...)
+}
+
+func (o *Options) validate() error {
+	for _, bound := range []struct {
+		flag            string
+		value, min, max float64
+	}{
+		{"scale", o.Scale, 1e-6, 20},
+		{"rate", o.Rate, 0, 1e8},
+		{"duration in seconds", o.Duration.Seconds(), 0, 1e6},
+		{"warm-up in seconds", o.WarmUp.Seconds(), 0, 1e6},
+		{"convergence-timeout in seconds", o.ConvergenceTimeout.Seconds(), 0.1, 1e6},
+		{"run-timeout in seconds", o.RunTimeout.Seconds(), 0, 1e6},
+		{"records", float64(o.RecordCount), 0, maxKeyNumber / 2},
+		{"consumers", float64(o.ConsumerCount), 0, dataset.MaxDepotCount},
+		{"writers", float64(o.WriterCount), 1, 4096},
+		{"nodes", float64(o.NodeCount), 0, 2000},
+		{"shards", float64(o.ShardCount), 0, wire.MaxShardCount},
+		{"history-multiple", float64(o.HistoryMultiple), 0, 1000},
+		{"worker-count", float64(o.WorkerCount), 1, 1000},
+		{"worker-index", float64(o.WorkerIndex), 0, float64(o.WorkerCount - 1)},
+	} {
+		if !(bound.value >= bound.min && bound.value <= bound.max) {
+			return newOptionError("--%s is %g, expected %g to %g", bound.flag, bound.value, bound.min, bound.max)
+		}
+	}
+	if o.ValueBytes != 0 && (o.ValueBytes < dataset.MinValueBytes || o.ValueBytes > wire.MaxValueBytes) {
+		return newOptionError("--value-size is %d, expected %d to %d", o.ValueBytes, dataset.MinValueBytes, wire.MaxValueBytes)
+	}
+	for _, fault := range o.Faults {
+		if !slices.Contains(faultNames, fault) {
+			return newOptionError("--faults has %q, expected any of %v", fault, faultNames)
+		}
+	}
+	if !o.HealTime.IsZero() && (o.Workload != "large-cluster" || o.StartTime.IsZero() || !o.HealTime.After(o.StartTime)) {
+		return newOptionError("--heal-time needs the workload large-cluster and an earlier --start-time")
+	}
+	if o.WorkerCount > 1 && (o.StartTime.IsZero() || o.FindCapacity || o.Workload != "peak" && o.Workload != "large-cluster") {
+		return newOptionError("--worker-count %d needs --start-time and the workload peak or large-cluster, without --find-capacity", o.WorkerCount)
+	}
+	if o.FindCapacity && o.Workload != "peak" {
+		return newOptionError("--find-capacity applies to peak, not to %s", o.Workload)
+	}
+	return nil
+}
+
+// scaleCount returns count multiplied by factor, and at least 1.
+func scaleCount(count int, factor float64) int { return max(int(math.Round(float64(count)*factor)), 1) }

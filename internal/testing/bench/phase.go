@@ -1,0 +1,160 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/histogram"
+)
+
+// profileDuration is how much of the main phase, from its start, the CPU profiles cover.
+const profileDuration = 10 * time.Second
+
+// phaseSpec describes a period of scheduled load.
+type phaseSpec struct {
+	Name string `json:"name"`
+	// IsSteady is true if no fault or catch-up is under way, so that the sync-capacity bounds apply.
+	IsSteady bool `json:"is_steady"`
+	// HasFault is true if nodes are down, so that a full client buffer may hold up the generator.
+	HasFault bool `json:"has_fault"`
+	// IsMain marks the phase that gives the result's top-level figures.
+	IsMain bool `json:"is_main"`
+}
+
+// phaseMeasurement holds a phase's mergeable measurements. A write belongs to the phase that scheduled it.
+type phaseMeasurement struct {
+	phaseSpec
+	// Seconds runs until the phase's last acknowledgement.
+	Seconds             float64                         `json:"seconds"`
+	Write               histogram.Histogram             `json:"write"`
+	GeneratorLag        histogram.Histogram             `json:"generator_lag"`
+	ByClass             [classCount]histogram.Histogram `json:"by_class"`
+	WorstShard          int                             `json:"worst_shard"`
+	WorstShardP99Ms     float64                         `json:"worst_shard_p99_ms"`
+	LongestGapUs        int64                           `json:"longest_gap_us"`
+	UnsentCount         uint64                          `json:"unsent_count"`
+	ServerCPUSeconds    float64                         `json:"server_cpu_seconds"`
+	GeneratorCPUSeconds float64                         `json:"generator_cpu_seconds"`
+
+	index   phaseIndex
+	startUs int64
+}
+
+func (p *phaseMeasurement) addLatencies(latencies *phaseLatencies) {
+	p.Write, p.ByClass, p.LongestGapUs = latencies.write, latencies.byClass, latencies.longestGapUs
+	p.Seconds = max(p.Seconds, float64(latencies.lastAcknowledgementUs-p.startUs)/1e6)
+	for shard := range latencies.applyByShard {
+		if p99Ms := latencies.applyByShard[shard].GetQuantileMs(0.99); p99Ms > p.WorstShardP99Ms {
+			p.WorstShard, p.WorstShardP99Ms = shard, p99Ms
+		}
+	}
+}
+
+// merge adds the same phase of another worker. All workers observe the same servers.
+func (p *phaseMeasurement) merge(other *phaseMeasurement) {
+	p.Write.Merge(&other.Write)
+	p.GeneratorLag.Merge(&other.GeneratorLag)
+	for class := range p.ByClass {
+		p.ByClass[class].Merge(&other.ByClass[class])
+	}
+	if other.WorstShardP99Ms > p.WorstShardP99Ms {
+		p.WorstShard, p.WorstShardP99Ms = other.WorstShard, other.WorstShardP99Ms
+	}
+	p.Seconds, p.LongestGapUs = max(p.Seconds, other.Seconds), max(p.LongestGapUs, other.LongestGapUs)
+	p.ServerCPUSeconds = max(p.ServerCPUSeconds, other.ServerCPUSeconds)
+	p.UnsentCount += other.UnsentCount
+	p.GeneratorCPUSeconds += other.GeneratorCPUSeconds
+}
+
+func readProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// runPhase sends the scheduled load for as long as action takes.
+func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error) error {
+	r.setStage("%s", spec.Name)
+	phase := &phaseMeasurement{phaseSpec: spec, index: r.recorder.addPhase()}
+	r.measurement.Phases = append(r.measurement.Phases, phase)
+	var profiler errgroup.Group
+	if spec.IsMain && r.options.ProfileDirectory != "" {
+		profiler.Go(func() error { return r.captureProfiles(ctx) })
+	}
+	startUs, stopLoad := r.startLoad(ctx, phase.index)
+	// Reading 1,000 nodes takes a second, by which this worker's phase would outlast the others'.
+	usage := make(chan Usage, 1)
+	go func() { usage <- r.readUsage(ctx) }()
+	generatorTime := readProcessCPUTime()
+	err := action()
+	endUs := r.recorder.getTimeUs()
+	sent, startUsage := stopLoad(endUs), <-usage
+	phase.ServerCPUSeconds = subtractCPUTime(r.readUsage(ctx), startUsage).Seconds()
+	phase.GeneratorCPUSeconds = (readProcessCPUTime() - generatorTime + sent.ChildCPUTime).Seconds()
+	phase.startUs, phase.GeneratorLag, phase.UnsentCount = startUs, sent.Lag, sent.UnsentCount
+	phase.Seconds = float64(endUs-phase.startUs) / 1e6
+	return errors.Join(err, profiler.Wait())
+}
+
+// runTimedPhase sends the scheduled load for duration.
+func (r *run) runTimedPhase(ctx context.Context, spec phaseSpec, duration time.Duration) error {
+	return r.runPhase(ctx, spec, func() error { return wait.SleepOrError(ctx, duration) })
+}
+
+// warmUp sends unmeasured load.
+func (r *run) warmUp(ctx context.Context) error {
+	r.setStage("warming up")
+	_, stopLoad := r.startLoad(ctx, 0)
+	defer func() { stopLoad(r.recorder.getTimeUs()) }()
+	return wait.SleepOrError(ctx, r.options.WarmUp)
+}
+
+func (r *run) captureProfiles(ctx context.Context) error {
+	directory, duration := r.options.ProfileDirectory, min(profileDuration, r.options.Duration)
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	file, err := os.Create(filepath.Join(directory, "generator.pprof"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return err
+	}
+	defer pprof.StopCPUProfile()
+	return r.store.CaptureProfiles(ctx, directory, duration)
+}
+
+// RestartCounter is the entry of Store.ReadCounters with the number of node restarts that reset the others.
+const RestartCounter = "node_restarts"
+
+// recordCounters stores in the result's details how far each of the store's counters moves during action.
+func (r *run) recordCounters(ctx context.Context, prefix string, action func() error) error {
+	before, beforeErr := r.store.ReadCounters(ctx)
+	if err := action(); err != nil {
+		return err
+	}
+	after, afterErr := r.store.ReadCounters(ctx)
+	err := errors.Join(beforeErr, afterErr)
+	if err == nil && after[RestartCounter] != before[RestartCounter] {
+		err = errors.New("a node restarted")
+	}
+	delete(after, RestartCounter)
+	if err != nil {
+		printProgress(&r.options, "the nodes' counters are left out: %v", err)
+		return nil
+	}
+	for name, value := range after {
+		r.measurement.Details[prefix+name] = value - before[name]
+	}
+	return nil
+}

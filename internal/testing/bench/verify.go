@@ -1,0 +1,175 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+const maxExampleCount = 10
+
+// problemLog counts problems of one kind and keeps the first few. It is safe for concurrent use.
+type problemLog struct {
+	count    atomic.Uint64
+	mutex    sync.Mutex
+	examples []string
+}
+
+func (p *problemLog) report(format string, arguments ...any) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.count.Add(1) <= maxExampleCount {
+		p.examples = append(p.examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (p *problemLog) listExamples() []string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return append([]string{}, p.examples...)
+}
+
+// problemList is the content of a problemLog.
+type problemList struct {
+	Count    uint64
+	Examples []string
+}
+
+// takeProblems empties p.
+func (p *problemLog) takeProblems() problemList {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	list := problemList{p.count.Swap(0), p.examples}
+	p.examples = nil
+	return list
+}
+
+func (p *problemLog) addProblems(list problemList) {
+	for _, example := range list.Examples {
+		p.report("%s", example)
+	}
+	p.count.Add(list.Count - uint64(len(list.Examples)))
+}
+
+// toError returns nil if there was no problem.
+func (p *problemLog) toError(description string) error {
+	if examples := p.listExamples(); len(examples) > 0 {
+		return fmt.Errorf("%d %s, the first: %s", p.count.Load(), description, examples[0])
+	}
+	return nil
+}
+
+// CopyDigest is the state of the keys of one timeline, as its writer or as a consumer knows it.
+type CopyDigest struct {
+	Consumer   string `json:"consumer,omitempty"`
+	Timeline   int    `json:"timeline"`
+	Generation uint64 `json:"generation"`
+	Digest     uint64 `json:"digest,string"`
+}
+
+func (r *run) computeRecordFingerprint(record dataset.Operation, buffer *[]byte) uint64 {
+	*buffer = r.data.AppendKey((*buffer)[:0], record.Number)
+	keyHash := xxhash.Sum64(*buffer)
+	*buffer = r.data.AppendValue((*buffer)[:0], record.Number, record.Version)
+	return computeFingerprint(keyHash, *buffer)
+}
+
+// computeExpectedDigests regenerates every live record from the writers' own record, and returns
+// the sum of the fingerprints by timeline index. The writers must be idle.
+func (r *run) computeExpectedDigests() []uint64 {
+	var mutex sync.Mutex
+	digests := make([]uint64, len(r.recorder.applyTimelines))
+	_ = r.forEachWriter(func(w *writer) error {
+		partial := make([]uint64, len(digests))
+		for record := range w.generator.ListRecords() {
+			fingerprint := r.computeRecordFingerprint(record, &w.value)
+			partial[record.Shard] += fingerprint
+			if record.Group != dataset.AllKeys {
+				partial[r.recorder.getTimelineIndex(record.Group, uint32(record.Shard))] += fingerprint
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index, digest := range partial {
+			digests[index] += digest
+		}
+		return nil
+	})
+	return digests
+}
+
+// describeDifference names a key on which a wrong copy of shard differs. It needs f.mutex.
+func (r *run) describeDifference(f *follower, shard uint32) string {
+	var buffer []byte
+	for _, w := range r.writers {
+		for record := range w.generator.ListRecords() {
+			if uint32(record.Shard) != shard || f.group != dataset.AllKeys && f.group != record.Group {
+				continue
+			}
+			if actual := *f.table.getEntry(record.Number); actual == 0 {
+				return fmt.Sprintf("key %q is missing", r.data.AppendKey(nil, record.Number))
+			} else if actual != r.computeRecordFingerprint(record, &buffer) {
+				return fmt.Sprintf("key %q has a wrong value", r.data.AppendKey(nil, record.Number))
+			}
+		}
+	}
+	return "it has a key that was deleted, never written, or belongs to another shard"
+}
+
+// drainWrites waits until every write that was sent is acknowledged and has reached the consumers.
+func (r *run) drainWrites(ctx context.Context, consumers []*consumer) error {
+	r.setStage("draining")
+	if err := r.flushWriters(ctx); err != nil {
+		return err
+	}
+	return r.synchronizeConsumers(ctx, consumers)
+}
+
+// verifyCopies waits for the last write to reach the consumers, which must be online, and compares
+// their copies with the writers' record. Copies of other workers' shards are left to Merge.
+func (r *run) verifyCopies(ctx context.Context, consumers []*consumer) error {
+	if err := r.drainWrites(ctx, consumers); err != nil {
+		return err
+	}
+	r.setStage("verifying %d consumers", len(consumers))
+	expected, generations := r.computeExpectedDigests(), r.recorder.getLastGenerations()
+	for _, c := range consumers {
+		if c.follower != nil {
+			r.verifyCopy(c.follower, expected)
+		}
+	}
+	if r.options.WorkerCount > 1 {
+		for _, shard := range r.ownedShards {
+			if index := r.recorder.getTimelineIndex(dataset.CustomsGroup, shard); !r.uncertainShards[shard].Load() {
+				r.measurement.WriterDigests = append(r.measurement.WriterDigests, CopyDigest{"", index, generations[index], expected[index]})
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) verifyCopy(f *follower, expected []uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, shard := range f.shards {
+		state, index := f.copies[shard], r.recorder.getTimelineIndex(f.group, shard)
+		switch {
+		case !r.isOwnedShard(shard):
+			name := fmt.Sprintf("%s of worker %d", f.name, r.options.WorkerIndex)
+			r.measurement.ForeignCopies = append(r.measurement.ForeignCopies, CopyDigest{name, index, state.position.Generation, state.digest})
+		case r.uncertainShards[shard].Load():
+			// A write failed, which fails the run, and the writers' record may be wrong.
+		case state.digest == expected[index]:
+			r.measurement.VerifiedCopyCount++
+		case r.violations.count.Load() < maxExampleCount:
+			r.violations.report("%s: the final copy of shard %d is wrong: %s", f.name, shard, r.describeDifference(f, shard))
+		default:
+			r.violations.count.Add(1)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+// workload defines a benchmark. Rates and counts are those at scale 1.
+type workload struct {
+	name, description          string
+	rate                       float64
+	recordCount, consumerCount int
+	duration                   time.Duration
+	mix                        dataset.Mix
+	uniformKeys                bool
+	incompressible             bool
+	usesOneShard               bool
+	// needsCluster is true if the workload cannot run without controlling the nodes' processes.
+	needsCluster bool
+	// hasWriterProcess sends the scheduled writes from a child process; see writer_process.go.
+	hasWriterProcess bool
+
+	getCluster  func(*Options) ClusterSpec
+	execute     func(*run, context.Context) error
+	listTargets func(*Result) []Target
+}
+
+var (
+	peakMix        = dataset.Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1}
+	deleteHeavyMix = dataset.Mix{Insert: 40, Delete: 40, Revert: 2, Rewrite: 1}
+
+	workloads = []*workload{
+		&peakWorkload, &quietWorkload, &hotShardWorkload, &catchUpWorkload,
+		&offlineHourWorkload, &stormWorkload, &failoverWorkload, &largeClusterWorkload,
+	}
+)
+
+const (
+	defaultDuration   = 30 * time.Second
+	peakRate          = 300_000
+	peakRecordCount   = 5_000_000
+	peakConsumerCount = 3000
+)
+
+func getPeakCluster(*Options) ClusterSpec { return ClusterSpec{NodeCount: 5, ShardCount: 512} }
+
+// ListWorkloads returns the workloads' names.
+func ListWorkloads() (names []string) {
+	for _, definition := range workloads {
+		names = append(names, definition.name)
+	}
+	return names
+}
+
+// DescribeWorkloads returns a line of help for each workload.
+func DescribeWorkloads() string {
+	var text strings.Builder
+	for _, definition := range workloads {
+		fmt.Fprintf(&text, "  %-14s %s\n", definition.name, definition.description)
+	}
+	return text.String()
+}
+
+func findWorkload(name string) (*workload, error) {
+	index := slices.Index(ListWorkloads(), name)
+	if index < 0 {
+		return nil, newOptionError("workload is %q, expected one of %s", name, strings.Join(ListWorkloads(), ", "))
+	}
+	return workloads[index], nil
+}

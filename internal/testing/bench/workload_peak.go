@@ -1,0 +1,190 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+const (
+	indexerFleetCount = 4
+	// workerGracePeriod is how long a worker waits for the other workers' last writes.
+	workerGracePeriod = 3 * time.Second
+)
+
+var peakWorkload = workload{
+	name: "peak", description: "300,000 writes/s on 512 shards, followed by 3,000 consumers",
+	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix,
+	getCluster: getPeakCluster, hasWriterProcess: true,
+	execute: func(r *run, ctx context.Context) error {
+		return r.runPeakTraffic(ctx, func() error { return r.runSteadyPhase(ctx) })
+	},
+	listTargets: func(result *Result) []Target {
+		return []Target{
+			newLatencyCeiling("write p99", result.WriteP99Ms, 50),
+			newLatencyCeiling("doorbell p99.9", result.DoorbellP999Ms, 250),
+			newLatencyCeiling("apply p99", result.ApplyP99Ms, 400),
+			newMemoryTarget(result),
+		}
+	},
+}
+
+var quietWorkload = workload{
+	name: "quiet", description: "latency at 100 writes/s, then CPU use with none",
+	rate: 100, recordCount: peakRecordCount, consumerCount: 10, duration: defaultDuration, mix: peakMix,
+	getCluster: getPeakCluster,
+	execute:    (*run).runQuiet,
+	listTargets: func(result *Result) []Target {
+		return []Target{
+			newLatencyCeiling("write p99", result.WriteP99Ms, 5),
+			newLatencyCeiling("doorbell p99", result.DoorbellP99Ms, 10),
+			result.newDetailCeiling("idle_server_cores", 0.5),
+		}
+	},
+}
+
+// population is the number of consumers of each class in peak's traffic.
+type population struct{ displayCount, fleetSize, customsCount, stalledCount int }
+
+// newPopulation returns the classes in peak's proportions, with at least one consumer in each.
+func newPopulation(consumerCount int) population {
+	factor := float64(consumerCount) / peakConsumerCount
+	p := population{fleetSize: scaleCount(32, factor), customsCount: scaleCount(10, factor), stalledCount: scaleCount(30, factor)}
+	p.displayCount = max(consumerCount-(indexerFleetCount+1)*p.fleetSize-p.customsCount-p.stalledCount, 1)
+	return p
+}
+
+// addFleet adds this worker's share of the first memberCount members of a fleet of fleetSize
+// consumers, which divide the shards between them.
+func (r *run) addFleet(class consumerClass, memberCount, fleetSize int) (members []*consumer) {
+	table := &fingerprintTable{stride: 1}
+	for member := r.options.WorkerIndex; member < memberCount; member += r.options.WorkerCount {
+		shards := slices.DeleteFunc(slices.Clone(r.activeShards), func(shard uint32) bool { return int(shard)%fleetSize != member })
+		members = append(members, r.addConsumer(consumerSpec{class: class, watches: true, table: table, shards: shards}))
+	}
+	return members
+}
+
+// addPeakConsumers adds this worker's share of the population.
+func (r *run) addPeakConsumers() (healthy, stalled []*consumer) {
+	p := r.population
+	displayTable := &fingerprintTable{stride: dataset.FirstDepotGroup.GetStride()}
+	for depot := range p.displayCount {
+		group := dataset.FirstDepotGroup + dataset.Group(depot)
+		if shard := r.data.LocateDepot(group); r.isOwnedShard(shard) {
+			r.addConsumer(consumerSpec{class: classDisplay, watches: true, table: displayTable, group: group, shards: []uint32{shard}})
+		}
+	}
+	for range indexerFleetCount {
+		r.addFleet(classIndexer, p.fleetSize, p.fleetSize)
+	}
+	r.addFleet(classBilling, p.fleetSize, p.fleetSize)
+	for index := r.options.WorkerIndex; index < p.customsCount; index += r.options.WorkerCount {
+		table := &fingerprintTable{stride: dataset.CustomsGroup.GetStride()}
+		r.addConsumer(consumerSpec{class: classCustoms, watches: true, table: table, group: dataset.CustomsGroup, shards: r.activeShards})
+	}
+	healthy = slices.Clip(r.consumers)
+	return healthy, r.addFleet(classStalled, p.stalledCount, p.fleetSize)
+}
+
+func (r *run) listHealthyConsumers() []*consumer {
+	return slices.DeleteFunc(slices.Clone(r.consumers), func(c *consumer) bool { return c.class == classStalled })
+}
+
+// runPeakTraffic writes the records, starts peak's consumers, warms up, runs the phases, and checks
+// every copy. The stalled consumers are frozen from the warm-up until the phases have ended.
+func (r *run) runPeakTraffic(ctx context.Context, runPhases func() error) error {
+	if err := r.writeRecords(ctx); err != nil {
+		return err
+	}
+	healthy, stalled := r.addPeakConsumers()
+	if err := r.startConsumers(ctx, r.consumers); err != nil {
+		return err
+	}
+	if err := r.waitForStartTime(ctx); err != nil {
+		return err
+	}
+	stallContext, endStalls := context.WithCancel(ctx)
+	if r.info.Retention > 0 {
+		// A longer stall would rightly end with resnapshot.
+		defer time.AfterFunc(r.info.Retention/2, endStalls).Stop()
+	}
+	var stalls sync.WaitGroup
+	defer stalls.Wait()
+	defer endStalls()
+	for _, c := range stalled {
+		stalls.Go(func() { c.gate.stallUntil(stallContext) })
+	}
+	if err := r.warmUp(ctx); err != nil {
+		return err
+	}
+	if err := runPhases(); err != nil {
+		return err
+	}
+	if err := r.drainWrites(ctx, healthy); err != nil {
+		return err
+	}
+	endStalls()
+	if r.options.WorkerCount > 1 {
+		if err := wait.SleepOrError(ctx, workerGracePeriod); err != nil {
+			return err
+		}
+	}
+	return r.verifyCopies(ctx, r.consumers)
+}
+
+func (r *run) waitForStartTime(ctx context.Context) error {
+	if r.options.StartTime.IsZero() {
+		return nil
+	}
+	remaining := time.Until(r.options.StartTime)
+	if remaining < 0 {
+		return fmt.Errorf("the records and consumers were ready %s after --start-time", -remaining.Round(time.Millisecond))
+	}
+	r.setStage("waiting for the start time")
+	return wait.SleepOrError(ctx, remaining)
+}
+
+func (r *run) runSteadyPhase(ctx context.Context) error {
+	return r.recordCounters(ctx, "", func() error {
+		return r.runTimedPhase(ctx, phaseSpec{Name: "steady", IsSteady: true, IsMain: true}, r.options.Duration)
+	})
+}
+
+func (r *run) runQuiet(ctx context.Context) error {
+	if err := r.writeRecords(ctx); err != nil {
+		return err
+	}
+	if err := r.startConsumers(ctx, r.addFleet(classIndexer, r.options.ConsumerCount, r.options.ConsumerCount)); err != nil {
+		return err
+	}
+	if err := r.warmUp(ctx); err != nil {
+		return err
+	}
+	if err := r.runSteadyPhase(ctx); err != nil {
+		return err
+	}
+	if err := r.verifyCopies(ctx, r.consumers); err != nil {
+		return err
+	}
+	return r.measureIdleUsage(ctx)
+}
+
+// measureIdleUsage records the nodes' CPU and memory use while nothing is written.
+func (r *run) measureIdleUsage(ctx context.Context) error {
+	r.setStage("idle")
+	before, start := r.readUsage(ctx), time.Now()
+	if err := wait.SleepOrError(ctx, min(r.options.Duration/3, 10*time.Second)); err != nil {
+		return err
+	}
+	if after := r.readUsage(ctx); canSubtractCPUTime(after, before) {
+		r.measurement.Details["idle_server_cores"] = (after.CPUTime - before.CPUTime).Seconds() / time.Since(start).Seconds()
+		r.measurement.Details["idle_node_rss_mb"] = float64(after.MaxRSSBytes) / 1e6
+	}
+	return nil
+}

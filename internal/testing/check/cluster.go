@@ -1,0 +1,239 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+)
+
+const (
+	maxNodeMemoryBytes = 2 << 30
+	// settleDuration exceeds the age of the reports that the cluster's status is made of.
+	settleDuration = 1500 * time.Millisecond
+)
+
+var errorLinePattern = regexp.MustCompile(`time=\S+ level=ERROR .*`)
+
+// faultyCluster is a local cluster and its fault schedule. Only one goroutine injects faults.
+type faultyCluster struct {
+	*localcluster.Cluster
+	run    *run
+	random *rand.Rand
+	kinds  []faultKind
+
+	// damagedNode may hold damage that it has not noticed; -1 if none does. Until its disk is replaced
+	// no other node loses data, so that a majority of each shard's copies stays intact.
+	damagedNode      int
+	everDamagedNodes []int
+	// details describes the current fault.
+	details []string
+	// pausesWrites makes the current fault end with a convergence check.
+	pausesWrites bool
+
+	mutex   sync.Mutex // Guards retired.
+	retired map[int]bool
+}
+
+// selectFaults returns the kinds with the given names, or all that the binary supports.
+func selectFaults(ctx context.Context, binary string, names []string) ([]faultKind, error) {
+	hasHooks := binary != "" && exec.CommandContext(ctx, binary, "has-fault-hooks").Run() == nil
+	if len(names) == 0 {
+		return slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return kind.needsHooks && !hasHooks }), nil
+	}
+	var kinds []faultKind
+	for _, name := range names {
+		index := slices.Index(ListFaults(), name)
+		if index < 0 {
+			return nil, fmt.Errorf("%w: unknown fault %q, expected one of %s", client.ErrInvalidArgument, name, formatList(ListFaults()))
+		}
+		if faultKinds[index].needsHooks && !hasHooks {
+			return nil, fmt.Errorf("%w: fault %s needs a node binary with fault hooks (docs/checking.md)", client.ErrInvalidArgument, name)
+		}
+		kinds = append(kinds, faultKinds[index])
+	}
+	return kinds, nil
+}
+
+func startCluster(ctx context.Context, r *run) (_ *faultyCluster, err error) {
+	c := &faultyCluster{run: r, random: r.newRandom("faults", 0), damagedNode: -1, retired: map[int]bool{}}
+	if c.kinds, err = selectFaults(ctx, r.Binary, r.Faults); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	c.Cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Binary: r.Binary, Directory: r.Directory, Temporary: true, Proxies: true,
+		NodeCount: r.NodeCount, ShardCount: r.ShardCount, ReplicaCount: r.ReplicaCount, Retention: r.Retention,
+		// A small cache makes diffs read segment files.
+		ExtraArguments: []string{"--cache-size=16MiB", "--memory-limit=1GiB"}, Environment: []string{"GOMAXPROCS=4"}, MaxRSSBytes: maxNodeMemoryBytes,
+		OnExit: func(index int, err error) {
+			if !c.isRetired(index) {
+				r.recordFailure("node%d exited by itself: %v", index+1, err)
+			}
+		},
+	})
+	return c, err
+}
+
+// inspectLogs ends the nodes and records the first error that each logged, unless its files were damaged.
+// A replica that diverges or corrupts itself is rebuilt, which clients cannot see.
+func (c *faultyCluster) inspectLogs() error {
+	for index := range c.Nodes() {
+		c.Kill(index)
+	}
+	for index, node := range c.Nodes() {
+		text, err := os.ReadFile(node.LogPath)
+		if err != nil {
+			return err
+		}
+		if line := errorLinePattern.Find(text); line != nil && !slices.Contains(c.everDamagedNodes, index) {
+			c.run.recordFailure("node%d, whose files were not damaged, logged %s", index+1, line)
+		}
+	}
+	return nil
+}
+
+func (c *faultyCluster) isRetired(index int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.retired[index]
+}
+
+// listMembers returns the indexes of the nodes that have not been removed.
+func (c *faultyCluster) listMembers() (indexes []int) {
+	for index := range c.Nodes() {
+		if !c.isRetired(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (c *faultyCluster) getEndpoints() (endpoints []string) {
+	for _, index := range c.listMembers() {
+		endpoints = append(endpoints, c.Nodes()[index].GRPCAddress)
+	}
+	return endpoints
+}
+
+// callAdmin repeats call against the running members, bypassing network faults, until it succeeds.
+func (c *faultyCluster) callAdmin(ctx context.Context, call func(context.Context, rootdiffv1.AdminClient) error) error {
+	attemptCount := 0
+	return retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
+		members := c.listMembers()
+		attemptCount++
+		ctx, connection, err := c.run.dialNode(ctx, c.Nodes()[members[attemptCount%len(members)]].ListenAddress)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		if err = call(ctx, rootdiffv1.NewAdminClient(connection)); err != nil {
+			wait.Sleep(ctx, 5*pollInterval)
+		}
+		return err
+	})
+}
+
+// awaitHealth returns the status once every replica is current and none is moving.
+func (c *faultyCluster) awaitHealth(ctx context.Context) (status *rootdiffv1.StatusResponse, err error) {
+	err = c.callAdmin(ctx, func(ctx context.Context, admin rootdiffv1.AdminClient) (err error) {
+		if status, err = admin.Status(ctx, &rootdiffv1.StatusRequest{AllShards: true}); err != nil {
+			return err
+		}
+		if !status.IsHealthy || status.MovingShardCount > 0 {
+			shards := slices.DeleteFunc(status.Shards, func(shard *rootdiffv1.GroupStatus) bool { return len(shard.Problems)+len(shard.LeavingNodeIds) == 0 })
+			return fmt.Errorf("the cluster is not healthy: %v; metadata: %v; shards: %v", status.Problems, status.Metadata, shards)
+		}
+		return nil
+	})
+	return status, err
+}
+
+// findIndex returns the index of the node with id, or -1.
+func (c *faultyCluster) findIndex(status *rootdiffv1.StatusResponse, id uint32) int {
+	for _, node := range status.Nodes {
+		if node.Id == id {
+			return slices.Index(c.Endpoints(), node.GrpcAddress)
+		}
+	}
+	return -1
+}
+
+// awaitPath waits until each member answers an HTTP request for path.
+func (c *faultyCluster) awaitPath(ctx context.Context, path string) error {
+	for _, index := range c.listMembers() {
+		if err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
+			if !c.IsRunning(index) { // OnExit has recorded the failure. The run goes on to find others.
+				return errors.Join(errors.New("it keeps exiting"), c.Restart(index), ctx.Err())
+			}
+			_, err := c.Nodes()[index].Fetch(ctx, path)
+			return err
+		}); err != nil {
+			return fmt.Errorf("node%d: %w", index+1, err)
+		}
+	}
+	return nil
+}
+
+// injectFaults injects one fault at a time, each kind once per shuffled round, until the run's end.
+func (c *faultyCluster) injectFaults(ctx context.Context) error {
+	status, err := c.awaitHealth(ctx)
+	for err == nil {
+		for _, index := range c.random.Perm(len(c.kinds)) {
+			if status, err = c.injectFault(ctx, c.kinds[index], status); err != nil {
+				return fmt.Errorf("%s %v: %w", c.kinds[index].name, c.details, err)
+			}
+			if !wait.Sleep(ctx, drawDuration(c.random, 200*time.Millisecond, time.Second)) || c.run.getTime() >= c.run.Duration {
+				return ctx.Err()
+			}
+		}
+	}
+	return err
+}
+
+func (c *faultyCluster) injectFault(ctx context.Context, kind faultKind, status *rootdiffv1.StatusResponse) (*rootdiffv1.StatusResponse, error) {
+	r := c.run
+	r.logProgress("%s", kind.name)
+	fault := Fault{Kind: kind.name, Start: r.getTime()}
+	defer r.record(func(h *History) {
+		fault.Detail, fault.RecoveredAt = formatList(c.details), r.getTime()
+		h.Faults = append(h.Faults, fault)
+	})
+	// Writes stop just before the fault, during it, or not at all.
+	choice := c.random.IntN(6)
+	c.details, c.pausesWrites = nil, choice < 4
+	r.isPaused.Store(choice == 0 && !kind.needsWrites)
+	err := kind.inject(&injection{c, ctx, status})
+	c.Network.Heal()
+	if err == nil {
+		err = c.awaitPath(ctx, "/livez")
+	}
+	fault.End = r.getTime()
+	if err == nil && c.pausesWrites {
+		r.isPaused.Store(true)
+		err = r.awaitConvergence(ctx, kind.name, fault.End)
+	}
+	r.isPaused.Store(false)
+	if err == nil {
+		err = c.awaitPath(ctx, "/readyz")
+	}
+	if err != nil {
+		return nil, err
+	}
+	if kind.needsSettling {
+		wait.Sleep(ctx, fault.End+settleDuration-r.getTime())
+	}
+	return c.awaitHealth(ctx)
+}

@@ -1,0 +1,166 @@
+package check
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+)
+
+const (
+	// stopDuration is enough for the threads of a process to stop after SIGSTOP.
+	stopDuration     = 50 * time.Millisecond
+	damagedFileCount = 4
+)
+
+// drawDiskTarget returns the node whose data may be destroyed.
+func (f *injection) drawDiskTarget() int {
+	if f.damagedNode < 0 {
+		return f.drawNodes(1)[0]
+	}
+	f.addDetail("node%d", f.damagedNode+1)
+	return f.damagedNode
+}
+
+// copyDisk takes a point-in-time copy of a node's data, and lets the node move on from it.
+func (f *injection) copyDisk(index int) error {
+	directory := f.Nodes()[index].DataDirectory
+	err := f.Pause(index)
+	wait.Sleep(f.ctx, stopDuration)
+	err = errors.Join(err, os.CopyFS(directory+".old", os.DirFS(directory)), f.Resume(index))
+	f.sleepBetween(time.Second, 2*time.Second)
+	return err
+}
+
+// restoreDisk replaces the data of a stopped node with the copy. Half of the time it also reboots.
+func (f *injection) restoreDisk(index int) error {
+	node := f.Nodes()[index]
+	err := errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(node.DataDirectory+".old", node.DataDirectory))
+	if f.random.IntN(2) == 0 {
+		f.addDetail("no marker")
+		err = errors.Join(err, os.RemoveAll(node.MarkerDirectory))
+	}
+	return err
+}
+
+func (f *injection) restoreOldDisk() error {
+	index := f.drawDiskTarget()
+	if err := f.copyDisk(index); err != nil {
+		return err
+	}
+	f.Kill(index)
+	err := errors.Join(f.restoreDisk(index), f.startNodes(index))
+	f.holdFault()
+	return err
+}
+
+// electFromOldDisk commits writes on a bare majority of one shard's replicas. It then leaves only the
+// replicas that missed them running, together with one of the majority on an older disk.
+func (f *injection) electFromOldDisk() error {
+	target := f.drawDiskTarget()
+	var peers []int
+	for _, shard := range f.random.Perm(len(f.status.Shards)) {
+		if ids := f.status.Shards[shard].NodeIds; peers == nil && slices.Contains(ids, f.getNodeID(target)) {
+			for _, id := range ids {
+				if index := f.findIndex(f.status, id); index != target {
+					peers = append(peers, index)
+					f.addDetail("peer node%d", index+1)
+				}
+			}
+		}
+	}
+	lagging, current := peers[:len(peers)/2], peers[len(peers)/2:]
+	for _, index := range lagging {
+		f.Kill(index)
+	}
+	if err := f.copyDisk(target); err != nil {
+		return err
+	}
+	for _, index := range slices.Concat(current, []int{target}) {
+		f.Kill(index)
+	}
+	err := errors.Join(f.restoreDisk(target), f.startNodes(target), f.startNodes(lagging...))
+	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
+	f.holdFault()
+	return errors.Join(err, f.startNodes(current...))
+}
+
+func (f *injection) eraseDisk() error {
+	index := f.drawDiskTarget()
+	f.Kill(index)
+	f.damagedNode = -1
+	err := errors.Join(os.RemoveAll(f.Nodes()[index].DataDirectory), f.startNodes(index))
+	f.holdFault()
+	return err
+}
+
+// damageFiles flips one bit in each of a few files of a stopped node, and starts it.
+func (f *injection) damageFiles(subdirectory string) error {
+	index := f.drawDiskTarget()
+	f.Kill(index)
+	f.damagedNode, f.everDamagedNodes = index, append(f.everDamagedNodes, index)
+	var paths []string
+	directory := filepath.Join(f.Nodes()[index].DataDirectory, subdirectory)
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && filepath.Ext(path) != ".free" && entry.Name() != "LOCK" {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	for _, pathIndex := range f.random.Perm(len(paths))[:min(len(paths), 1+f.random.IntN(damagedFileCount))] {
+		err = errors.Join(err, f.flipBit(paths[pathIndex]))
+	}
+	err = errors.Join(err, f.startNodes(index))
+	f.holdFault()
+	return err
+}
+
+// damageCatalogs kills all nodes, and deletes, truncates or flips a bit in most of their catalogs. A catalog
+// is a cache, so no node counts as damaged.
+func (f *injection) damageCatalogs() (err error) {
+	members := f.listMembers()
+	for _, index := range members {
+		f.Kill(index)
+	}
+	for _, index := range members {
+		directory := f.Nodes()[index].DataDirectory
+		names, _ := fs.Glob(os.DirFS(directory), "shards/*/catalog") // The pattern is valid.
+		for _, name := range names {
+			switch path := filepath.Join(directory, name); f.random.IntN(4) {
+			case 0:
+				err = errors.Join(err, os.Remove(path))
+			case 1:
+				err = errors.Join(err, f.truncateFile(path))
+			case 2:
+				err = errors.Join(err, f.flipBit(path))
+			}
+		}
+	}
+	f.holdFault()
+	return errors.Join(err, f.startNodes(members...))
+}
+
+func (f *injection) truncateFile(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.Truncate(path, f.random.Int64N(info.Size()+1))
+}
+
+func (f *injection) flipBit(path string) error {
+	data, err := os.ReadFile(path)
+	usedBytes := len(bytes.TrimRight(data, "\x00"))
+	if err != nil || usedBytes == 0 {
+		return err
+	}
+	offset := f.random.IntN(usedBytes)
+	data[offset] ^= 1 << f.random.IntN(8)
+	f.addDetail("%s/%s at %d of %d", filepath.Base(filepath.Dir(path)), filepath.Base(path), offset, usedBytes)
+	return os.WriteFile(path, data, 0o600)
+}

@@ -1,0 +1,107 @@
+package check
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+)
+
+func (r *run) runProofReader(ctx context.Context) {
+	random := r.newRandom("proof reader", 0)
+	for wait.Sleep(ctx, drawDuration(random, 0, 100*time.Millisecond)) {
+		if r.isPaused.Load() {
+			continue
+		}
+		shard := uint32(random.IntN(len(r.shards)))
+		read := ProofRead{Shard: shard, Key: r.formatPipelinedKey(shard, "small", random.IntN([]int{16, smallKeyCount}[random.IntN(2)]))}
+		readContext, cancel := context.WithTimeout(ctx, readTimeout)
+		read.Call = r.getTime()
+		record, err := r.clients[random.IntN(clientCount)].GetWithProof(readContext, []byte(read.Key))
+		cancel()
+		read.Return = r.getTime()
+		if err != nil {
+			read.Error = err.Error()
+		} else if read.Root, read.Proof = convertRoot(record.Root.Position, record.Root.Root), record.Proof; record.Found {
+			read.Value = hashValue(record.Value)
+		}
+		if ctx.Err() == nil {
+			r.record(func(h *History) {
+				h.ProofReads = append(h.ProofReads, read)
+				if err == nil {
+					h.RootReads = append(h.RootReads, RootRead{shard, read.Root, read.Call, read.Return})
+				}
+			})
+		}
+	}
+}
+
+// parseProofNode reads the first node of proof. isValid is false if it is truncated.
+func parseProofNode(proof []byte) (level byte, entries []treeEntry, remainder []byte, isValid bool) {
+	if len(proof) < 2 {
+		return 0, nil, nil, false
+	}
+	level, entries, remainder = proof[0], make([]treeEntry, proof[1]), proof[2:]
+	for index := range entries {
+		if len(remainder) < 2 || len(remainder) < 2+int(binary.BigEndian.Uint16(remainder)) {
+			return 0, nil, nil, false
+		}
+		end := 2 + int(binary.BigEndian.Uint16(remainder))
+		entries[index].key, remainder = string(remainder[2:end]), remainder[end:]
+	}
+	if len(remainder) < len(entries)*len(Hash{}) {
+		return 0, nil, nil, false
+	}
+	for index := range entries {
+		remainder = remainder[copy(entries[index].hash[:], remainder):]
+	}
+	return level, entries, remainder, true
+}
+
+// verifyProof follows docs/tree-format.md, and returns the value hash that proof gives key.
+func verifyProof(expected Hash, key string, proof []byte) (value Hash, isValid bool) {
+	if len(proof) == 0 || proof[0] != 1 {
+		return Hash{}, false
+	}
+	for proof = proof[1:]; ; {
+		level, entries, remainder, isValid := parseProofNode(proof)
+		if !isValid || hashNode(level, entries) != expected {
+			return Hash{}, false
+		}
+		index := slices.IndexFunc(entries, func(entry treeEntry) bool { return entry.key >= key })
+		switch {
+		case index < 0 || level == 0 && entries[index].key != key:
+			return Hash{}, len(remainder) == 0
+		case level == 0:
+			return entries[index].hash, len(remainder) == 0
+		}
+		expected, proof = entries[index].hash, remainder
+	}
+}
+
+func validateProofs(m *model, verdict *Verdict) {
+	absentCount := 0
+	for _, read := range m.ProofReads {
+		if read.Error != "" {
+			if m.measureFaultFreeTime(read.Call, read.Return) == read.Return-read.Call {
+				verdict.addViolation("key %s at %s: the read failed without a fault: %s", read.Key, read.Call, read.Error)
+			}
+			continue
+		}
+		verdict.CheckedCount++
+		if read.Value == (Hash{}) {
+			absentCount++
+		}
+		if value, isValid := verifyProof(read.Root.Hash, read.Key, read.Proof); !isValid || value != read.Value {
+			verdict.addViolation("key %s at %s: the proof does not lead from value %s to root %s", read.Key, read.Call, read.Value, read.Root)
+		}
+		s := m.shards[read.Shard]
+		if index, found := s.findRoot(read.Root.Position); found && s.roots[index].isExplained && s.getValue(read.Key, index) != read.Value {
+			verdict.addViolation("key %s at root %s: expected value %s, actual %s", read.Key, read.Root, s.getValue(read.Key, index), read.Value)
+		}
+	}
+	verdict.Summary = fmt.Sprintf("%d proofs, %d of them of absence", verdict.CheckedCount, absentCount)
+}

@@ -1,0 +1,441 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+)
+
+const (
+	// MinDuration leaves time for the fault-free start of a run.
+	MinDuration = 20 * time.Second
+	// recoveryTimeout bounds every wait for the cluster after a fault has ended.
+	recoveryTimeout = time.Minute
+	// writeTimeout outlasts any outage, so that most writes have a definite outcome.
+	writeTimeout = 30 * time.Minute
+	readTimeout  = 2 * time.Second
+	pollInterval = 20 * time.Millisecond
+
+	// maxInitialKeyCount bounds a shard's earlier contents, which every root computation hashes again.
+	maxInitialKeyCount = 20000
+	clientCount        = 3
+	watcherCount       = 3
+)
+
+// Options configures a run.
+type Options struct {
+	Seed     uint64
+	Duration time.Duration
+	// Directory holds the temporary cluster, and the files of a failed run.
+	Directory string
+	// ShardCount is the size of a local cluster, and the most shards to test of an external one.
+	ShardCount int
+	// WriteRate is the number of pipelined writes per second over all shards.
+	WriteRate int
+	Progress  io.Writer
+
+	// These fields describe a local cluster. Empty Faults means all that Binary supports.
+	Binary                  string
+	NodeCount, ReplicaCount int
+	Retention               time.Duration
+	Faults                  []string
+
+	// Client selects an external cluster if it has endpoints. Faults may be injected into it from
+	// FaultsFrom to FaultsUntil after the start.
+	Client                  client.Config
+	FaultsFrom, FaultsUntil time.Duration
+	// OnFaultWindow, if set, is called when the window opens, and must not block. A fault-free start that
+	// lasts beyond FaultsFrom then delays the window and the end of the run, instead of failing it.
+	OnFaultWindow func()
+	// IsShared permits writes by other clients.
+	IsShared bool
+}
+
+func (o *Options) validate() error {
+	isExternal := len(o.Client.Endpoints) > 0
+	var problem string
+	switch {
+	case o.Duration < MinDuration:
+		problem = fmt.Sprintf("duration is %s, expected at least %s", o.Duration, MinDuration)
+	case o.ShardCount < 2 || o.WriteRate < 100*o.ShardCount:
+		problem = fmt.Sprintf("%d shards and %d writes per second: expected at least 2 shards and 100 writes per shard", o.ShardCount, o.WriteRate)
+	case !isExternal && (o.IsShared || o.FaultsUntil != 0):
+		problem = "a shared cluster or a fault window needs endpoints"
+	case !isExternal && (o.ReplicaCount < 3 || o.NodeCount <= o.ReplicaCount):
+		problem = fmt.Sprintf("%d nodes and %d replicas: expected at least 3 replicas and more nodes than replicas", o.NodeCount, o.ReplicaCount)
+	case isExternal && len(o.Faults) > 0:
+		problem = "faults cannot be injected into a cluster at endpoints"
+	case o.FaultsUntil != 0 && (o.FaultsFrom < MinDuration || o.FaultsUntil <= o.FaultsFrom || o.FaultsUntil > o.Duration):
+		problem = fmt.Sprintf("the fault window is %s to %s, expected within %s to %s", o.FaultsFrom, o.FaultsUntil, MinDuration, o.Duration)
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: %s", client.ErrInvalidArgument, problem)
+}
+
+// run is the state of one run.
+type run struct {
+	Options
+	startTime time.Time
+	// cluster is nil if the cluster is external.
+	cluster *faultyCluster
+	// clients serve readers and writers. Watchers and followers have their own.
+	clients    []*client.Client
+	shards     []uint32
+	httpClient *http.Client
+	// topology has the HTTP addresses of an external cluster.
+	topology atomic.Pointer[rootdiffv1.Topology]
+	// keyPrefix starts every key of the run, and tags holds a hash tag per shard.
+	keyPrefix string
+	tags      []string
+
+	// While isPaused is set no request is issued, so that only doorbells can bring watchers up to date.
+	isPaused, isEnding atomic.Bool
+	inFlightCount      atomic.Int64
+	valueCount         atomic.Uint64
+
+	mutex   sync.Mutex // Guards the fields below, and the records that history points to.
+	history *History
+	// The remaining fields are indexed by shard; watched by watcher first.
+	acknowledged []Position
+	watched      [][]Position
+	delivered    [][]deliveredRoot
+}
+
+// Run records a history and validates it. An error means that the run could not be completed.
+func Run(ctx context.Context, options Options) (_ *Report, err error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	r := &run{Options: options, startTime: time.Now()}
+	r.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: r.Client.TLS}}
+	defer r.httpClient.CloseIdleConnections()
+	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount, IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
+	r.logProgress("seed %d", r.Seed)
+	if !r.history.IsExternal {
+		if r.cluster, err = startCluster(ctx, r); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.cluster.Stop()) }()
+	}
+	if err := r.recordHistory(ctx); err != nil {
+		return nil, err
+	}
+	if r.cluster != nil {
+		if err := r.cluster.inspectLogs(); err != nil {
+			return nil, err
+		}
+	}
+	r.logProgress("validating")
+	report := Validate(r.history)
+	if !report.Passed {
+		return report, r.saveFailure(report)
+	}
+	return report, nil
+}
+
+func (r *run) getTime() time.Duration { return time.Since(r.startTime) }
+
+func (r *run) logProgress(format string, arguments ...any) {
+	if r.Progress != nil {
+		fmt.Fprintf(r.Progress, "%s %6.1fs %s\n", time.Now().Format("15:04:05.000"), r.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// record runs update under the mutex.
+func (r *run) record(update func(*History)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(r.history)
+}
+
+func (r *run) recordFailure(format string, arguments ...any) {
+	message := fmt.Sprintf("at %s: %s", r.getTime().Round(time.Millisecond), fmt.Sprintf(format, arguments...))
+	r.logProgress("%s", message)
+	r.record(func(h *History) { h.Failures = append(h.Failures, message) })
+}
+
+// newRandom returns the generator of one actor.
+func (r *run) newRandom(role string, index int) *rand.Rand {
+	return rand.New(rand.NewChaCha8(hashValue(fmt.Appendf(nil, "%d %s %d", r.Seed, role, index))))
+}
+
+func (r *run) getEndpoints() []string {
+	if r.cluster != nil {
+		return r.cluster.getEndpoints()
+	}
+	return r.Client.Endpoints
+}
+
+func (r *run) newClient() (*client.Client, error) {
+	config := r.Client
+	// Every call has the deadline of recordHistory, so Timeout bounds only the flush in Close.
+	config.Endpoints, config.Timeout = r.getEndpoints(), readTimeout
+	return client.New(config)
+}
+
+func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(random.Int64N(int64(high-low)))
+}
+
+// retryUntilSuccess repeats attempt for up to timeout, and returns its last error.
+func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
+	for deadline := time.Now().Add(timeout); ; {
+		attemptContext, cancel := context.WithTimeout(ctx, 5*readTimeout)
+		err := attempt(attemptContext)
+		cancel()
+		if err == nil || time.Now().After(deadline) || !wait.Sleep(ctx, pollInterval) {
+			return err
+		}
+	}
+}
+
+func (r *run) recordHistory(parent context.Context) error {
+	ctx, cancel := context.WithTimeout(parent, r.Duration+writeTimeout)
+	var actors sync.WaitGroup
+	stopActors := sync.OnceFunc(func() {
+		cancel()
+		for _, store := range r.clients {
+			_ = store.Close() // It fails the pending writes, which stay unknown.
+		}
+		actors.Wait()
+	})
+	defer stopActors()
+	if err := r.prepare(ctx); err != nil {
+		return err
+	}
+	r.logProgress("load starts on %d shards, retention %s", len(r.shards), r.history.Retention)
+	for _, shard := range r.shards {
+		actors.Go(func() { r.runPipelinedWriter(ctx, shard) })
+		actors.Go(func() { r.runIdempotentWriter(ctx, shard) })
+		for index := range clientCount {
+			actors.Go(func() { r.runRegisterClient(ctx, shard, index) })
+		}
+	}
+	for index := range watcherCount {
+		actors.Go(func() { r.runWatcher(ctx, index) })
+	}
+	for index := range followerCount {
+		actors.Go(func() { r.runFollower(ctx, index) })
+	}
+	for index := range diffReaderCount {
+		actors.Go(func() { r.runDiffReader(ctx, index) })
+	}
+	actors.Go(func() { r.runReturningFollowers(ctx) })
+	if r.cluster == nil {
+		actors.Go(func() { r.refreshTopology(ctx) })
+	}
+	actors.Go(func() { r.runHTTPWatcher(ctx) })
+	actors.Go(func() { r.runScanner(ctx) })
+	actors.Go(func() { r.runProofReader(ctx) })
+	actors.Go(func() { r.runWriteBackLoop(ctx) })
+	if err := r.runPhases(ctx); err != nil {
+		r.recordFailure("the run was aborted: %v", err)
+		// The final contents, if they can be read, tell whether writes were lost as well.
+		r.isEnding.Store(true)
+		r.isPaused.Store(true)
+		if wait.Sleep(ctx, readTimeout) && r.recordFinalContents(ctx, readTimeout) == nil {
+			r.awaitFollowers(ctx)
+		}
+	}
+	stopActors()
+	r.record(func(h *History) { h.Duration = r.getTime() })
+	return parent.Err()
+}
+
+// prepare finds a tag for each shard and records the initial contents.
+func (r *run) prepare(ctx context.Context) (err error) {
+	for range clientCount {
+		store, err := r.newClient()
+		if err != nil {
+			return err
+		}
+		r.clients = append(r.clients, store)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*readTimeout)
+	defer cancel()
+	topology, err := r.clients[0].GetTopology(ctx)
+	if err != nil {
+		return err
+	}
+	r.topology.Store(topology)
+	count := min(r.ShardCount, int(topology.ShardCount))
+	r.history.ShardCount, r.history.Retention = count, time.Duration(topology.RetentionMs)*time.Millisecond
+	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
+	r.tags, r.acknowledged, r.delivered = make([]string, count), make([]Position, count), make([][]deliveredRoot, count)
+	for range watcherCount {
+		r.watched = append(r.watched, make([]Position, count))
+	}
+	for shard := range uint32(count) {
+		r.shards = append(r.shards, shard)
+	}
+	for number := 0; slices.Contains(r.tags, ""); number++ {
+		tag := fmt.Sprintf("{%d}", number)
+		shard, err := r.clients[0].Locate(ctx, []byte(tag))
+		if err != nil {
+			return err
+		}
+		if int(shard) < count {
+			r.tags[shard] = tag
+		}
+	}
+	for _, shard := range r.shards {
+		snapshot, err := r.readSnapshot(ctx, shard, maxInitialKeyCount)
+		if err != nil {
+			return err
+		}
+		r.history.Initial = append(r.history.Initial, snapshot)
+	}
+	return nil
+}
+
+func (r *run) readSnapshot(ctx context.Context, shard uint32, maxKeyCount int) (Snapshot, error) {
+	snapshot := Snapshot{Contents: map[string]Hash{}}
+	options := client.DiffOptions{Shard: shard}
+	if r.IsShared {
+		options.Prefixes = [][]byte{[]byte(r.keyPrefix)}
+	}
+	err := r.clients[0].Diff(ctx, options, func(page client.Page) error {
+		snapshot.Root = convertRoot(page.Position, page.Root)
+		for _, change := range page.Changes {
+			snapshot.Contents[string(change.Key)] = hashValue(change.Value)
+		}
+		if len(snapshot.Contents) > maxKeyCount {
+			return fmt.Errorf("%w: shard %d has more than %d keys; check it as a shared cluster", client.ErrInvalidArgument, shard, maxKeyCount)
+		}
+		return nil
+	})
+	return snapshot, err
+}
+
+func (r *run) runPhases(ctx context.Context) error {
+	r.stallSubscribers(ctx)
+	var err error
+	switch {
+	case r.cluster != nil:
+		err = r.cluster.injectFaults(ctx)
+	case r.FaultsUntil != 0:
+		err = r.awaitExternalFaults(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	wait.Sleep(ctx, r.Duration-r.getTime())
+	r.isEnding.Store(true)
+	r.isPaused.Store(true)
+	if err := r.awaitConvergence(ctx, "the end", r.getTime()); err != nil {
+		return err
+	}
+	if err := r.recordFinalContents(ctx, recoveryTimeout); err != nil {
+		return err
+	}
+	r.awaitFollowers(ctx)
+	return nil
+}
+
+func (r *run) recordFinalContents(ctx context.Context, timeout time.Duration) error {
+	final := make([]Snapshot, len(r.shards))
+	for _, shard := range r.shards {
+		if err := retryUntilSuccess(ctx, timeout, func(ctx context.Context) (err error) {
+			final[shard], err = r.readSnapshot(ctx, shard, 100*maxInitialKeyCount)
+			return err
+		}); err != nil {
+			return fmt.Errorf("reading the final contents of shard %d: %w", shard, err)
+		}
+	}
+	r.record(func(h *History) { h.Final = final })
+	return nil
+}
+
+func (r *run) awaitExternalFaults(ctx context.Context) error {
+	r.logProgress("faults may be injected from Unix time %d to %d", r.startTime.Add(r.FaultsFrom).Unix()+1, r.startTime.Add(r.FaultsUntil).Unix())
+	if wait.Sleep(ctx, r.FaultsFrom-r.getTime()); r.OnFaultWindow != nil {
+		r.OnFaultWindow()
+	}
+	wait.Sleep(ctx, r.FaultsUntil-time.Second-r.getTime())
+	r.isPaused.Store(true)
+	wait.Sleep(ctx, r.FaultsUntil-r.getTime())
+	err := r.awaitConvergence(ctx, "the fault window", r.FaultsUntil)
+	r.record(func(h *History) {
+		h.Faults = append(h.Faults, Fault{Kind: "external", Start: r.FaultsFrom, End: r.FaultsUntil, RecoveredAt: r.getTime()})
+	})
+	r.isPaused.Store(false)
+	return err
+}
+
+// awaitWatchers waits until each watcher has the positions, or for longer than the promise allows.
+func (r *run) awaitWatchers(ctx context.Context, positions []Position) {
+	_ = retryUntilSuccess(ctx, 2*convergenceLimit, func(context.Context) error { // The validator reports a timeout.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for _, watched := range r.watched {
+			for shard, position := range positions {
+				if watched[shard].compare(position) < 0 {
+					return errors.New("a watcher is behind")
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// awaitConvergence records a Pause. The caller has set isPaused and ended every fault.
+func (r *run) awaitConvergence(ctx context.Context, cause string, healedAt time.Duration) error {
+	defer r.record(func(h *History) { h.Pauses = append(h.Pauses, Pause{cause, healedAt, r.getTime()}) })
+	if err := retryUntilSuccess(ctx, recoveryTimeout, func(context.Context) error {
+		if count := r.inFlightCount.Load(); count > 0 {
+			return fmt.Errorf("%d writes are still in flight %s after %s", count, recoveryTimeout, cause)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	r.awaitWatchers(ctx, r.acknowledged)
+	// Reading the roots comes second, because it could make the cluster publish them.
+	err := retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
+		positions, err := r.readRoots(ctx, r.clients[0])
+		r.awaitWatchers(ctx, positions)
+		return err
+	})
+	if err == nil && !r.IsShared {
+		r.sendNoOpWrites(ctx)
+	}
+	return err
+}
+
+// saveFailure writes the history, the report and the node logs.
+func (r *run) saveFailure(report *Report) (err error) {
+	if err := os.MkdirAll(r.Directory, 0o750); err != nil {
+		return err
+	}
+	if report.FailureDirectory, err = os.MkdirTemp(r.Directory, fmt.Sprintf("rootdiff-check-seed-%d-", r.Seed)); err != nil {
+		return err
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "start: %s\n", r.startTime.Format(time.RFC3339Nano))
+	for _, fault := range r.history.Faults {
+		fmt.Fprintf(&text, "%.3f to %.3f, recovered at %.3f: %s %s\n", fault.Start.Seconds(), fault.End.Seconds(), fault.RecoveredAt.Seconds(), fault.Kind, fault.Detail)
+	}
+	err = errors.Join(report.WriteText(&text), os.WriteFile(filepath.Join(report.FailureDirectory, "report.txt"), []byte(text.String()), 0o640),
+		r.history.Save(filepath.Join(report.FailureDirectory, "history.json.gz")))
+	if r.cluster != nil {
+		for _, node := range r.cluster.Nodes() {
+			err = errors.Join(err, os.Rename(node.LogPath, filepath.Join(report.FailureDirectory, filepath.Base(node.LogPath))))
+		}
+	}
+	return err
+}

@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// windowBytes is small because a restore may read every shard file at once.
+const windowBytes = 256 << 10
+
+// A shard file is a Zstandard stream of records in key order. A record is its key and its value,
+// each preceded by its length as a varint.
+func getShardPath(directory string, shard uint32) string {
+	return filepath.Join(directory, fmt.Sprintf("shard-%04d.zst", shard))
+}
+
+type shardWriter struct {
+	file       *os.File
+	checksum   hash.Hash
+	compressor *zstd.Encoder
+	buffer     []byte
+}
+
+func createShardFile(directory string, shard uint32) (w *shardWriter, err error) {
+	w = &shardWriter{checksum: sha256.New()}
+	if w.file, err = os.OpenFile(getShardPath(directory, shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return nil, err
+	}
+	w.compressor, err = zstd.NewWriter(io.MultiWriter(w.file, w.checksum),
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithZeroFrames(true))
+	if err != nil {
+		return nil, errors.Join(err, w.file.Close())
+	}
+	return w, nil
+}
+
+func (w *shardWriter) writeRecord(key, value []byte) error {
+	w.buffer = wire.AppendBytes(wire.AppendBytes(w.buffer[:0], key), value)
+	_, err := w.compressor.Write(w.buffer)
+	return err
+}
+
+// finish makes the file durable and describes it in shard. The caller closes w.file.
+func (w *shardWriter) finish(shard *Shard) (err error) {
+	if err := w.compressor.Close(); err != nil {
+		return err
+	}
+	shard.FileSHA256 = hex.EncodeToString(w.checksum.Sum(nil))
+	if shard.FileBytes, err = w.file.Seek(0, io.SeekCurrent); err != nil {
+		return err
+	}
+	return w.file.Sync()
+}
+
+// shardReader iterates over a shard file. key and value are valid until the next call.
+type shardReader struct {
+	key, value       []byte
+	file             *os.File
+	checksum         hash.Hash
+	expectedChecksum string
+	decompressor     *zstd.Decoder
+	input            *bufio.Reader
+}
+
+func (m *Manifest) openShardFile(directory string, shard uint32) (r *shardReader, err error) {
+	r = &shardReader{checksum: sha256.New(), expectedChecksum: m.Shards[shard].FileSHA256}
+	if r.file, err = os.Open(getShardPath(directory, shard)); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
+		return nil, err
+	}
+	r.decompressor, err = zstd.NewReader(io.TeeReader(r.file, r.checksum), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
+	if err != nil {
+		return nil, errors.Join(err, r.file.Close())
+	}
+	r.input = bufio.NewReader(r.decompressor)
+	return r, nil
+}
+
+func (r *shardReader) close() {
+	r.decompressor.Close()
+	_ = r.file.Close()
+}
+
+// readRecord returns false at the end of the file, after it has compared the file's checksum.
+func (r *shardReader) readRecord() (found bool, err error) {
+	if _, err = r.input.Peek(1); errors.Is(err, io.EOF) {
+		if actual := hex.EncodeToString(r.checksum.Sum(nil)); actual != r.expectedChecksum {
+			return false, r.newDamageError(fmt.Errorf("expected checksum %s, actual %s", r.expectedChecksum, actual))
+		}
+		return false, nil
+	}
+	if err == nil {
+		r.key, err = r.readField(r.key, wire.MaxKeyBytes)
+	}
+	if err == nil {
+		r.value, err = r.readField(r.value, wire.MaxValueBytes)
+	}
+	if err != nil {
+		return false, r.newDamageError(err)
+	}
+	return true, nil
+}
+
+func (r *shardReader) readField(buffer []byte, maxBytes uint64) ([]byte, error) {
+	length, err := binary.ReadUvarint(r.input)
+	if err != nil {
+		return nil, err
+	} else if length > maxBytes {
+		return nil, fmt.Errorf("field length is %d, limit is %d", length, maxBytes)
+	}
+	buffer = slices.Grow(buffer[:0], int(length))[:length]
+	_, err = io.ReadFull(r.input, buffer)
+	return buffer, err
+}
+
+func (r *shardReader) newDamageError(cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, r.file.Name(), cause)
+}

@@ -1,0 +1,167 @@
+// Package copycheck recomputes the roots of a consumer's copy, and checks saved proofs, without a cluster.
+package copycheck
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+type edit struct {
+	key       []byte
+	valueHash tree.Hash
+	isDelete  bool
+	// batch counts the cursor lines before the edit. streamShard is its "shard" field, or nil.
+	batch       int
+	streamShard *uint32
+}
+
+// Copy is the state that a sequence of records and changes leads to. It holds the key and value hash
+// of each one in a selected shard.
+type Copy struct {
+	shardCount uint32
+	edits      map[uint32][]edit
+	batch      int
+	// snapshotBatches holds the batch that began the last snapshot, by "shard" field.
+	snapshotBatches map[uint32]int
+}
+
+// ShardState is what a Copy holds of one shard.
+type ShardState struct {
+	Root        tree.Hash
+	RecordCount int
+}
+
+// New returns an empty copy of some of the shardCount shards. It ignores the keys of the others.
+func New(shardCount uint32, shards []uint32) *Copy {
+	c := &Copy{shardCount: shardCount, edits: map[uint32][]edit{}, snapshotBatches: map[uint32]int{}}
+	for _, shard := range shards {
+		c.edits[shard] = nil
+	}
+	return c
+}
+
+// Load applies an export, or the JSON output of diff or follow. Later lines win.
+func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Options) error {
+	options.AllowChanges = true
+	c.batch++
+	return recordfile.Read(ctx, input, options, func(entries []recordfile.Entry) error {
+		for _, entry := range entries {
+			if entry.Kind == recordfile.SnapshotBatchEnd && entry.Shard != nil {
+				c.snapshotBatches[*entry.Shard] = c.batch
+			}
+			if entry.Kind == recordfile.BatchEnd || entry.Kind == recordfile.SnapshotBatchEnd {
+				c.batch++
+				continue
+			}
+			shard := keyspace.LocateKey(entry.Key, c.shardCount)
+			if edits, isSelected := c.edits[shard]; isSelected {
+				c.edits[shard] = append(edits, edit{bytes.Clone(entry.Key), tree.HashValue(entry.Value), entry.Kind == recordfile.Delete, c.batch, entry.Shard})
+			}
+		}
+		return nil
+	})
+}
+
+// ComputeStates returns the state of each of shards, which must be distinct.
+func (c *Copy) ComputeStates(shards []uint32) ([]ShardState, error) {
+	states := make([]ShardState, len(shards))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, shard := range shards {
+		group.Go(func() (err error) {
+			states[index], err = c.computeState(shard)
+			return err
+		})
+	}
+	return states, group.Wait()
+}
+
+func (c *Copy) computeState(shard uint32) (state ShardState, err error) {
+	edits := c.edits[shard]
+	slices.SortStableFunc(edits, func(first, second edit) int { return bytes.Compare(first.key, second.key) })
+	var builder tree.Builder
+	for index, current := range edits {
+		streamShard := shard
+		if current.streamShard != nil {
+			streamShard = *current.streamShard
+		}
+		isReplaced := index+1 < len(edits) && bytes.Equal(current.key, edits[index+1].key)
+		if isReplaced || current.isDelete || current.batch < c.snapshotBatches[streamShard] {
+			continue
+		}
+		if err := builder.Add(current.key, current.valueHash); err != nil {
+			return state, err
+		}
+		state.RecordCount++
+	}
+	state.Root = builder.Finish()
+	return state, nil
+}
+
+// SavedProof is the output of "get --proof". Only Check establishes that Key, Found and Value are right.
+type SavedProof struct {
+	Key, Value []byte
+	Found      bool
+	// Root is the root that the file names, which proves nothing by itself.
+	Root  tree.Hash
+	proof tree.Proof
+	// valueHash is the file's "value_hash", or nil.
+	valueHash *tree.Hash
+}
+
+// ReadProof parses the output of "get --proof".
+func ReadProof(input io.Reader) (saved SavedProof, err error) {
+	var decoded struct {
+		jsonform.Record
+		Found     bool       `json:"found"`
+		ValueHash *tree.Hash `json:"value_hash"`
+		Proof     []byte     `json:"proof_base64"`
+		Root      tree.Hash  `json:"root"`
+	}
+	data, err := io.ReadAll(io.LimitReader(recordfile.DecodeText(input), 32*wire.MaxValueBytes))
+	if err != nil {
+		return saved, err
+	}
+	if err := json.Unmarshal(data, &decoded); err != nil {
+		return saved, apierror.New(apierror.InvalidArgument, `expected the output of "get --proof": %v`, err)
+	}
+	if decoded.Proof == nil {
+		return saved, apierror.New(apierror.InvalidArgument, `expected the output of "get --proof": there is no field "proof_base64"`)
+	}
+	saved = SavedProof{Found: decoded.Found, Root: decoded.Root, proof: decoded.Proof, valueHash: decoded.ValueHash}
+	if saved.Key, err = decoded.GetKey(); err == nil && (decoded.Found || decoded.HasValue()) {
+		saved.Value, err = decoded.GetValue()
+	}
+	return saved, err
+}
+
+// Check fails with tree.ErrInvalidProof unless the saved record, or its absence, is proven under root.
+func (p *SavedProof) Check(root tree.Hash) error {
+	if p.Root != root {
+		return fmt.Errorf("%w: expected root %s, the file names %s", tree.ErrInvalidProof, root, p.Root)
+	}
+	valueHash, found, err := tree.VerifyProof(root, p.Key, p.proof)
+	switch {
+	case err != nil:
+		return err
+	case found != p.Found || !found && (p.Value != nil || p.valueHash != nil):
+		return fmt.Errorf("%w: key %q: the proof shows found=%t, which the file contradicts", tree.ErrInvalidProof, p.Key, found)
+	case found && (tree.HashValue(p.Value) != valueHash || p.valueHash != nil && *p.valueHash != valueHash):
+		return fmt.Errorf("%w: key %q: the value does not have the proven hash %s", tree.ErrInvalidProof, p.Key, valueHash)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+// startNodes starts every node, and initializes a new cluster. From firstOrderedIndex on, each node
+// starts only after its predecessor has an ID.
+func (c *Cluster) startNodes(ctx context.Context, firstOrderedIndex int) error {
+	nodes := c.Nodes()
+	for index := range firstOrderedIndex {
+		if err := errors.Join(ctx.Err(), c.startNode(index)); err != nil {
+			return err
+		}
+	}
+	steps, ctx := errgroup.WithContext(ctx)
+	if !c.layout.Initialized {
+		// A founder waits for each node in its --join list, so one that starts alone gets none.
+		if firstOrderedIndex == 0 {
+			if err := c.startProcess(0, false); err != nil {
+				return err
+			}
+		}
+		steps.Go(func() error { return c.initializeCluster(ctx, nodes[:cmp.Or(firstOrderedIndex, 1)]) })
+	}
+	steps.Go(func() error {
+		for index := max(firstOrderedIndex, 1); index < len(nodes); index++ {
+			if err := c.waitForIdentity(ctx, nodes[index-1]); err != nil {
+				return err
+			}
+			if err := c.startNode(index); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return steps.Wait()
+}
+
+func (c *Cluster) waitForIdentity(ctx context.Context, node Node) error {
+	return c.pollUntilSuccess(ctx, "the node at "+node.GRPCAddress+" to join", func(ctx context.Context) error {
+		connection, err := node.dialListener()
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		response, err := peerpb.NewPlacementClient(connection).Identify(ctx, &peerpb.IdentifyRequest{})
+		if err == nil && response.NodeId == 0 {
+			return fmt.Errorf("it has no ID; see %s", node.LogPath)
+		}
+		return err
+	})
+}
+
+// initializeCluster runs "rootdiff cluster init" once every started node listens.
+func (c *Cluster) initializeCluster(ctx context.Context, startedNodes []Node) error {
+	nodes := c.Nodes()
+	for _, node := range startedNodes {
+		if err := c.waitForPath(ctx, node, "/livez"); err != nil {
+			return err
+		}
+	}
+	arguments := []string{"cluster", "init", "--endpoints", nodes[0].ListenAddress, "--timeout", "5m", "--nodes", strconv.Itoa(len(nodes)),
+		"--shards", strconv.Itoa(c.layout.ShardCount), "--replicas", strconv.Itoa(c.layout.ReplicaCount)}
+	if c.config.Retention != 0 {
+		arguments = append(arguments, "--retention", c.config.Retention.String())
+	}
+	if c.config.RepairGrace != 0 {
+		arguments = append(arguments, "--repair-grace", c.config.RepairGrace.String())
+	}
+	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
+	command.Env = GetEnvironment()
+	if output, err := command.CombinedOutput(); err != nil {
+		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err())
+	}
+	c.layout.Initialized = true
+	return c.saveLayout()
+}

@@ -1,0 +1,124 @@
+package recordfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+)
+
+// changeLine is a line of the output of diff or follow, or a record.
+type changeLine struct {
+	jsonform.Record
+	Kind          string  `json:"kind"`
+	Shard         *uint32 `json:"shard"`
+	Cursor        string  `json:"cursor"`
+	SnapshotBegin bool    `json:"snapshot_begin"`
+}
+
+// lineDecoder decodes any line. One json.Decoder serves them all, so it is unusable after an error.
+type lineDecoder struct {
+	source  bytes.Reader
+	decoder *json.Decoder
+	decoded changeLine
+	// target points to decoded, or to the part of it that is allowed.
+	target any
+}
+
+func newLineDecoder(allowChanges bool) *lineDecoder {
+	d := &lineDecoder{}
+	d.decoder, d.target = json.NewDecoder(&d.source), &d.decoded
+	if !allowChanges {
+		d.target = &d.decoded.Record
+		d.decoder.DisallowUnknownFields()
+	}
+	return d
+}
+
+func (d *lineDecoder) decodeLine(text []byte, entry *Entry) error {
+	d.source.Reset(text)
+	d.decoded = changeLine{}
+	end := d.decoder.InputOffset() + int64(len(text))
+	if err := d.decoder.Decode(d.target); err != nil {
+		return explainJSONError(text, err)
+	}
+	if d.decoder.InputOffset() != end {
+		return explainJSONError(text, errors.New("text follows the object; expected one object per line"))
+	}
+	if err := jsonform.CheckUniqueFields(text); err != nil {
+		return err
+	}
+	entry.Shard = d.decoded.Shard
+	return d.decoded.fillEntry(entry)
+}
+
+func parseJSONLines(chunk []byte, firstLine int64, allowChanges bool) ([]Entry, error) {
+	entries := make([]Entry, 0, countLines(chunk)+1)
+	plain, decoder := plainParser{decoded: make([]byte, 0, len(chunk))}, newLineDecoder(allowChanges)
+	line := firstLine - 1
+	for text := range bytes.Lines(chunk) {
+		line++
+		if text = bytes.TrimSpace(text); len(text) == 0 {
+			continue
+		}
+		entry := Entry{Line: line}
+		var err error
+		if key, value, isPlain := plain.parseLine(text); isPlain {
+			entry.Key, entry.Value = key, value
+			err = validateEntry(&entry)
+		} else {
+			err = decoder.decodeLine(text, &entry)
+		}
+		if err != nil {
+			return entries, newLineError(line, err)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (c *changeLine) fillEntry(entry *Entry) (err error) {
+	if c.Cursor != "" && c.Key == nil && c.KeyBase64 == nil {
+		entry.Kind = BatchEnd
+		if c.SnapshotBegin {
+			entry.Kind = SnapshotBatchEnd
+		}
+		return nil
+	}
+	if entry.Key, err = c.GetKey(); err != nil {
+		return err
+	}
+	switch c.Kind {
+	case "delete":
+		entry.Kind = Delete
+	case "", "add", "update":
+		if entry.Value, err = c.GetValue(); err != nil {
+			return err
+		}
+	default:
+		return fmt.Errorf(`"kind" is %q, expected add, update or delete`, c.Kind)
+	}
+	return validateEntry(entry)
+}
+
+func explainJSONError(text []byte, err error) error {
+	if cause := checkLine(text); cause != nil {
+		return cause
+	}
+	typeError, isTypeError := errors.AsType[*json.UnmarshalTypeError](err)
+	switch {
+	case text[0] == '[':
+		return errors.New(`found a JSON array, expected one object per line; convert it with: jq -c '.[]'`)
+	case text[0] != '{':
+		return fmt.Errorf(`found %.40q, expected an object such as {"key":"a","value":"b"}`, text)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return errors.New("the object does not end on its line: the file is truncated, or indented (convert it with: jq -c .)")
+	case isTypeError:
+		return fmt.Errorf("field %q is a JSON %s, expected a string", typeError.Field[strings.LastIndexByte(typeError.Field, '.')+1:], typeError.Value)
+	}
+	return err
+}

@@ -1,0 +1,221 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	// partialSuffix names an export until it is complete.
+	partialSuffix = ".partial"
+	// An export reads up to readaheadPages of each of the next readaheadShards.
+	readaheadShards = 12
+	readaheadPages  = 8
+)
+
+// ExportOptions configures Export.
+type ExportOptions struct {
+	Format           recordfile.Format
+	Prefixes         [][]byte
+	RecordsPerSecond uint
+	// OnProgress, if set, is called after each page.
+	OnProgress func(*ExportProgress)
+}
+
+// ExportedShard is the state of a shard that an export holds.
+type ExportedShard struct {
+	Shard  uint32        `json:"shard"`
+	Root   tree.Hash     `json:"root"`
+	Cursor client.Cursor `json:"cursor"`
+}
+
+// ExportProgress describes the output so far: the shards before NextShard, and that one up to Cursor.
+type ExportProgress struct {
+	RecordCount int64           `json:"record_count"`
+	FileBytes   int64           `json:"file_bytes"`
+	NextShard   int             `json:"next_shard"`
+	Cursor      client.Cursor   `json:"cursor"`
+	Shards      []ExportedShard `json:"shards"`
+}
+
+type encodedPage struct {
+	data        []byte
+	recordCount int
+	cursor      client.Cursor
+	isLast      bool
+	err         error
+}
+
+// Export writes every shard as of the start of the call, by shard and then by key.
+func Export(ctx context.Context, store *client.Client, output io.Writer, options ExportOptions) (*ExportProgress, error) {
+	progress := &ExportProgress{}
+	return progress, continueExport(ctx, store, output, options, progress, func() error { return nil })
+}
+
+// continueExport advances progress, which matches output whenever it calls afterPage or returns.
+func continueExport(ctx context.Context, store *client.Client, output io.Writer, options ExportOptions, progress *ExportProgress, afterPage func() error) error {
+	if progress.Shards == nil {
+		roots, err := store.ListShards(ctx)
+		if err != nil {
+			return err
+		}
+		header := options.Format.AppendHeader(nil)
+		if _, err := output.Write(header); err != nil {
+			return err
+		}
+		progress.FileBytes = int64(len(header))
+		for _, root := range roots {
+			progress.Shards = append(progress.Shards, ExportedShard{root.Shard, root.Root, root.Cursor})
+		}
+	}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	limiter := newLimiter(options.RecordsPerSecond)
+	var queues []chan encodedPage
+	for progress.NextShard < len(progress.Shards) {
+		for len(queues) < min(readaheadShards, len(progress.Shards)-progress.NextShard) {
+			target := progress.Shards[progress.NextShard+len(queues)]
+			request := client.DiffOptions{Shard: target.Shard, To: target.Cursor, Prefixes: options.Prefixes}
+			if len(queues) == 0 {
+				request.From = progress.Cursor
+			}
+			queue := make(chan encodedPage, readaheadPages)
+			queues = append(queues, queue)
+			readers.Go(func() { readShard(ctx, store, request, options.Format, queue) })
+		}
+		var page encodedPage
+		select {
+		case page = <-queues[0]:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if page.err != nil {
+			return page.err
+		}
+		for remaining := page.recordCount; remaining > 0; remaining -= limiter.Burst() {
+			if err := limiter.WaitN(ctx, min(remaining, limiter.Burst())); err != nil {
+				return cmp.Or(context.Cause(ctx), err)
+			}
+		}
+		if _, err := output.Write(page.data); err != nil {
+			return err
+		}
+		progress.RecordCount += int64(page.recordCount)
+		progress.FileBytes += int64(len(page.data))
+		if progress.Cursor = page.cursor; page.isLast {
+			progress.NextShard, progress.Cursor, queues = progress.NextShard+1, "", queues[1:]
+		}
+		if options.OnProgress != nil {
+			options.OnProgress(progress)
+		}
+		if err := afterPage(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readShard sends the pages of a snapshot to queue. The last one has isLast or err set.
+func readShard(ctx context.Context, store *client.Client, request client.DiffOptions, format recordfile.Format, queue chan<- encodedPage) {
+	send := func(page encodedPage) error {
+		select {
+		case queue <- page:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	err := store.Diff(ctx, request, func(page client.Page) error {
+		size := 0
+		for index := range page.Changes {
+			size += len(page.Changes[index].Key) + len(page.Changes[index].Value)
+		}
+		data := make([]byte, 0, size*4/3+32*len(page.Changes))
+		for index := range page.Changes {
+			data = format.AppendRecord(data, page.Changes[index].Key, page.Changes[index].Value)
+		}
+		return send(encodedPage{data: data, recordCount: len(page.Changes), cursor: page.Cursor, isLast: page.Done})
+	})
+	if err != nil {
+		_ = send(encodedPage{err: err})
+	}
+}
+
+type exportJob struct {
+	ClusterID string            `json:"cluster_id"`
+	Format    recordfile.Format `json:"format"`
+	Prefixes  string            `json:"prefixes"`
+}
+
+// ExportFile is Export to a file that appears under path only once it is complete. With resume, it
+// continues an interrupted call toward the same roots, so the result is the same as without one.
+func ExportFile(ctx context.Context, store *client.Client, path string, resume bool, options ExportOptions) (*ExportProgress, error) {
+	topology, err := store.GetTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	statePath := path + partialSuffix + stateSuffix
+	saved := state[exportJob, ExportProgress]{Version: stateVersion,
+		Job: exportJob{client.ClusterID(topology.ClusterId).String(), options.Format, fmt.Sprintf("%q", options.Prefixes)}}
+	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := lockPartialFile(file); err != nil {
+		return nil, err
+	}
+	if resume {
+		if _, err := saved.load(statePath); err != nil {
+			return nil, err
+		}
+	}
+	progress := &saved.Progress
+	if info, err := file.Stat(); err != nil {
+		return nil, err
+	} else if info.Size() < progress.FileBytes {
+		return nil, apierror.New(apierror.InvalidArgument, "%s has %d bytes, expected at least %d; delete %s to start over", file.Name(), info.Size(), progress.FileBytes, statePath)
+	}
+	// The state never describes more than the file durably holds, so it is saved before truncation.
+	var savedAt time.Time
+	saveState := func() error {
+		defer func() { savedAt = time.Now() }()
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		return atomicfile.WriteJSON(statePath, saved)
+	}
+	if err := saveState(); err != nil {
+		return nil, err
+	}
+	if err := file.Truncate(progress.FileBytes); err != nil {
+		return nil, err
+	}
+	err = continueExport(ctx, store, file, options, progress, func() error {
+		if time.Since(savedAt) < saveInterval {
+			return nil
+		}
+		return saveState()
+	})
+	if err != nil {
+		return progress, errors.Join(err, saveState())
+	}
+	if err := atomicfile.Commit(file, path); err != nil {
+		return progress, err
+	}
+	return progress, os.Remove(statePath)
+}

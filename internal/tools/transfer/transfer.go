@@ -1,0 +1,57 @@
+// Package transfer imports record files into a cluster and exports them from it. Both directions
+// stream in bounded memory and can resume after an interruption.
+package transfer
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+const (
+	// stateSuffix names the file that records the progress of a transfer, next to the record file.
+	stateSuffix  = ".resume"
+	stateVersion = 1
+	saveInterval = time.Second
+)
+
+// newLimiter returns a limiter whose burst is 50 ms of recordsPerSecond. 0 means no limit.
+func newLimiter(recordsPerSecond uint) *rate.Limiter {
+	if recordsPerSecond == 0 {
+		return rate.NewLimiter(rate.Inf, math.MaxInt)
+	}
+	return rate.NewLimiter(rate.Limit(recordsPerSecond), int(max(recordsPerSecond/20, 1)))
+}
+
+// state is the content of a state file. Job identifies the transfer that Progress belongs to.
+type state[Job comparable, Progress any] struct {
+	Version  int      `json:"version"`
+	Job      Job      `json:"job"`
+	Progress Progress `json:"progress"`
+}
+
+// load replaces s with the content of path, if that exists and describes the same job.
+func (s *state[Job, Progress]) load(path string) (found bool, err error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	var saved state[Job, Progress]
+	if err := json.Unmarshal(data, &saved); err != nil || saved.Version != stateVersion {
+		return false, apierror.New(apierror.InvalidArgument, "%s is not a state file of version %d; delete it to start over", path, stateVersion)
+	}
+	if saved.Job != s.Job {
+		return false, apierror.New(apierror.InvalidArgument, "%s belongs to another transfer: expected %+v, actual %+v; delete it to start over", path, s.Job, saved.Job)
+	}
+	*s = saved
+	return true, nil
+}
