@@ -6,7 +6,9 @@ import (
 	"context"
 	"iter"
 	"math"
+	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -98,6 +100,10 @@ type shardScanner struct {
 }
 
 func (s *shardScanner) startPage() {
+	if failpoint.IsActive("scan_mixes_roots") {
+		s.reader.toKind, s.pageChanges = rootUnset, 4
+		time.Sleep(2 * time.Millisecond)
+	}
 	s.call = s.reader.startPage(s.reader.cluster.newRead(s.ctx, s.reader.shard, pagesField), s.pageBytes, s.pageChanges)
 }
 

@@ -14,12 +14,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/check"
 )
 
-func buildBinary(t *testing.T, patches []Patch) string {
+func buildBinary(t *testing.T, failpoints ...string) string {
 	binary := filepath.Join(t.TempDir(), "rootdiff")
-	require.NoError(t, Build(binary, patches...))
+	require.NoError(t, Build(binary, failpoints))
 	return binary
 }
 
@@ -38,7 +39,7 @@ func runCheck(t *testing.T, binary, directory string, duration time.Duration, fa
 // TestPromisesHold keeps the history and the logs of a failed run.
 func TestPromisesHold(t *testing.T) {
 	faults := []string{"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump"}
-	binary := buildBinary(t, SmallLimits)
+	binary := buildBinary(t, failpoint.SmallLimits)
 	output, _ := exec.CommandContext(t.Context(), binary, "check", "--faults", "power_loss,flood").CombinedOutput()
 	require.Contains(t, string(output), `unknown fault "flood"`, "without --binary the check must find the hooks of its own executable")
 	require.True(t, runCheck(t, binary, os.TempDir(), 50*time.Second, faults).Passed)
@@ -53,7 +54,7 @@ func TestCheckFindsPlantedBugs(t *testing.T) {
 			if len(faults) == 0 {
 				duration, faults = check.MinDuration, []string{"kill"}
 			}
-			report := runCheck(t, buildBinary(t, bug.Patches), t.TempDir(), duration, faults)
+			report := runCheck(t, buildBinary(t, name), t.TempDir(), duration, faults)
 			assert.False(t, report.Passed)
 			for promiseIndex, promise := range bug.Promises {
 				index := slices.IndexFunc(report.Verdicts, func(verdict check.Verdict) bool { return verdict.Promise == promise })

@@ -1,6 +1,6 @@
 // Package planted builds node binaries for "rootdiff check --binary": with hooks for power loss and
-// clock jumps, and optionally with a bug that the check must find. It changes the source through
-// "go build -overlay", so the product contains neither the hooks nor the bugs.
+// clock jumps, and optionally with a bug that the check must find. The hooks are an overlay and
+// the bugs are failpoints, so a release contains neither.
 package planted
 
 import (
@@ -23,34 +23,6 @@ var hookPatches = []Patch{
 		"func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n\tsec += WallOffsetSeconds.Load()\n"},
 	{"$GOROOT/src/time/time.go", "import (\n", "import (\n\t\"sync/atomic\"\n"},
 	{"$GOROOT/src/time/time.go", "\nfunc unixTime(", "\nvar WallOffsetSeconds atomic.Int64\n\nfunc unixTime("},
-}
-
-// SmallLimits lowers thresholds that affect only cost. A short run then passes through many flushes,
-// checkpoints, evictions, tree diffs, compactions, log truncations, snapshots and replay steps, which otherwise
-// need gigabytes of writes.
-var SmallLimits = []Patch{
-	{"internal/storage/history/policy.go", "// interval accumulates", `func init() {
-	p := &defaultPolicy
-	p.maxMemtableRoots, p.maxIntervalSegments, p.checkpointRatio = 24, 4, 1000
-	p.durableMemtableLifetime, p.compactedFileBytes, p.compactionWindowBytes = 100*time.Millisecond, 1<<20, 8<<20
-	p.checkpointStepBytes = 8 << 10
-}
-
-// interval accumulates`},
-	// Each start of a node draws a tree budget from 16 KiB, where even internal nodes are evicted, to 2 MiB, where the trees fit.
-	{"internal/storage/history/environment.go", "\tconfig.UnflushedBytes = ", "\tconfig.TreeBytes = 16 << 10 << (config.JitterSeed % 8)\n\tconfig.UnflushedBytes = "},
-	{"internal/storage/history/eviction.go", "maxUnreportedTreeBytes = 256 << 10", "maxUnreportedTreeBytes = 8 << 10"},
-	{"internal/storage/history/get.go", "minNodesPerGoroutine = 24", "minNodesPerGoroutine = 2"},
-	{"internal/storage/history/replay.go", "replayBatchBytes = 4 << 20", "replayBatchBytes = 64 << 10"},
-	{"internal/storage/history/replay.go", "replayLookupCount = 2048", "replayLookupCount = 16"},
-	{"internal/storage/history/replay.go", ">= s.environment.policy.maxMemtableBytes", ">= 16<<10"},
-	{"internal/storage/raftlog/window.go", "windowBytes = 1 << 20", "windowBytes = 4 << 10"},
-	{"internal/storage/raftlog/config.go", "(config.CacheBytes, 32<<20)", "(config.CacheBytes, 256<<10)"},
-	{"internal/storage/raftlog/config.go", "(config.MaxFileBytes, 64<<20)", "(config.MaxFileBytes, 512<<10)"},
-	{"internal/storage/raftlog/config.go", "(config.RetentionBytes, 512<<20)", "(config.RetentionBytes, 2<<20)"},
-	{"internal/replication/multiraft/host.go", "(config.MaxLogBytes, defaultMaxLogBytes)", "(config.MaxLogBytes, 3<<20)"},
-	{"internal/replication/multiraft/replay.go", "replayStepEntryCount = 128", "replayStepEntryCount = 3"},
-	{"internal/replication/multiraft/replay.go", "maxBackgroundReplaySteps = 10, 5", "maxBackgroundReplaySteps = 2, 1"},
 }
 
 // LargeCluster makes four nodes and their clients behave as a hundred do: relays collect shards for each other,
@@ -92,8 +64,8 @@ func applyPatches(patches []Patch) (moduleRoot string, files map[string]string, 
 	return moduleRoot, files, nil
 }
 
-// Build writes a rootdiff binary with the fault hooks and patches to outputPath, which is absolute.
-func Build(outputPath string, patches ...Patch) error {
+// Build writes a rootdiff binary with the fault hooks, failpoints and patches to outputPath, which is absolute.
+func Build(outputPath string, failpoints []string, patches ...Patch) error {
 	moduleRoot, files, err := applyPatches(slices.Concat(patches, hookPatches))
 	if err != nil {
 		return err
@@ -117,7 +89,8 @@ func Build(outputPath string, patches ...Patch) error {
 	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
 		return err
 	}
-	command := exec.Command("go", "build", "-overlay", overlayPath, "-o", outputPath, "./cmd/rootdiff")
+	command := exec.Command("go", "build", "-tags", "failpoints,invariants", "-overlay", overlayPath,
+		"-ldflags", "-X github.com/fourwinds-freight/rootdiff/internal/base/failpoint.names="+strings.Join(failpoints, ","), "-o", outputPath, "./cmd/rootdiff")
 	command.Dir = moduleRoot
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)

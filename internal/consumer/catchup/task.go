@@ -6,6 +6,7 @@ import (
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -209,6 +210,9 @@ func (t *task) complete(entry *cacheEntry, err error) {
 	}
 	page := &entry.page
 	result := &rootdiffv1.PageReadResult{Changes: page.Changes, ChangeCount: uint32(page.ChangeCount), Done: page.Done, IsToEarlier: t.isToEarlier}
+	if failpoint.IsActive("malformed_page") {
+		result.ChangeCount = min(result.ChangeCount, 100)
+	}
 	if !page.Done {
 		result.LastKey = page.LastKey
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -90,6 +91,9 @@ func (t *rootTable) confirmRoot(entry *tableEntry, confirmedAt time.Time) {
 }
 
 func (t *rootTable) isDeliverable(entry *tableEntry, now time.Time) bool {
+	if failpoint.IsActive("unreported_staleness") && entry == &t.entries[0] && now.Unix()%8 >= 2 {
+		return false
+	}
 	return entry.confirmedAt.After(now.Add(sendAllowance - t.retentionMargin))
 }
 

@@ -10,6 +10,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -103,6 +104,9 @@ func (e *exchange) parseCondition(operation *client.Operation) error {
 // parseWriteOptions reads the write headers and finishes the query.
 func (e *exchange) parseWriteOptions() (*rootdiffv1.WriteOptions, error) {
 	options := &rootdiffv1.WriteOptions{IdempotencyKey: e.request.Header.Get("Idempotency-Key")}
+	if failpoint.IsActive("http_ignores_idempotency_key") {
+		options.IdempotencyKey = ""
+	}
 	if keys := e.request.Header.Values("Idempotency-Key"); len(keys) > 1 || slices.Contains(keys, "") {
 		e.query.fail("Idempotency-Key is %q, expected one value that is not empty", keys)
 	}

@@ -8,6 +8,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 )
@@ -56,6 +57,9 @@ func (g *Gateway) serveDiff(e *exchange) error {
 	var lines []byte
 	return g.readDiff(e.request.Context(), request, func(page client.Page) error {
 		lines = lines[:0]
+		if failpoint.IsActive("http_drops_events") {
+			page.Changes = page.Changes[:max(len(page.Changes)-1, 0)]
+		}
 		for index := range page.Changes {
 			lines = append(jsonform.AppendChange(lines, &page.Changes[index], fields), '\n')
 		}
@@ -148,6 +152,9 @@ func (g *Gateway) serveWatch(e *exchange) error {
 	}
 	return g.watchRoots(e.request.Context(), request, e.newEventSink(watchPolicy), func(buffer []byte, doorbells []client.Doorbell) []byte {
 		for index := range doorbells {
+			if failpoint.IsActive("http_drops_events") && doorbells[index].Root[0] < 32 {
+				continue
+			}
 			if hasEventIDs {
 				buffer = appendEventID(buffer, doorbells[index].Cursor())
 			} else {
@@ -181,6 +188,9 @@ func (g *Gateway) serveFollow(e *exchange) error {
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	return g.followChanges(e.request.Context(), request, e.newEventSink(followPolicy), func(buffer []byte, batch *client.Batch) []byte {
+		if failpoint.IsActive("http_drops_events") {
+			batch.Changes = batch.Changes[len(batch.Changes)/2:]
+		}
 		if hasEventIDs {
 			buffer = appendEventID(buffer, batch.Cursor)
 		} else {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
 
 // Group is the handle of one local replica. It is safe for concurrent use. A
@@ -44,6 +46,10 @@ func (g *Group) Wake() {
 // ErrNoLeader or ErrClosed, done may run on any goroutine, the caller's included.
 // done must not block. Concurrent reads share one confirmation.
 func (g *Group) ReadIndex(done func(error)) {
+	if failpoint.IsActive("stale_read") && g.id != MetadataGroup {
+		go done(nil)
+		return
+	}
 	g.readMutex.Lock()
 	if g.isClosed {
 		g.readMutex.Unlock()

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
@@ -105,7 +106,7 @@ func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, o
 		return nil, fmt.Errorf("node ID %d is outside [1, %d]", config.NodeID, MaxNodeID)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, failpoint.SelectLimit[int64](defaultMaxLogBytes, 3<<20))
 	h := &Host{config: config, scheduler: scheduler, startTime: scheduler.getTime()}
 	h.groups.Store(&map[GroupID]*Group{})
 	records, err := h.loadRecords()
@@ -146,6 +147,9 @@ func (h *Host) loadRecords() (map[GroupID]replicaRecord, error) {
 		records[id] = record
 	}
 	if log.GetDiskState() == raftlog.PossiblyOld {
+		if failpoint.IsActive("vote_from_old_disk") {
+			return records, log.EnableMarker()
+		}
 		err = h.markUnproven(records)
 	}
 	return records, err

@@ -3,6 +3,8 @@ package multiraft
 import (
 	"fmt"
 	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
 
 // Replay. After a restart Raft runs at once, and counts every committed entry as applied. The
@@ -37,8 +39,8 @@ func (r *replica) scheduleReplay() {
 }
 
 func (w *worker) startReplaySteps() {
-	w.startSelectedReplaySteps(maxUrgentReplaySteps, (*replica).isReplayUrgent)
-	w.startSelectedReplaySteps(maxBackgroundReplaySteps, func(*replica) bool { return true })
+	w.startSelectedReplaySteps(failpoint.SelectLimit(maxUrgentReplaySteps, 2), (*replica).isReplayUrgent)
+	w.startSelectedReplaySteps(failpoint.SelectLimit(maxBackgroundReplaySteps, 1), func(*replica) bool { return true })
 }
 
 func (w *worker) startSelectedReplaySteps(maxStepCount int, isSelected func(*replica) bool) {
@@ -72,7 +74,7 @@ func (r *replica) startReplayStep() {
 		r.openMachine(finishStep)
 		return
 	}
-	handle, firstIndex, lastIndex := r.machine, r.machineIndex+1, min(r.machineIndex+replayStepEntryCount, r.appliedIndex)
+	handle, firstIndex, lastIndex := r.machine, r.machineIndex+1, min(r.machineIndex+failpoint.SelectLimit[uint64](replayStepEntryCount, 3), r.appliedIndex)
 	r.machineIndex = lastIndex
 	r.slot.queue.pushLong(func() {
 		r.replayEntries(handle, firstIndex, lastIndex)

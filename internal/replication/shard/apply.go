@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -16,6 +17,7 @@ type applier struct {
 	state
 	// term is the term of the entry being applied.
 	term             uint64
+	termStartIndex   uint64 // only for the failpoint generation_reset
 	isFlushRequested bool
 	// flushedIndex is the applied index of the last flush that was started.
 	flushedIndex uint64
@@ -57,6 +59,9 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 		}
 		r.commands = commands
 		defer clear(commands) // They would retain the entry.
+	}
+	if failpoint.IsActive("generation_reset") && entry.Term != r.term {
+		r.termStartIndex = entry.Index - 1
 	}
 	r.term, r.appliedIndex = entry.Term, entry.Index
 	r.advanceClock(header.clockMs)
@@ -141,6 +146,9 @@ func (r *Replica) executeTransactions(transactions []byte, transactionCount int,
 		}
 		if outcome == wire.OutcomeChanged {
 			r.position = wire.Position{Epoch: r.term, Generation: r.appliedIndex}
+			if failpoint.IsActive("generation_reset") {
+				r.position = wire.Position{Epoch: 1, Generation: r.appliedIndex - r.termStartIndex}
+			}
 		}
 		outcomes = append(outcomes, outcome)
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -68,10 +69,13 @@ func (c *leaderClock) recordPublishPoint(now time.Time, uncommitted []*proposal,
 func (c *leaderClock) advanceHorizon(now time.Time, retention time.Duration) (horizonMs uint64) {
 	expiryAge := retention + wire.GetRetentionMargin(retention) + maxCountedCommitDelay
 	horizon := c.value - expiryAge
+	if failpoint.IsActive("early_expiry") {
+		horizon += expiryAge / 3
+	}
 	for ; len(c.samples) > 0 && now.Sub(c.samples[0].committedAt) >= expiryAge; c.samples = c.samples[1:] {
 		horizon = max(horizon, c.samples[0].clock)
 	}
-	if retention <= 0 || horizon < 0 {
+	if retention <= 0 || horizon < 0 || failpoint.IsActive("no_expiry") {
 		return 0
 	}
 	return uint64(horizon.Milliseconds())

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -102,7 +103,10 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 func (s *state) executeOnce(command *Command, execute func(transactions []byte) (Result, error)) (result Result, refusal *apierror.Error, err error) {
 	current, result, refusal := s.admitCommand(command)
 	if current == nil {
-		return result, refusal, nil
+		if failpoint.IsActive("retry_applied_twice") && refusal == nil {
+			result, err = execute(command.Transactions)
+		}
+		return result, refusal, err
 	}
 	if len(command.IdempotencyKey) == 0 {
 		result, err = execute(command.Transactions)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -224,7 +225,7 @@ func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if isEqual {
+	if isEqual || failpoint.IsActive("dropped_delete") && len(b.changes) == 40 && !next.after.isPresent() {
 		b.unchangedCount++
 	} else {
 		// From here on, the sizes are those of the values that the page carries.

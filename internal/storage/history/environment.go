@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/maypok86/otter/v2"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -115,6 +116,8 @@ func newEnvironment(config Config, limits policy) *Environment {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.CacheBytes = cmp.Or(config.CacheBytes, config.MemoryBytes/8)
 	config.TreeBytes = cmp.Or(config.TreeBytes, config.MemoryBytes/8*5) + config.ExtraTreeBytes
+	// From 16 KiB, where even internal nodes are evicted, to 2 MiB, where the trees fit.
+	config.TreeBytes = failpoint.SelectLimit(config.TreeBytes, 16<<10<<(config.JitterSeed%8))
 	config.UnflushedBytes = cmp.Or(config.UnflushedBytes, config.MemoryBytes/4)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	environment := &Environment{

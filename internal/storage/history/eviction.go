@@ -1,13 +1,17 @@
 package history
 
-import "github.com/fourwinds-freight/rootdiff/tree"
+import (
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
 
 const (
-	// maxUnreportedTreeBytes bounds the nodes that lookups load between two checks of the tree budget.
-	maxUnreportedTreeBytes = 256 << 10
 	// maxEvictionStepBytes bounds what one eviction releases beyond the growth since the previous one.
 	maxEvictionStepBytes = 2 << 20
 )
+
+// maxUnreportedTreeBytes bounds the nodes that lookups load between two checks of the tree budget.
+var maxUnreportedTreeBytes = failpoint.SelectLimit[int64](256<<10, 8<<10)
 
 // limitTreeMemory reports the tree's size to the environment, and evicts nodes if the trees exceed
 // their budget and this one its share. It requires s.mutex. Only the writer may pass a nodeWriter,

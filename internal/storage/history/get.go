@@ -5,12 +5,13 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
 // minNodesPerGoroutine is the least part of a batch of nodes that is read in parallel.
-const minNodesPerGoroutine = 24
+var minNodesPerGoroutine = failpoint.SelectLimit(24, 2)
 
 var errNodeNotLoaded = errors.New("tree node is not loaded")
 

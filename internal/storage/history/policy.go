@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+)
 
 // policy holds the thresholds of flushes, checkpoints and compaction. They affect cost, never
 // results. journal/history-storage.md has the measurements behind them.
@@ -46,22 +50,22 @@ type policy struct {
 
 var defaultPolicy = policy{
 	maxMemtableBytes:        24 << 20,
-	maxMemtableRoots:        8192,
+	maxMemtableRoots:        failpoint.SelectLimit(8192, 24),
 	maxMemtableAgeMs:        600_000,
 	maxIntervalChanges:      256 << 10,
-	maxIntervalSegments:     16,
-	checkpointRatio:         8,
-	checkpointStepBytes:     4 << 20,
+	maxIntervalSegments:     failpoint.SelectLimit(16, 4),
+	checkpointRatio:         failpoint.SelectLimit[uint64](8, 1000),
+	checkpointStepBytes:     failpoint.SelectLimit(4<<20, 8<<10),
 	maxChangesPerKey:        4,
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
 	catalogBatchFiles:       8,
 	minSampleChanges:        64,
 	maintenanceInterval:     time.Second,
-	durableMemtableLifetime: 1500 * time.Millisecond,
+	durableMemtableLifetime: failpoint.SelectLimit(1500*time.Millisecond, 100*time.Millisecond),
 	minGarbageBytes:         64 << 10,
-	compactedFileBytes:      32 << 20,
-	compactionWindowBytes:   512 << 20,
+	compactedFileBytes:      failpoint.SelectLimit[uint64](32<<20, 1<<20),
+	compactionWindowBytes:   failpoint.SelectLimit[uint64](512<<20, 8<<20),
 }
 
 // interval accumulates the segments since the last checkpoint, including the active memtable.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -21,7 +22,7 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 		return root, 0, s.err
 	}
 	active := &s.active
-	if position.Compare(active.Root.Position) <= 0 {
+	if order := position.Compare(active.Root.Position); order == 0 || order < 0 && !failpoint.IsActive("generation_reset") {
 		if count := s.getStagedCount(); count > 0 {
 			return root, 0, fmt.Errorf("publish %d writes: expected a position after %s, actual %s", count, active.Root.Position, position)
 		}

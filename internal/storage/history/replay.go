@@ -5,15 +5,15 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-const (
-	// replayBatchBytes bounds the keys and values that a restart holds in memory at once.
-	replayBatchBytes = 4 << 20
-	// replayLookupCount bounds the leaves that a restart loads between two checks of the tree budget.
-	replayLookupCount = 2048
-)
+// replayLookupCount bounds the leaves that a restart loads between two checks of the tree budget.
+var replayLookupCount = failpoint.SelectLimit(2048, 16)
+
+// replayBatchBytes bounds the keys and values that a restart holds in memory at once.
+var replayBatchBytes = failpoint.SelectLimit(4<<20, 64<<10)
 
 // replayBatch holds the edits of one step of restoreTree. A node opens hundreds of stores, which share a few batches.
 type replayBatch struct {
@@ -82,7 +82,7 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 			return classifyTreeError(err)
 		}
 		replayBatchPool.Put(batch)
-		if s.active.getMemoryBytes() >= s.environment.policy.maxMemtableBytes {
+		if s.active.getMemoryBytes() >= failpoint.SelectLimit(s.environment.policy.maxMemtableBytes, 16<<10) {
 			s.flushEvictedNodes(state)
 		}
 	}

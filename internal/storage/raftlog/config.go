@@ -6,6 +6,8 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
 
 // GroupID identifies a Raft group.
@@ -70,9 +72,9 @@ func (config Config) applyDefaults() Config {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.MarkerFS = cmp.Or(config.MarkerFS, config.FS)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.CacheBytes = cmp.Or(config.CacheBytes, 32<<20)
-	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, 64<<20)
-	config.RetentionBytes = cmp.Or(config.RetentionBytes, 512<<20)
+	config.CacheBytes = cmp.Or(config.CacheBytes, failpoint.SelectLimit[int64](32<<20, 256<<10))
+	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, failpoint.SelectLimit[int64](64<<20, 512<<10))
+	config.RetentionBytes = cmp.Or(config.RetentionBytes, failpoint.SelectLimit[int64](512<<20, 2<<20))
 	return config
 }
 

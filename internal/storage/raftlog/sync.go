@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
@@ -109,7 +110,10 @@ func (log *Log) writeFrame(frame *pendingFrame, file *logFile, sealed bool) erro
 	header.encodeTo(frame.buffer)
 	offset := file.getOffset(frame.position)
 	start := time.Now()
-	if err := writeDurably(file.handle, frame.buffer, offset); err != nil {
+	if failpoint.IsActive("acknowledge_before_fsync") {
+		_, _ = file.handle.WriteAt(frame.buffer, offset)
+		defer func() { go func() { _ = file.handle.SyncData() }() }()
+	} else if err := writeDurably(file.handle, frame.buffer, offset); err != nil {
 		return fmt.Errorf("write %d bytes to %s at offset %d: %w", len(frame.buffer), log.getPath(file.number, logSuffix), offset, err)
 	}
 	duration := time.Since(start)

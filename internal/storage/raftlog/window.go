@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
 
 // windowBytes fits in the CPU cache, and lets the kernel read ahead while frames are replayed.
@@ -35,7 +37,7 @@ func (window *fileWindow) readAt(offset int64, minBytes uint64) ([]byte, error) 
 	}
 	remainingBytes := uint64(window.fileBytes - offset)
 	if offset < window.start || offset+int64(min(minBytes, remainingBytes)) > window.start+int64(len(window.data)) {
-		size := int(min(max(minBytes, windowBytes), remainingBytes))
+		size := int(min(max(minBytes, failpoint.SelectLimit[uint64](windowBytes, 4<<10)), remainingBytes))
 		window.start, window.data = offset, slices.Grow(window.data[:0], size)[:size]
 		if _, err := window.handle.ReadAt(window.data, offset); err != nil {
 			window.data = window.data[:0]

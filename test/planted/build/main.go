@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/test/planted"
 )
 
@@ -19,19 +20,21 @@ func main() {
 	hasSmallLimits := flag.Bool("small-limits", false, "flush, evict, compact and truncate many times a second")
 	isLargeCluster := flag.Bool("large-cluster", false, "use the feeds and client limits of a large cluster from 4 nodes on")
 	flag.Parse()
-	bug, found := planted.Bugs[*name]
+	_, found := planted.Bugs[*name]
 	if !found && *name != "" {
 		log.Fatalf("unknown bug %q, expected one of %v", *name, names)
 	}
+	failpoints := []string{*name}
 	if *hasSmallLimits {
-		bug.Patches = append(bug.Patches, planted.SmallLimits...)
+		failpoints = append(failpoints, failpoint.SmallLimits)
 	}
+	var patches []planted.Patch
 	if *isLargeCluster {
-		bug.Patches = append(bug.Patches, planted.LargeCluster...)
+		patches = planted.LargeCluster
 	}
 	path, err := filepath.Abs(*output)
 	if err == nil {
-		err = planted.Build(path, bug.Patches...)
+		err = planted.Build(path, failpoints, patches...)
 	}
 	if err != nil {
 		log.Fatal(err)
