@@ -112,7 +112,7 @@ func newClusterSetCommand(global *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "set",
 		Short:   "Change settings of a running cluster",
-		Example: "  rootdiff cluster set --retention 48h\n  rootdiff cluster set --repair-grace 15m",
+		Example: "  rootdiff cluster set --retention 48h\n  rootdiff cluster set --repair-grace 30m",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			request := &rootdiffv1.SetConfigRequest{}

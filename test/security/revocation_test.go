@@ -54,6 +54,29 @@ func TestRevokedAdministratorLosesAccess(t *testing.T) {
 	}
 }
 
+func TestWaitingNodeAppliesRevocations(t *testing.T) {
+	t.Parallel()
+	a := createAuthority(t)
+	admin := credential{files: a.getFiles("operator")}
+	n := newNode(t, formatFlags(a.getFiles(nodeHost))...)
+	n.start(t, admin)
+	a.revokeCertificate(t, "operator")
+	waitUntil(t, func(collect *assert.CollectT) { assert.Error(collect, n.callHTTP(t, admin, "GET", "/livez", "")) })
+	_, exitCode := runCommand(t, append(formatFlags(admin.files), "cluster", "init", "--endpoints", n.GRPCAddress, "--replicas", "1", "--shards", "1", "--wait", "2s")...)
+	assert.NotZero(t, exitCode)
+	assert.Error(t, n.callHTTP(t, credential{files: a.getFiles("")}, "GET", "/readyz", ""))
+}
+
+func TestExpiredCertificateLosesItsConnections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	requireCommand(t, "cert", "create-admin", "temporary", "--dir", string(c.authority), "--lifetime", "10s")
+	watch := c.nodes[0].openWatch(t, credential{files: c.getFiles("temporary")})
+	startedAt := time.Now()
+	assert.Equal(t, apierror.Unavailable, getCode(readUntilError(watch)))
+	assert.Less(t, time.Since(startedAt), waitTimeout/2, "the stream must end before its own deadline")
+}
+
 func TestRevokedNodeIsCutOffUntilRenewed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

@@ -24,7 +24,7 @@ const (
 	DefaultShardCount   = 512
 	DefaultReplicaCount = 3
 	DefaultRetention    = 24 * time.Hour
-	DefaultRepairGrace  = time.Minute
+	DefaultRepairGrace  = 15 * time.Minute
 )
 
 const (

@@ -2,18 +2,19 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/goheap"
 )
 
 const maintenanceInterval = time.Second
 
-// runMaintenance watches the disk and the memory, and reloads certificates until ctx ends.
+// runMaintenance watches the disk and the memory until ctx ends.
 func (n *node) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	hasReloadFailed := false
 	var memory goheap.IdleReleaser
 	for {
 		n.updateHealth()
@@ -31,12 +32,17 @@ func (n *node) runMaintenance(ctx context.Context) {
 		case <-ticker.C:
 		case <-n.fs.blocked:
 		}
-		if n.certificates != nil {
-			err := n.certificates.Reload()
-			if err != nil && !hasReloadFailed {
-				n.logger.Warn("cannot reload certificates; keeping the previous ones", "error", err)
-			}
-			hasReloadFailed = err != nil
+	}
+}
+
+// runCertificateReloads applies renewals, revocations and expiries until ctx ends. It runs from before the
+// listeners open, and apart from the maintenance, which needs a cluster and can block on the disk.
+func (n *node) runCertificateReloads(ctx context.Context, logger *slog.Logger) {
+	for hasFailed := false; wait.Sleep(ctx, maintenanceInterval); {
+		err := n.certificates.Reload()
+		if err != nil && !hasFailed {
+			logger.Warn("cannot reload certificates; keeping the previous ones", "error", err)
 		}
+		hasFailed = err != nil
 	}
 }

@@ -157,6 +157,7 @@ func (n *node) start(ctx context.Context) (err error) {
 			return newConfigError("%v", err)
 		}
 		n.dialOptions = append(n.dialOptions, grpc.WithTransportCredentials(n.certificates.NewPeerCredentials()))
+		go n.runCertificateReloads(ctx, n.logger)
 	}
 	n.agent, err = placement.NewAgent(placement.Config{
 		FS: n.fs, Directory: n.getPath(placementDirectory),

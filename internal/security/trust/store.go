@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 )
 
 // The PEM block types of a CA file.
@@ -84,12 +85,14 @@ func (s *Store) NewPool() *x509.CertPool {
 	return pool
 }
 
-// CheckChains returns nil if one of the verified chains ends in an authority of s and has no revoked
+// CheckChains returns nil if one of the verified chains ends in an authority of s and has no revoked or expired
 // certificate, or if there is none because the other side presented no certificate.
 func (s *Store) CheckChains(chains [][]*x509.Certificate) (err error) {
 	for _, chain := range chains {
 		if index := slices.IndexFunc(chain, func(link *x509.Certificate) bool { return s.Revoked[GetSerialID(link)] }); index >= 0 {
 			err = fmt.Errorf("certificate %q with serial number %X is revoked", chain[index].Subject.CommonName, chain[index].SerialNumber)
+		} else if index := slices.IndexFunc(chain, isExpired); index >= 0 {
+			err = fmt.Errorf("certificate %q expired at %s", chain[index].Subject.CommonName, chain[index].NotAfter.Format(time.RFC3339))
 		} else if root := chain[len(chain)-1]; !slices.ContainsFunc(s.Authorities, root.Equal) {
 			err = fmt.Errorf("certificate %q is signed by %q, which is not in the CA file", chain[0].Subject.CommonName, root.Subject.CommonName)
 		} else {
@@ -98,3 +101,5 @@ func (s *Store) CheckChains(chains [][]*x509.Certificate) (err error) {
 	}
 	return err
 }
+
+func isExpired(certificate *x509.Certificate) bool { return time.Now().After(certificate.NotAfter) }
