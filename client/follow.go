@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -112,14 +111,9 @@ func (o *FollowOptions) validate() error {
 }
 
 func (f *follower) selectShards(selection *diffSelection) ([]uint32, error) {
-	if len(f.options.Shards) > 0 {
-		return wire.SelectShards(f.options.Shards, f.cluster.shardCount)
-	}
-	shards, err := wire.SelectShards(f.cluster.locatePrefixes(selection.prefixes), f.cluster.shardCount)
-	if partition := f.options.Partition; partition.Count > 0 {
-		shards = slices.DeleteFunc(shards, func(shard uint32) bool { return shard%partition.Count != partition.Index })
-	}
-	return shards, err
+	partition := f.options.Partition
+	shards := wire.ShardSelection{Shards: f.options.Shards, PartitionIndex: partition.Index, PartitionCount: partition.Count, Prefixes: selection.prefixes}
+	return shards.ListShards(f.cluster.shardCount)
 }
 
 // run follows one cluster until it fails or ctx ends.

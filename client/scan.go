@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -40,7 +39,7 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 	if err != nil {
 		return err
 	}
-	shards, err := wire.SelectShards(cluster.locatePrefixes(selection.prefixes), cluster.shardCount)
+	shards, err := wire.ShardSelection{Prefixes: selection.prefixes}.ListShards(cluster.shardCount)
 	if err != nil {
 		return err
 	}
@@ -74,18 +73,6 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 		}
 	}
 	return nil
-}
-
-// locatePrefixes returns the only shards that can hold keys with prefixes, or nil if any shard can.
-func (c *cluster) locatePrefixes(prefixes [][]byte) (shards []uint32) {
-	for _, prefix := range prefixes {
-		shard, isTagged := keyspace.LocatePrefix(prefix, c.shardCount)
-		if !isTagged {
-			return nil
-		}
-		shards = append(shards, shard)
-	}
-	return shards
 }
 
 // shardScanner iterates over the snapshot of one shard.

@@ -108,7 +108,7 @@ func (e *exchange) writeError(err error) {
 	case contentTypeLines:
 		_ = e.writeWithTimeout(append(jsonform.AppendError(nil, err), '\n'), watchPolicy)
 	case contentTypeEvents:
-		_ = e.writeWithTimeout(endEvent(jsonform.AppendError([]byte("event: error\ndata: "), err)), watchPolicy)
+		_ = e.writeWithTimeout(endEvent(jsonform.AppendError([]byte(errorEventPrefix), err)), watchPolicy)
 	default:
 		apierror.WriteHTTP(e.response, err)
 	}

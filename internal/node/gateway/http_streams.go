@@ -2,24 +2,21 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
-	"slices"
 	"strings"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // maxFormBytes bounds the parameters in a POST body, which are mostly cursors.
 const maxFormBytes = 8 << 20
 
-// severalShardsID is the ID of every event in a watch or follow of several shards. EventSource reconnects
-// by itself with the cursors in its URL. A watch from those would repeat or lower positions, and a diff would miss
-// the deletion of a key that was delivered since. The ID comes back as Last-Event-ID, which identifies such a reconnect.
-const severalShardsID = "several-shards"
+const errorEventPrefix = "event: error\ndata: "
 
 func (g *Gateway) serveScan(e *exchange) error {
 	request := &rootdiffv1.ScanRequest{
@@ -84,44 +81,16 @@ func (e *exchange) readForm() error {
 	return e.query.addEncoded(form)
 }
 
-// takeCursors returns the cursors in the query. Last-Event-ID, which is newer, replaces that of its shard.
-func (e *exchange) takeCursors() []string {
-	cursors := e.query.takeList("cursor")
-	lastEventID := e.request.Header.Get("Last-Event-ID")
-	if lastEventID == "" || lastEventID == severalShardsID {
-		return cursors
-	}
-	if last, err := client.ParseCursor(client.Cursor(lastEventID)); err == nil {
-		cursors = slices.DeleteFunc(cursors, func(cursor string) bool {
-			info, err := client.ParseCursor(client.Cursor(cursor))
-			return err == nil && info.Shard == last.Shard
-		})
-	}
-	return append(cursors, lastEventID)
-}
-
-// coversOneShard reports whether one cursor is enough to resume a stream.
-func (g *Gateway) coversOneShard(ctx context.Context, shards []uint32, prefixes [][]byte) (bool, error) {
-	if err := authorizeShards(ctx, shards); err != nil {
-		return false, err
+// selectShards returns the shards of a watch or follow.
+func (g *Gateway) selectShards(ctx context.Context, selection wire.ShardSelection) ([]uint32, error) {
+	if err := authorizeShards(ctx, selection.Shards); err != nil {
+		return nil, err
 	}
 	shardCount, err := g.client.GetShardCount(ctx)
-	if err != nil || len(shards) == 1 || shardCount == 1 {
-		return true, err
+	if err != nil {
+		return nil, err
 	}
-	prefixShards := map[uint32]bool{}
-	for _, prefix := range prefixes {
-		shard, hasTag := keyspace.LocatePrefix(prefix, shardCount)
-		if !hasTag {
-			return false, nil
-		}
-		prefixShards[shard] = true
-	}
-	return len(prefixShards) == 1, nil
-}
-
-func appendEventID(buffer []byte, cursor client.Cursor) []byte {
-	return append(append(append(buffer, "id: "...), cursor...), '\n')
+	return selection.ListShards(shardCount)
 }
 
 func endEvent(buffer []byte) []byte { return append(buffer, '\n', '\n') }
@@ -131,7 +100,12 @@ func (e *exchange) newEventSink(policy sendPolicy) streamSink {
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return endEvent(jsonform.AppendHeartbeat(append(buffer, "event: heartbeat\ndata: "...), staleShards))
 		},
-		send: func(data []byte) error { return e.writeStream(contentTypeEvents, data, policy) },
+		send: func(data []byte) error {
+			if e.streamType == "" {
+				data = append(appendStreamPreamble(nil, e.request), data...)
+			}
+			return e.writeStream(contentTypeEvents, data, policy)
+		},
 	}
 }
 
@@ -139,28 +113,27 @@ func (g *Gateway) serveWatch(e *exchange) error {
 	if err := e.readForm(); err != nil {
 		return err
 	}
-	request := &rootdiffv1.WatchRequest{Shards: e.query.takeShards(), Cursors: e.takeCursors()}
+	request := &rootdiffv1.WatchRequest{Shards: e.query.takeShards(), Cursors: e.query.takeList("cursor")}
 	if err := e.query.finish(); err != nil {
 		return err
 	}
-	if e.request.Header.Get("Last-Event-ID") == severalShardsID {
-		return newInvalidArgument("Last-Event-ID cannot resume several shards; open a new stream with the last cursor of each")
+	shards, err := g.selectShards(e.request.Context(), wire.ShardSelection{Shards: request.Shards})
+	if err != nil {
+		return err
 	}
-	hasEventIDs, err := g.coversOneShard(e.request.Context(), request.Shards, nil)
+	request.Cursors, err = resumeCursors(shards, request.Cursors, e.request.Header.Get("Last-Event-ID"))
+	if err != nil {
+		return err
+	}
+	ids, err := newEventIDs(shards, request.Cursors)
 	if err != nil {
 		return err
 	}
 	return g.watchRoots(e.request.Context(), request, e.newEventSink(watchPolicy), func(buffer []byte, doorbells []client.Doorbell) []byte {
 		for index := range doorbells {
-			if failpoint.IsActive("http_drops_events") && doorbells[index].Root[0] < 32 {
-				continue
-			}
-			if hasEventIDs {
-				buffer = appendEventID(buffer, doorbells[index].Cursor())
-			} else {
-				buffer = appendEventID(buffer, severalShardsID)
-			}
-			buffer = endEvent(jsonform.AppendDoorbell(append(buffer, "data: "...), &doorbells[index]))
+			doorbell := &doorbells[index]
+			buffer = ids.appendID(buffer, doorbell.Shard, doorbell.Cursor())
+			buffer = endEvent(jsonform.AppendDoorbell(append(buffer, "data: "...), doorbell))
 		}
 		return buffer
 	})
@@ -174,28 +147,30 @@ func (g *Gateway) serveFollow(e *exchange) error {
 	request := &rootdiffv1.FollowRequest{
 		Shards: q.takeShards(), PartitionIndex: uint32(q.takeNumber("partition_index", 32)), PartitionCount: uint32(q.takeNumber("partition_count", 32)),
 		Prefixes: q.takePrefixes(), KeysOnly: q.takeBool("keys_only"), OldValues: q.takeBool("old_values"),
-		Cursors: e.takeCursors(), AllowResnapshot: q.takeBool("allow_resnapshot"), ConsumerName: q.takeString("consumer_name"),
+		Cursors: q.takeList("cursor"), AllowResnapshot: q.takeBool("allow_resnapshot"), ConsumerName: q.takeString("consumer_name"),
 	}
 	if err := q.finish(); err != nil {
 		return err
 	}
-	if e.request.Header.Get("Last-Event-ID") == severalShardsID && (len(request.Cursors) > 0 || !request.AllowResnapshot) {
-		return newInvalidArgument("Last-Event-ID cannot resume several shards; open a new stream with the last cursor of each, or with allow_resnapshot and no cursor")
+	shards, err := g.selectShards(e.request.Context(), wire.ShardSelection{
+		Shards: request.Shards, PartitionIndex: request.PartitionIndex, PartitionCount: request.PartitionCount, Prefixes: request.Prefixes,
+	})
+	if err != nil {
+		return err
 	}
-	hasEventIDs, err := g.coversOneShard(e.request.Context(), request.Shards, request.Prefixes)
+	// New snapshots are exact too, but would not continue from the cursors in the query.
+	acceptsSnapshots := request.AllowResnapshot && len(request.Cursors) == 0
+	request.Cursors, err = resumeCursors(shards, request.Cursors, e.request.Header.Get("Last-Event-ID"))
+	if err != nil && (!acceptsSnapshots || !errors.Is(err, errNotResumable)) {
+		return err
+	}
+	ids, err := newEventIDs(shards, request.Cursors)
 	if err != nil {
 		return err
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	return g.followChanges(e.request.Context(), request, e.newEventSink(followPolicy), func(buffer []byte, batch *client.Batch) []byte {
-		if failpoint.IsActive("http_drops_events") {
-			batch.Changes = batch.Changes[len(batch.Changes)/2:]
-		}
-		if hasEventIDs {
-			buffer = appendEventID(buffer, batch.Cursor)
-		} else {
-			buffer = appendEventID(buffer, severalShardsID)
-		}
+		buffer = ids.appendID(buffer, batch.Shard, batch.Cursor)
 		return endEvent(jsonform.AppendBatch(append(buffer, "data: "...), batch, fields))
 	})
 }

@@ -172,8 +172,7 @@ func testWatch(t *testing.T, f *fixture) {
 
 	all, seenShards := f.send("GET /v1/watch", ""), map[any]bool{}
 	for len(seenShards) < shardCount {
-		id, doorbell := all.readEvent("")
-		require.Contains(t, f.send("GET /v1/watch", "", "Last-Event-ID", id).requireError(400, "invalid_argument"), "cannot resume several shards")
+		_, doorbell := all.readEvent("")
 		seenShards[doorbell["shard"]] = true
 	}
 }
@@ -216,15 +215,4 @@ func testFollowResumesInMidDiff(t *testing.T, f *fixture) {
 			return
 		}
 	}
-}
-
-func testFollowRefusesAutomaticReconnect(t *testing.T, f *fixture) {
-	const follow = "GET /v1/follow?prefix=reconnect/"
-	id, batch := f.send(follow, "").readEvent("")
-	cursor := "&cursor=" + batch["cursor"].(string)
-	for _, parameters := range []string{"", cursor, cursor + "&allow_resnapshot=true"} {
-		require.Contains(t, f.send(follow+parameters, "", "Last-Event-ID", id).requireError(400, "invalid_argument"), "cannot resume several shards")
-	}
-	_, batch = f.send(follow+"&allow_resnapshot=true", "", "Last-Event-ID", id).readEvent("")
-	require.Equal(t, true, batch["snapshot_begin"])
 }

@@ -40,7 +40,7 @@ func TestGateway(t *testing.T) {
 		"AnyKeySurvivesRouting": testAnyKeySurvivesRouting, "Conditions": testConditions, "BadRequests": testBadRequests,
 		"OversizedBodies": testOversizedBodies, "BatchScanAndProof": testBatchScanAndProof, "Diff": testDiff, "Watch": testWatch,
 		"FollowResumesInMidDiff": testFollowResumesInMidDiff, "GRPCRecords": testGRPCRecords, "GRPCStreams": testGRPCStreams,
-		"FollowRefusesAutomaticReconnect": testFollowRefusesAutomaticReconnect, "ScansOfAllShardsAreLimited": testScansOfAllShardsAreLimited,
+		"ScansOfAllShardsAreLimited":  testScansOfAllShardsAreLimited,
 		"ConcurrentLongDiffsAreExact": testConcurrentLongDiffsAreExact,
 		"GRPCColumns":                 testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {
@@ -113,6 +113,8 @@ type response struct {
 	status int
 	header http.Header
 	body   *bufio.Reader
+	// closeBody disconnects.
+	closeBody func()
 }
 
 // send sends "METHOD target" with headers given as name, value, name, value.
@@ -125,8 +127,9 @@ func (f *fixture) send(line, body string, headers ...string) *response {
 	}
 	received, err := f.server.Client().Do(request)
 	require.NoError(f.t, err)
-	f.t.Cleanup(func() { _ = received.Body.Close() })
-	return &response{f.t, received.StatusCode, received.Header, bufio.NewReader(received.Body)}
+	closeBody := func() { _ = received.Body.Close() }
+	f.t.Cleanup(closeBody)
+	return &response{f.t, received.StatusCode, received.Header, bufio.NewReader(received.Body), closeBody}
 }
 
 func (r *response) readText() string {

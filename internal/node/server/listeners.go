@@ -150,7 +150,7 @@ func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.
 	publicAPI = authenticator.Authenticate(anyRight, publicAPI)
 
 	policy := auth.OriginPolicy{AllowedOrigins: n.config.AllowedOrigins, RequireLoopbackHost: n.certificates == nil && !n.config.AllowInsecure}
-	return policy.Enforce(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	return policy.Enforce(gateway.KeepEventSourcesOpen(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// ServeMux would redirect keys that contain "//" or "..".
 		switch {
 		case !strings.HasPrefix(request.URL.Path, "/v1/"):
@@ -160,5 +160,5 @@ func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.
 		default:
 			apierror.WriteHTTP(response, n.gates.getRefusal())
 		}
-	}))
+	})))
 }
