@@ -171,7 +171,8 @@ func prefetchBytes(data []byte) (sum byte) {
 	return sum
 }
 
-// parseChanges decodes page in place into the capacity of changes.
+// parseChanges decodes page in place into the capacity of changes. No two of the resulting byte slices
+// overlap, even in their capacity.
 func (r *diffReader) parseChanges(changes []Change, page *rootdiffv1.PageReadResult) ([]Change, error) {
 	// A change takes several bytes, which bounds the allocation for a malformed count.
 	count := int(min(page.ChangeCount, uint32(len(page.Changes))))
@@ -271,6 +272,8 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 		}
 		if options.ReuseBytes {
 			rpc.RecycleBuffer(buffer)
+		} else {
+			page.Changes = nil
 		}
 	}
 	return nil

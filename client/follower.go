@@ -225,7 +225,7 @@ func (f *follower) handleCallDone(shard *followedShard, call *readCall) {
 // worker holds the buffers of one goroutine that runs jobs.
 type worker struct {
 	contexts    causeContexts
-	batch       Batch
+	batch       *Batch
 	changes     []Change
 	staleShards []uint32
 }
@@ -296,7 +296,7 @@ func (f *follower) sendNotifications(w *worker) bool {
 			f.options.OnError(err)
 		}
 		if isHeartbeatDue {
-			f.options.OnHeartbeat(w.staleShards)
+			f.options.OnHeartbeat(slices.Clone(w.staleShards))
 		}
 	})
 	f.isNotifying = false
@@ -324,8 +324,11 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		return
 	}
 	reader.acceptsEarlierTarget, shard.isResumed = false, shard.isResumed || page.IsToEarlier
-	cursor, batch := reader.getCursor(), &w.batch
-	*batch = Batch{Shard: reader.shard, PreviousCursor: shard.cursor, Cursor: cursor, Depth: shard.callDepth,
+	if w.batch == nil || !f.options.ReuseBytes {
+		w.batch = new(Batch)
+	}
+	cursor := reader.getCursor()
+	*w.batch = Batch{Shard: reader.shard, PreviousCursor: shard.cursor, Cursor: cursor, Depth: shard.callDepth,
 		SnapshotBegin: isSnapshot && isFirstPage, SnapshotEnd: isSnapshot && page.Done,
 		Done: page.Done, CaughtUp: page.Done && !shard.isResumed, Position: target.Position, Root: target.Hash}
 	if page.Done {
@@ -360,14 +363,21 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 
 // callHandler runs without the mutex and uses only the immutable fields of reader.
 func (f *follower) callHandler(w *worker, reader *diffReader, page *rootdiffv1.PageReadResult) (err error) {
-	// Clearing the slice releases the page's message.
-	defer func() { clear(w.changes) }()
+	// The worker must not keep the page's message in memory.
+	defer func() {
+		if f.options.ReuseBytes {
+			clear(w.changes)
+		} else {
+			w.batch, w.changes = nil, nil
+		}
+	}()
 	if w.changes, err = reader.parseChanges(w.changes, page); err != nil {
 		return err
 	}
 	// An empty batch keeps the depth of its doorbells, so that a handler that writes on every batch ends.
-	batch := &w.batch
-	if batch.Changes = w.changes; len(w.changes) > 0 {
+	batch := w.batch
+	batch.Changes = w.changes
+	if len(w.changes) > 0 {
 		batch.Depth = wire.MaxDepth
 		for index := range w.changes {
 			batch.Depth = min(batch.Depth, w.changes[index].Depth)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -216,9 +217,15 @@ func (c *Client) Get(ctx context.Context, key []byte) (Record, error) {
 	if !result.Found {
 		return Record{}, apierror.New(apierror.NotFound, "key %q does not exist", key)
 	}
-	record := Record{Key: key, Value: result.Value}
+	record := newRecord(key, result)
 	copy(record.ValueHash[:], result.ValueHash)
 	return record, nil
+}
+
+// newRecord copies key and the value of result. The fields of result extend into a message that also holds
+// the results of other callers, which an append would overwrite and a retained value would keep in memory.
+func newRecord(key []byte, result *rootdiffv1.KeyReadResult) Record {
+	return Record{Key: bytes.Clone(key), Value: bytes.Clone(result.Value)}
 }
 
 // GetWithProof reads key at a root that covers every acknowledged write, and verifies the value, or the
@@ -239,7 +246,9 @@ func (c *Client) GetWithProof(ctx context.Context, key []byte) (ProvenRecord, er
 	if found != result.Found || found && valueHash != tree.HashValue(result.Value) {
 		return ProvenRecord{}, apierror.New(apierror.Internal, "key %q: the value does not match the proof for root %s", key, root.Root)
 	}
-	return ProvenRecord{Record: Record{Key: key, Value: result.Value, ValueHash: valueHash}, Found: found, Proof: result.Proof, Root: root}, nil
+	record := newRecord(key, result)
+	record.ValueHash = valueHash
+	return ProvenRecord{Record: record, Found: found, Proof: bytes.Clone(result.Proof), Root: root}, nil
 }
 
 func (c *Client) readKey(ctx context.Context, key []byte, withProof bool) (*cluster, *rootdiffv1.KeyReadResult, error) {
@@ -254,7 +263,7 @@ func (c *Client) readKey(ctx context.Context, key []byte, withProof bool) (*clus
 	}
 	call := cluster.newRead(ctx, keyspace.LocateKey(key, cluster.shardCount), readsField)
 	// The key is copied because the request may outlive a call that timed out.
-	call.start(&rootdiffv1.KeyRead{Id: call.id, Key: append([]byte(nil), key...), WithProof: withProof})
+	call.start(&rootdiffv1.KeyRead{Id: call.id, Key: bytes.Clone(key), WithProof: withProof})
 	result, err := waitForRead[*rootdiffv1.KeyReadResult](ctx, call)
 	return cluster, result, err
 }

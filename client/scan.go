@@ -16,8 +16,11 @@ import (
 const scanBufferBytes = 16 << 20
 
 // Scan returns records in key order. Each shard is read at one root that covers every write acknowledged
-// before the iteration began. An error is the last element. The records' bytes must not be modified.
+// before the iteration began. An error is the last element. The caller owns each record, but one that it
+// retains keeps a whole page in memory.
 func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
+	// The iteration may begin after the caller has reused these buffers.
+	options.Prefix, options.AfterKey = bytes.Clone(options.Prefix), bytes.Clone(options.AfterKey)
 	return func(yield func(Record, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -49,7 +52,7 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 	scanners := make([]shardScanner, len(shards))
 	for index, shard := range shards {
 		scanners[index] = shardScanner{ctx: ctx, pageBytes: pageBytes, pageChanges: pageChanges,
-			reader: diffReader{cluster: cluster, selection: selection, shard: shard, lastKey: bytes.Clone(options.AfterKey)}}
+			reader: diffReader{cluster: cluster, selection: selection, shard: shard, lastKey: options.AfterKey}}
 		scanners[index].startPage()
 	}
 	var merger scannerHeap

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -94,7 +95,8 @@ func (c *Client) GetTopology(ctx context.Context) (*rootdiffv1.Topology, error) 
 		topology, err := c.fetchTopology(ctx, 0)
 		if err == nil {
 			c.installTopology(topology)
-			return topology, nil
+			// The routing table refers to topology, whose fields also share one buffer.
+			return proto.CloneOf(topology), nil
 		}
 		if isPermanent(err.Code) {
 			return nil, err

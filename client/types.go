@@ -137,8 +137,12 @@ type WatchOptions struct {
 	Cursors []Cursor
 	// OnHeartbeat receives the watched shards that have no recent quorum confirmation (all of them
 	// while no relay is reachable), about three times a second. It never runs concurrently with the
-	// handler and must not retain staleShards.
+	// handler.
 	OnHeartbeat func(staleShards []uint32)
+	// ReuseDoorbells makes the handler's slice valid only until it returns, which saves an allocation of about
+	// 100 bytes per doorbell. It is off by default because a retained slice would be overwritten. Turn it on
+	// in a process with hundreds of watches. See journal/returned-slices.md.
+	ReuseDoorbells bool
 }
 
 // DiffOptions selects a diff of one shard.
@@ -154,14 +158,14 @@ type DiffOptions struct {
 	Prefixes  [][]byte
 	KeysOnly  bool
 	OldValues bool
-	// ReuseBytes makes a page's keys and values valid only until the handler returns, so that a long diff
+	// ReuseBytes makes a page's Changes, keys and values valid only until the handler returns, so that a long diff
 	// allocates almost nothing. It is off by default because a retained slice would be overwritten. Turn it
 	// on if the handler copies or encodes what it keeps. See journal/interfaces.md.
 	ReuseBytes bool
 }
 
-// Page is a part of a diff. The Changes slice is reused after the handler returns; the byte slices in
-// it must not be modified, stay valid unless ReuseBytes is set, and keep their whole network message in memory.
+// Page is a part of a diff. Unless ReuseBytes is set, the handler owns it and may retain, modify and
+// append to its slices. A retained key or value keeps the whole page in memory.
 type Page struct {
 	// Changes is in key order, and may be empty.
 	Changes []Change
@@ -189,6 +193,8 @@ type FollowOptions struct {
 	Prefixes  [][]byte
 	KeysOnly  bool
 	OldValues bool
+	// ReuseBytes is as in DiffOptions, and applies to the Batch too.
+	ReuseBytes bool
 	// LoadCursors returns the stored cursors by shard. A shard without one starts with a snapshot. It
 	// is called at the start and, with backoff, after a handler error, never while a handler runs. If
 	// it is nil, every shard starts with a snapshot and a handler error ends Follow.
@@ -214,7 +220,7 @@ type FollowOptions struct {
 
 // Batch is a part of one shard's diff. Store Cursor in place of PreviousCursor in the same
 // transaction as the effects of Changes, and fail if the stored cursor is not PreviousCursor.
-// The Batch and its Changes slice are reused after the handler returns; see Page for the bytes.
+// The handler owns it, as it does a Page.
 type Batch struct {
 	Shard uint32
 	// Changes is in key order, and may be empty.

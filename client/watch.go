@@ -32,7 +32,7 @@ const (
 
 // Watch calls handler with doorbells, starting with the current roots, and resumes across reconnects.
 // Per shard, positions strictly increase. A slow handler gets each shard's latest root only. The slice
-// is in shard order and is reused after handler returns. Writes made with the handler's context are
+// is in shard order. Writes made with the handler's context are
 // write-backs.
 //
 // Watch runs handler on the calling goroutine, and returns the error of handler or of ctx. It fails with
@@ -67,7 +67,11 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, handler func(c
 		buffer := doorbellPool.Get().(*[]Doorbell)
 		doorbells, minimumDepth := w.collectDoorbells(subscription, slices.Grow((*buffer)[:0], len(shards)))
 		if len(doorbells) > 0 {
-			err = handler(contexts.getContext(minimumDepth), doorbells)
+			delivered := doorbells
+			if !options.ReuseDoorbells {
+				delivered = slices.Clone(doorbells)
+			}
+			err = handler(contexts.getContext(minimumDepth), delivered)
 		}
 		*buffer = doorbells
 		doorbellPool.Put(buffer)
@@ -75,7 +79,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, handler func(c
 			return err
 		}
 		if isHeartbeatDue {
-			options.OnHeartbeat(staleShards)
+			options.OnHeartbeat(slices.Clone(staleShards))
 		}
 		select {
 		case <-subscription.wake:

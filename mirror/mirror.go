@@ -45,7 +45,7 @@ type shardCopy struct {
 // Follow keeps the copy of shards (none means all) current until ctx ends or a diff fails
 // verification. A later call resumes from the verified states. Calls must not overlap on a shard.
 func (m *Mirror) Follow(ctx context.Context, source *client.Client, shards ...uint32) error {
-	options := client.FollowOptions{Shards: shards, LoadCursors: m.loadCursors, AllowResnapshot: true, Concurrency: runtime.GOMAXPROCS(0)}
+	options := client.FollowOptions{Shards: shards, LoadCursors: m.loadCursors, AllowResnapshot: true, ReuseBytes: true, Concurrency: runtime.GOMAXPROCS(0)}
 	return source.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
 		if err := m.Apply(batch); err != nil {
 			return client.StopFollow(err)
@@ -120,7 +120,7 @@ func (s *shardCopy) commitDiff(batch *client.Batch) error {
 	return nil
 }
 
-// Get returns the value of key in shard (see client.Client.Locate), which must not be modified. It fails
+// Get returns a copy of the value of key in shard (see client.Client.Locate). It fails
 // with client.ErrNotFound if the key is absent from the verified copy, and with ErrNoCopy if there is none.
 func (m *Mirror) Get(shard uint32, key []byte) ([]byte, error) {
 	if loaded, found := m.shards.Load(shard); found {
@@ -128,7 +128,7 @@ func (m *Mirror) Get(shard uint32, key []byte) ([]byte, error) {
 		copied.mutex.RLock()
 		defer copied.mutex.RUnlock()
 		if value, found := copied.values[string(key)]; found {
-			return value, nil
+			return bytes.Clone(value), nil
 		} else if copied.state.Cursor != "" {
 			return nil, client.ErrNotFound
 		}

@@ -67,3 +67,13 @@ func TestResnapshotDropsKeysThatNoLongerExist(t *testing.T) {
 	_, err := mirror.Get(0, []byte("a"))
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
+
+func TestModifiedValueLeavesTheCopyIntact(t *testing.T) {
+	mirror := newSeededMirror(t)
+	value, err := mirror.Get(0, []byte("a"))
+	require.NoError(t, err)
+	value[0] = '#'
+	value, err = mirror.Get(0, []byte("a"))
+	require.NoError(t, err)
+	require.Equal(t, "1", string(value))
+}

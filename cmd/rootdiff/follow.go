@@ -13,7 +13,7 @@ import (
 func init() { addCommand(newFollowCommand) }
 
 func newFollowCommand(global *globalFlags) *cobra.Command {
-	var options client.FollowOptions
+	options := client.FollowOptions{ReuseBytes: true}
 	var filter filterFlags
 	var shardTexts, cursorTexts []string
 	var partition string

@@ -158,7 +158,7 @@ func (g *Gateway) watchRoots(ctx context.Context, request *rootdiffv1.WatchReque
 	if err != nil {
 		return err
 	}
-	options := client.WatchOptions{Shards: request.Shards}
+	options := client.WatchOptions{Shards: request.Shards, ReuseDoorbells: true}
 	for _, cursor := range cursors {
 		options.Cursors = append(options.Cursors, cursor)
 	}
@@ -191,7 +191,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 	return g.runStream(ctx, sink, streamChunkBytes, func(ctx context.Context, outbox *outbox) error {
 		options := client.FollowOptions{
 			Shards: request.Shards, Partition: client.Partition{Index: request.PartitionIndex, Count: request.PartitionCount},
-			Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
+			Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
 			AllowResnapshot: request.AllowResnapshot, ConsumerName: request.ConsumerName, OnHeartbeat: outbox.setHeartbeat,
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}

@@ -39,7 +39,7 @@ func (w *watcher) resetSubscription() {
 
 // watchDoorbells runs until ctx ends.
 func (w *watcher) watchDoorbells(ctx context.Context, connection Connection) error {
-	var options client.WatchOptions
+	options := client.WatchOptions{ReuseDoorbells: true}
 	if len(w.run.activeShards) < len(w.states) {
 		options.Shards = w.run.activeShards
 	}
