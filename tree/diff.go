@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 // Diff iterates in key order over the keys whose value hashes differ between two stored trees. It
@@ -17,6 +18,7 @@ type Diff struct {
 	beforeLeaf, afterLeaf Node
 	decoder               nodeDecoder
 	change                Change
+	keyBuffer             []byte // backs change.Key
 	isStarted             bool
 	nodesRead             int
 	err                   error
@@ -29,11 +31,11 @@ type diffCursor []step
 // NewDiff returns the changes from one tree to another within keyRange. It retains keyRange, and
 // reads nothing before Next.
 func NewDiff(reader DiffReader, from, to Ref, keyRange Range) *Diff {
-	return &Diff{reader: reader, from: from, to: to, keyRange: keyRange}
+	return &Diff{reader: reader, from: from, to: to, keyRange: keyRange, keyBuffer: []byte{}}
 }
 
-// Change returns the current change, which Next overwrites. Its Key too is valid only until
-// then, and must not be modified.
+// Change returns the current change, which Next overwrites. Its Key is a copy in a buffer that
+// Next overwrites too.
 func (d *Diff) Change() *Change { return &d.change }
 
 // Err returns the error that ended the iteration. The changes are complete only if it is nil.
@@ -91,7 +93,8 @@ func (d *Diff) Next() bool {
 			d.after.advanceEntry()
 			continue
 		}
-		d.change = Change{Key: key, HasBefore: order <= 0, HasAfter: order >= 0}
+		d.keyBuffer = append(d.keyBuffer[:0], key...)
+		d.change = Change{Key: slices.Clip(d.keyBuffer), HasBefore: order <= 0, HasAfter: order >= 0}
 		if d.change.HasBefore {
 			d.change.Before = before.node.getValue(before.index)
 			d.before.advanceEntry()

@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -37,7 +38,7 @@ func (t *Tree) FlushPart(writer NodeWriter, startKey []byte, byteCount int) (nex
 	if nextKey, err = f.flushLowLevels(root, startKey, t.dirtyBytes-byteCount); err != nil {
 		return nil, t.discardContents(err)
 	}
-	return bytes.Clone(nextKey), nil
+	return slices.Clip(bytes.Clone(nextKey)), nil
 }
 
 type flusher struct {

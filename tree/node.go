@@ -329,10 +329,13 @@ func readChild(reader NodeReader, parent *Node, index int) (*Node, error) {
 	return child, checkChild(parent, index, child)
 }
 
+// checkChild names no key in its error, which can reach a client that may not read the key.
 func checkChild(parent *Node, index int, child *Node) error {
-	if child.level != parent.level-1 || !bytes.Equal(child.getLastKey(), parent.getKey(index)) {
-		return fmt.Errorf("%w at locator %d: expected level %d and last key %.64q, actual %d and %.64q",
-			ErrCorruptNode, parent.getLocator(index), parent.level-1, parent.getKey(index), child.level, child.getLastKey())
+	if child.level != parent.level-1 {
+		return fmt.Errorf("%w at locator %d: expected level %d, actual %d", ErrCorruptNode, parent.getLocator(index), parent.level-1, child.level)
+	}
+	if !bytes.Equal(child.getLastKey(), parent.getKey(index)) {
+		return fmt.Errorf("%w at locator %d: the last key differs from entry %d of the parent", ErrCorruptNode, parent.getLocator(index), index)
 	}
 	return nil
 }

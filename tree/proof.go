@@ -25,7 +25,7 @@ func (t *Tree) Prove(key []byte) (Proof, error) {
 		proof = append(proof, node.getImage()[imageHeaderBytes:]...)
 		index := node.searchKey(key)
 		if node.level == 0 || index == node.getLength() {
-			return proof, nil
+			return slices.Clip(proof), nil
 		}
 		node, err = t.loadChild(node, index)
 	}

@@ -1,6 +1,9 @@
 package tree
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // minSampleEntries is the number of entries in a sample that gives a precise enough measure of it.
 const minSampleEntries = 16
@@ -27,7 +30,7 @@ func FindSplitKeys(reader NodeReader, root Ref, sample Range, scale float64, cou
 				return false
 			}
 			if laterCount++; float64(laterCount) >= float64(max(sampleCount, 1)*(len(keys)+1))*scale {
-				keys = append(keys, key)
+				keys = append(keys, slices.Clip(bytes.Clone(key)))
 			}
 			return len(keys) < count
 		})

@@ -1,10 +1,15 @@
 package tree
 
+import (
+	"bytes"
+	"slices"
+)
+
 // Visitor holds the callbacks of Walk. Either may be nil. An error ends the walk.
 type Visitor struct {
 	// Node is called before a node is read. Returning false skips the node and its subtree.
 	Node func(ref Ref) (descend bool, err error)
-	// Value is called for each leaf entry in key order. It must not modify key.
+	// Value is called for each leaf entry in key order. It receives its own copy of the key.
 	Value func(key []byte, value Value) error
 }
 
@@ -33,14 +38,14 @@ func walkSubtree(reader NodeReader, ref Ref, parent step, visitor Visitor) (err 
 		if node.level > 0 {
 			err = walkSubtree(reader, node.getRef(index), step{node, index}, visitor)
 		} else if visitor.Value != nil {
-			err = visitor.Value(node.getKey(index), node.getValue(index))
+			err = visitor.Value(slices.Clip(bytes.Clone(node.getKey(index))), node.getValue(index))
 		}
 	}
 	return err
 }
 
-// Scan calls visit for each key of keyRange in ascending order, until visit returns false. visit must
-// not modify or retain key, nor modify the tree. Scan does not keep the nodes that it reads, except the root.
+// Scan calls visit for each key of keyRange in ascending order, until visit returns false. visit
+// receives its own copy of the key, and must not modify the tree. Scan does not keep the nodes that it reads, except the root.
 func (t *Tree) Scan(keyRange Range, visit func(key []byte, value Value) bool) error {
 	root, err := t.loadRoot()
 	if err == nil {
@@ -52,7 +57,7 @@ func (t *Tree) Scan(keyRange Range, visit func(key []byte, value Value) bool) er
 func (t *Tree) scanSubtree(node *Node, keyRange Range, visit func([]byte, Value) bool) (done bool, err error) {
 	for index := node.searchKey(keyRange.Start); index < node.getLength(); index++ {
 		if node.level == 0 {
-			if key := node.getKey(index); keyRange.endsAtOrBefore(key) || !visit(key, node.getValue(index)) {
+			if key := node.getKey(index); keyRange.endsAtOrBefore(key) || !visit(slices.Clip(bytes.Clone(key)), node.getValue(index)) {
 				return true, nil
 			}
 			continue

@@ -62,8 +62,10 @@ func (s *Store) scheduleCompaction(now time.Time) {
 // that checkpoint has been examined already.
 func (s *Store) findNewBase(current *view) *segmentFile {
 	files := current.files[current.findFileIndex(max(current.baseNumber, s.compaction.examinedNumber)+1):]
-	horizonMs := s.horizonMs.Load()
-	expiredCount := sort.Search(len(files), func(index int) bool { return files[index].End.ClockMs >= horizonMs })
+	horizonMs, holds := s.getRetention()
+	expiredCount := sort.Search(len(files), func(index int) bool {
+		return files[index].End.ClockMs >= horizonMs || holds.startsBefore(files[index].End.Root.Generation)
+	})
 	for _, file := range slices.Backward(files[:expiredCount]) {
 		if file.End.IsCheckpoint {
 			return file

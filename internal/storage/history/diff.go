@@ -27,6 +27,8 @@ type DiffRequest struct {
 	To   wire.Root
 	// AfterKey is the LastKey of the previous page.
 	AfterKey []byte
+	// EndKey, unless empty, is the last key that the diff covers.
+	EndKey []byte
 	// Prefixes must be sorted and disjoint. Without any, all keys match.
 	Prefixes [][]byte
 	// KeysOnly omits all values. Otherwise OldValues adds the values at From.
@@ -43,9 +45,11 @@ type DiffPage struct {
 	// Changes is packed by wire.AppendChange, in key order.
 	Changes     []byte
 	ChangeCount int
-	// LastKey is the last key that the page covers; it is AfterKey if the page examined none.
+	// LastKey is the last key that the page covers; it is AfterKey if the page examined none. It
+	// reaches the client, so any other value matches the request's prefixes.
 	LastKey []byte
-	Done    bool
+	// Done means that no change is left up to EndKey.
+	Done bool
 	// FromSupersededClockMs is 0 if From is nil or the current root.
 	FromSupersededClockMs uint64
 	// The work done for this page. BytesRead counts stored bytes read from files.
@@ -55,20 +59,28 @@ type DiffPage struct {
 // ReadDiffPage returns one page of the net changes between two retained roots. The page is exact,
 // or the error is ErrRootNotRetained, ErrReversedRoots or a read failure.
 func (s *Store) ReadDiffPage(request DiffRequest) (page DiffPage, err error) {
-	for index := 1; index < len(request.Prefixes); index++ {
-		if previous, prefix := request.Prefixes[index-1], request.Prefixes[index]; bytes.Compare(previous, prefix) > 0 || bytes.HasPrefix(prefix, previous) {
-			return page, fmt.Errorf("prefixes %q and %q are not sorted and disjoint", previous, prefix)
-		}
+	if err := request.validatePrefixes(); err != nil {
+		return page, err
 	}
 	request.MaxBytes, request.MaxChanges = cmp.Or(request.MaxBytes, defaultPageBytes), cmp.Or(request.MaxChanges, math.MaxInt)
 	err = s.read(func(r *reader) (err error) {
-		page, err = buildPage(r, request, nil, true)
+		page, err = buildPage(r, request, true)
 		return err
 	})
 	if err != nil {
 		return DiffPage{}, err
 	}
 	return page, nil
+}
+
+func (r *DiffRequest) validatePrefixes() error {
+	for index := 1; index < len(r.Prefixes); index++ {
+		previous, prefix := r.Prefixes[index-1], r.Prefixes[index]
+		if bytes.Compare(previous, prefix) > 0 || bytes.HasPrefix(prefix, previous) {
+			return fmt.Errorf("prefixes %q and %q are not sorted and disjoint", previous, prefix)
+		}
+	}
+	return nil
 }
 
 // pageBuilder first selects the changes of a page, and then reads their values in one batch.
@@ -78,7 +90,6 @@ type pageBuilder struct {
 	plan    plan
 	values  valueBatch
 
-	endKey    []byte // the last key of a part; nil for no bound
 	maySplit  bool
 	splitKeys [][]byte // the end keys of the parts that follow the sample
 
@@ -96,16 +107,16 @@ func (b *pageBuilder) release() {
 	b.plan.reset()
 	b.values.reset()
 	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount = nil, DiffRequest{}, nil, 0, 0
-	b.endKey, b.splitKeys = nil, nil
+	b.splitKeys = nil
 	b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
 	pageBuilderPool.Put(b)
 }
 
-// buildPage builds a page, or the part of one that ends at endKey.
-func buildPage(r *reader, request DiffRequest, endKey []byte, maySplit bool) (page DiffPage, err error) {
+// buildPage builds a page, or a part of one.
+func buildPage(r *reader, request DiffRequest, maySplit bool) (page DiffPage, err error) {
 	b := pageBuilderPool.Get().(*pageBuilder)
 	defer b.release()
-	b.reader, b.request, b.lastKey, b.endKey = r, request, request.AfterKey, endKey
+	b.reader, b.request, b.lastKey = r, request, request.AfterKey
 	fromSupersededMs, err := b.addSources()
 	if err != nil {
 		return page, err
@@ -156,7 +167,7 @@ func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 	return from.supersededMs, b.plan.addDiff(b.reader, from.point, to.point)
 }
 
-// makeKeyRange returns the keys that have prefix, follow AfterKey and do not follow endKey.
+// makeKeyRange returns the keys that have prefix, follow AfterKey and do not follow EndKey.
 func (b *pageBuilder) makeKeyRange(prefix []byte) (keyRange tree.Range, isEmpty bool) {
 	keyRange.Start = prefix
 	if afterKey := b.request.AfterKey; len(afterKey) > 0 && bytes.Compare(afterKey, prefix) >= 0 {
@@ -171,8 +182,8 @@ func (b *pageBuilder) makeKeyRange(prefix []byte) (keyRange tree.Range, isEmpty 
 			break
 		}
 	}
-	if b.endKey != nil && !isPastEnd(b.endKey, keyRange.End) {
-		keyRange.End = b.appendBound(b.endKey, 0)
+	if endKey := b.request.EndKey; len(endKey) > 0 && !isPastEnd(endKey, keyRange.End) {
+		keyRange.End = b.appendBound(endKey, 0)
 	}
 	return keyRange, isPastEnd(keyRange.Start, keyRange.End)
 }

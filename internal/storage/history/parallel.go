@@ -66,11 +66,11 @@ func (b *pageBuilder) planParts() (err error) {
 		return nil
 	}
 	sample, scale := tree.Range{Start: b.changes[0].key, End: b.lastKey}, (pageFillRatio/fillRatio-1)/partsPerPage
-	b.splitKeys, err = tree.FindSplitKeys(b.reader, b.plan.trees.to, sample, scale, partsPerPage)
+	b.splitKeys, err = b.findSplitKeys(b.plan.trees.to, sample, scale, partsPerPage)
 	if len(b.splitKeys) > 0 && len(b.splitKeys) < partsPerPage {
-		b.splitKeys = append(b.splitKeys, nil) // The last part has no upper bound.
+		b.splitKeys = append(b.splitKeys, b.request.EndKey)
 	}
-	return classifyTreeError(err)
+	return err
 }
 
 // buildInParts returns the sample and as many of the following parts as fit.
@@ -86,12 +86,13 @@ func (b *pageBuilder) buildInParts() (page DiffPage, err error) {
 		}
 		request := b.request
 		request.MaxBytes, request.MaxChanges = max(request.MaxBytes/partsPerPage*2, 1), max(request.MaxChanges/partsPerPage*2, 1)
-		if request.AfterKey = b.lastKey; index > 1 {
+		request.AfterKey, request.EndKey = b.lastKey, b.splitKeys[index-1]
+		if index > 1 {
 			request.AfterKey = b.splitKeys[index-2]
 		}
 		r := store.acquireReader(current)
 		defer r.release()
-		parts[index], errs[index] = buildPage(r, request, b.splitKeys[index-1], false)
+		parts[index], errs[index] = buildPage(r, request, false)
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return page, err
@@ -107,14 +108,16 @@ func (b *pageBuilder) buildInParts() (page DiffPage, err error) {
 		if isContiguous = isContiguous && pageBytes <= b.request.MaxBytes && part.ChangeCount <= b.request.MaxChanges-page.ChangeCount; !isContiguous {
 			continue
 		}
-		changes, page.ChangeCount, page.LastKey = append(changes, part.Changes), page.ChangeCount+part.ChangeCount, part.LastKey
-		if isContiguous = index == 0 || part.Done; index > 0 && part.Done {
-			if endKey := b.splitKeys[index-1]; endKey != nil {
-				page.LastKey = slices.Clone(endKey)
-			} else {
-				page.Done = true
+		changes, page.ChangeCount = append(changes, part.Changes), page.ChangeCount+part.ChangeCount
+		isContiguous = index == 0 || part.Done
+		lastKey := part.LastKey
+		if index > 0 && part.Done {
+			page.Done = bytes.Equal(b.splitKeys[index-1], b.request.EndKey)
+			if !page.Done {
+				lastKey = b.splitKeys[index-1]
 			}
 		}
+		page.LastKey = slices.Clone(lastKey)
 	}
 	page.Changes = bytes.Join(changes, nil)
 	return page, nil

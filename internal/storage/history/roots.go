@@ -31,7 +31,8 @@ func (r *reader) locateRoot(root wire.Root) (locatedRoot, error) {
 }
 
 func (r *reader) checkHorizon(located locatedRoot) error {
-	if horizonMs := r.store.horizonMs.Load(); !located.isCurrent && located.supersededMs < horizonMs {
+	horizonMs, holds := r.store.getRetention()
+	if !located.isCurrent && located.supersededMs < horizonMs && !holds.containsRoot(located.root.Generation, located.supersededMs) {
 		return fmt.Errorf("%w: %s was superseded at %d ms, before the horizon at %d ms", ErrRootNotRetained, located.root, located.supersededMs, horizonMs)
 	}
 	return nil

@@ -19,6 +19,7 @@ type Store struct {
 
 	view              atomic.Pointer[view] // replaced under viewMutex
 	horizonMs         atomic.Uint64
+	holds             atomic.Pointer[holdList]
 	isClosed          atomic.Bool
 	closed            chan struct{} // closed by Close; ends the waits of background work
 	runningFlushCount atomic.Int32

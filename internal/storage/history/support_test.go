@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -199,7 +200,7 @@ func computeDiff(from, to map[string]string, request DiffRequest) (changes []tes
 		oldValue, existed := from[key]
 		value, exists := to[key]
 		matches := slices.ContainsFunc(request.Prefixes, func(prefix []byte) bool { return strings.HasPrefix(key, string(prefix)) })
-		if existed == exists && oldValue == value || len(request.Prefixes) > 0 && !matches {
+		if existed == exists && oldValue == value || len(request.Prefixes) > 0 && !matches || len(request.EndKey) > 0 && key > string(request.EndKey) {
 			continue
 		}
 		expected := testChange{kind: wire.ChangeUpdate, key: key}
@@ -240,6 +241,8 @@ func readDiff(store *Store, request DiffRequest, afterPage func(DiffPage)) (chan
 			return nil, fmt.Errorf("expected %d changes, actual %d", page.ChangeCount, count)
 		case request.MaxChanges > 0 && count > request.MaxChanges, request.MaxBytes > 0 && count > 1 && len(page.Changes) > request.MaxBytes:
 			return nil, fmt.Errorf("page of %d changes and %d bytes exceeds its limits", count, len(page.Changes))
+		case !bytes.Equal(page.LastKey, request.AfterKey) && !keyspace.MatchesKey(request.Prefixes, page.LastKey):
+			return nil, fmt.Errorf("expected a last key with one of the prefixes %q, actual %q", request.Prefixes, page.LastKey)
 		case !page.Done && bytes.Compare(page.LastKey, request.AfterKey) <= 0:
 			return nil, fmt.Errorf("expected a last key after %q, actual %q", request.AfterKey, page.LastKey)
 		}
@@ -256,6 +259,9 @@ func readDiff(store *Store, request DiffRequest, afterPage func(DiffPage)) (chan
 func drawRequest(random *rand.Rand) DiffRequest {
 	request := DiffRequest{KeysOnly: random.IntN(5) == 0, OldValues: random.IntN(2) == 0}
 	request.MaxBytes, request.MaxChanges = []int{0, 0, 700, 5000}[random.IntN(4)], []int{0, 0, 0, 3, 50}[random.IntN(5)]
+	if random.IntN(4) == 0 {
+		request.EndKey = []byte([]string{"container/12", "parcel/", "parcel/3", "{depot}/40"}[random.IntN(4)])
+	}
 	if random.IntN(2) == 0 {
 		for _, prefix := range []string{"absent", "container/1", "container/20", "parcel/", "{depot}/3", "{depot}/4", "\xff"} {
 			if random.IntN(3) == 0 {
