@@ -4,10 +4,11 @@ import (
 	"context"
 	"math"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// WriteOption modifies a write. The conditions apply to Put and Delete; in a Batch, set
+// WriteOption modifies a write. Put and Delete take at most one condition; in a Batch, set
 // Operation.Condition instead. The zero value has no effect.
 type WriteOption struct {
 	condition      ConditionKind
@@ -38,12 +39,15 @@ func WithDepth(depth uint32) WriteOption {
 	return WriteOption{hasDepth: true, depth: uint8(min(depth, math.MaxUint8))}
 }
 
-// mergeWriteOptions combines options, of which later ones win, with the depth of ctx.
+// mergeWriteOptions combines options with the depth of ctx. Later ones win, except that no condition
+// replaces another.
 func mergeWriteOptions(ctx context.Context, options []WriteOption) (merged WriteOption) {
 	for index := range options {
 		option := &options[index]
-		if option.condition != ConditionNone {
+		if merged.condition == ConditionNone {
 			merged.condition, merged.valueHash = option.condition, option.valueHash
+		} else if option.condition != ConditionNone && (option.condition != merged.condition || option.valueHash != merged.valueHash) {
+			merged.condition = wire.ConditionConflict
 		}
 		if option.hasDepth {
 			merged.hasDepth, merged.depth = true, option.depth

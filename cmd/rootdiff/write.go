@@ -52,8 +52,9 @@ func newDeleteCommand(global *globalFlags) *cobra.Command {
 }
 
 type writeFlags struct {
-	ifAbsent, ifPresent         bool
-	ifValueHash, idempotencyKey string
+	ifAbsent, ifPresent bool
+	ifValueHashes       []string
+	idempotencyKey      string
 }
 
 // makeWriteCommand gives command the flags of a write, and makes it call write and print the result.
@@ -63,7 +64,7 @@ func makeWriteCommand(global *globalFlags, command *cobra.Command,
 	flags := command.Flags()
 	flags.BoolVar(&values.ifAbsent, "if-absent", false, "fail unless the key is absent")
 	flags.BoolVar(&values.ifPresent, "if-present", false, "fail unless the key exists")
-	flags.StringVar(&values.ifValueHash, "if-value-hash", "", `fail unless the value has this hash (see "get -o json")`)
+	flags.StringArrayVar(&values.ifValueHashes, "if-value-hash", nil, "fail unless the value has this `hash` (see \"get -o json\")")
 	flags.StringVar(&values.idempotencyKey, "idempotency-key", "", "a repeat with this key within 10 minutes returns the first result")
 	addHexFlag(command)
 	command.RunE = newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
@@ -90,17 +91,20 @@ func makeWriteCommand(global *globalFlags, command *cobra.Command,
 	return command
 }
 
-// parseOptions refuses a flag that is set but empty, as by an unset shell variable, since ignoring it
-// would drop a condition.
+// parseOptions refuses a flag that is empty, false or repeated, as through an unset shell variable, since
+// ignoring it would drop a condition.
 func (f *writeFlags) parseOptions(isSet func(flagName string) bool) (options []client.WriteOption, err error) {
+	if isSet("if-absent") != f.ifAbsent || isSet("if-present") != f.ifPresent {
+		return nil, newUsageError("--if-absent or --if-present is false; omit the flag for no condition")
+	}
 	if f.ifAbsent {
 		options = append(options, client.IfAbsent())
 	}
 	if f.ifPresent {
 		options = append(options, client.IfPresent())
 	}
-	if isSet("if-value-hash") {
-		valueHash, err := tree.ParseHash(f.ifValueHash)
+	for _, text := range f.ifValueHashes {
+		valueHash, err := tree.ParseHash(text)
 		if err != nil {
 			return nil, newUsageError("--if-value-hash: %v", err)
 		}

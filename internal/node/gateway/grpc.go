@@ -75,7 +75,7 @@ func parseOperation(index int, message *rootdiffv1.Operation) (client.Operation,
 		return operation, newInvalidArgument("operation %d: %s takes no value", index, message.Kind)
 	}
 	switch condition := message.Condition; {
-	case condition.GetKind() == nil:
+	case condition == nil:
 	case condition.GetAbsent():
 		operation.Condition = client.ConditionAbsent
 	case condition.GetPresent():

@@ -176,3 +176,12 @@ func (e *exchange) drainBody() (byteCount int, err error) {
 	count, err := io.Copy(io.Discard, e.request.Body)
 	return int(count), err
 }
+
+// hasBody reports whether the request's body has at least one byte, or fails to end.
+func (e *exchange) hasBody() bool {
+	if e.request.ContentLength >= 0 {
+		return e.request.ContentLength > 0
+	}
+	_, err := e.readBody("request body", 0)
+	return err != nil
+}

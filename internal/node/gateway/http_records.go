@@ -36,22 +36,6 @@ func (e *exchange) takeKey() []byte {
 	return []byte(key)
 }
 
-func formatETag(valueHash tree.Hash) string { return `"` + valueHash.String() + `"` }
-
-// getETags returns the entity tags of a header without their quotes.
-func (e *exchange) getETags(header string) (tags []string) {
-	for _, value := range e.request.Header.Values(header) {
-		for tag := range strings.SplitSeq(value, ",") {
-			tags = append(tags, strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`))
-		}
-	}
-	return tags
-}
-
-func matchesETag(tags []string, valueHash tree.Hash) bool {
-	return slices.Contains(tags, "*") || slices.Contains(tags, valueHash.String())
-}
-
 func (g *Gateway) serveGet(e *exchange) error {
 	key, withProof := e.takeKey(), e.query.takeBool("proof")
 	if err := e.query.finish(); err != nil {
@@ -64,40 +48,23 @@ func (g *Gateway) serveGet(e *exchange) error {
 		}
 		return err
 	}
+	match, noneMatch, err := e.parseConditionHeaders()
+	if err != nil {
+		return err
+	}
 	record, err := g.getRecord(e.request.Context(), key)
 	if err != nil {
 		return err
 	}
 	e.response.Header().Set("ETag", formatETag(record.ValueHash))
-	if tags := e.getETags("If-Match"); tags != nil && !matchesETag(tags, record.ValueHash) {
-		return apierror.New(apierror.ConditionFailed, "If-Match is %q, and the value's hash is %s", tags, record.ValueHash)
+	if match != nil && !matchesETag(match, record.ValueHash) {
+		return apierror.New(apierror.ConditionFailed, "If-Match is %s, and the value's hash is %s", match, record.ValueHash)
 	}
-	if matchesETag(e.getETags("If-None-Match"), record.ValueHash) {
+	if matchesETag(noneMatch, record.ValueHash) {
 		e.response.WriteHeader(http.StatusNotModified)
 		return nil
 	}
 	e.writeBody(http.StatusOK, contentTypeValue, record.Value)
-	return nil
-}
-
-// parseCondition sets the condition of operation from the request's headers.
-func (e *exchange) parseCondition(operation *client.Operation) error {
-	match, noneMatch := e.getETags("If-Match"), e.getETags("If-None-Match")
-	switch {
-	case len(match)+len(noneMatch) == 0:
-	case len(match)+len(noneMatch) > 1 || len(noneMatch) == 1 && noneMatch[0] != "*":
-		return newInvalidArgument("If-Match is %q and If-None-Match is %q; a write takes If-Match with one ETag or *, or If-None-Match: *", match, noneMatch)
-	case len(noneMatch) == 1:
-		operation.Condition = client.ConditionAbsent
-	case match[0] == "*":
-		operation.Condition = client.ConditionPresent
-	default:
-		valueHash, err := tree.ParseHash(match[0])
-		if err != nil {
-			return apierror.New(apierror.ConditionFailed, "If-Match is %q, which matches no value: an ETag has 64 hexadecimal digits", match[0])
-		}
-		operation.Condition, operation.ValueHash = client.ConditionValueHash, valueHash
-	}
 	return nil
 }
 
@@ -127,6 +94,8 @@ func (g *Gateway) serveWrite(e *exchange) error {
 		if operation.Value, err = e.readBody("value", wire.MaxValueBytes); err != nil {
 			return err
 		}
+	} else if e.hasBody() {
+		return newInvalidArgument("the DELETE request has a body, expected none: its condition goes in If-Match")
 	}
 	if err := e.parseCondition(&operation); err != nil {
 		return err
@@ -144,10 +113,8 @@ func (g *Gateway) serveWrite(e *exchange) error {
 
 type jsonOperation struct {
 	jsonform.Record
-	Kind        string     `json:"kind"`
-	IfAbsent    bool       `json:"if_absent"`
-	IfPresent   bool       `json:"if_present"`
-	IfValueHash *tree.Hash `json:"if_value_hash"`
+	jsonCondition
+	Kind string `json:"kind"`
 }
 
 var operationKindsByName = map[string]client.OperationKind{"put": client.OperationPut, "delete": client.OperationDelete, "check": client.OperationCheck}
@@ -156,15 +123,8 @@ func (j *jsonOperation) parse() (operation client.Operation, err error) {
 	if operation.Kind = operationKindsByName[j.Kind]; operation.Kind == 0 {
 		return operation, newInvalidArgument("kind is %q, expected put, delete or check", j.Kind)
 	}
-	switch {
-	case j.IfAbsent && j.IfPresent || j.IfValueHash != nil && (j.IfAbsent || j.IfPresent):
-		return operation, newInvalidArgument("expected at most one of if_absent, if_present and if_value_hash")
-	case j.IfAbsent:
-		operation.Condition = client.ConditionAbsent
-	case j.IfPresent:
-		operation.Condition = client.ConditionPresent
-	case j.IfValueHash != nil:
-		operation.Condition, operation.ValueHash = client.ConditionValueHash, *j.IfValueHash
+	if err := j.parseCondition(&operation); err != nil {
+		return operation, err
 	}
 	if operation.Key, err = j.GetKey(); err != nil {
 		return operation, err
@@ -219,8 +179,8 @@ func (g *Gateway) serveBatch(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if e.getETags("If-Match") != nil || e.getETags("If-None-Match") != nil {
-		return newInvalidArgument("a batch takes conditions in its operations, not in If-Match or If-None-Match")
+	if err := e.refuseOtherConditionHeaders("a batch takes conditions in its operations"); err != nil {
+		return err
 	}
 	body, err := e.readBody("request body", maxBatchBodyBytes)
 	if err != nil {

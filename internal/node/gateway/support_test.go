@@ -40,9 +40,10 @@ func TestGateway(t *testing.T) {
 		"AnyKeySurvivesRouting": testAnyKeySurvivesRouting, "Conditions": testConditions, "BadRequests": testBadRequests,
 		"OversizedBodies": testOversizedBodies, "BatchScanAndProof": testBatchScanAndProof, "Diff": testDiff, "Watch": testWatch,
 		"FollowResumesInMidDiff": testFollowResumesInMidDiff, "GRPCRecords": testGRPCRecords, "GRPCStreams": testGRPCStreams,
-		"ScansOfAllShardsAreLimited":  testScansOfAllShardsAreLimited,
-		"ConcurrentLongDiffsAreExact": testConcurrentLongDiffsAreExact,
-		"GRPCColumns":                 testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
+		"ScansOfAllShardsAreLimited":      testScansOfAllShardsAreLimited,
+		"MalformedConditionsWriteNothing": testMalformedConditionsWriteNothing,
+		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact,
+		"GRPCColumns":                     testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, embedded, auth.Unrestricted)) })
 	}

@@ -27,6 +27,8 @@ const (
 	ConditionAbsent
 	ConditionPresent
 	ConditionValueHash
+	// ConditionConflict stands for several different conditions on one operation. It fails validation.
+	ConditionConflict
 )
 
 // Operation is one step of a transaction.
@@ -65,6 +67,12 @@ func ValidateTransaction(depth uint8, operations []Operation, shardCount uint32)
 	totalBytes := 0
 	for index := range operations {
 		operation := &operations[index]
+		if operation.Condition == ConditionConflict {
+			return 0, apierror.New(apierror.InvalidArgument, "operation %d has several conditions, expected at most one", index)
+		}
+		if operation.Condition != ConditionValueHash && operation.ValueHash != (tree.Hash{}) {
+			return 0, apierror.New(apierror.InvalidArgument, "operation %d has a ValueHash and condition %d, expected ConditionValueHash", index, operation.Condition)
+		}
 		if operation.Kind < OperationPut || operation.Kind > OperationCheck || operation.Condition > ConditionValueHash {
 			return 0, apierror.New(apierror.InvalidArgument, "operation %d has unknown kind %d or condition %d", index, operation.Kind, operation.Condition)
 		}

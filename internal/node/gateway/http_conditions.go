@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// A condition that is ignored turns a guarded write into an overwrite. So whatever looks like a condition is
+// either evaluated or refused, including the null, false or empty value that an unset variable produces.
+
+const (
+	matchHeader     = "If-Match"
+	noneMatchHeader = "If-None-Match"
+	anyETag         = "*"
+)
+
+// etagPattern matches "*", an entity tag, or a value hash without its quotes. Proxies that compress a
+// response add "W/".
+var etagPattern = regexp.MustCompile(`^(\*|(W/)?"[^"]*"|[0-9a-fA-F]{64})$`)
+
+func formatETag(valueHash tree.Hash) string { return `"` + valueHash.String() + `"` }
+
+// parseETags returns the entity tags of header, each as anyETag or in quotes.
+func (e *exchange) parseETags(header string) (tags []string, _ error) {
+	for _, value := range e.request.Header.Values(header) {
+		for tag := range strings.SplitSeq(value, ",") {
+			tag = strings.TrimSpace(tag)
+			if !etagPattern.MatchString(tag) {
+				return nil, newInvalidArgument("%s is %q, expected * or ETags in double quotes", header, value)
+			}
+			if tag != anyETag {
+				tag = `"` + strings.Trim(strings.TrimPrefix(tag, "W/"), `"`) + `"`
+			}
+			tags = append(tags, tag)
+		}
+	}
+	return tags, nil
+}
+
+func (e *exchange) parseConditionHeaders() (match, noneMatch []string, err error) {
+	match, err = e.parseETags(matchHeader)
+	if err == nil {
+		noneMatch, err = e.parseETags(noneMatchHeader)
+	}
+	return match, noneMatch, err
+}
+
+func matchesETag(tags []string, valueHash tree.Hash) bool {
+	return slices.Contains(tags, anyETag) || slices.Contains(tags, formatETag(valueHash))
+}
+
+// refuseOtherConditionHeaders refuses every header whose name starts with "If", such as If-Unmodified-Since or a
+// misspelling, except supportedHeaders.
+func (e *exchange) refuseOtherConditionHeaders(expectation string, supportedHeaders ...string) error {
+	for name := range e.request.Header {
+		if strings.HasPrefix(name, "If") && !slices.Contains(supportedHeaders, name) {
+			return newInvalidArgument("header %s is not supported here; %s", name, expectation)
+		}
+	}
+	return nil
+}
+
+// parseCondition sets the condition of operation from the request's headers.
+func (e *exchange) parseCondition(operation *client.Operation) error {
+	const expectation = "a write takes If-Match with one ETag or *, or If-None-Match: *"
+	if err := e.refuseOtherConditionHeaders(expectation, matchHeader, noneMatchHeader); err != nil {
+		return err
+	}
+	match, noneMatch, err := e.parseConditionHeaders()
+	switch {
+	case err != nil || len(match)+len(noneMatch) == 0:
+		return err
+	case len(match)+len(noneMatch) > 1 || len(noneMatch) == 1 && noneMatch[0] != anyETag:
+		return newInvalidArgument("If-Match is %s and If-None-Match is %s; %s", match, noneMatch, expectation)
+	case len(noneMatch) == 1:
+		operation.Condition = client.ConditionAbsent
+	case match[0] == anyETag:
+		operation.Condition = client.ConditionPresent
+	default:
+		valueHash, err := tree.ParseHash(strings.Trim(match[0], `"`))
+		if err != nil {
+			return apierror.New(apierror.ConditionFailed, "If-Match is %s, which matches no value: an ETag has 64 hexadecimal digits", match[0])
+		}
+		operation.Condition, operation.ValueHash = client.ConditionValueHash, valueHash
+	}
+	return nil
+}
+
+// jsonCondition holds the condition of a batch operation. The fields are raw because encoding/json decodes
+// null like an absent field.
+type jsonCondition struct {
+	IfAbsent    json.RawMessage `json:"if_absent"`
+	IfPresent   json.RawMessage `json:"if_present"`
+	IfValueHash json.RawMessage `json:"if_value_hash"`
+}
+
+func (j *jsonCondition) parseCondition(operation *client.Operation) error {
+	switch {
+	case j.IfAbsent != nil && j.IfPresent != nil || j.IfValueHash != nil && (j.IfAbsent != nil || j.IfPresent != nil):
+		return newInvalidArgument("expected at most one of if_absent, if_present and if_value_hash")
+	case j.IfAbsent != nil:
+		operation.Condition = client.ConditionAbsent
+		return checkTrue("if_absent", j.IfAbsent)
+	case j.IfPresent != nil:
+		operation.Condition = client.ConditionPresent
+		return checkTrue("if_present", j.IfPresent)
+	case j.IfValueHash != nil:
+		var valueHash *tree.Hash
+		if json.Unmarshal(j.IfValueHash, &valueHash) != nil || valueHash == nil {
+			return newInvalidArgument("if_value_hash is %.80s, expected a string of 64 hexadecimal digits", j.IfValueHash)
+		}
+		operation.Condition, operation.ValueHash = client.ConditionValueHash, *valueHash
+	}
+	return nil
+}
+
+func checkTrue(name string, value json.RawMessage) error {
+	if string(value) != "true" {
+		return newInvalidArgument("%s is %.80s, expected true; omit the field for no condition", name, value)
+	}
+	return nil
+}
