@@ -30,7 +30,7 @@ var nodeLayers = [][]string{
 	{"internal/storage/raftlog", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
 	{"internal/storage/segment"},
 	{"internal/security/certificate", "internal/base/fsync", "internal/node/goheap", "internal/protocol/jsonform", "internal/node/pacing", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/sendlimit"},
-	{"internal/base/atomicfile"},
+	{"internal/base/diskerror", "internal/base/atomicfile"},
 }
 
 // listDependencies returns the transitive dependencies of a package, with "." as the path of this module.

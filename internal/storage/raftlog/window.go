@@ -1,10 +1,12 @@
 package raftlog
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
 
@@ -41,6 +43,9 @@ func (window *fileWindow) readAt(offset int64, minBytes uint64) ([]byte, error) 
 		window.start, window.data = offset, slices.Grow(window.data[:0], size)[:size]
 		if _, err := window.handle.ReadAt(window.data, offset); err != nil {
 			window.data = window.data[:0]
+			if diskerror.IsDataLoss(err) {
+				err = fmt.Errorf("%w: %w", ErrDamaged, err)
+			}
 			return nil, err
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 )
 
 const (
@@ -209,6 +211,14 @@ func readExactly(handle vfs.File, destination []byte, offset int64) error {
 	if err == nil || errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: expected %d bytes at offset %d, actual %d", ErrCorrupt, len(destination), offset, count)
 	}
+	return classifyReadError(err)
+}
+
+// classifyReadError makes the errors with which a disk or a filesystem reports lost data match ErrCorrupt.
+func classifyReadError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || diskerror.IsDataLoss(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
 	return err
 }
 
@@ -221,11 +231,8 @@ type footer struct {
 
 func openFooter(filesystem vfs.FS, path string) (vfs.File, footer, error) {
 	handle, err := filesystem.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
 	if err != nil {
-		return nil, footer{}, err
+		return nil, footer{}, classifyReadError(err)
 	}
 	result, err := readFooter(handle)
 	if err != nil {
@@ -237,7 +244,7 @@ func openFooter(filesystem vfs.FS, path string) (vfs.File, footer, error) {
 func readFooter(handle vfs.File) (footer, error) {
 	info, err := handle.Stat()
 	if err != nil {
-		return footer{}, err
+		return footer{}, classifyReadError(err)
 	}
 	fileBytes := info.Size()
 	if fileBytes < trailerBytes {

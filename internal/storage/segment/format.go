@@ -40,7 +40,7 @@ const (
 )
 
 var (
-	// ErrCorrupt is wrapped by every checksum or decoding failure, and reported for a missing file.
+	// ErrCorrupt is wrapped by every checksum or decoding failure, and reported for a missing or unreadable file.
 	ErrCorrupt = errors.New("stored data is corrupt")
 	// ErrUnsupportedVersion reports intact data in a format that this build does not know.
 	ErrUnsupportedVersion = errors.New("unsupported format version")
