@@ -7,15 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
 
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
-
-const consumerReportInterval = 5 * time.Second
 
 type stopError struct{ error }
 
@@ -138,49 +133,11 @@ func (f *follower) run(ctx context.Context, selection *diffSelection, cursors ma
 	defer goroutines.Wait()
 	defer f.cancel(nil)
 	if f.options.ConsumerName != "" {
-		goroutines.Go(f.runReporter)
+		goroutines.Go(func() { f.runReporter(selection) })
 	}
 	for range min(f.options.Concurrency, len(shards)) - 1 {
 		goroutines.Go(f.runWorker)
 	}
 	f.runWorker()
 	return context.Cause(f.ctx)
-}
-
-// runReporter reports the consumer's lag, also while its handlers are blocked. A lost report is replaced
-// by the next.
-func (f *follower) runReporter() {
-	for delay := wait.AddJitter(time.Second); wait.Sleep(f.ctx, delay); delay = consumerReportInterval {
-		report := f.buildReport()
-		addresses := f.cluster.sampleAddresses()
-		if len(addresses) == 0 {
-			continue
-		}
-		if connection, err := f.cluster.client.getConnection(addresses[0]); err == nil {
-			ctx, cancel := context.WithTimeout(f.ctx, consumerReportInterval)
-			_, _ = rootdiffv1.NewReplicaClient(connection).ReportConsumer(ctx, report)
-			cancel()
-		}
-	}
-}
-
-func (f *follower) buildReport() *rootdiffv1.ConsumerReport {
-	report := &rootdiffv1.ConsumerReport{Name: f.options.ConsumerName, ShardCount: uint32(len(f.shards))}
-	if partition := f.options.Partition; partition.Count > 0 {
-		report.Instance = fmt.Sprintf("%d/%d", partition.Index, partition.Count)
-	} else if len(f.options.Shards) > 0 {
-		report.Instance = fmt.Sprintf("shards %d..%d", f.shardIDs[0], f.shardIDs[len(f.shardIDs)-1])
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.collectDoorbells()
-	wait.Notify(f.subscription.wake)
-	now := getMonotonicTime()
-	for index := range f.shards {
-		if shard := &f.shards[index]; shard.isBehind {
-			report.BehindShardCount++
-			report.LagMs = max(report.LagMs, uint64((now - shard.behindSince).Milliseconds()))
-		}
-	}
-	return report
 }

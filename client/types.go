@@ -209,6 +209,9 @@ type FollowOptions struct {
 	Concurrency int
 	// ConsumerName overrides Config.ConsumerName.
 	ConsumerName string
+	// DeferConfirmation says that the handler only passes batches on, so its return does not mean that
+	// they are applied. The consumer's lag is then listed as unknown.
+	DeferConfirmation bool
 	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler, and also
 	// lists the shards that are at least 1.5 s behind and whose last read failed. After an outage a shard
 	// stays listed until the handler has the changes that were made during it.

@@ -31,10 +31,15 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A replica was discarded and rebuilt. Check the node's disk and memory."}
       - alert: RootdiffConsumerLagging
-        expr: rootdiff_cluster_max_consumer_lag_seconds > 300
+        expr: rootdiff_cluster_max_online_consumer_lag_seconds > 300
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A consumer is more than 5 minutes behind. Run rootdiff consumer list."}
+      - alert: RootdiffConsumerOffline
+        expr: rootdiff_cluster_offline_consumers > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} consumers stopped reporting. Restart them, or run rootdiff consumer remove."}
       - alert: RootdiffCursorExpiring
         expr: rootdiff_cluster_max_consumer_lag_seconds > 0.75 * rootdiff_retention_seconds
         labels: {severity: page}

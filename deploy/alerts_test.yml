@@ -12,6 +12,8 @@ tests:
       - {series: rootdiff_damaged_replicas_total, values: 0x99 1x30}
       - {series: rootdiff_diverged_replicas_total, values: 0x130}
       - {series: rootdiff_cluster_max_consumer_lag_seconds, values: 0x9 70000x120}
+      - {series: rootdiff_cluster_max_online_consumer_lag_seconds, values: 0x9 400x120}
+      - {series: rootdiff_cluster_offline_consumers, values: 0x9 3x120}
       - {series: rootdiff_retention_seconds, values: 86400x130}
       - {series: rootdiff_disk_free_bytes, values: 1000x9 1000-5x120}
       - {series: rootdiff_disk_reserve_bytes, values: 100x130}
@@ -59,6 +61,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "A consumer is more than 5 minutes behind. Run rootdiff consumer list."}
+      - {alertname: RootdiffConsumerOffline, eval_time: 9m}
+      - alertname: RootdiffConsumerOffline
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "3 consumers stopped reporting. Restart them, or run rootdiff consumer remove."}
       - {alertname: RootdiffCursorExpiring, eval_time: 9m}
       - alertname: RootdiffCursorExpiring
         eval_time: 2h

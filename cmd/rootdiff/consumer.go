@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -13,11 +14,17 @@ import (
 func init() { addCommand(newConsumerCommand) }
 
 func newConsumerCommand(global *globalFlags) *cobra.Command {
-	return addSubcommands(&cobra.Command{Use: "consumer", Short: "Inspect named consumers"}, &cobra.Command{
+	return addSubcommands(&cobra.Command{Use: "consumer", Short: "Inspect and manage named consumers"},
+		newConsumerListCommand(global), newConsumerRemoveCommand(global))
+}
+
+func newConsumerListCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
 		Use:   "list",
 		Short: "Show each named consumer's lag and the time until its oldest cursor expires",
 		Long: "Show each named consumer's lag and the time until its oldest cursor expires.\n\n" +
-			"The lag of an offline consumer keeps growing, as if its shards had changed right after it left.",
+			"The lag of an offline consumer keeps growing, as if its shards had changed right after it left.\n" +
+			"The lag is unknown while a consumer has not confirmed what it applied, as over gRPC and HTTP.",
 		Example: "  rootdiff consumer list\n  rootdiff consumer list -o json | jq '.consumers[] | select(.expires_in_ms < 3600000)'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -27,21 +34,56 @@ func newConsumerCommand(global *globalFlags) *cobra.Command {
 			}
 			return printResponse(command, global, response, func(output io.Writer) { printConsumers(output, response.Consumers) })
 		},
-	})
+	}
+}
+
+func newConsumerRemoveCommand(global *globalFlags) *cobra.Command {
+	request := &rootdiffv1.RemoveConsumerRequest{}
+	var instance string
+	command := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Forget a retired consumer",
+		Long: "Forget a retired consumer, so that it leaves the list and the metrics.\n\n" +
+			"An instance that still runs is listed again after its next report.",
+		Example: "  rootdiff consumer remove search\n  rootdiff consumer remove search --offline\n  rootdiff consumer remove search --instance 3/4",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Name = arguments[0]
+			if command.Flags().Changed("instance") {
+				request.Instance = &instance
+			}
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.RemoveConsumer, request)
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) {
+				fmt.Fprintf(output, "Removed %d instances of consumer %q.\n", len(response.Consumers), request.Name)
+			})
+		},
+	}
+	command.Flags().StringVar(&instance, "instance", "", `only this instance, as "consumer list" prints it`)
+	command.Flags().BoolVar(&request.OfflineOnly, "offline", false, "only the instances that are offline")
+	return command
 }
 
 func printConsumers(output io.Writer, consumers []*rootdiffv1.ConsumerStatus) {
 	fmt.Fprintln(output, "NAME\tINSTANCE\tSTATE\tSHARDS\tBEHIND\tLAG\tEXPIRES IN\tLAST REPORT")
 	for _, consumer := range consumers {
 		state, expiry := "offline", "expired"
+		behind, lag := strconv.Itoa(int(consumer.BehindShardCount)), formatMilliseconds(consumer.LagMs)
 		if consumer.IsOnline {
 			state = "online"
 		}
 		if consumer.ExpiresInMs > 0 {
 			expiry = formatMilliseconds(consumer.ExpiresInMs)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s ago\n", appendPrintable(nil, consumer.Name),
-			appendPrintable(nil, cmp.Or(consumer.Instance, "-")), state,
-			consumer.ShardCount, consumer.BehindShardCount, formatMilliseconds(consumer.LagMs), expiry, formatMilliseconds(consumer.ReportAgeMs))
+		if consumer.IsLagUnknown {
+			behind, lag = "unknown", "unknown"
+			if consumer.ExpiresInMs > 0 {
+				expiry = "unknown"
+			}
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s ago\n", appendPrintable(nil, consumer.Name),
+			appendPrintable(nil, cmp.Or(consumer.Instance, "-")), state, consumer.ShardCount, behind, lag, expiry, formatMilliseconds(consumer.ReportAgeMs))
 	}
 }

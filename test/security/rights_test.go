@@ -166,6 +166,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Admin_ConfirmDisk_FullMethodName, &v1.ConfirmDiskRequest{NodeId: absentNodeID}, administrators},
 		{v1.Admin_SetConfig_FullMethodName, &v1.SetConfigRequest{RepairGraceMs: 120_000}, administrators},
 		{v1.Admin_ListConsumers_FullMethodName, &v1.ListConsumersRequest{}, administrators},
+		{v1.Admin_RemoveConsumer_FullMethodName, &v1.RemoveConsumerRequest{Name: "absent"}, administrators},
 		{v1.Admin_CreateToken_FullMethodName, &v1.CreateTokenRequest{Name: "created", Rights: []string{"read"}}, administrators},
 		{v1.Admin_ListTokens_FullMethodName, &v1.ListTokensRequest{}, administrators},
 		{v1.Admin_RevokeToken_FullMethodName, &v1.RevokeTokenRequest{Name: "created"}, administrators},

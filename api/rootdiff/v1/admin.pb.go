@@ -1238,8 +1238,11 @@ type ConsumerStatus struct {
 	// For an offline consumer an upper bound: the last reported lag plus the time since that report.
 	LagMs uint64 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// The retention minus the lag. Negative if the oldest cursor may have expired.
-	ExpiresInMs   int64  `protobuf:"varint,7,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
-	ReportAgeMs   uint64 `protobuf:"varint,8,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
+	ExpiresInMs int64  `protobuf:"varint,7,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
+	ReportAgeMs uint64 `protobuf:"varint,8,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
+	// True if the consumer has not confirmed what it applied. lag_ms is then a lower bound, and
+	// expires_in_ms an upper bound.
+	IsLagUnknown  bool `protobuf:"varint,9,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,6 +1333,13 @@ func (x *ConsumerStatus) GetReportAgeMs() uint64 {
 	return 0
 }
 
+func (x *ConsumerStatus) GetIsLagUnknown() bool {
+	if x != nil {
+		return x.IsLagUnknown
+	}
+	return false
+}
+
 type ListConsumersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consumers     []*ConsumerStatus      `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"`
@@ -1374,6 +1384,112 @@ func (x *ListConsumersResponse) GetConsumers() []*ConsumerStatus {
 	return nil
 }
 
+type RemoveConsumerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Unset means every instance.
+	Instance *string `protobuf:"bytes,2,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
+	// Keep the instances that are online.
+	OfflineOnly   bool `protobuf:"varint,3,opt,name=offline_only,json=offlineOnly,proto3" json:"offline_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveConsumerRequest) Reset() {
+	*x = RemoveConsumerRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveConsumerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveConsumerRequest) ProtoMessage() {}
+
+func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveConsumerRequest.ProtoReflect.Descriptor instead.
+func (*RemoveConsumerRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RemoveConsumerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveConsumerRequest) GetInstance() string {
+	if x != nil && x.Instance != nil {
+		return *x.Instance
+	}
+	return ""
+}
+
+func (x *RemoveConsumerRequest) GetOfflineOnly() bool {
+	if x != nil {
+		return x.OfflineOnly
+	}
+	return false
+}
+
+type RemoveConsumerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consumers     []*ConsumerStatus      `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveConsumerResponse) Reset() {
+	*x = RemoveConsumerResponse{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveConsumerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveConsumerResponse) ProtoMessage() {}
+
+func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveConsumerResponse.ProtoReflect.Descriptor instead.
+func (*RemoveConsumerResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RemoveConsumerResponse) GetConsumers() []*ConsumerStatus {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1388,7 +1504,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1516,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1529,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Token) GetName() string {
@@ -1455,7 +1571,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1583,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1596,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -1515,7 +1631,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1643,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1656,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -1565,7 +1681,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1693,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1706,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type ListTokensResponse struct {
@@ -1602,7 +1718,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1730,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1743,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -1646,7 +1762,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1774,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1787,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -1691,7 +1807,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1819,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1832,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -1819,7 +1935,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x10SetConfigRequest\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x04R\vretentionMs\x12&\n" +
 	"\x0frepair_grace_ms\x18\x02 \x01(\x04R\rrepairGraceMs\"\x16\n" +
-	"\x14ListConsumersRequest\"\x8b\x02\n" +
+	"\x14ListConsumersRequest\"\xb1\x02\n" +
 	"\x0eConsumerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1b\n" +
@@ -1829,8 +1945,16 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x12behind_shard_count\x18\x05 \x01(\rR\x10behindShardCount\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12\"\n" +
 	"\rexpires_in_ms\x18\a \x01(\x03R\vexpiresInMs\x12\"\n" +
-	"\rreport_age_ms\x18\b \x01(\x04R\vreportAgeMs\"R\n" +
+	"\rreport_age_ms\x18\b \x01(\x04R\vreportAgeMs\x12$\n" +
+	"\x0eis_lag_unknown\x18\t \x01(\bR\fisLagUnknown\"R\n" +
 	"\x15ListConsumersResponse\x129\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"|\n" +
+	"\x15RemoveConsumerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\binstance\x18\x02 \x01(\tH\x00R\binstance\x88\x01\x01\x12!\n" +
+	"\foffline_only\x18\x03 \x01(\bR\vofflineOnlyB\v\n" +
+	"\t_instance\"S\n" +
+	"\x16RemoveConsumerResponse\x129\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"w\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1856,7 +1980,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x02\x12\x17\n" +
 	"\x13NODE_STATE_REMOVING\x10\x03\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x042\x8a\a\n" +
+	"\x12NODE_STATE_REMOVED\x10\x042\xe5\a\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -1867,7 +1991,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"SafeToStop\x12\x1e.rootdiff.v1.SafeToStopRequest\x1a\x1f.rootdiff.v1.SafeToStopResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.rootdiff.v1.ConfirmDiskRequest\x1a .rootdiff.v1.ConfirmDiskResponse\x12F\n" +
 	"\tSetConfig\x12\x1d.rootdiff.v1.SetConfigRequest\x1a\x1a.rootdiff.v1.ClusterConfig\x12V\n" +
-	"\rListConsumers\x12!.rootdiff.v1.ListConsumersRequest\x1a\".rootdiff.v1.ListConsumersResponse\x12P\n" +
+	"\rListConsumers\x12!.rootdiff.v1.ListConsumersRequest\x1a\".rootdiff.v1.ListConsumersResponse\x12Y\n" +
+	"\x0eRemoveConsumer\x12\".rootdiff.v1.RemoveConsumerRequest\x1a#.rootdiff.v1.RemoveConsumerResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.rootdiff.v1.CreateTokenRequest\x1a .rootdiff.v1.CreateTokenResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.rootdiff.v1.ListTokensRequest\x1a\x1f.rootdiff.v1.ListTokensResponse\x12P\n" +
@@ -1886,37 +2011,39 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
-	(NodeState)(0),                // 0: rootdiff.v1.NodeState
-	(*ClusterConfig)(nil),         // 1: rootdiff.v1.ClusterConfig
-	(*InitRequest)(nil),           // 2: rootdiff.v1.InitRequest
-	(*InitResponse)(nil),          // 3: rootdiff.v1.InitResponse
-	(*NodeStatus)(nil),            // 4: rootdiff.v1.NodeStatus
-	(*GroupStatus)(nil),           // 5: rootdiff.v1.GroupStatus
-	(*StatusRequest)(nil),         // 6: rootdiff.v1.StatusRequest
-	(*StatusResponse)(nil),        // 7: rootdiff.v1.StatusResponse
-	(*ListNodesRequest)(nil),      // 8: rootdiff.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 9: rootdiff.v1.ListNodesResponse
-	(*DrainRequest)(nil),          // 10: rootdiff.v1.DrainRequest
-	(*DrainResponse)(nil),         // 11: rootdiff.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 12: rootdiff.v1.RemoveRequest
-	(*RemoveResponse)(nil),        // 13: rootdiff.v1.RemoveResponse
-	(*SafeToStopRequest)(nil),     // 14: rootdiff.v1.SafeToStopRequest
-	(*SafeToStopResponse)(nil),    // 15: rootdiff.v1.SafeToStopResponse
-	(*ConfirmDiskRequest)(nil),    // 16: rootdiff.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),   // 17: rootdiff.v1.ConfirmDiskResponse
-	(*SetConfigRequest)(nil),      // 18: rootdiff.v1.SetConfigRequest
-	(*ListConsumersRequest)(nil),  // 19: rootdiff.v1.ListConsumersRequest
-	(*ConsumerStatus)(nil),        // 20: rootdiff.v1.ConsumerStatus
-	(*ListConsumersResponse)(nil), // 21: rootdiff.v1.ListConsumersResponse
-	(*Token)(nil),                 // 22: rootdiff.v1.Token
-	(*CreateTokenRequest)(nil),    // 23: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 24: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 25: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 26: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 27: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 28: rootdiff.v1.RevokeTokenResponse
+	(NodeState)(0),                 // 0: rootdiff.v1.NodeState
+	(*ClusterConfig)(nil),          // 1: rootdiff.v1.ClusterConfig
+	(*InitRequest)(nil),            // 2: rootdiff.v1.InitRequest
+	(*InitResponse)(nil),           // 3: rootdiff.v1.InitResponse
+	(*NodeStatus)(nil),             // 4: rootdiff.v1.NodeStatus
+	(*GroupStatus)(nil),            // 5: rootdiff.v1.GroupStatus
+	(*StatusRequest)(nil),          // 6: rootdiff.v1.StatusRequest
+	(*StatusResponse)(nil),         // 7: rootdiff.v1.StatusResponse
+	(*ListNodesRequest)(nil),       // 8: rootdiff.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 9: rootdiff.v1.ListNodesResponse
+	(*DrainRequest)(nil),           // 10: rootdiff.v1.DrainRequest
+	(*DrainResponse)(nil),          // 11: rootdiff.v1.DrainResponse
+	(*RemoveRequest)(nil),          // 12: rootdiff.v1.RemoveRequest
+	(*RemoveResponse)(nil),         // 13: rootdiff.v1.RemoveResponse
+	(*SafeToStopRequest)(nil),      // 14: rootdiff.v1.SafeToStopRequest
+	(*SafeToStopResponse)(nil),     // 15: rootdiff.v1.SafeToStopResponse
+	(*ConfirmDiskRequest)(nil),     // 16: rootdiff.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),    // 17: rootdiff.v1.ConfirmDiskResponse
+	(*SetConfigRequest)(nil),       // 18: rootdiff.v1.SetConfigRequest
+	(*ListConsumersRequest)(nil),   // 19: rootdiff.v1.ListConsumersRequest
+	(*ConsumerStatus)(nil),         // 20: rootdiff.v1.ConsumerStatus
+	(*ListConsumersResponse)(nil),  // 21: rootdiff.v1.ListConsumersResponse
+	(*RemoveConsumerRequest)(nil),  // 22: rootdiff.v1.RemoveConsumerRequest
+	(*RemoveConsumerResponse)(nil), // 23: rootdiff.v1.RemoveConsumerResponse
+	(*Token)(nil),                  // 24: rootdiff.v1.Token
+	(*CreateTokenRequest)(nil),     // 25: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 26: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),      // 27: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 28: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),     // 29: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 30: rootdiff.v1.RevokeTokenResponse
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -1928,37 +2055,40 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	5,  // 6: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
 	4,  // 7: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
 	20, // 8: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	22, // 9: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
-	22, // 10: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
-	2,  // 11: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
-	6,  // 12: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
-	8,  // 13: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
-	10, // 14: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
-	12, // 15: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
-	14, // 16: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
-	16, // 17: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
-	18, // 18: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
-	19, // 19: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
-	23, // 20: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	25, // 21: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	27, // 22: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	3,  // 23: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	7,  // 24: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	9,  // 25: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	11, // 26: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	13, // 27: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	15, // 28: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	17, // 29: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	1,  // 30: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	21, // 31: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	24, // 32: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	26, // 33: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	28, // 34: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	23, // [23:35] is the sub-list for method output_type
-	11, // [11:23] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 9: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	24, // 10: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
+	24, // 11: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
+	2,  // 12: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
+	6,  // 13: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
+	8,  // 14: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
+	10, // 15: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
+	12, // 16: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
+	14, // 17: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
+	16, // 18: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
+	18, // 19: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
+	19, // 20: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
+	22, // 21: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
+	25, // 22: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	27, // 23: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	29, // 24: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	3,  // 25: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	7,  // 26: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	9,  // 27: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	11, // 28: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	13, // 29: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	15, // 30: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	17, // 31: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	1,  // 32: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	21, // 33: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	23, // 34: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	26, // 35: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	28, // 36: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	30, // 37: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	25, // [25:38] is the sub-list for method output_type
+	12, // [12:25] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_admin_proto_init() }
@@ -1966,13 +2096,14 @@ func file_api_rootdiff_v1_admin_proto_init() {
 	if File_api_rootdiff_v1_admin_proto != nil {
 		return
 	}
+	file_api_rootdiff_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

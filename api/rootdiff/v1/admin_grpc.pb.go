@@ -19,18 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Init_FullMethodName          = "/rootdiff.v1.Admin/Init"
-	Admin_Status_FullMethodName        = "/rootdiff.v1.Admin/Status"
-	Admin_ListNodes_FullMethodName     = "/rootdiff.v1.Admin/ListNodes"
-	Admin_Drain_FullMethodName         = "/rootdiff.v1.Admin/Drain"
-	Admin_Remove_FullMethodName        = "/rootdiff.v1.Admin/Remove"
-	Admin_SafeToStop_FullMethodName    = "/rootdiff.v1.Admin/SafeToStop"
-	Admin_ConfirmDisk_FullMethodName   = "/rootdiff.v1.Admin/ConfirmDisk"
-	Admin_SetConfig_FullMethodName     = "/rootdiff.v1.Admin/SetConfig"
-	Admin_ListConsumers_FullMethodName = "/rootdiff.v1.Admin/ListConsumers"
-	Admin_CreateToken_FullMethodName   = "/rootdiff.v1.Admin/CreateToken"
-	Admin_ListTokens_FullMethodName    = "/rootdiff.v1.Admin/ListTokens"
-	Admin_RevokeToken_FullMethodName   = "/rootdiff.v1.Admin/RevokeToken"
+	Admin_Init_FullMethodName           = "/rootdiff.v1.Admin/Init"
+	Admin_Status_FullMethodName         = "/rootdiff.v1.Admin/Status"
+	Admin_ListNodes_FullMethodName      = "/rootdiff.v1.Admin/ListNodes"
+	Admin_Drain_FullMethodName          = "/rootdiff.v1.Admin/Drain"
+	Admin_Remove_FullMethodName         = "/rootdiff.v1.Admin/Remove"
+	Admin_SafeToStop_FullMethodName     = "/rootdiff.v1.Admin/SafeToStop"
+	Admin_ConfirmDisk_FullMethodName    = "/rootdiff.v1.Admin/ConfirmDisk"
+	Admin_SetConfig_FullMethodName      = "/rootdiff.v1.Admin/SetConfig"
+	Admin_ListConsumers_FullMethodName  = "/rootdiff.v1.Admin/ListConsumers"
+	Admin_RemoveConsumer_FullMethodName = "/rootdiff.v1.Admin/RemoveConsumer"
+	Admin_CreateToken_FullMethodName    = "/rootdiff.v1.Admin/CreateToken"
+	Admin_ListTokens_FullMethodName     = "/rootdiff.v1.Admin/ListTokens"
+	Admin_RevokeToken_FullMethodName    = "/rootdiff.v1.Admin/RevokeToken"
 )
 
 // AdminClient is the client API for Admin service.
@@ -57,6 +58,8 @@ type AdminClient interface {
 	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error)
 	SetConfig(ctx context.Context, in *SetConfigRequest, opts ...grpc.CallOption) (*ClusterConfig, error)
 	ListConsumers(ctx context.Context, in *ListConsumersRequest, opts ...grpc.CallOption) (*ListConsumersResponse, error)
+	// RemoveConsumer forgets a retired consumer. One that still runs is listed again after its next report.
+	RemoveConsumer(ctx context.Context, in *RemoveConsumerRequest, opts ...grpc.CallOption) (*RemoveConsumerResponse, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
@@ -160,6 +163,16 @@ func (c *adminClient) ListConsumers(ctx context.Context, in *ListConsumersReques
 	return out, nil
 }
 
+func (c *adminClient) RemoveConsumer(ctx context.Context, in *RemoveConsumerRequest, opts ...grpc.CallOption) (*RemoveConsumerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveConsumerResponse)
+	err := c.cc.Invoke(ctx, Admin_RemoveConsumer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateTokenResponse)
@@ -214,6 +227,8 @@ type AdminServer interface {
 	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error)
 	SetConfig(context.Context, *SetConfigRequest) (*ClusterConfig, error)
 	ListConsumers(context.Context, *ListConsumersRequest) (*ListConsumersResponse, error)
+	// RemoveConsumer forgets a retired consumer. One that still runs is listed again after its next report.
+	RemoveConsumer(context.Context, *RemoveConsumerRequest) (*RemoveConsumerResponse, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
@@ -253,6 +268,9 @@ func (UnimplementedAdminServer) SetConfig(context.Context, *SetConfigRequest) (*
 }
 func (UnimplementedAdminServer) ListConsumers(context.Context, *ListConsumersRequest) (*ListConsumersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListConsumers not implemented")
+}
+func (UnimplementedAdminServer) RemoveConsumer(context.Context, *RemoveConsumerRequest) (*RemoveConsumerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveConsumer not implemented")
 }
 func (UnimplementedAdminServer) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
@@ -446,6 +464,24 @@ func _Admin_ListConsumers_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RemoveConsumer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveConsumerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RemoveConsumer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RemoveConsumer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RemoveConsumer(ctx, req.(*RemoveConsumerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateTokenRequest)
 	if err := dec(in); err != nil {
@@ -542,6 +578,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListConsumers",
 			Handler:    _Admin_ListConsumers_Handler,
+		},
+		{
+			MethodName: "RemoveConsumer",
+			Handler:    _Admin_RemoveConsumer_Handler,
 		},
 		{
 			MethodName: "CreateToken",

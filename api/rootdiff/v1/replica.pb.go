@@ -1435,7 +1435,11 @@ type ConsumerReport struct {
 	ShardCount       uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	BehindShardCount uint32 `protobuf:"varint,4,opt,name=behind_shard_count,json=behindShardCount,proto3" json:"behind_shard_count,omitempty"`
 	// How long ago the oldest of the consumer's cursors was superseded.
-	LagMs         uint64 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs uint64 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// True if the reporter cannot tell what the consumer has applied. lag_ms is then a lower bound.
+	IsLagUnknown bool `protobuf:"varint,6,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
+	// The consumer's filter. Consumers with different filters are distinct.
+	Prefixes      [][]byte `protobuf:"bytes,7,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1507,20 @@ func (x *ConsumerReport) GetLagMs() uint64 {
 		return x.LagMs
 	}
 	return 0
+}
+
+func (x *ConsumerReport) GetIsLagUnknown() bool {
+	if x != nil {
+		return x.IsLagUnknown
+	}
+	return false
+}
+
+func (x *ConsumerReport) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
 }
 
 type ReportConsumerResponse struct {
@@ -1669,14 +1687,16 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x05Frame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x12!\n" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
-	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\"\xa6\x01\n" +
+	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\"\xe8\x01\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12,\n" +
 	"\x12behind_shard_count\x18\x04 \x01(\rR\x10behindShardCount\x12\x15\n" +
-	"\x06lag_ms\x18\x05 \x01(\x04R\x05lagMs\"\x18\n" +
+	"\x06lag_ms\x18\x05 \x01(\x04R\x05lagMs\x12$\n" +
+	"\x0eis_lag_unknown\x18\x06 \x01(\bR\fisLagUnknown\x12\x1a\n" +
+	"\bprefixes\x18\a \x03(\fR\bprefixes\"\x18\n" +
 	"\x16ReportConsumerResponse2\xa9\x02\n" +
 	"\aReplica\x12E\n" +
 	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +

@@ -192,7 +192,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 		options := client.FollowOptions{
 			Shards: request.Shards, Partition: client.Partition{Index: request.PartitionIndex, Count: request.PartitionCount},
 			Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
-			AllowResnapshot: request.AllowResnapshot, ConsumerName: request.ConsumerName, OnHeartbeat: outbox.setHeartbeat,
+			AllowResnapshot: request.AllowResnapshot, ConsumerName: request.ConsumerName, DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}
 		return g.client.Follow(ctx, options, func(ctx context.Context, batch *client.Batch) error {

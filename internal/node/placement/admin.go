@@ -87,6 +87,10 @@ func (s adminService) ListConsumers(ctx context.Context, request *rootdiffv1.Lis
 		})
 }
 
+func (s adminService) RemoveConsumer(ctx context.Context, request *rootdiffv1.RemoveConsumerRequest) (*rootdiffv1.RemoveConsumerResponse, error) {
+	return serveOnLeader(ctx, s, rootdiffv1.Admin_RemoveConsumer_FullMethodName, request, (*leader).removeConsumer)
+}
+
 func (s adminService) CreateToken(ctx context.Context, request *rootdiffv1.CreateTokenRequest) (*rootdiffv1.CreateTokenResponse, error) {
 	return serveOnLeader(ctx, s, rootdiffv1.Admin_CreateToken_FullMethodName, request, (*leader).createToken)
 }

@@ -57,6 +57,7 @@ type Agent struct {
 	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
 	lastContactAt atomic.Pointer[time.Time]
 	tokenLease    tokenLease
+	confirmation  stateConfirmation
 
 	heartbeatQueue heartbeatQueue
 	leaderCalls    leaderCalls

@@ -57,7 +57,9 @@ type Stats struct {
 	// The remaining fields are set on the metadata leader only.
 	NodeCount, LiveNodeCount                                          int
 	LeaderlessShardCount, UnderReplicatedShardCount, MovingShardCount int
-	ConsumerCount, OfflineConsumerCount                               int
+	ConsumerCount, OfflineConsumerCount, UnknownLagConsumerCount      int
 	// MaxConsumerLag subtracted from the retention is the time until the first cursor may expire.
 	MaxConsumerLag time.Duration
+	// MaxOnlineConsumerLag leaves out the consumers that have stopped reporting.
+	MaxOnlineConsumerLag time.Duration
 }

@@ -2,6 +2,8 @@ package placement
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,7 +12,9 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -45,16 +49,28 @@ func (t consumerTable) forgetBefore(unixMs int64) {
 	maps.DeleteFunc(t, func(_ consumerKey, record *peerpb.ConsumerRecord) bool { return record.ReportedUnixMs < unixMs })
 }
 
+// describeInstance returns instance followed by the filter, so that each filter has its own record.
+func describeInstance(instance string, prefixes [][]byte) string {
+	prefixes = keyspace.NormalizePrefixes(prefixes)
+	if len(prefixes) == 0 {
+		return strings.Clone(instance)
+	}
+	return strings.TrimSpace(instance + " " + wire.AbbreviateLabel(fmt.Sprintf("%q", prefixes)))
+}
+
 // ReportConsumer queues a report for the next heartbeat. It never blocks.
 func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
 	if report.Name == "" || max(len(report.Name), len(report.Instance)) > maxConsumerNameBytes || !utf8.ValidString(report.Name) || !utf8.ValidString(report.Instance) {
 		return apierror.New(apierror.InvalidArgument, "consumer name and instance have %d and %d bytes, expected UTF-8 of 1 to %d and at most %[3]d",
 			len(report.Name), len(report.Instance), maxConsumerNameBytes)
 	}
+	if err := wire.ValidatePrefixes(report.Prefixes); err != nil {
+		return err
+	}
 	// A clone would keep unknown fields of any size, and strings that alias the whole request.
 	report = &rootdiffv1.ConsumerReport{
-		Name: strings.Clone(report.Name), Instance: strings.Clone(report.Instance), ShardCount: report.ShardCount,
-		BehindShardCount: report.BehindShardCount, LagMs: min(report.LagMs, uint64(maximumDuration.Milliseconds())),
+		Name: strings.Clone(report.Name), Instance: describeInstance(report.Instance, report.Prefixes), ShardCount: report.ShardCount,
+		BehindShardCount: report.BehindShardCount, LagMs: min(report.LagMs, uint64(maximumDuration.Milliseconds())), IsLagUnknown: report.IsLagUnknown,
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -108,6 +124,8 @@ func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.
 // saveConsumers replicates the reports that are new or due, and forgets consumers that are long gone,
 // or the longest gone if there are too many.
 func (l *leader) saveConsumers(now time.Time) {
+	l.proposalMutex.Lock() // A removal must not come between reading a record and proposing it.
+	defer l.proposalMutex.Unlock()
 	saved := l.machine.getConsumers()
 	entry := &peerpb.MetadataEntry{}
 	l.mutex.Lock()
@@ -133,10 +151,31 @@ func (l *leader) saveConsumers(now time.Time) {
 	} else if len(entry.Consumers) == 0 {
 		return
 	}
-	l.proposalMutex.Lock()
-	defer l.proposalMutex.Unlock()
 	entry.BaseVersion = l.machine.getVersion()
 	l.propose(entry) // The reports stay unsaved until a later round finds them in the machine.
+}
+
+func (l *leader) removeConsumer(_ context.Context, request *rootdiffv1.RemoveConsumerRequest) (*rootdiffv1.RemoveConsumerResponse, error) {
+	l.proposalMutex.Lock()
+	defer l.proposalMutex.Unlock()
+	removed := slices.DeleteFunc(l.listConsumers(time.Now()), func(consumer *rootdiffv1.ConsumerStatus) bool {
+		return consumer.Name != request.Name || request.Instance != nil && consumer.Instance != *request.Instance || request.OfflineOnly && consumer.IsOnline
+	})
+	entry := &peerpb.MetadataEntry{BaseVersion: l.machine.getVersion()}
+	l.mutex.Lock()
+	for _, consumer := range removed {
+		entry.RemovedConsumers = append(entry.RemovedConsumers, &rootdiffv1.ConsumerReport{Name: consumer.Name, Instance: consumer.Instance})
+		delete(l.unsavedConsumers, consumerKey{consumer.Name, consumer.Instance})
+	}
+	l.mutex.Unlock()
+	// An empty entry confirms that this leader's list is current.
+	if !l.propose(entry) {
+		return nil, errLeaderChanged
+	}
+	if len(removed) == 0 {
+		return nil, apierror.New(apierror.NotFound, `no instance of consumer %q matches; see "rootdiff consumer list"`, request.Name)
+	}
+	return &rootdiffv1.RemoveConsumerResponse{Consumers: removed}, nil
 }
 
 func (l *leader) listConsumers(now time.Time) []*rootdiffv1.ConsumerStatus {
@@ -164,9 +203,10 @@ func describeConsumer(record *peerpb.ConsumerRecord, retentionMs uint64, now tim
 	report := record.Report
 	status := &rootdiffv1.ConsumerStatus{
 		Name: report.Name, Instance: report.Instance, ShardCount: report.ShardCount, BehindShardCount: report.BehindShardCount,
-		LagMs: report.LagMs, ReportAgeMs: uint64(max(now.UnixMilli()-record.ReportedUnixMs, 0)),
+		LagMs: report.LagMs, ReportAgeMs: uint64(max(now.UnixMilli()-record.ReportedUnixMs, 0)), IsLagUnknown: report.IsLagUnknown,
 	}
-	if status.IsOnline = status.ReportAgeMs < uint64(consumerOfflineTimeout.Milliseconds()); !status.IsOnline {
+	status.IsOnline = status.ReportAgeMs < uint64(consumerOfflineTimeout.Milliseconds())
+	if !status.IsOnline {
 		status.LagMs += status.ReportAgeMs
 	}
 	status.ExpiresInMs = int64(retentionMs) - int64(status.LagMs)

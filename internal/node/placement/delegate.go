@@ -71,14 +71,17 @@ func (a *Agent) forwardBatch() {
 	request.ClusterId, request.NodeId, request.KnownVersion = base.ClusterId, a.identity.Load().NodeID, base.Version
 	ctx, cancel := context.WithTimeout(a.ctx, heartbeatForwardTimeout)
 	defer cancel()
+	sentAt := time.Now()
 	response, err := tryLeader(ctx, a, heartbeatForwardTimeout, peerpb.Placement_ForwardHeartbeats_FullMethodName, request, (*leader).receiveForwardedHeartbeats)
 	if err != nil {
 		a.config.Logger.Debug("cannot forward heartbeats", "error", err)
 		return
 	}
-	if batch.response = response; response.Delta != nil {
+	batch.response = response
+	if response.Delta != nil {
 		a.publishState(mergeDelta(base, response.Delta))
 	}
+	a.confirmation.recordOffset(sentAt, response.ConfirmationOffsetMs)
 }
 
 // delegateHeartbeat passes a heartbeat to the leader and then holds the call as the leader would.
@@ -106,7 +109,9 @@ func (a *Agent) delegateHeartbeat(ctx context.Context, request *peerpb.SyncReque
 }
 
 func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.ForwardHeartbeatsRequest) (*peerpb.ForwardHeartbeatsResponse, error) {
-	state, now := l.agent.getState(), time.Now()
+	now := time.Now()
+	confirmationOffsetMs := l.agent.confirmation.getOffsetMs(now)
+	state := l.agent.getState()
 	if slices.ContainsFunc(request.Heartbeats, func(h *peerpb.SyncRequest) bool { return getNode(state, h.Node.GetId()) == nil || h.Report == nil }) {
 		return nil, apierror.New(apierror.InvalidArgument, "a forwarded heartbeat needs a known node and a report")
 	}
@@ -114,7 +119,7 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 	for _, id := range request.DisconnectedNodeIds {
 		l.markDisconnected(id, func(h heartbeat) bool { return h.delegateID == request.NodeId })
 	}
-	response := &peerpb.ForwardHeartbeatsResponse{IntervalMs: uint32(l.getInterval(state).Milliseconds())}
+	response := &peerpb.ForwardHeartbeatsResponse{IntervalMs: uint32(l.getInterval(state).Milliseconds()), ConfirmationOffsetMs: confirmationOffsetMs}
 	for _, h := range request.Heartbeats {
 		var delegateID uint32
 		// Any other node must come to the leader, which registers or refuses it.

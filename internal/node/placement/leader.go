@@ -24,6 +24,8 @@ const (
 // errNotLeader means that the request had no effect, or is safe to repeat, and should go to another node.
 var errNotLeader = apierror.New(apierror.NotLeader, "the node does not lead the metadata group")
 
+var errLeaderChanged = apierror.New(apierror.OutcomeUnknown, "the metadata group changed its leader; the change may still take effect")
+
 // mutation edits a draft. One that fails must leave the draft unchanged.
 type mutation struct {
 	edit func(*draft) error
@@ -156,7 +158,7 @@ func (l *leader) commitMutations(batch []mutation) {
 	if d.isChanged || slices.ContainsFunc(batch, func(m mutation) bool { return m.isRequest }) {
 		if !l.propose(entry) {
 			for index := range results {
-				results[index] = apierror.New(apierror.OutcomeUnknown, "the metadata group changed its leader; the change may still take effect")
+				results[index] = errLeaderChanged
 			}
 		}
 	}

@@ -41,6 +41,7 @@ func (f machineFactory) Open(group *multiraft.Group) (multiraft.StateMachine, er
 	m.consumers.merge(snapshot.Consumers)
 	m.durableIndex.Store(snapshot.AppliedIndex)
 	f.agent.publishState(m.state)
+	f.agent.confirmation.replica.Store(group)
 	return m, nil
 }
 
@@ -128,6 +129,9 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 		m.state = mergeDelta(m.state, command.Delta)
 	}
 	m.consumers.merge(command.Consumers)
+	for _, removed := range command.RemovedConsumers {
+		delete(m.consumers, getConsumerKey(removed))
+	}
 	if command.ConsumerHorizonUnixMs > 0 {
 		m.consumers.forgetBefore(command.ConsumerHorizonUnixMs)
 	}
@@ -188,4 +192,7 @@ func (m *machine) WriteSnapshot(output io.Writer) (uint64, error) {
 func (*machine) GetLatestDigest() (uint64, [32]byte) { return 0, [32]byte{} }
 func (*machine) GetDigest(uint64) ([32]byte, bool)   { return [32]byte{}, false }
 
-func (*machine) Close() error { return nil }
+func (m *machine) Close() error {
+	m.agent.confirmation.replica.CompareAndSwap(m.group, nil)
+	return nil
+}

@@ -18,6 +18,7 @@ var mutatingMethods = []string{
 	rootdiffv1.Admin_Drain_FullMethodName,
 	rootdiffv1.Admin_Remove_FullMethodName,
 	rootdiffv1.Admin_SetConfig_FullMethodName,
+	rootdiffv1.Admin_RemoveConsumer_FullMethodName,
 	rootdiffv1.Admin_CreateToken_FullMethodName,
 	rootdiffv1.Admin_RevokeToken_FullMethodName,
 	rootdiffv1.Admin_ConfirmDisk_FullMethodName,

@@ -162,10 +162,16 @@ func (l *leader) addStats(stats *Stats) {
 	stats.MovingShardCount = int(status.MovingShardCount)
 	for _, consumer := range l.listConsumers(now) {
 		stats.ConsumerCount++
-		if !consumer.IsOnline {
+		lag := time.Duration(consumer.LagMs) * time.Millisecond
+		stats.MaxConsumerLag = max(stats.MaxConsumerLag, lag)
+		if consumer.IsOnline {
+			stats.MaxOnlineConsumerLag = max(stats.MaxOnlineConsumerLag, lag)
+		} else {
 			stats.OfflineConsumerCount++
 		}
-		stats.MaxConsumerLag = max(stats.MaxConsumerLag, time.Duration(consumer.LagMs)*time.Millisecond)
+		if consumer.IsLagUnknown {
+			stats.UnknownLagConsumerCount++
+		}
 	}
 }
 

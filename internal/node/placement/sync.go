@@ -45,6 +45,7 @@ func (a *Agent) syncWith(address string, isDelegated, acceptsDelegate bool) (*pe
 	if response.Delta != nil {
 		a.publishState(mergeDelta(base, response.Delta))
 	}
+	a.confirmation.recordOffset(sentAt, response.ConfirmationOffsetMs)
 	if response.IsRecorded {
 		a.leaderID.Store(response.Leader)
 		a.lastSyncedAt.Store(new(time.Now()))
@@ -78,7 +79,7 @@ func (a *Agent) listAddressHints(state *peerpb.ClusterState) []*peerpb.AddressHi
 
 // answerSync serves a heartbeat on any member.
 func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*peerpb.SyncResponse, error) {
-	state := a.getState()
+	state, arrivedAt := a.getState(), time.Now()
 	node := request.Node
 	if node == nil || request.Report == nil {
 		return nil, apierror.New(apierror.InvalidArgument, "a heartbeat needs node and report")
@@ -109,8 +110,9 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 			return nil, err
 		}
 	}
-	state = a.getState()
-	if response.Leader = a.getLeaderID(); !response.IsRecorded {
+	response.ConfirmationOffsetMs = a.confirmation.getOffsetMs(arrivedAt)
+	state, response.Leader = a.getState(), a.getLeaderID()
+	if !response.IsRecorded {
 		response.AddressHints = a.listAddressHints(state)
 	}
 	if state.Version > request.KnownVersion {

@@ -144,4 +144,6 @@ func (n *node) collectCluster(output chan<- prometheus.Metric) {
 	emitGauge(output, "cluster_consumers", cluster.ConsumerCount, "Named consumers.")
 	emitGauge(output, "cluster_offline_consumers", cluster.OfflineConsumerCount, "Named consumers that stopped reporting.")
 	emitGauge(output, "cluster_max_consumer_lag_seconds", cluster.MaxConsumerLag.Seconds(), "The largest lag of a named consumer.")
+	emitGauge(output, "cluster_max_online_consumer_lag_seconds", cluster.MaxOnlineConsumerLag.Seconds(), "The largest lag of a named consumer that still reports.")
+	emitGauge(output, "cluster_unknown_lag_consumers", cluster.UnknownLagConsumerCount, "Named consumers that have not confirmed what they applied.")
 }

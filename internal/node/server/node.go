@@ -226,7 +226,7 @@ func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
 	n.shards, err = shard.NewManager(shard.Config{
 		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
-		GetRetention:  func() time.Duration { return time.Duration(n.agent.GetTopology().GetRetentionMs()) * time.Millisecond },
+		GetRetention:  n.agent.GetRetention,
 		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,
 	})
 	if err != nil {

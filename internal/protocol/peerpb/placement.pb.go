@@ -445,8 +445,10 @@ type MetadataEntry struct {
 	Consumers   []*ConsumerRecord `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// Consumers last reported before this time are forgotten.
 	ConsumerHorizonUnixMs int64 `protobuf:"varint,5,opt,name=consumer_horizon_unix_ms,json=consumerHorizonUnixMs,proto3" json:"consumer_horizon_unix_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Consumers to forget, by name and instance.
+	RemovedConsumers []*v1.ConsumerReport `protobuf:"bytes,6,rep,name=removed_consumers,json=removedConsumers,proto3" json:"removed_consumers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MetadataEntry) Reset() {
@@ -512,6 +514,13 @@ func (x *MetadataEntry) GetConsumerHorizonUnixMs() int64 {
 		return x.ConsumerHorizonUnixMs
 	}
 	return 0
+}
+
+func (x *MetadataEntry) GetRemovedConsumers() []*v1.ConsumerReport {
+	if x != nil {
+		return x.RemovedConsumers
+	}
+	return nil
 }
 
 type MetadataSnapshot struct {
@@ -1098,9 +1107,11 @@ type SyncResponse struct {
 	// Set unless is_recorded.
 	AddressHints []*AddressHint `protobuf:"bytes,4,rep,name=address_hints,json=addressHints,proto3" json:"address_hints,omitempty"`
 	// The node that should get the next heartbeat, or 0 for the leader.
-	DelegateId    uint32 `protobuf:"varint,5,opt,name=delegate_id,json=delegateId,proto3" json:"delegate_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DelegateId uint32 `protobuf:"varint,5,opt,name=delegate_id,json=delegateId,proto3" json:"delegate_id,omitempty"`
+	// When the state was last known to be current, relative to the arrival of the request. Unset if never.
+	ConfirmationOffsetMs *int64 `protobuf:"zigzag64,6,opt,name=confirmation_offset_ms,json=confirmationOffsetMs,proto3,oneof" json:"confirmation_offset_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -1164,6 +1175,13 @@ func (x *SyncResponse) GetAddressHints() []*AddressHint {
 func (x *SyncResponse) GetDelegateId() uint32 {
 	if x != nil {
 		return x.DelegateId
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetConfirmationOffsetMs() int64 {
+	if x != nil && x.ConfirmationOffsetMs != nil {
+		return *x.ConfirmationOffsetMs
 	}
 	return 0
 }
@@ -1251,10 +1269,12 @@ type ForwardHeartbeatsResponse struct {
 	// As in SyncResponse.
 	Delta *ClusterState `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	// The delegate_id for each heartbeat.
-	DelegateIds   []uint32 `protobuf:"varint,2,rep,packed,name=delegate_ids,json=delegateIds,proto3" json:"delegate_ids,omitempty"`
-	IntervalMs    uint32   `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DelegateIds []uint32 `protobuf:"varint,2,rep,packed,name=delegate_ids,json=delegateIds,proto3" json:"delegate_ids,omitempty"`
+	IntervalMs  uint32   `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	// As in SyncResponse.
+	ConfirmationOffsetMs *int64 `protobuf:"zigzag64,4,opt,name=confirmation_offset_ms,json=confirmationOffsetMs,proto3,oneof" json:"confirmation_offset_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsResponse) Reset() {
@@ -1304,6 +1324,13 @@ func (x *ForwardHeartbeatsResponse) GetDelegateIds() []uint32 {
 func (x *ForwardHeartbeatsResponse) GetIntervalMs() uint32 {
 	if x != nil {
 		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *ForwardHeartbeatsResponse) GetConfirmationOffsetMs() int64 {
+	if x != nil && x.ConfirmationOffsetMs != nil {
+		return *x.ConfirmationOffsetMs
 	}
 	return 0
 }
@@ -1726,13 +1753,14 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"secretHash\"o\n" +
 	"\x0eConsumerRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12(\n" +
-	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\"\x88\x02\n" +
+	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\"\xd2\x02\n" +
 	"\rMetadataEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x124\n" +
 	"\x05delta\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12>\n" +
 	"\tconsumers\x18\x04 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\x127\n" +
-	"\x18consumer_horizon_unix_ms\x18\x05 \x01(\x03R\x15consumerHorizonUnixMs\"\xad\x01\n" +
+	"\x18consumer_horizon_unix_ms\x18\x05 \x01(\x03R\x15consumerHorizonUnixMs\x12H\n" +
+	"\x11removed_consumers\x18\x06 \x03(\v2\x1b.rootdiff.v1.ConsumerReportR\x10removedConsumers\"\xad\x01\n" +
 	"\x10MetadataSnapshot\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\x12>\n" +
@@ -1779,7 +1807,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x10accepts_delegate\x18\t \x01(\bR\x0facceptsDelegate\"`\n" +
 	"\x12AgedConsumerReport\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xe2\x01\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xb8\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
@@ -1787,7 +1815,9 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12B\n" +
 	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.AddressHintR\faddressHints\x12\x1f\n" +
 	"\vdelegate_id\x18\x05 \x01(\rR\n" +
-	"delegateId\"\xea\x01\n" +
+	"delegateId\x129\n" +
+	"\x16confirmation_offset_ms\x18\x06 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01B\x19\n" +
+	"\x17_confirmation_offset_ms\"\xea\x01\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -1796,12 +1826,14 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"heartbeats\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.SyncRequestR\n" +
 	"heartbeats\x122\n" +
-	"\x15disconnected_node_ids\x18\x05 \x03(\rR\x13disconnectedNodeIds\"\x95\x01\n" +
+	"\x15disconnected_node_ids\x18\x05 \x03(\rR\x13disconnectedNodeIds\"\xeb\x01\n" +
 	"\x19ForwardHeartbeatsResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12!\n" +
 	"\fdelegate_ids\x18\x02 \x03(\rR\vdelegateIds\x12\x1f\n" +
 	"\vinterval_ms\x18\x03 \x01(\rR\n" +
-	"intervalMs\"p\n" +
+	"intervalMs\x129\n" +
+	"\x16confirmation_offset_ms\x18\x04 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01B\x19\n" +
+	"\x17_confirmation_offset_ms\"p\n" +
 	"\x11FetchStateRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -1907,40 +1939,41 @@ var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
 	29, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
 	0,  // 12: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
 	5,  // 13: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	0,  // 14: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
-	5,  // 15: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	0,  // 16: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	25, // 17: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 18: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	25, // 19: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	22, // 20: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	15, // 21: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	29, // 22: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 23: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	21, // 24: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	14, // 25: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 26: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 27: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	23, // 28: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	10, // 29: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	12, // 30: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	14, // 31: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	19, // 32: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	17, // 33: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	9,  // 34: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	9,  // 35: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	11, // 36: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	13, // 37: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	16, // 38: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	20, // 39: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	18, // 40: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	22, // 41: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	30, // 42: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	36, // [36:43] is the sub-list for method output_type
-	29, // [29:36] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	29, // 14: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 15: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
+	5,  // 16: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	0,  // 17: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
+	25, // 18: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 19: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
+	25, // 20: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	22, // 21: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	15, // 22: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	29, // 23: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 24: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	21, // 25: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	14, // 26: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 27: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 28: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	23, // 29: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	10, // 30: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	12, // 31: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	14, // 32: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	19, // 33: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	17, // 34: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	9,  // 35: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	9,  // 36: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	11, // 37: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	13, // 38: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	16, // 39: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	20, // 40: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	18, // 41: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	22, // 42: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	30, // 43: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	37, // [37:44] is the sub-list for method output_type
+	30, // [30:37] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -1948,6 +1981,8 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	if File_internal_protocol_peerpb_placement_proto != nil {
 		return
 	}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

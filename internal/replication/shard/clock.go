@@ -65,9 +65,17 @@ func (c *leaderClock) recordPublishPoint(now time.Time, uncommitted []*proposal,
 }
 
 // advanceHorizon returns the horizon for the next entry, and drops the samples that it covers. It may be
-// below an earlier result; replicas keep the highest. A retention of 0 expires nothing.
-func (c *leaderClock) advanceHorizon(now time.Time, retention time.Duration) (horizonMs uint64) {
-	expiryAge := retention + wire.GetRetentionMargin(retention) + maxCountedCommitDelay
+// below an earlier result; replicas keep the highest.
+//
+// The horizon is the one that held at policy.ConfirmedAt, since the retention may have been raised after
+// that. It therefore stands still on a node that is cut off from the metadata group. A lease would not
+// do: for its duration, a short retention would still expire roots that were delivered after the change.
+func (c *leaderClock) advanceHorizon(now time.Time, policy wire.RetentionPolicy) (horizonMs uint64) {
+	if policy.Period <= 0 || policy.ConfirmedAt.IsZero() {
+		return 0
+	}
+	unconfirmedTime := max(now.Sub(policy.ConfirmedAt), 0)
+	expiryAge := policy.Period + wire.GetRetentionMargin(policy.Period) + maxCountedCommitDelay + unconfirmedTime
 	horizon := c.value - expiryAge
 	if failpoint.IsActive("early_expiry") {
 		horizon += expiryAge / 3
@@ -75,7 +83,7 @@ func (c *leaderClock) advanceHorizon(now time.Time, retention time.Duration) (ho
 	for ; len(c.samples) > 0 && now.Sub(c.samples[0].committedAt) >= expiryAge; c.samples = c.samples[1:] {
 		horizon = max(horizon, c.samples[0].clock)
 	}
-	if retention <= 0 || horizon < 0 || failpoint.IsActive("no_expiry") {
+	if horizon < 0 || failpoint.IsActive("no_expiry") {
 		return 0
 	}
 	return uint64(horizon.Milliseconds())

@@ -26,6 +26,13 @@ var (
 	maxExpiryAge = minExpiryAge + maxCountedCommitDelay + wire.GetRetentionMargin(shortRetention)/samplesPerMargin
 )
 
+// newConfirmedRetention returns a policy that is also confirmed at the future times that tests propose at.
+func newConfirmedRetention(period time.Duration) func() wire.RetentionPolicy {
+	return func() wire.RetentionPolicy {
+		return wire.RetentionPolicy{Period: period, ConfirmedAt: time.Now().AddDate(1, 0, 0)}
+	}
+}
+
 type pendingEntry struct {
 	multiraft.Proposal
 	commitAt time.Time
@@ -52,7 +59,7 @@ func runExpiryTest(t *testing.T, name string, test func(*expiryFixture)) {
 	t.Run(name, func(t *testing.T) {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			f := &expiryFixture{fixture: newFixture(t)}
-			f.manager.config.GetRetention = func() time.Duration { return shortRetention }
+			f.manager.config.GetRetention = newConfirmedRetention(shortRetention)
 			test(f)
 		})
 	})
@@ -151,6 +158,24 @@ func TestTimeWithoutALeaderExpiresNothing(t *testing.T) {
 		require.NotEmpty(f, f.retained)
 		require.Zero(f, f.expiredCount)
 	})
+}
+
+func TestUnconfirmedRetentionExpiresNothing(t *testing.T) {
+	for name, getConfirmationTime := range map[string]func() time.Time{"never confirmed": func() time.Time { return time.Time{} }, "cut off": time.Now} {
+		runExpiryTest(t, name, func(f *expiryFixture) {
+			f.runLeader(5*time.Second, 0, true)
+			policy := wire.RetentionPolicy{Period: shortRetention, ConfirmedAt: getConfirmationTime()}
+			f.manager.config.GetRetention = func() wire.RetentionPolicy { return policy }
+			f.runLeader(30*time.Second, 0, true)
+			f.changeLeader(0)
+			f.runLeader(20*time.Second, 0, true)
+			require.Zero(f, f.expiredCount)
+
+			f.manager.config.GetRetention = newConfirmedRetention(shortRetention)
+			f.runLeader(minExpiryAge+time.Second, 0, false)
+			require.Empty(f, f.retained)
+		})
+	}
 }
 
 func TestNoScheduleExpiresARootEarly(t *testing.T) {

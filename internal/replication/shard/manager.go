@@ -29,8 +29,8 @@ type Config struct {
 	History   *history.Environment
 	Publisher Publisher
 	Governor  *pacing.Governor
-	// GetRetention returns the cluster's retention period, or 0 while it is unknown.
-	GetRetention func() time.Duration
+	// GetRetention runs on the commit path and must not block.
+	GetRetention func() wire.RetentionPolicy
 	// ObserveCommit receives the latency and transaction count of each entry that this node proposed.
 	ObserveCommit func(latency time.Duration, transactionCount int)
 	// OnFatal is called when a flush fails, after which the node must stop.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -121,7 +122,7 @@ func (r *Replica) TakeProposal(now time.Time) (multiraft.Proposal, time.Duration
 
 // takeWrites decides the next entry: queued writes, a publish point after writes stopped, or a clock
 // tick while there are roots to expire. next is nil if none is due.
-func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *proposal, header entryHeader, wakeAfter time.Duration) {
+func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (next *proposal, header entryHeader, wakeAfter time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.isLeader {
@@ -130,7 +131,7 @@ func (p *proposer) takeWrites(now time.Time, retention time.Duration) (next *pro
 	publishInterval := p.replica.manager.config.Governor.GetPublishInterval(now)
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
 	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && len(p.queue) > 0
-	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention/50, 10*time.Minute)
+	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention.Period/50, 10*time.Minute)
 	if len(p.queue) > 0 || header.publish && (p.hasUnpublishedWrites || isTickDue) {
 		p.clock.advanceTo(now, p.proposals)
 		next = p.dequeueProposal(now, header.publish)
@@ -172,7 +173,7 @@ func (p *proposer) dequeueProposal(now time.Time, isPublishPoint bool) *proposal
 // claimProposal makes the caller responsible for completing the writes of a committed proposal. It
 // returns false if they were already failed.
 func (p *proposer) claimProposal(committed *proposal) bool {
-	now, retention := time.Now(), p.replica.manager.config.GetRetention()
+	now, retention := time.Now(), p.replica.manager.config.GetRetention().Period
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index := slices.Index(p.proposals, committed)

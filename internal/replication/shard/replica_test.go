@@ -51,7 +51,7 @@ func newFixture(t *testing.T) *fixture {
 	var err error
 	f.manager, err = NewManager(Config{
 		FS: filesystem, Directory: "/shards", History: environment, Publisher: f, Governor: &pacing.Governor{},
-		GetRetention: func() time.Duration { return testRetention }, ObserveCommit: func(time.Duration, int) {}, OnFatal: func(err error) { t.Error(err) },
+		GetRetention: newConfirmedRetention(testRetention), ObserveCommit: func(time.Duration, int) {}, OnFatal: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
 	f.openAsLeader()

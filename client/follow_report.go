@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const consumerReportInterval = 5 * time.Second
+
+// runReporter reports the consumer's lag, also while its handlers are blocked. A lost report is replaced
+// by the next.
+func (f *follower) runReporter(selection *diffSelection) {
+	// currentAt holds, like f.shards, the last report at which the copy was known to be current, or 0.
+	currentAt := make([]time.Duration, len(f.shards))
+	for delay := wait.AddJitter(time.Second); wait.Sleep(f.ctx, delay); delay = consumerReportInterval {
+		report := f.buildReport(currentAt)
+		report.Prefixes = selection.prefixes
+		addresses := f.cluster.sampleAddresses()
+		if len(addresses) == 0 {
+			continue
+		}
+		if connection, err := f.cluster.client.getConnection(addresses[0]); err == nil {
+			ctx, cancel := context.WithTimeout(f.ctx, consumerReportInterval)
+			_, _ = rootdiffv1.NewReplicaClient(connection).ReportConsumer(ctx, report)
+			cancel()
+		}
+	}
+}
+
+// describeInstance names the selected shards. shards is sorted.
+func (o *FollowOptions) describeInstance(shards []uint32) string {
+	switch {
+	case o.Partition.Count > 0:
+		return fmt.Sprintf("%d/%d", o.Partition.Index, o.Partition.Count)
+	case len(o.Shards) == 0:
+		return ""
+	case int(shards[len(shards)-1]-shards[0]) == len(shards)-1:
+		return fmt.Sprintf("shards %d..%d", shards[0], shards[len(shards)-1])
+	}
+	return wire.AbbreviateLabel(fmt.Sprint("shards ", shards))
+}
+
+// buildReport counts a shard as current only if the handler has applied its newest root and its doorbells
+// arrive. It updates currentAt.
+func (f *follower) buildReport(currentAt []time.Duration) *rootdiffv1.ConsumerReport {
+	report := &rootdiffv1.ConsumerReport{
+		Name: f.options.ConsumerName, Instance: f.options.describeInstance(f.shardIDs), ShardCount: uint32(len(f.shards)), IsLagUnknown: f.options.DeferConfirmation,
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isStale := f.cluster.hub.copyStaleFlags()
+	f.collectDoorbells()
+	wait.Notify(f.subscription.wake)
+	now := getMonotonicTime()
+	for index, shardID := range f.shardIDs {
+		shard, since := &f.shards[index], now
+		if shard.isBehind {
+			since = shard.behindSince
+		}
+		switch {
+		case !isStale[shardID] && !shard.needsCurrentRoot:
+			currentAt[index] = since
+		case currentAt[index] != 0:
+			since = min(since, currentAt[index])
+		case shard.cursor != "" || !shard.isBehind:
+			report.IsLagUnknown = true // No answer has given the age of the cursor, or no doorbell has arrived.
+		}
+		if shard.isBehind || isStale[shardID] {
+			report.BehindShardCount++
+			report.LagMs = max(report.LagMs, uint64((now - since).Milliseconds()))
+		}
+	}
+	return report
+}
+
+// copyStaleFlags returns, by shard, whether doorbells may be missing. It requires a subscription.
+func (h *doorbellHub) copyStaleFlags() []bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return append([]bool(nil), h.isStale...)
+}
