@@ -36,7 +36,7 @@ type cluster struct {
 
 	lastRequestID atomic.Uint64
 	// writers is allocated by the first write; see getWriter.
-	writers atomic.Pointer[[]atomic.Pointer[shardWriter]]
+	writers atomic.Pointer[[]atomic.Pointer[writerPair]]
 	hub     doorbellHub
 
 	isMonitorArmed atomic.Bool

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -8,8 +9,35 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// interpretOutcome returns the caller's view of one transaction of an applied batch.
-func interpretOutcome(result WriteResult, outcome wire.Outcome) (WriteResult, error) {
+// batchResult is a node's answer to an applied batch.
+type batchResult struct {
+	shard                  uint32
+	position               Position
+	outcomes, ownPositions []byte
+}
+
+type transactionOutcome struct {
+	result  WriteResult
+	outcome wire.Outcome
+}
+
+// iterateOutcomes yields the transactions of batch that are not abandoned.
+func (r *batchResult) iterateOutcomes(batch *writeBatch) iter.Seq2[*transaction, transactionOutcome] {
+	return func(yield func(*transaction, transactionOutcome) bool) {
+		ownPositions := r.ownPositions
+		for index := range batch.transactions {
+			pending, result := &batch.transactions[index], WriteResult{Shard: r.shard}
+			result.Position, ownPositions = wire.TakeOwnPosition(ownPositions, index, r.position)
+			if !pending.isAbandoned && !yield(pending, transactionOutcome{result, r.outcomes[index]}) {
+				return
+			}
+		}
+	}
+}
+
+// interpret returns the caller's view of the transaction.
+func (o transactionOutcome) interpret() (WriteResult, error) {
+	result, outcome := o.result, o.outcome
 	switch outcome {
 	case wire.OutcomeChanged, wire.OutcomeUnchanged:
 		result.Changed = outcome == wire.OutcomeChanged
@@ -25,8 +53,7 @@ func interpretOutcome(result WriteResult, outcome wire.Outcome) (WriteResult, er
 // completion is either an applied batch with its outcomes, or one callback with its error.
 type completion struct {
 	batch         *writeBatch
-	result        WriteResult
-	outcomes      []byte
+	result        batchResult
 	bufferedBytes *atomic.Int64
 
 	done func(WriteResult, error)
@@ -72,13 +99,13 @@ func (q *completionQueue) runCallbacks() {
 
 func (q *completionQueue) complete(item *completion) {
 	if item.batch == nil {
-		q.invoke(item.done, item.result, item.err)
+		q.invoke(item.done, WriteResult{Shard: item.result.shard}, item.err)
 		return
 	}
 	item.bufferedBytes.Add(-int64(item.batch.chargedBytes))
-	for index := range item.batch.transactions {
-		if pending := &item.batch.transactions[index]; !pending.isAbandoned && pending.waiter == nil {
-			result, err := interpretOutcome(item.result, item.outcomes[index])
+	for pending, outcome := range item.result.iterateOutcomes(item.batch) {
+		if pending.waiter == nil {
+			result, err := outcome.interpret()
 			q.invoke(pending.done, result, err)
 		}
 	}

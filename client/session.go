@@ -75,7 +75,7 @@ func (w *shardWriter) recoverSession() {
 		w.lastError, oldest.err = oldest.err, nil
 	}
 	err := w.lastError
-	w.failureCount++
+	w.failureCount, w.isBackingOff = w.failureCount+1, true
 	w.releaseSequences()
 	isImmediate := w.failureCount <= 2
 	switch {
@@ -85,8 +85,11 @@ func (w *shardWriter) recoverSession() {
 			// The monotonic clock stops during a system suspend, and the wall clock can be set back.
 			return max(time.Since(batch.firstSentAt), time.Since(batch.firstSentAt.Round(0))) >= certainExpiryAge
 		})
+	case isPermanent(err.Code) && oldest.sequence != 0 && oldest.isFence:
+		w.handleRefusedFence(oldest, err)
 	case isPermanent(err.Code) && oldest.sequence != 0:
-		w.replaceSession(err, func(*writeBatch) bool { return true })
+		// An earlier attempt may still apply, so the session stays until a fence has settled the sequence.
+		w.abandonBatch(oldest, w.newUnknownOutcomeError(err))
 	case isPermanent(err.Code) || err.Code == apierror.DiskFull && oldest.sequence == 0:
 		w.refuseOldest(err)
 		w.leaderID, isImmediate = w.nodeID, true
@@ -102,7 +105,6 @@ func (w *shardWriter) recoverSession() {
 	if !isImmediate {
 		delay = getRetryDelay(w.failureCount)
 	}
-	w.isBackingOff = true
 	time.AfterFunc(delay, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
@@ -180,6 +182,7 @@ func (w *shardWriter) abandon(batch *writeBatch, pending *transaction, err error
 		return
 	}
 	pending.isAbandoned, w.hasAbandoned = true, true
+	w.isUnsettled = w.isUnsettled || batch.sequence != 0
 	batch.liveCount--
 	w.liveCount--
 	if pending.waiter != nil {
@@ -187,7 +190,7 @@ func (w *shardWriter) abandon(batch *writeBatch, pending *transaction, err error
 		return
 	}
 	w.asynchronousCount--
-	w.cluster.client.completions.push(completion{done: pending.done, result: WriteResult{Shard: w.shard}, err: err})
+	w.cluster.client.completions.push(completion{done: pending.done, result: batchResult{shard: w.shard}, err: err})
 }
 
 func (w *shardWriter) abandonBatch(batch *writeBatch, err error) {
@@ -229,7 +232,7 @@ func (w *shardWriter) cancelWrite(waiter *writeWaiter, cause error) {
 func (w *shardWriter) handleTick(now time.Duration) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.liveCount == 0 {
+	if !w.isAwaited() {
 		return false
 	}
 	if slices.ContainsFunc(w.queue, func(batch *writeBatch) bool { return batch.attemptID != 0 && now-batch.sentAt > attemptTimeout }) {

@@ -27,8 +27,10 @@ const sendWindow = wire.MaxUnacknowledgedWrites / 2
 type shardWriter struct {
 	cluster *cluster
 	shard   uint32
+	// sibling is the shard's other session: one is for synchronous write-backs, and one for the rest.
+	sibling *shardWriter
 
-	mutex       sync.Mutex // Guards the fields below.
+	mutex       *sync.Mutex // Guards the fields below, and those of sibling.
 	queue       []*writeBatch
 	nextOrdinal uint64
 	barriers    []flushBarrier
@@ -37,7 +39,9 @@ type shardWriter struct {
 	chargedBytes                 int
 	// hasAbandoned is true if discardAbandoned may have work.
 	hasAbandoned bool
-	closedError  *Error
+	// isUnsettled is true while a write whose caller got outcome_unknown may still be applied.
+	isUnsettled bool
+	closedError *Error
 
 	// session is nil until the next batch is sent.
 	session           []byte
@@ -89,13 +93,23 @@ func (w *shardWriter) add(operations []Operation, option *WriteOption, pending t
 	if len(w.queue) > 0 {
 		batch = w.queue[len(w.queue)-1]
 	}
-	if batch == nil || batch.isClosed || option.idempotencyKey != "" {
+	// Before format version 2, a key belongs to a whole batch of one transaction.
+	needsOwnBatch := option.idempotencyKey != "" && w.cluster.routing.Load().formatVersion < wire.FormatVersion2
+	if batch == nil || batch.isClosed || needsOwnBatch {
 		batch = newWriteBatch(w.nextOrdinal)
-		batch.idempotencyKey = option.idempotencyKey
 		w.queue, w.nextOrdinal = append(w.queue, batch), w.nextOrdinal+1
 	}
-	batch.data = wire.AppendTransaction(batch.data, option.depth, operations)
-	batch.isClosed = len(batch.data) >= batchBytes || batch.idempotencyKey != ""
+	switch {
+	case needsOwnBatch:
+		w.cluster.client.refreshTopology()
+		batch.idempotencyKey = option.idempotencyKey
+		fallthrough
+	case option.idempotencyKey == "":
+		batch.data = wire.AppendTransaction(batch.data, option.depth, operations)
+	default:
+		batch.data = wire.AppendKeyedTransaction(batch.data, option.depth, option.idempotencyKey, operations)
+	}
+	batch.isClosed = len(batch.data) >= batchBytes || needsOwnBatch
 	w.charge(batch.record(pending))
 	if pending.waiter == nil {
 		w.asynchronousCount++
@@ -104,6 +118,9 @@ func (w *shardWriter) add(operations []Operation, option *WriteOption, pending t
 		w.cluster.armMonitor()
 	}
 	w.schedule()
+	if w.sibling.isUnsettled {
+		w.sibling.schedule()
+	}
 	return true, nil
 }
 
@@ -123,11 +140,11 @@ func (w *shardWriter) getAcknowledgedSequence() uint64 {
 // getNextBatch returns the batch that may be sent now, or nil. Fences wait for a live write.
 func (w *shardWriter) getNextBatch() *writeBatch {
 	// Outside a drain, the batches in flight are the first of the queue.
-	if w.isDraining || w.isBackingOff || w.liveCount == 0 || w.inFlightCount == len(w.queue) || w.failureCount > 0 && w.inFlightCount > 0 {
+	if w.isDraining || w.isBackingOff || !w.isAwaited() || w.inFlightCount == len(w.queue) || w.failureCount > 0 && w.inFlightCount > 0 {
 		return nil
 	}
 	batch := w.queue[w.inFlightCount]
-	if batch.sequence == 0 && w.lastSequence-w.getAcknowledgedSequence() >= sendWindow {
+	if batch.sequence == 0 && (w.sibling.isUnsettled || w.lastSequence-w.getAcknowledgedSequence() >= sendWindow) {
 		return nil
 	}
 	return batch
@@ -173,6 +190,8 @@ func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *roo
 		}
 		if batch.sequence == 0 {
 			w.assignSequence(batch)
+		} else if batch.isFence {
+			w.prepareFence(batch)
 		}
 		batch.attemptID, batch.sentAt, batch.err = id, now, nil
 		w.inFlightCount++
@@ -212,11 +231,12 @@ func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteRe
 	if !w.isDraining {
 		w.failureCount, w.lastError = 0, nil
 	}
-	result := WriteResult{Shard: w.shard, Position: Position{Epoch: response.Epoch, Generation: response.Generation}}
+	result := batchResult{shard: w.shard, position: Position{Epoch: response.Epoch, Generation: response.Generation},
+		outcomes: response.Outcomes, ownPositions: response.OwnPositions}
 	asynchronousCount := batch.liveCount
-	for index := range batch.transactions {
-		if pending := &batch.transactions[index]; pending.waiter != nil && !pending.isAbandoned {
-			pending.waiter.complete(interpretOutcome(result, response.Outcomes[index]))
+	for pending, outcome := range result.iterateOutcomes(batch) {
+		if pending.waiter != nil {
+			pending.waiter.complete(outcome.interpret())
 			asynchronousCount--
 		}
 	}
@@ -228,7 +248,7 @@ func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteRe
 	}
 	client := w.cluster.client
 	w.chargedBytes -= batch.chargedBytes
-	client.completions.push(completion{batch: batch, result: result, outcomes: response.Outcomes, bufferedBytes: &client.bufferedBytes})
+	client.completions.push(completion{batch: batch, result: result, bufferedBytes: &client.bufferedBytes})
 }
 
 // advance restores the invariants after an event, and continues sending.
@@ -238,6 +258,10 @@ func (w *shardWriter) advance() {
 	}
 	if w.hasAbandoned {
 		w.discardAbandoned()
+	}
+	if w.isUnsettled && !slices.ContainsFunc(w.queue, (*writeBatch).isUnsettled) {
+		w.isUnsettled = false
+		w.sibling.schedule()
 	}
 	if len(w.barriers) > 0 {
 		w.releaseBarriers()

@@ -197,25 +197,33 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	}
 }
 
+// writerPair holds the two sessions of a shard.
+type writerPair struct {
+	mutex           sync.Mutex
+	main, writeBack shardWriter
+}
+
 func (c *cluster) getWriter(shard uint32, isForWriteBacks bool) *shardWriter {
 	if c.writers.Load() == nil {
-		c.writers.CompareAndSwap(nil, new(make([]atomic.Pointer[shardWriter], 2*c.shardCount)))
+		c.writers.CompareAndSwap(nil, new(make([]atomic.Pointer[writerPair], c.shardCount)))
 	}
-	index := shard
-	if isForWriteBacks {
-		index += c.shardCount
-	}
-	slot := &(*c.writers.Load())[index]
+	slot := &(*c.writers.Load())[shard]
 	if slot.Load() == nil {
-		slot.CompareAndSwap(nil, &shardWriter{cluster: c, shard: shard})
+		pair := new(writerPair)
+		pair.main = shardWriter{cluster: c, shard: shard, mutex: &pair.mutex, sibling: &pair.writeBack}
+		pair.writeBack = shardWriter{cluster: c, shard: shard, mutex: &pair.mutex, sibling: &pair.main}
+		slot.CompareAndSwap(nil, pair)
 	}
-	return slot.Load()
+	if isForWriteBacks {
+		return &slot.Load().writeBack
+	}
+	return &slot.Load().main
 }
 
 func (c *cluster) iterateWriters(yield func(*shardWriter) bool) {
 	if writers := c.writers.Load(); writers != nil {
 		for index := range *writers {
-			if writer := (*writers)[index].Load(); writer != nil && !yield(writer) {
+			if pair := (*writers)[index].Load(); pair != nil && (!yield(&pair.main) || !yield(&pair.writeBack)) {
 				return
 			}
 		}

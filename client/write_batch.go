@@ -4,8 +4,6 @@ import (
 	"math"
 	"sync"
 	"time"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -34,6 +32,8 @@ type writeBatch struct {
 	idempotencyKey string
 	// isClosed is true once no transaction may be added.
 	isClosed bool
+	// isFence is true once every transaction was abandoned while the batch had a sequence; see fence.go.
+	isFence bool
 	// ordinal orders a writer's batches for Flush.
 	ordinal uint64
 	// liveCount counts the transactions that are not abandoned.
@@ -104,14 +104,4 @@ func (b *writeBatch) removeAbandoned() {
 	}
 	clear(b.transactions[len(transactions):])
 	b.data, b.transactions = data, transactions
-}
-
-// convertToFence replaces the content of an abandoned batch by a transaction that changes nothing.
-// Sending it settles the sequence number, so an old attempt cannot apply after the writes behind it.
-func (b *writeBatch) convertToFence() {
-	var reader wire.TransactionReader
-	reader.Reset(b.data)
-	reader.Next()
-	b.data = wire.AppendTransaction(nil, 0, []Operation{{Kind: OperationCheck, Key: reader.Operations[0].Key}})
-	b.transactions, b.idempotencyKey = nil, ""
 }

@@ -591,9 +591,9 @@ type ShardWrite struct {
 	// used the session, and the same in all of the session's writes. It lets the shard tell a new
 	// session from an expired one. session_expired is final for a session.
 	KnownIndex uint64 `protobuf:"varint,6,opt,name=known_index,json=knownIndex,proto3" json:"known_index,omitempty"`
-	// Packed transactions.
+	// Packed transactions. From format version 2 on, each may have an idempotency key.
 	Transactions []byte `protobuf:"bytes,7,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	// Deduplicates across sessions. Requires exactly one transaction.
+	// Deduplicates across sessions. Requires exactly one transaction, without a key of its own.
 	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// True if an earlier attempt may have been applied. Such a write is admitted into the disk reserve,
 	// because disk_full would leave its outcome unknown.
@@ -703,7 +703,10 @@ type ShardWriteResult struct {
 	Epoch      uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// One outcome byte per transaction.
-	Outcomes      []byte `protobuf:"bytes,5,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes []byte `protobuf:"bytes,5,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Varint triples (transaction index, epoch, generation) for the transactions with an idempotency key
+	// of their own whose position is not the write's.
+	OwnPositions  []byte `protobuf:"bytes,6,opt,name=own_positions,json=ownPositions,proto3" json:"own_positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +772,13 @@ func (x *ShardWriteResult) GetGeneration() uint64 {
 func (x *ShardWriteResult) GetOutcomes() []byte {
 	if x != nil {
 		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *ShardWriteResult) GetOwnPositions() []byte {
+	if x != nil {
+		return x.OwnPositions
 	}
 	return nil
 }
@@ -1620,7 +1630,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"knownIndex\x12\"\n" +
 	"\ftransactions\x18\a \x01(\fR\ftransactions\x12'\n" +
 	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12$\n" +
-	"\x0emay_be_applied\x18\t \x01(\bR\fmayBeApplied\"\x9e\x01\n" +
+	"\x0emay_be_applied\x18\t \x01(\bR\fmayBeApplied\"\xc3\x01\n" +
 	"\x10ShardWriteResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12\x14\n" +
@@ -1628,7 +1638,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\boutcomes\x18\x05 \x01(\fR\boutcomes\"J\n" +
+	"\boutcomes\x18\x05 \x01(\fR\boutcomes\x12#\n" +
+	"\rown_positions\x18\x06 \x01(\fR\fownPositions\"J\n" +
 	"\aKeyRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +

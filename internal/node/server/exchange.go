@@ -95,11 +95,11 @@ func (e *exchange) prepareRelease(message *rootdiffv1.Responses) func() {
 func (e *exchange) submitWrite(request *rootdiffv1.ShardWrite) {
 	id := request.Id
 	complete := func(result shard.Result, refusal *apierror.Error) {
-		response := &rootdiffv1.ShardWriteResult{Id: id, Epoch: result.Position.Epoch, Generation: result.Position.Generation, Outcomes: result.Outcomes}
+		response := &rootdiffv1.ShardWriteResult{Id: id, Epoch: result.Position.Epoch, Generation: result.Position.Generation, Outcomes: result.Outcomes, OwnPositions: result.OwnPositions}
 		if refusal != nil {
 			response.Error = apierror.ToProto(refusal)
 		}
-		e.outbox.addResponse(len(result.Outcomes), func(message *rootdiffv1.Responses) { message.Writes = append(message.Writes, response) })
+		e.outbox.addResponse(len(result.Outcomes)+len(result.OwnPositions), func(message *rootdiffv1.Responses) { message.Writes = append(message.Writes, response) })
 	}
 	write, err := e.validateWrite(request)
 	if err == nil {
@@ -135,12 +135,13 @@ func (e *exchange) validateWrite(request *rootdiffv1.ShardWrite) (write shard.Wr
 			return write, err
 		}
 		write.IsWriteBack = write.IsWriteBack && reader.Depth > 0
+		write.HasKeyedTransaction = write.HasKeyedTransaction || len(reader.IdempotencyKey) > 0
 	}
 	if err := reader.Err(); err != nil {
 		return write, err
 	}
-	if write.TransactionCount == 0 || request.IdempotencyKey != "" && write.TransactionCount > 1 {
-		return write, apierror.New(apierror.InvalidArgument, "the write has %d transactions; expected at least 1, and exactly 1 with an idempotency key", write.TransactionCount)
+	if write.TransactionCount == 0 || request.IdempotencyKey != "" && (write.TransactionCount > 1 || write.HasKeyedTransaction) {
+		return write, apierror.New(apierror.InvalidArgument, "the write has %d transactions; expected at least 1, and with idempotency_key exactly 1 that has no key of its own", write.TransactionCount)
 	}
 	write.Command = shard.Command{
 		Session: shard.SessionID(request.Session), Sequence: request.Sequence, AcknowledgedSequence: request.AcknowledgedSequence,

@@ -50,3 +50,7 @@ func (c *Config) getHistoryConfig() history.Config {
 		ExtraTreeBytes: max(remainingBytes-workingMemoryBytes, 0) / 2,
 	}
 }
+
+// getIdempotencyIndexBytes returns the budget of the filters of idempotency keys. At the default
+// limit of 3.5 GiB it covers 230 million keys, which 300,000 replicated writes a second leave on a node.
+func (c *Config) getIdempotencyIndexBytes() int64 { return c.MemoryLimitBytes / 10 }

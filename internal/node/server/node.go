@@ -226,7 +226,8 @@ func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
 	n.shards, err = shard.NewManager(shard.Config{
 		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
-		GetRetention:  n.agent.GetRetention,
+		GetRetention:     n.agent.GetRetention,
+		GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() }, IdempotencyIndexBytes: n.config.getIdempotencyIndexBytes(),
 		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,
 	})
 	if err != nil {

@@ -93,10 +93,23 @@ func ValidateTransaction(depth uint8, operations []Operation, shardCount uint32)
 	return shard, CheckSize("batch size in bytes", totalBytes, MaxBatchBytes)
 }
 
+// keyedFlag is set in the depth of a packed transaction whose idempotency key follows. It needs FormatVersion2.
+const keyedFlag = 0x80
+
 // AppendTransaction appends one packed transaction: depth, operation count, and per operation a tag
 // (kind | condition << 4), the key, the expected hash if any, and for a put the value.
 func AppendTransaction(buffer []byte, depth uint8, operations []Operation) []byte {
-	buffer = binary.AppendUvarint(append(buffer, depth), uint64(len(operations)))
+	return appendOperations(append(buffer, depth), operations)
+}
+
+// AppendKeyedTransaction is AppendTransaction with an idempotency key, which must not be empty.
+func AppendKeyedTransaction(buffer []byte, depth uint8, idempotencyKey string, operations []Operation) []byte {
+	buffer = binary.AppendUvarint(append(buffer, depth|keyedFlag), uint64(len(idempotencyKey)))
+	return appendOperations(append(buffer, idempotencyKey...), operations)
+}
+
+func appendOperations(buffer []byte, operations []Operation) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(operations)))
 	for index := range operations {
 		operation := &operations[index]
 		buffer = AppendBytes(append(buffer, byte(operation.Kind)|byte(operation.Condition)<<4), operation.Key)
@@ -112,9 +125,13 @@ func AppendTransaction(buffer []byte, depth uint8, operations []Operation) []byt
 
 // TransactionReader iterates over packed transactions. Its fields are valid until the next call.
 type TransactionReader struct {
-	Depth      uint8
-	Operations []Operation
-	decoder    Decoder
+	Depth uint8
+	// IdempotencyKey is empty unless AppendKeyedTransaction wrote the transaction.
+	IdempotencyKey []byte
+	Operations     []Operation
+	// PackedOperations is the transaction without its depth and idempotency key.
+	PackedOperations []byte
+	decoder          Decoder
 }
 
 // Reset starts reading data and keeps the reader's buffer.
@@ -126,7 +143,14 @@ func (r *TransactionReader) Next() bool {
 	if decoder.Len() == 0 {
 		return false
 	}
-	r.Depth, r.Operations = decoder.ReadUint8(), r.Operations[:0]
+	r.Depth, r.IdempotencyKey, r.Operations = decoder.ReadUint8(), nil, r.Operations[:0]
+	if r.Depth&keyedFlag != 0 {
+		r.Depth, r.IdempotencyKey = r.Depth&^keyedFlag, decoder.ReadBytes()
+		if len(r.IdempotencyKey) == 0 || len(r.IdempotencyKey) > MaxIdempotencyKeyBytes {
+			decoder.Fail()
+		}
+	}
+	packed := decoder.data
 	operationCount := decoder.ReadUvarint()
 	if operationCount > MaxBatchOperations {
 		decoder.Fail()
@@ -143,8 +167,26 @@ func (r *TransactionReader) Next() bool {
 		}
 		r.Operations = append(r.Operations, operation)
 	}
+	r.PackedOperations = packed[:len(packed)-decoder.Len()]
 	return !decoder.hasFailed
 }
 
 // Err returns ErrMalformed if Next stopped before the end.
 func (r *TransactionReader) Err() error { return r.decoder.Err() }
+
+// AppendOwnPosition appends to a list, in transaction order, of the keyed transactions whose position
+// differs from their write's, as that of a repeat does.
+func AppendOwnPosition(list []byte, transactionIndex int, position Position) []byte {
+	return AppendUvarints(list, uint64(transactionIndex), position.Epoch, position.Generation)
+}
+
+// TakeOwnPosition returns the position of a transaction and the rest of list. It is called for each
+// transaction in order.
+func TakeOwnPosition(list []byte, transactionIndex int, writePosition Position) (Position, []byte) {
+	decoder := NewDecoder(list)
+	if len(list) == 0 || decoder.ReadUvarint() != uint64(transactionIndex) {
+		return writePosition, list
+	}
+	position := Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}
+	return position, decoder.data
+}

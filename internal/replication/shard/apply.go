@@ -22,8 +22,9 @@ type applier struct {
 	// flushedIndex is the applied index of the last flush that was started.
 	flushedIndex uint64
 
-	commands     []Command
-	transactions wire.TransactionReader
+	commands       []Command
+	keyedPositions []keyedPosition
+	transactions   wire.TransactionReader
 }
 
 // classifyError marks corruption as damage, so that the replica is rebuilt instead of stopping the node.
@@ -64,6 +65,10 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 		r.termStartIndex = entry.Index - 1
 	}
 	r.term, r.appliedIndex = entry.Term, entry.Index
+	if header.version > r.version {
+		r.version = header.version
+		r.appliedVersion.Store(uint32(r.version))
+	}
 	r.advanceClock(header.clockMs)
 	if header.horizonMs > r.horizonMs {
 		r.horizonMs = header.horizonMs
@@ -81,6 +86,13 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 		return err
 	}
 	r.setApplied(r.position, r.clockMs)
+	if r.version >= wire.FormatVersion2 {
+		isFlushDue, err := r.keys.Maintain()
+		if err != nil {
+			return err
+		}
+		r.isFlushRequested = r.isFlushRequested || isFlushDue
+	}
 
 	if header.publish {
 		if err := r.publishRoot(); err != nil {
@@ -124,7 +136,7 @@ func (r *Replica) executeCommands(commands []Command, own *proposal) (doneCount 
 	}
 	for index := range commands {
 		result, refusal, err := r.executeOnce(&commands[index], func(transactions []byte) (Result, error) {
-			return r.executeTransactions(transactions, prepared.counts[index], prepared.writes[prepared.starts[index]:])
+			return r.executeTransactions(transactions, commands[index].IdempotencyKey, prepared.counts[index], prepared.writes[prepared.starts[index]:])
 		})
 		if err != nil {
 			return index, err
@@ -136,24 +148,56 @@ func (r *Replica) executeCommands(commands []Command, own *proposal) (doneCount 
 	return len(commands), nil
 }
 
-// executeTransactions takes the prepared writes from the first operation of transactions on.
-func (r *Replica) executeTransactions(transactions []byte, transactionCount int, writes []history.Write) (Result, error) {
-	outcomes := make([]wire.Outcome, 0, transactionCount)
-	for r.transactions.Reset(transactions); r.transactions.Next(); writes = writes[len(r.transactions.Operations):] {
-		outcome, err := r.executeTransaction(r.transactions.Depth, r.transactions.Operations, writes)
-		if err != nil {
-			return Result{}, err
-		}
+// keyedPosition is the position that a transaction with an idempotency key reports.
+type keyedPosition struct {
+	transactionIndex int
+	position         wire.Position
+}
+
+// executeTransactions takes the prepared writes from the first operation of transactions on. commandKey,
+// unless it is empty, is the idempotency key of the only transaction.
+func (r *Replica) executeTransactions(transactions, commandKey []byte, transactionCount int, writes []history.Write) (Result, error) {
+	outcomes, reader := make([]wire.Outcome, 0, transactionCount), &r.transactions
+	execute := func() (wire.Outcome, error) {
+		outcome, err := r.executeTransaction(reader.Depth, reader.Operations, writes)
 		if outcome == wire.OutcomeChanged {
 			r.position = wire.Position{Epoch: r.term, Generation: r.appliedIndex}
 			if failpoint.IsActive("generation_reset") {
 				r.position = wire.Position{Epoch: 1, Generation: r.appliedIndex - r.termStartIndex}
 			}
 		}
+		return outcome, err
+	}
+	r.keyedPositions = r.keyedPositions[:0]
+	for reader.Reset(transactions); reader.Next(); writes = writes[len(reader.Operations):] {
+		key := commandKey
+		if len(key) == 0 {
+			key = reader.IdempotencyKey
+		}
+		var outcome wire.Outcome
+		var err error
+		if len(key) == 0 {
+			outcome, err = execute()
+		} else {
+			keyed := keyedPosition{transactionIndex: len(outcomes)}
+			outcome, keyed.position, err = r.executeKeyed(key, reader.PackedOperations, execute)
+			r.keyedPositions = append(r.keyedPositions, keyed)
+		}
+		if err != nil {
+			return Result{}, err
+		}
 		outcomes = append(outcomes, outcome)
 	}
 	r.writeCount.Add(uint64(len(outcomes)))
-	return Result{Position: r.position, Outcomes: outcomes}, r.transactions.Err()
+	result := Result{Position: r.position, Outcomes: outcomes}
+	for _, keyed := range r.keyedPositions {
+		if len(outcomes) == 1 {
+			result.Position = keyed.position
+		} else if keyed.position != result.Position {
+			result.OwnPositions = wire.AppendOwnPosition(result.OwnPositions, keyed.transactionIndex, keyed.position)
+		}
+	}
+	return result, reader.Err()
 }
 
 // executeTransaction evaluates every condition against the state before the transaction. It stores
@@ -225,9 +269,11 @@ func (r *Replica) RequestFlush() {
 func (r *Replica) startFlush() {
 	index := r.appliedIndex
 	r.isFlushRequested, r.flushedIndex = false, index
+	deleteGarbage := r.keys.PrepareFlush()
 	r.store.Flush(r.encode(), func(err error) {
 		switch {
 		case err == nil:
+			deleteGarbage()
 			r.durableIndex.Store(index)
 		case errors.Is(err, history.ErrCorrupt):
 			r.ReportReadError(err)

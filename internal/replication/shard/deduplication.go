@@ -1,20 +1,19 @@
 package shard
 
 import (
-	"crypto/sha256"
-	"maps"
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 )
 
 // These constants decide replicated state, so changing one needs a new entry version.
 const (
 	sessionLifetimeMs = uint64(wire.SessionLifetime / 1e6)
 	sweepIntervalMs   = 60_000
-	// maxRecordCount bounds a shard's sessions, and separately its idempotency keys.
+	// maxRecordCount bounds a shard's sessions, and in version 1 separately its idempotency keys.
 	maxRecordCount = 100_000
 	// maxResultBytes bounds the unacknowledged results of all sessions, which every flush stores.
 	maxResultBytes      = 64 << 20
@@ -27,6 +26,8 @@ type Result struct {
 	Position wire.Position
 	// Outcomes has one element per transaction.
 	Outcomes []wire.Outcome
+	// OwnPositions is a list of wire.AppendOwnPosition.
+	OwnPositions []byte
 }
 
 type session struct {
@@ -37,22 +38,9 @@ type session struct {
 
 func sumResultBytes(results ...Result) (byteCount int) {
 	for _, result := range results {
-		byteCount += resultOverheadBytes + len(result.Outcomes)
+		byteCount += resultOverheadBytes + len(result.Outcomes) + len(result.OwnPositions)
 	}
 	return byteCount
-}
-
-type fingerprint [16]byte
-
-func computeFingerprint(data []byte) fingerprint {
-	sum := sha256.Sum256(data)
-	return fingerprint(sum[:len(fingerprint{})])
-}
-
-type idempotentWrite struct {
-	transaction fingerprint
-	clockMs     uint64
-	result      Result
 }
 
 // admitCommand returns the session in which command is the next to execute. Otherwise it returns a
@@ -90,9 +78,10 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 			current.lastSequence+1, command.Sequence, len(current.results))
 	case s.resultBytes >= maxResultBytes:
 		return nil, Result{}, apierror.New(apierror.Overloaded, "the shard holds %d bytes of unacknowledged results, limit is %d", s.resultBytes, maxResultBytes)
-	case len(command.IdempotencyKey) > 0 && len(s.idempotentWrites) >= maxRecordCount:
-		if _, found := s.idempotentWrites[computeFingerprint(command.IdempotencyKey)]; !found {
-			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard holds %d idempotency keys, which is the limit", len(s.idempotentWrites))
+	case len(command.IdempotencyKey) > 0 && s.version == wire.FormatVersion1 && s.keys.GetMemtableCount() >= maxRecordCount:
+		// Version 1 has no runs, so Find cannot fail.
+		if _, found, _ := s.keys.Find(idempotency.ComputeFingerprint(command.IdempotencyKey)); !found {
+			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard holds %d idempotency keys, which is the limit until every node is upgraded", maxRecordCount)
 		}
 	}
 	return current, Result{}, nil
@@ -108,21 +97,7 @@ func (s *state) executeOnce(command *Command, execute func(transactions []byte) 
 		}
 		return result, refusal, err
 	}
-	if len(command.IdempotencyKey) == 0 {
-		result, err = execute(command.Transactions)
-	} else {
-		// The first byte of the only transaction is its depth, which a repeat need not share.
-		key, transaction := computeFingerprint(command.IdempotencyKey), computeFingerprint(command.Transactions[1:])
-		switch first, found := s.idempotentWrites[key]; {
-		case !found:
-			result, err = execute(command.Transactions)
-			s.idempotentWrites[key] = idempotentWrite{transaction: transaction, clockMs: s.clockMs, result: result}
-		case first.transaction == transaction:
-			result = first.result
-		default:
-			result = Result{Position: s.position, Outcomes: []wire.Outcome{wire.OutcomeIdempotencyMismatch}}
-		}
-	}
+	result, err = execute(command.Transactions)
 	current.lastSequence++
 	current.results = append(current.results, result)
 	s.resultBytes += sumResultBytes(result)
@@ -143,7 +118,23 @@ func (s *state) advanceClock(clockMs uint64) {
 			delete(s.sessions, id)
 		}
 	}
-	maps.DeleteFunc(s.idempotentWrites, func(_ fingerprint, write idempotentWrite) bool {
-		return s.clockMs-write.clockMs > sessionLifetimeMs
-	})
+	s.keys.Expire(s.clockMs - min(s.clockMs, sessionLifetimeMs))
+}
+
+// executeKeyed runs execute, which executes the packed operations of one transaction, unless key was
+// used before. It returns the outcome and position of the first execution.
+func (s *state) executeKeyed(key, operations []byte, execute func() (wire.Outcome, error)) (wire.Outcome, wire.Position, error) {
+	fingerprint, transaction := idempotency.ComputeFingerprint(key), idempotency.ComputeFingerprint(operations)
+	first, found, err := s.keys.Find(fingerprint)
+	switch {
+	case err != nil:
+		return 0, s.position, err
+	case !found:
+		outcome, err := execute()
+		s.keys.Insert(fingerprint, idempotency.Record{Transaction: transaction, ClockMs: s.clockMs, Position: s.position, Outcome: outcome})
+		return outcome, s.position, err
+	case first.Transaction != transaction:
+		return wire.OutcomeIdempotencyMismatch, s.position, nil
+	}
+	return first.Outcome, first.Position, nil
 }

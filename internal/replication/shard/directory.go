@@ -9,6 +9,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 )
 
 // A replica's directory is replaced and deleted by renames, so a crash leaves the old state or the
@@ -57,7 +58,11 @@ func (m *Manager) installSnapshot(livePath string) error {
 // Restore implements multiraft.MachineFactory.
 func (m *Manager) Restore(shard multiraft.GroupID, snapshot io.Reader) error {
 	temporaryPath := m.getPath(shard, temporarySuffix)
-	if err := m.config.History.Import(temporaryPath, snapshot); err != nil {
+	err := m.config.History.Import(temporaryPath, snapshot)
+	if err == nil {
+		err = idempotency.Import(m.config.FS, temporaryPath, snapshot)
+	}
+	if err != nil {
 		return fmt.Errorf("shard %d: import snapshot: %w", shard, errors.Join(err, m.config.FS.RemoveAll(temporaryPath)))
 	}
 	if err := m.renameDurably(temporaryPath, m.getPath(shard, restoredSuffix)); err != nil {

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	entryVersion       = 1
 	flagPublish        = 1 << 0
 	flagCompressed     = 1 << 1
 	minCompressedBytes = 1 << 10
@@ -31,6 +30,9 @@ type Command struct {
 
 // entryHeader precedes the commands of a log entry.
 type entryHeader struct {
+	// version is the cluster's format version. From the first entry of version 2 on, a shard accepts
+	// any number of idempotency keys, also within transactions.
+	version uint8
 	publish bool
 	// clockMs is the shard clock. Roots superseded before horizonMs expire.
 	clockMs, horizonMs uint64
@@ -70,7 +72,7 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 	} else {
 		*pooled = commands
 	}
-	data := append(make([]byte, 0, maxHeaderBytes+len(commands)), entryVersion, flags)
+	data := append(make([]byte, 0, maxHeaderBytes+len(commands)), header.version, flags)
 	return append(wire.AppendUvarints(data, header.clockMs, header.horizonMs), commands...)
 }
 
@@ -83,10 +85,10 @@ func appendCommand(buffer []byte, command *Command) []byte {
 func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, []Command, error) {
 	decoder := wire.NewDecoder(data)
 	version, flags := decoder.ReadUint8(), decoder.ReadUint8()
-	if version != entryVersion || flags&^(flagPublish|flagCompressed) != 0 {
-		return entryHeader{}, nil, fmt.Errorf("log entry has version %d and flags %#x, expected version %d", version, flags, entryVersion)
+	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed) != 0 {
+		return entryHeader{}, nil, fmt.Errorf("log entry has version %d and flags %#x, expected version 1 to %d", version, flags, wire.LatestFormatVersion)
 	}
-	header := entryHeader{publish: flags&flagPublish != 0, clockMs: decoder.ReadUvarint(), horizonMs: decoder.ReadUvarint()}
+	header := entryHeader{version: version, publish: flags&flagPublish != 0, clockMs: decoder.ReadUvarint(), horizonMs: decoder.ReadUvarint()}
 	if flags&flagCompressed != 0 && decoder.Err() == nil {
 		decoded, err := minlz.Decode((*buffer)[:cap(*buffer)], data[len(data)-decoder.Len():])
 		if err != nil {

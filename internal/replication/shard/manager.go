@@ -13,6 +13,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 )
 
 // Publisher receives each replica's latest root. Its methods run on the commit path and must not block.
@@ -31,6 +32,10 @@ type Config struct {
 	Governor  *pacing.Governor
 	// GetRetention runs on the commit path and must not block.
 	GetRetention func() wire.RetentionPolicy
+	// GetFormatVersion returns the cluster's format version, or 0 while it is unknown.
+	GetFormatVersion func() uint32
+	// IdempotencyIndexBytes bounds the memory that indexes the idempotency keys of all replicas.
+	IdempotencyIndexBytes int64
 	// ObserveCommit receives the latency and transaction count of each entry that this node proposed.
 	ObserveCommit func(latency time.Duration, transactionCount int)
 	// OnFatal is called when a flush fails, after which the node must stop.
@@ -40,6 +45,7 @@ type Config struct {
 // Manager owns the replicas of one node. It implements multiraft.MachineFactory.
 type Manager struct {
 	config       Config
+	idempotency  idempotency.Environment
 	replicas     [wire.MaxShardCount]atomic.Pointer[Replica]
 	pendingBytes atomic.Int64
 	// preloads maps a shard to its unclaimed *preload.
@@ -48,7 +54,7 @@ type Manager struct {
 
 // NewManager prepares config.Directory.
 func NewManager(config Config) (*Manager, error) {
-	manager := &Manager{config: config}
+	manager := &Manager{config: config, idempotency: idempotency.Environment{FS: config.FS, MaxIndexBytes: config.IdempotencyIndexBytes}}
 	return manager, manager.prepareDirectory()
 }
 
@@ -70,13 +76,18 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 		return nil, err
 	}
 	replica := &Replica{shard: shard, manager: m, group: group, store: store}
-	if replica.state, err = decodeState(data); err != nil {
+	replica.state, err = decodeState(data)
+	if err == nil {
+		err = replica.keys.Open(&m.idempotency, m.getPath(shard, ""))
+	}
+	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	store.SetHorizon(replica.horizonMs)
 	replica.flushedIndex = replica.appliedIndex
 	replica.durableIndex.Store(replica.appliedIndex)
 	replica.proposer.replica = replica
+	replica.appliedVersion.Store(uint32(replica.version))
 	root := store.GetCurrentRoot()
 	replica.setApplied(replica.position, replica.clockMs)
 	replica.view.setPublished(root)

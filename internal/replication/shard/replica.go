@@ -30,6 +30,8 @@ type Replica struct {
 	digests      digestRing
 	durableIndex atomic.Uint64
 	writeCount   atomic.Uint64
+	// appliedVersion is a copy of the state's version.
+	appliedVersion atomic.Uint32
 }
 
 // GetStore returns the shard's keys and history. Callers may use its reader side only.
@@ -53,18 +55,26 @@ func (r *Replica) GetDurableIndex() uint64 { return r.durableIndex.Load() }
 
 // WriteSnapshot implements multiraft.StateMachine.
 func (r *Replica) WriteSnapshot(output io.Writer) (index uint64, err error) {
+	defer r.keys.Pin()()
 	data, err := r.store.Export(output)
+	var exported state
+	if err == nil {
+		exported, err = decodeState(data)
+	}
+	if err == nil {
+		err = r.keys.Export(output, exported.keys)
+	}
 	if err != nil {
 		r.ReportReadError(err)
 		return 0, classifyError(r.shard, err)
 	}
-	exported, err := decodeState(data)
-	return exported.appliedIndex, classifyError(r.shard, err)
+	return exported.appliedIndex, nil
 }
 
 // Close implements multiraft.StateMachine.
 func (r *Replica) Close() error {
 	r.manager.replicas[r.shard].CompareAndSwap(r, nil)
 	r.manager.config.Publisher.Clear(r.shard)
+	r.keys.Close()
 	return classifyError(r.shard, r.store.Close())
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -27,12 +28,13 @@ const testRetention = time.Hour
 // fixture is a single replica whose log and clock the test drives.
 type fixture struct {
 	*testing.T
-	manager   *Manager
-	replica   *Replica
-	now       time.Time
-	lag       time.Duration
-	index     uint64
-	published []wire.Root
+	manager       *Manager
+	replica       *Replica
+	now           time.Time
+	lag           time.Duration
+	index         uint64
+	formatVersion uint32
+	published     []wire.Root
 }
 
 func (f *fixture) Wake()                      {}
@@ -45,13 +47,16 @@ func (f *fixture) Clear(uint32)           {}
 
 func (f *fixture) Publish(_ uint32, root wire.Root, _ uint8) { f.published = append(f.published, root) }
 
-func newFixture(t *testing.T) *fixture {
-	f, filesystem := &fixture{T: t}, vfs.NewMem()
+func newFixture(t *testing.T) *fixture { return newFixtureOfVersion(t, wire.LatestFormatVersion) }
+
+func newFixtureOfVersion(t *testing.T, version uint32) *fixture {
+	f, filesystem := &fixture{T: t, formatVersion: version}, vfs.NewMem()
 	environment := history.NewEnvironment(history.Config{FS: filesystem})
 	var err error
 	f.manager, err = NewManager(Config{
 		FS: filesystem, Directory: "/shards", History: environment, Publisher: f, Governor: &pacing.Governor{},
 		GetRetention: newConfirmedRetention(testRetention), ObserveCommit: func(time.Duration, int) {}, OnFatal: func(err error) { t.Error(err) },
+		GetFormatVersion: func() uint32 { return f.formatVersion }, IdempotencyIndexBytes: 1 << 20,
 	})
 	require.NoError(t, err)
 	f.openAsLeader()
@@ -183,7 +188,7 @@ func TestConditionsAndNoOpsLeaveThePositionAlone(t *testing.T) {
 		{wire.OutcomeConditionFailed, []wire.Operation{newPut("x", "1"), guard(wire.ConditionPresent, "x", "")}},
 		{wire.OutcomeConditionFailed, []wire.Operation{newPut("x", "1"), guard(wire.ConditionValueHash, "k", "other")}},
 	} {
-		require.Equal(t, Result{position, []byte{test.expected}}, f.execute(newCommand(1, uint64(index)+2, test.operations...)).Result, "case %d", index)
+		require.Equal(t, Result{Position: position, Outcomes: []byte{test.expected}}, f.execute(newCommand(1, uint64(index)+2, test.operations...)).Result, "case %d", index)
 	}
 	require.Len(t, f.published, 1)
 }
@@ -326,9 +331,9 @@ func TestLargeEntryIsCompressed(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	command := newCommand(1, 1, newPut("k", "v"))
-	f.Add(encodeEntry(entryHeader{publish: true, clockMs: 5}, []Write{{Command: command}}))
-	f.Add(encodeEntry(entryHeader{}, slices.Repeat([]Write{{Command: command}}, 100)))
-	f.Add((&state{sessions: map[SessionID]*session{{1}: {results: []Result{{}}}}}).encode())
+	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion1, publish: true, clockMs: 5}, []Write{{Command: command}}))
+	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion2}, slices.Repeat([]Write{{Command: command}}, 100)))
+	f.Add((&state{version: wire.FormatVersion2, keys: &idempotency.Table{}, sessions: map[SessionID]*session{{1}: {results: []Result{{}}}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeState(data); err == nil {
 			again, err := decodeState(decoded.encode())

@@ -5,13 +5,14 @@ import (
 	"fmt"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 )
-
-const stateVersion = 1
 
 // state is the replicated state other than keys and roots. The history store saves it atomically
 // with them.
 type state struct {
+	// version is the highest of the applied entries, and the version of the encoding.
+	version            uint8
 	appliedIndex       uint64
 	position           wire.Position
 	clockMs, horizonMs uint64
@@ -21,19 +22,27 @@ type state struct {
 	resultBytes int
 	// expiredOpenIndex is the highest log index at which a session was opened that has since expired.
 	expiredOpenIndex uint64
-	idempotentWrites map[fingerprint]idempotentWrite
+	keys             *idempotency.Table
 }
 
-func appendResult(buffer []byte, result Result) []byte {
-	return wire.AppendBytes(wire.AppendUvarints(buffer, result.Position.Epoch, result.Position.Generation), result.Outcomes)
+func (s *state) appendResult(buffer []byte, result Result) []byte {
+	buffer = wire.AppendBytes(wire.AppendUvarints(buffer, result.Position.Epoch, result.Position.Generation), result.Outcomes)
+	if s.version >= wire.FormatVersion2 {
+		buffer = wire.AppendBytes(buffer, result.OwnPositions)
+	}
+	return buffer
 }
 
 func readPosition(decoder *wire.Decoder) wire.Position {
 	return wire.Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}
 }
 
-func readResult(decoder *wire.Decoder) Result {
-	return Result{Position: readPosition(decoder), Outcomes: bytes.Clone(decoder.ReadBytes())}
+func (s *state) readResult(decoder *wire.Decoder) Result {
+	result := Result{Position: readPosition(decoder), Outcomes: bytes.Clone(decoder.ReadBytes())}
+	if s.version >= wire.FormatVersion2 {
+		result.OwnPositions = append([]byte(nil), decoder.ReadBytes()...)
+	}
+	return result
 }
 
 func readID(decoder *wire.Decoder) (id [16]byte) {
@@ -42,30 +51,30 @@ func readID(decoder *wire.Decoder) (id [16]byte) {
 }
 
 func (s *state) encode() []byte {
-	buffer := wire.AppendUvarints([]byte{stateVersion}, s.appliedIndex, s.position.Epoch, s.position.Generation,
+	buffer := wire.AppendUvarints([]byte{s.version}, s.appliedIndex, s.position.Epoch, s.position.Generation,
 		s.clockMs, s.horizonMs, s.expiredOpenIndex, uint64(len(s.sessions)))
 	for id, session := range s.sessions {
 		buffer = wire.AppendUvarints(append(buffer, id[:]...), session.openIndex, session.usedClockMs, session.lastSequence, uint64(len(session.results)))
 		for _, result := range session.results {
-			buffer = appendResult(buffer, result)
+			buffer = s.appendResult(buffer, result)
 		}
 	}
-	buffer = wire.AppendUvarints(buffer, uint64(len(s.idempotentWrites)))
-	for key, write := range s.idempotentWrites {
-		buffer = append(append(buffer, key[:]...), write.transaction[:]...)
-		buffer = appendResult(wire.AppendUvarints(buffer, write.clockMs), write.result)
+	buffer = s.keys.AppendRecords(buffer)
+	if s.version >= wire.FormatVersion2 {
+		buffer = s.keys.AppendRuns(buffer)
 	}
 	return buffer
 }
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
 func decodeState(data []byte) (state, error) {
-	s := state{sessions: map[SessionID]*session{}, idempotentWrites: map[fingerprint]idempotentWrite{}}
+	s := state{version: wire.FormatVersion1, sessions: map[SessionID]*session{}, keys: &idempotency.Table{}}
 	if len(data) == 0 {
 		return s, nil
 	}
-	if data[0] != stateVersion {
-		return s, fmt.Errorf("shard state has version %d, expected %d", data[0], stateVersion)
+	s.version = data[0]
+	if s.version < wire.FormatVersion1 || s.version > wire.LatestFormatVersion {
+		return s, fmt.Errorf("shard state has version %d, expected 1 to %d", s.version, wire.LatestFormatVersion)
 	}
 	decoder := wire.NewDecoder(data[1:])
 	s.appliedIndex, s.position = decoder.ReadUvarint(), readPosition(&decoder)
@@ -74,14 +83,14 @@ func decodeState(data []byte) (state, error) {
 		id := readID(&decoder)
 		loaded := &session{openIndex: decoder.ReadUvarint(), usedClockMs: decoder.ReadUvarint(), lastSequence: decoder.ReadUvarint()}
 		for resultCount := decoder.ReadUvarint(); resultCount > 0 && decoder.Err() == nil; resultCount-- {
-			loaded.results = append(loaded.results, readResult(&decoder))
+			loaded.results = append(loaded.results, s.readResult(&decoder))
 		}
 		s.sessions[id] = loaded
 		s.resultBytes += sumResultBytes(loaded.results...)
 	}
-	for count := decoder.ReadUvarint(); count > 0 && decoder.Err() == nil; count-- {
-		key := readID(&decoder)
-		s.idempotentWrites[key] = idempotentWrite{transaction: readID(&decoder), clockMs: decoder.ReadUvarint(), result: readResult(&decoder)}
+	s.keys.DecodeRecords(&decoder)
+	if s.version >= wire.FormatVersion2 {
+		s.keys.DecodeRuns(&decoder)
 	}
 	return s, decoder.Err()
 }

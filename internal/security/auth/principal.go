@@ -80,7 +80,8 @@ func (p Principal) CheckOperations(operations []wire.Operation) error {
 	}
 	for index := range operations {
 		right := Write
-		if operations[index].Kind == wire.OperationCheck {
+		// A check without a condition reveals nothing. Clients of release 0.1.0 send one as their fence.
+		if operations[index].Kind == wire.OperationCheck && operations[index].Condition != wire.ConditionNone {
 			right = Read
 		}
 		if err := p.CheckKey(right, operations[index].Key); err != nil {

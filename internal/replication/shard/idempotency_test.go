@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+)
+
+// newKeyedCommand puts the same key once for each of the idempotency keys [first, first+count).
+func newKeyedCommand(session byte, first, count int) Command {
+	command := Command{Session: SessionID{session}, Sequence: 1, KnownIndex: 1 << 40}
+	for index := first; index < first+count; index++ {
+		command.Transactions = wire.AppendKeyedTransaction(command.Transactions, 0, fmt.Sprint(index), []wire.Operation{newPut("k", fmt.Sprint(index))})
+	}
+	return command
+}
+
+func TestIdempotencyKeysLastTheirLifetimeInRunsAndSnapshots(t *testing.T) {
+	const commandCount, keyCount = 12, 10_000
+	source, target := newFixture(t), newFixture(t)
+	var positions []wire.Position
+	for index := range commandCount {
+		result := source.execute(newKeyedCommand(byte(index), index*keyCount, keyCount))
+		require.Nil(t, result.refusal)
+		positions = append(positions, result.Position)
+	}
+	require.Eventually(t, func() bool {
+		source.applyProposal(multiraft.Proposal{})
+		return len(source.replica.encode()) < 1<<20
+	}, time.Minute, time.Millisecond, "the keys stayed in the state")
+	source.flush()
+	var snapshot bytes.Buffer
+	index, err := source.replica.WriteSnapshot(&snapshot)
+	require.NoError(t, err)
+	require.NoError(t, target.replica.Close())
+	require.NoError(t, target.manager.Restore(0, &snapshot))
+	target.index = index
+	target.openAsLeader()
+
+	target.now = target.now.Add(wire.SessionLifetime - 5*time.Second)
+	repeat := newKeyedCommand(100, keyCount-1, 2)
+	repeat.Transactions = append(repeat.Transactions, newCommand(0, 0, newPut("k", "last")).Transactions...)
+	result := target.execute(repeat)
+	require.Equal(t, wire.AppendOwnPosition(wire.AppendOwnPosition(nil, 0, positions[0]), 1, positions[1]), result.OwnPositions)
+	require.Equal(t, result, target.execute(repeat))
+	for index := range commandCount {
+		require.Equal(t, result.Position, target.execute(newKeyedCommand(byte(101+index), index*keyCount, keyCount)).Position)
+	}
+	target.requireValue("k", "last")
+
+	target.now = target.now.Add(2 * time.Minute)
+	target.execute(newKeyedCommand(200, 0, 1))
+	target.requireValue("k", "0")
+}
+
+// A node of the first release would refuse the same key, and could read neither runs nor keyed transactions.
+func TestKeyLimitEndsWithTheFirstEntryOfVersion2(t *testing.T) {
+	f := newFixtureOfVersion(t, wire.FormatVersion1)
+	newCommandWithKey := func(sequence uint64) Command {
+		command := newCommand(1, sequence, newPut("k", "v"))
+		command.AcknowledgedSequence, command.IdempotencyKey = sequence-1, fmt.Append(nil, sequence)
+		return command
+	}
+	for sequence := uint64(1); sequence <= maxRecordCount; sequence++ {
+		f.propose(newCommandWithKey(sequence))
+		if sequence%5000 == 0 {
+			f.commitAfter(time.Second)
+		}
+	}
+	require.ErrorIs(t, f.execute(newCommandWithKey(maxRecordCount+1)).refusal, apierror.Overloaded)
+	require.EqualValues(t, wire.FormatVersion1, f.replica.encode()[0])
+	var refusal *apierror.Error
+	f.replica.Propose(Write{Command: newKeyedCommand(2, 0, 1), HasKeyedTransaction: true, Done: func(_ Result, err *apierror.Error) { refusal = err }})
+	require.ErrorIs(t, refusal, apierror.Unavailable)
+
+	pending := f.propose(newCommandWithKey(maxRecordCount + 1))
+	f.formatVersion = wire.FormatVersion2
+	proposal, _ := f.replica.TakeProposal(f.now)
+	f.formatVersion = wire.FormatVersion1
+	f.applyProposal(proposal)
+	require.Equal(t, []byte{wire.OutcomeUnchanged}, pending.Outcomes)
+	require.Equal(t, []byte{wire.OutcomeIdempotencyMismatch}, f.execute(newKeyedCommand(2, 1, 1)).Outcomes)
+}
