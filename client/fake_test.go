@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"net"
@@ -99,6 +100,8 @@ type fakeNode struct {
 
 func startFakeCluster(t testing.TB, shardCount int) *fakeCluster {
 	f := &fakeCluster{leaderID: 1, shards: make([]*fakeShard, shardCount)}
+	// The cluster of a parallel test can get the port of a node that this one has stopped.
+	rand.Read(f.id[1:])
 	f.resetState()
 	for id := uint32(1); id <= fakeNodeCount; id++ {
 		f.nodes = append(f.nodes, f.startNode(t, id))
