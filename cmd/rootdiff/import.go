@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
@@ -17,6 +19,7 @@ func init() { addCommand(newImportCommand) }
 type importFlags struct {
 	transfer.ImportOptions
 	resume, isDryRun bool
+	undoPath         string
 }
 
 func newImportCommand(global *globalFlags) *cobra.Command {
@@ -25,23 +28,27 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 		Use: "import [FILE]", Short: "Write the records of a JSON Lines or CSV file",
 		Long: "Write the records of a JSON Lines or CSV file, or of standard input. Later lines win.\n\n" +
 			"JSON Lines has one {\"key\", \"value\"} object per line; CSV has a header with the columns key and value.\n" +
-			"Binary data goes in key_base64 and value_base64. A file is checked completely before the first write;\n" +
+			"Binary data goes in key_base64 and value_base64. With --key-template, any table is stored as JSON objects.\n" +
+			"A file is checked completely before the first write;\n" +
 			"a pipe is imported up to its first bad line.",
-		Example: "  rootdiff import parcels.csv\n  rootdiff import parcels.jsonl --resume --rate 50000\n  zcat parcels.jsonl.gz | rootdiff import --if-absent",
+		Example: "  rootdiff import parcels.csv --key-template 'parcels/${tracking_number}'\n  rootdiff import parcels.jsonl --resume --rate 50000\n  zcat parcels.jsonl.gz | rootdiff import --if-absent",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
 			startedAt := time.Now()
-			result, err := runImport(ctx, command, append(arguments, "-")[0], options)
+			result, err := runImport(ctx, command, append(arguments, "-")[0], &options)
 			switch {
 			case err != nil:
 			case command.isJSON():
-				err = writeJSON(command.stdout, result)
+				err = writeJSON(command.stdout, struct {
+					transfer.ImportResult
+					UndoPath string `json:"undo_file,omitempty"`
+				}{result, options.undoPath})
 			case options.isDryRun:
 				fmt.Fprintf(command.stdout, "%d records are valid; nothing was written\n", result.RecordCount)
 			case options.IfAbsent:
 				fmt.Fprintf(command.stdout, "imported %d records and skipped %d existing keys in %s\n", result.RecordCount-result.SkippedCount, result.SkippedCount, formatElapsed(startedAt))
 			default:
-				fmt.Fprintf(command.stdout, "imported %d records in %s\n", result.RecordCount, formatElapsed(startedAt))
+				fmt.Fprintf(command.stdout, "imported %d records in %s; %d replaced an existing value\n", result.RecordCount, formatElapsed(startedAt), result.ReplacedCount)
 			}
 			return err
 		}),
@@ -53,6 +60,7 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 	flags.Int64Var(&options.StartLine, "start-line", 1, "skip the records before this line")
 	flags.BoolVar(&options.resume, "resume", false, "record the progress in FILE.resume, and continue from it if it exists")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only check the input; needs no cluster")
+	addUndoFileFlag(command, &options.undoPath)
 	return command
 }
 
@@ -60,7 +68,7 @@ func formatElapsed(startedAt time.Time) string {
 	return formatMilliseconds(time.Since(startedAt).Milliseconds())
 }
 
-func runImport(ctx context.Context, command *dataCommand, path string, options importFlags) (result transfer.ImportResult, err error) {
+func runImport(ctx context.Context, command *dataCommand, path string, options *importFlags) (result transfer.ImportResult, err error) {
 	if options.StartLine < 1 {
 		return result, newUsageError("--start-line is %d, expected at least 1", options.StartLine)
 	}
@@ -105,6 +113,20 @@ func runImport(ctx context.Context, command *dataCommand, path string, options i
 		if _, err := file.Seek(start, io.SeekStart); err != nil {
 			return result, err
 		}
+	}
+	progress.clear()
+	roots, err := command.listCurrentRoots(ctx)
+	if errors.Is(err, client.ErrPermissionDenied) && options.undoPath == "" {
+		fmt.Fprintln(command.ErrOrStderr(), "rootdiff: the credential lacks the read right, so the starting roots are unknown and this import cannot be undone")
+	} else if err != nil {
+		return result, err
+	} else {
+		undoFile, undoWriter, err := command.createUndoFile(options.undoPath, roots)
+		if err != nil {
+			return result, err
+		}
+		defer undoFile.Close()
+		options.Undo, options.undoPath = undoWriter, undoFile.Name()
 	}
 	var reportedCount int64
 	options.OnProgress = func(result transfer.ImportResult) error {

@@ -34,6 +34,15 @@ func addChoiceFlag[Value ~string](command *cobra.Command, value *Value, name, us
 
 func addInputFlags(command *cobra.Command, options *recordfile.Options) {
 	options.Spaces = recordfile.SpacesAuto
+	reported := map[string]bool{} // An import reads its file twice.
+	options.OnNotice = func(message string) {
+		if !reported[message] {
+			reported[message] = true
+			fmt.Fprintln(command.ErrOrStderr(), "rootdiff:", message)
+		}
+	}
+	command.Flags().StringVar(&options.Encoding, "encoding", "utf-8", "encoding of a file without a byte-order mark, such as windows-1252")
+	command.Flags().StringVar(&options.KeyTemplate, "key-template", "", "store each row as a JSON object under this key, such as 'parcels/${tracking_number}'")
 	addChoiceFlag(command, &options.Format, "format", "jsonl or csv (default: by the first character)", "jsonl", "csv")
 	addChoiceFlag(command, &options.Spaces, "spaces", "spaces around an unquoted CSV field: keep, trim, or auto (trim if the header has them, else refuse)", "auto", "keep", "trim")
 }

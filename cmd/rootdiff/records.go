@@ -75,10 +75,10 @@ func newScanCommand(global *globalFlags) *cobra.Command {
 				switch {
 				case err != nil:
 					return err
-				case command.isJSON():
-					command.writeLine(jsonform.AppendRecord(command.getBuffer(), record.Key, record.Value, options.KeysOnly))
 				case options.KeysOnly:
-					command.writeLine(command.appendText(command.getBuffer(), record.Key))
+					command.printKey(record.Key)
+				case command.isJSON():
+					command.writeLine(jsonform.AppendRecord(command.getBuffer(), record.Key, record.Value, false))
 				default:
 					command.writeLine(command.appendText(append(command.appendText(command.getBuffer(), record.Key), '\t'), record.Value))
 				}
@@ -93,4 +93,12 @@ func newScanCommand(global *globalFlags) *cobra.Command {
 	flags.BoolVar(&options.KeysOnly, "keys-only", false, "leave out the values")
 	addHexFlag(command)
 	return command
+}
+
+func (c *dataCommand) printKey(key []byte) {
+	if c.isJSON() {
+		c.writeLine(jsonform.AppendRecord(c.getBuffer(), key, nil, true))
+	} else {
+		c.writeLine(c.appendText(c.getBuffer(), key))
+	}
 }

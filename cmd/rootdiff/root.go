@@ -28,6 +28,10 @@ type globalFlags struct {
 // line. An exported ROOTDIFF_ENDPOINTS would otherwise point that load at a production cluster.
 const ownClusterAnnotation = "own-cluster"
 
+// explicitPrefixAnnotation marks a command whose --prefix selects keys to delete. A ROOTDIFF_PREFIX that was
+// exported for reading must not do that.
+const explicitPrefixAnnotation = "explicit-prefix"
+
 var commandConstructors []func(*globalFlags) *cobra.Command
 
 // addCommand registers a top-level command.
@@ -48,6 +52,9 @@ func newRootCommand() *cobra.Command {
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
 			if command.Annotations[ownClusterAnnotation] != "" {
 				_ = os.Unsetenv("ROOTDIFF_ENDPOINTS")
+			}
+			if command.Annotations[explicitPrefixAnnotation] != "" {
+				_ = os.Unsetenv("ROOTDIFF_PREFIX")
 			}
 			if err := applyEnvironment(command.Flags()); err != nil {
 				return err

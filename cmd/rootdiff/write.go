@@ -42,13 +42,34 @@ func newPutCommand(global *globalFlags) *cobra.Command {
 }
 
 func newDeleteCommand(global *globalFlags) *cobra.Command {
-	return makeWriteCommand(global, &cobra.Command{
-		Use: "del KEY", Aliases: []string{"delete"}, Short: "Delete a key",
-		Example: "  rootdiff del parcels/FW1 --if-present",
-		Args:    cobra.ExactArgs(1),
+	command := makeWriteCommand(global, &cobra.Command{
+		Use: "del KEY | --prefix PREFIX", Aliases: []string{"delete"}, Short: "Delete a key, or every key with a prefix",
+		Example: "  rootdiff del parcels/FW1 --if-present\n  rootdiff del --prefix scans/2026/ --rate 50000",
+		Args:    cobra.MaximumNArgs(1), Annotations: map[string]string{explicitPrefixAnnotation: "true"},
 	}, func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.WriteOption) (client.WriteResult, error) {
 		return store.Delete(ctx, arguments[0], options...)
 	})
+	var flags rewriteFlags
+	flags.addTo(command)
+	prefix := command.Flags().String("prefix", "", "delete every key with this prefix, after a count and a confirmation")
+	for _, name := range []string{"if-absent", "if-present", "if-value-hash", "idempotency-key"} {
+		command.MarkFlagsMutuallyExclusive("prefix", name)
+	}
+	deleteKey := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		switch {
+		case len(arguments) == 1 && flags.isDryRun:
+			return newUsageError("--dry-run needs --prefix, not a KEY")
+		case len(arguments) == 1 && !command.Flags().Changed("prefix"):
+			return deleteKey(command, arguments)
+		case len(arguments) == 1 || !command.Flags().Changed("prefix"):
+			return newUsageError("expected either a KEY or --prefix")
+		}
+		return newDataRunner(global, func(ctx context.Context, command *dataCommand, _ []string) error {
+			return deletePrefix(ctx, command, *prefix, &flags)
+		})(command, arguments)
+	}
+	return command
 }
 
 type writeFlags struct {

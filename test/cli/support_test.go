@@ -93,7 +93,7 @@ func (s shell) newCommand(arguments ...string) *exec.Cmd {
 	s.Cleanup(cancel)
 	command := exec.CommandContext(ctx, clustertest.GetBinary(s.T), arguments...)
 	command.Dir, command.Stdin = s.directory, strings.NewReader(s.stdin)
-	command.Env = []string{"ROOTDIFF_ENDPOINTS=" + strings.Join(s.cluster.Endpoints(), ","), "ROOTDIFF_TIMEOUT=30s", "GORACE=atexit_sleep_ms=0"}
+	command.Env = []string{"ROOTDIFF_ENDPOINTS=" + strings.Join(s.cluster.Endpoints(), ","), "ROOTDIFF_TIMEOUT=30s", "GORACE=atexit_sleep_ms=0", "TMPDIR=" + s.TempDir()}
 	return command
 }
 

@@ -21,7 +21,7 @@ func TestExportThenImportReproducesEveryRoot(t *testing.T) {
 	}
 	require.True(t, strings.HasPrefix(s.readFile("all.csv"), "key,value,"))
 	require.True(t, s.readFile("all.jsonl") == s.runCommand("export"))
-	require.Equal(t, "key,value,key_base64,value_base64\nZoë,Zoë,,\n", s.runCommand("export", "--format", "csv", "--prefix", "Zo"))
+	require.Equal(t, "key,value,key_base64,value_base64,escaped\nZoë,Zoë,,,\n", s.runCommand("export", "--format", "csv", "--prefix", "Zo"))
 }
 
 func TestImportOrderAndConditions(t *testing.T) {

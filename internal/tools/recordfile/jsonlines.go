@@ -2,6 +2,7 @@ package recordfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,9 +12,29 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 )
 
+// importedRecord also accepts a JSON value that is not a string, which stands for its own text.
+type importedRecord struct {
+	jsonform.Record
+	AnyValue json.RawMessage `json:"value"`
+}
+
+func (r *importedRecord) decodeValue() ([]byte, error) {
+	if len(r.AnyValue) > 0 && r.AnyValue[0] != '"' && string(r.AnyValue) != "null" && r.ValueBase64 == nil {
+		var value bytes.Buffer
+		err := json.Compact(&value, r.AnyValue)
+		return value.Bytes(), cmp.Or(err, checkLine(r.AnyValue))
+	}
+	if len(r.AnyValue) > 0 {
+		if err := json.Unmarshal(r.AnyValue, &r.Value); err != nil {
+			return nil, cmp.Or(checkLine(r.AnyValue), err)
+		}
+	}
+	return r.GetValue()
+}
+
 // changeLine is a line of the output of diff or follow, or a record.
 type changeLine struct {
-	jsonform.Record
+	importedRecord
 	Kind          string  `json:"kind"`
 	Shard         *uint32 `json:"shard"`
 	Cursor        string  `json:"cursor"`
@@ -33,7 +54,7 @@ func newLineDecoder(allowChanges bool) *lineDecoder {
 	d := &lineDecoder{}
 	d.decoder, d.target = json.NewDecoder(&d.source), &d.decoded
 	if !allowChanges {
-		d.target = &d.decoded.Record
+		d.target = &d.decoded.importedRecord
 		d.decoder.DisallowUnknownFields()
 	}
 	return d
@@ -56,9 +77,21 @@ func (d *lineDecoder) decodeLine(text []byte, entry *Entry) error {
 	return d.decoded.fillEntry(entry)
 }
 
-func parseJSONLines(chunk []byte, firstLine int64, allowChanges bool) ([]Entry, error) {
+// newObjectDecoder returns a function that decodes one JSON object. It is unusable after an error.
+func newObjectDecoder(options *Options) func(text []byte, entry *Entry) error {
+	if options.template != nil {
+		return options.template.decodeObject
+	}
+	return newLineDecoder(options.AllowChanges).decodeLine
+}
+
+type jsonLinesSyntax struct{ options *Options }
+
+func (jsonLinesSyntax) findBoundary(data []byte) int { return bytes.LastIndexByte(data, '\n') + 1 }
+
+func (s jsonLinesSyntax) parseChunk(chunk []byte, firstLine int64) ([]Entry, error) {
 	entries := make([]Entry, 0, countLines(chunk)+1)
-	plain, decoder := plainParser{decoded: make([]byte, 0, len(chunk))}, newLineDecoder(allowChanges)
+	plain, decode := plainParser{decoded: make([]byte, 0, len(chunk))}, newObjectDecoder(s.options)
 	line := firstLine - 1
 	for text := range bytes.Lines(chunk) {
 		line++
@@ -67,11 +100,11 @@ func parseJSONLines(chunk []byte, firstLine int64, allowChanges bool) ([]Entry, 
 		}
 		entry := Entry{Line: line}
 		var err error
-		if key, value, isPlain := plain.parseLine(text); isPlain {
+		if key, value, isPlain := plain.parseLine(text); isPlain && s.options.template == nil {
 			entry.Key, entry.Value = key, value
 			err = validateEntry(&entry)
 		} else {
-			err = decoder.decodeLine(text, &entry)
+			err = decode(text, &entry)
 		}
 		if err != nil {
 			return entries, newLineError(line, err)
@@ -96,7 +129,7 @@ func (c *changeLine) fillEntry(entry *Entry) (err error) {
 	case "delete":
 		entry.Kind = Delete
 	case "", "add", "update":
-		if entry.Value, err = c.GetValue(); err != nil {
+		if entry.Value, err = c.decodeValue(); err != nil {
 			return err
 		}
 	default:
@@ -111,14 +144,14 @@ func explainJSONError(text []byte, err error) error {
 	}
 	typeError, isTypeError := errors.AsType[*json.UnmarshalTypeError](err)
 	switch {
-	case text[0] == '[':
-		return errors.New(`found a JSON array, expected one object per line; convert it with: jq -c '.[]'`)
 	case text[0] != '{':
 		return fmt.Errorf(`found %.40q, expected an object such as {"key":"a","value":"b"}`, text)
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return errors.New("the object does not end on its line: the file is truncated, or indented (convert it with: jq -c .)")
 	case isTypeError:
 		return fmt.Errorf("field %q is a JSON %s, expected a string", typeError.Field[strings.LastIndexByte(typeError.Field, '.')+1:], typeError.Value)
+	case err != nil && strings.Contains(err.Error(), "unknown field"):
+		return fmt.Errorf("%w; to store whole objects, pass --key-template 'PREFIX/${FIELD}'", err)
 	}
 	return err
 }

@@ -3,17 +3,12 @@
 package recordfile
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -46,11 +41,19 @@ const (
 
 // Options configures Read.
 type Options struct {
-	// Format is empty for JSON Lines if the first character is a brace or bracket, and otherwise CSV.
+	// Format is empty for JSON Lines or one JSON array if the first character is a brace or bracket, and otherwise CSV.
 	Format Format
 	Spaces Spaces
 	// AllowChanges also accepts the JSON output of diff and follow.
 	AllowChanges bool
+	// Encoding is the WHATWG name of the encoding of a file without a byte-order mark. Empty means UTF-8.
+	Encoding string
+	// KeyTemplate, unless empty, makes each row or object a JSON value. Each ${COLUMN} in it is replaced to give the key.
+	KeyTemplate string
+	// OnNotice, if set, is told which parts of the file are ignored.
+	OnNotice func(message string)
+
+	template *keyTemplate
 }
 
 // Kind says what an Entry stands for.
@@ -67,7 +70,7 @@ const (
 
 // Entry is one record or line. Its key and value are within the store's limits.
 type Entry struct {
-	// Line is the number, from 1, of the line on which the entry starts.
+	// Line is the number, from 1, of the line on which the entry starts, or of its element in a JSON array.
 	Line       int64
 	Key, Value []byte
 	Kind       Kind
@@ -75,8 +78,13 @@ type Entry struct {
 	Shard *uint32
 }
 
-// parser returns the entries of a chunk up to its first error. It is safe for concurrent use.
-type parser func(chunk []byte, firstLine int64) ([]Entry, error)
+// syntax splits and parses the records of one format.
+type syntax interface {
+	// findBoundary returns the length of the complete records at the start of data.
+	findBoundary(data []byte) int
+	// parseChunk returns the entries of a chunk up to its first error. It is safe for concurrent use.
+	parseChunk(chunk []byte, firstLine int64) ([]Entry, error)
+}
 
 type parsedChunk struct {
 	entries []Entry
@@ -128,91 +136,85 @@ func Read(ctx context.Context, input io.Reader, options Options, handle func([]E
 	}
 }
 
-// DecodeText returns input without a byte-order mark, and as UTF-8 if that mark says UTF-16.
-func DecodeText(input io.Reader) io.Reader {
-	return transform.NewReader(bufio.NewReaderSize(input, chunkBytes), unicode.BOMOverride(transform.Nop))
+// splitInput submits a parse of each chunk, until submit returns false.
+func splitInput(source io.Reader, options Options, submit func(func() ([]Entry, error)) bool) error {
+	textDecoder, err := newTextDecoder(options.Encoding)
+	if err == nil && options.KeyTemplate != "" {
+		options.template, err = parseKeyTemplate(options.KeyTemplate)
+	}
+	if err != nil {
+		return err
+	}
+	input := decodeText(source, textDecoder)
+	start, isAtEnd, err := readChunk(input, nil)
+	if err != nil {
+		return err
+	}
+	if !isAtEnd && len(bytes.TrimSpace(start)) == 0 {
+		return apierror.New(apierror.InvalidArgument, "the first %d bytes are blank", len(start))
+	}
+	hasSwappedLineBreaks := hasCarriageReturnLines(start)
+	if hasSwappedLineBreaks {
+		input, start = lineBreakSwapper{input}, swapLineBreaks(start)
+	}
+	content := bytes.TrimSpace(start)
+	switch {
+	case len(content) == 0:
+		return nil
+	case options.Format != CSV && content[0] == '[':
+		return splitJSONArray(io.MultiReader(bytes.NewReader(start), input), &options, submit)
+	case options.Format == JSONLines || options.Format == "" && content[0] == '{':
+		return splitRecords(input, start, isAtEnd, 1, jsonLinesSyntax{&options}, submit)
+	}
+	layout, headerBytes, err := findCSVHeader(start, &options)
+	if err != nil {
+		return err
+	}
+	layout.hasSwappedLineBreaks = hasSwappedLineBreaks
+	return splitRecords(input, start[headerBytes:], isAtEnd, 1+countLines(start[:headerBytes]), layout, submit)
 }
 
-// splitInput submits a parse of each chunk, until submit returns false.
-func splitInput(input io.Reader, options Options, submit func(func() ([]Entry, error)) bool) error {
-	input = DecodeText(input)
-	var parse parser
-	var pending []byte
-	for line, isAtEnd := int64(1), false; !isAtEnd; {
-		buffer := bytes.NewBuffer(append(make([]byte, 0, len(pending)+chunkBytes+bytes.MinRead), pending...))
-		_, err := io.CopyN(buffer, input, chunkBytes)
-		if isAtEnd = errors.Is(err, io.EOF); err != nil && !isAtEnd {
-			return err
-		}
-		pending = buffer.Bytes()
-		if parse == nil {
-			blankBytes := len(pending) - len(bytes.TrimLeft(pending, " \t\r\n"))
-			if blankBytes == len(pending) {
-				line, pending = line+countLines(pending), nil
-				continue
-			}
-			var headerBytes int
-			if parse, headerBytes, err = newParser(pending, line, pending[blankBytes], &options); err != nil {
-				return err
-			}
-			line, pending = line+countLines(pending[:headerBytes]), pending[headerBytes:]
-		}
+// readChunk returns a copy of pending, followed by up to chunkBytes of input.
+func readChunk(input io.Reader, pending []byte) (_ []byte, isAtEnd bool, _ error) {
+	buffer := bytes.NewBuffer(append(make([]byte, 0, len(pending)+chunkBytes+bytes.MinRead), pending...))
+	_, err := io.CopyN(buffer, input, chunkBytes)
+	if errors.Is(err, io.EOF) {
+		return buffer.Bytes(), true, nil
+	}
+	return buffer.Bytes(), false, err
+}
+
+// splitRecords splits pending, which starts on line, and the rest of input.
+func splitRecords(input io.Reader, pending []byte, isAtEnd bool, line int64, records syntax, submit func(func() ([]Entry, error)) bool) (err error) {
+	for err == nil {
 		length := len(pending)
 		if !isAtEnd {
-			length = findLastBoundary(pending, options.Format)
+			length = records.findBoundary(pending)
 		}
-		if length == 0 {
-			if len(pending) > maxRecordBytes {
-				return apierror.New(apierror.TooLarge, "line %d: the record does not end within %d bytes; check for an unbalanced quote or missing line breaks", line, maxRecordBytes)
-			}
-			continue
+		if length == 0 && len(pending) > maxRecordBytes {
+			return apierror.New(apierror.TooLarge, "line %d: the record does not end within %d bytes; check for an unbalanced quote or missing line breaks", line, maxRecordBytes)
 		}
 		chunk, firstLine := pending[:length], line
-		line, pending = line+countLines(chunk), pending[length:]
-		if !submit(func() ([]Entry, error) { return parse(chunk, firstLine) }) {
+		line += countLines(chunk)
+		if length > 0 && !submit(func() ([]Entry, error) { return records.parseChunk(chunk, firstLine) }) || isAtEnd {
 			return nil
 		}
+		pending, isAtEnd, err = readChunk(input, pending[length:])
 	}
-	return nil
-}
-
-// newParser settles options.Format from the start of the input, and returns the length of its header.
-func newParser(start []byte, firstLine int64, firstCharacter byte, options *Options) (parse parser, headerBytes int, err error) {
-	if options.Format == "" {
-		options.Format = CSV
-		if firstCharacter == '{' || firstCharacter == '[' {
-			options.Format = JSONLines
-		}
-	}
-	if options.Format == CSV {
-		return newCSVParser(start, firstLine, options.Spaces)
-	}
-	return func(chunk []byte, firstLine int64) ([]Entry, error) {
-		return parseJSONLines(chunk, firstLine, options.AllowChanges)
-	}, 0, nil
+	return err
 }
 
 func countLines(data []byte) int64 { return int64(bytes.Count(data, []byte("\n"))) }
 
-// findLastBoundary returns the length of the complete records at the start of data. In CSV, a line
-// break ends a record if an even number of quotes precedes it.
-func findLastBoundary(data []byte, format Format) int {
-	length := bytes.LastIndexByte(data, '\n') + 1
-	if format == CSV {
-		for quoteCount := bytes.Count(data[:length], []byte(`"`)); quoteCount%2 == 1; {
-			previous := bytes.LastIndexByte(data[:length-1], '\n') + 1
-			quoteCount -= bytes.Count(data[previous:length], []byte(`"`))
-			length = previous
-		}
-	}
-	return length
+func newLineError(line int64, err error) error {
+	return newLocatedError(fmt.Sprintf("line %d", line), err)
 }
 
-func newLineError(line int64, err error) error {
+func newLocatedError(location string, err error) error {
 	if coded, ok := errors.AsType[*apierror.Error](err); ok {
-		return apierror.New(coded.Code, "line %d: %s", line, coded.Message)
+		return apierror.New(coded.Code, "%s: %s", location, coded.Message)
 	}
-	return apierror.New(apierror.InvalidArgument, "line %d: %v", line, err)
+	return apierror.New(apierror.InvalidArgument, "%s: %v", location, err)
 }
 
 func validateEntry(entry *Entry) error {
@@ -220,19 +222,4 @@ func validateEntry(entry *Entry) error {
 		return err
 	}
 	return wire.CheckSize("value size in bytes", len(entry.Value), wire.MaxValueBytes)
-}
-
-// checkLine names the cause if a line that failed to parse is not text in a supported form.
-func checkLine(line []byte) error {
-	switch {
-	case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
-		return newEncodingError(line)
-	case bytes.IndexByte(bytes.TrimRight(line, "\r\n"), '\r') >= 0:
-		return errors.New("lines end with a carriage return alone; save the file with LF or CRLF line endings")
-	}
-	return nil
-}
-
-func newEncodingError(text []byte) error {
-	return fmt.Errorf("%.40q is not UTF-8 text; save the file uncompressed, as UTF-8 or as UTF-16 with a byte-order mark", text)
 }

@@ -96,27 +96,27 @@ func TestQuotedCSVFieldsKeepEveryByte(t *testing.T) {
 func TestErrorsNameLineAndCause(t *testing.T) {
 	const first = `{"key":"a","value":"b"}` + "\n"
 	for _, test := range []struct{ text, expected string }{
-		{"a,b\n", `line 1: column 1 of the CSV header is "a"`},
+		{"a,b\n", `line 1: the CSV header has no column "key" or "key_base64", but ["a" "b"]`},
 		{"\nkey\na\n", `line 2: the CSV header has no column "value"`},
 		{"key,value,Key\n", `line 1: the CSV header has the column "key" twice`},
-		{"key,value\ra,b\r", "line 1: lines end with a carriage return alone"},
 		{encodeUTF16(t, unicode.LittleEndian, unicode.IgnoreBOM, "key,value\n"), "is not UTF-8 text"},
 		{"key,value\na,Zo\xeb\n", `line 2: "Zo\xeb" is not UTF-8 text`},
 		{"key,value\na,\"b\nc\"\nd\n", "line 4: the row has 1 fields"},
 		{"key,value\na,1,5\n", `line 2: field 3 ("5") has no column`},
-		{"key,value\na,5\" pipe\nb,c\n", `line 2: bare "`},
+		{"key,value\na,\"5\" pipe\nb,c\n", `line 2: extraneous or missing "`},
 		{"key,value\na,\"b\nc,d\n", `line 2: extraneous or missing "`},
 		{"key,value\na, b\n", `line 2: value " b" has spaces around it`},
 		{"key,value\n,b\n", "line 2: key is empty"},
 		{"key,value\na,b\n\ufeffKey,Value\n", "line 3: the row repeats the header"},
 		{"key,value,value_base64\na,b,Yg==\n", "line 2: both value and value_base64"},
 		{"key,value_base64\na,!\n", "line 2: value_base64: illegal base64"},
-		{"[\n" + first, "line 1: found a JSON array"},
+		{"[\n" + first, "array element 2: the array does not end"},
 		{first + `{"key":"a","val`, "line 2: the object does not end on its line"},
 		{first + `{"key":"a","value":"b"}{"key":"c","value":"d"}`, "line 2: text follows the object"},
 		{first + "null", `line 2: expected exactly one of the fields "key"`},
 		{first + `{"key":"a"}`, `line 2: expected exactly one of the fields "value"`},
-		{first + `{"key":"a","value":{"b":1}}`, `line 2: field "value" is a JSON object, expected a string`},
+		{first + `{"key":{"b":1},"value":"a"}`, `line 2: field "key" is a JSON object, expected a string`},
+		{first + `{"key":"a","value":null}`, `line 2: expected exactly one of the fields "value"`},
 		{first + `{"kind":"delete","key":"a"}`, `line 2: json: unknown field "kind"`},
 		{first + `{"key":"a","value":"b","value":"c"}`, `field "value" appears twice`},
 		{first + `{"key":"","value":"b","\u004bey":"c"}`, `field "Key" appears twice`},
@@ -186,14 +186,16 @@ func TestExportedCSVHasOnlyTextCells(t *testing.T) {
 		require.NoError(t, err)
 		return row
 	}
-	for _, value := range []string{"=1+1", "+1", "-a", "@SUM(A1)", "＝1", "\t=1", "\r=1", " =1", "a;=1+1", "a\n=1", "'a", "#N/A",
-		"007", "1E5", "2024-01-02", "MAR1", "3 pm", "$5", "(5)", "TRUE", "\xfb\xef\xbe", "\xd7\x6d\xf8"} {
+	for _, value := range []string{"=1+1", "+47 22 33 44 55", "-a", "@SUM(A1)", "＝1", "#N/A", "007", "12.5", "1E5", "2026-03-04", "MAR1", "3 pm", "$5", "(5)", "TRUE"} {
+		require.Equal(t, []string{"k", "'" + value, "", "", "value"}, writeRow(value))
+	}
+	for _, value := range []string{"\t=1", "\r=1", " =1", "a;=1+1", "=1;=2", "a\n=1", "'a", "\xfb\xef\xbe", "\xd7\x6d\xf8"} {
 		row := writeRow(value)
 		require.Empty(t, row[1], value)
 		require.Regexp(t, `^('|[0-9/]*[A-Za-z=])`, row[3], value)
 	}
 	for _, value := range []string{"parcels/FW1", "7f3a-b2", "Zoë", `{"a":-1,"b":"x;y"}`, "dock 4", "May"} {
-		require.Equal(t, []string{"k", value, "", ""}, writeRow(value))
+		require.Equal(t, []string{"k", value, "", "", ""}, writeRow(value))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// textMarker precedes base64 that a spreadsheet would take for a formula or a number.
+	// textMarker precedes a cell that a spreadsheet would take for a formula or a number.
 	textMarker = "'"
 	// formulaCharacters start a formula in some spreadsheet, also in their full-width forms.
 	formulaCharacters = "=+-@＝＋－＠"
@@ -36,9 +36,13 @@ func (f Format) AppendRecord(buffer, key, value []byte) []byte {
 		return append(jsonform.AppendRecord(buffer, key, value, false), '\n')
 	}
 	fields := [2][]byte{key, value}
+	escapedNames := make([]string, 0, len(fields))
 	for index, field := range fields {
 		if isSpreadsheetText(field) {
 			buffer, fields[index] = appendCSVField(buffer, field), nil
+		} else if isEscapable(field) {
+			buffer, fields[index] = appendCSVField(buffer, append([]byte(textMarker), field...)), nil
+			escapedNames = append(escapedNames, columnNames[index])
 		}
 		buffer = append(buffer, ',')
 	}
@@ -49,8 +53,7 @@ func (f Format) AppendRecord(buffer, key, value []byte) []byte {
 		}
 		buffer = append(buffer, ',')
 	}
-	buffer[len(buffer)-1] = '\n'
-	return buffer
+	return append(append(buffer, strings.Join(escapedNames, " ")...), '\n')
 }
 
 func appendCSVField(buffer, field []byte) []byte {
@@ -71,17 +74,28 @@ func isSpreadsheetText(field []byte) bool {
 	if len(field) == 0 {
 		return true
 	}
-	if strings.IndexByte(" '#", field[0]) >= 0 || field[len(field)-1] == ' ' || !isPrintable(field) || isNumberLike(field) ||
-		bytes.EqualFold(field, []byte("true")) || bytes.EqualFold(field, []byte("false")) {
+	return field[0] != '#' && !startsFormula(field) && isEscapable(field) && !isNumberLike(field) &&
+		!bytes.EqualFold(field, []byte("true")) && !bytes.EqualFold(field, []byte("false"))
+}
+
+// isEscapable reports whether textMarker makes field, which is not empty, such text. Some spreadsheets drop
+// the marker, so field must not start with one itself.
+func isEscapable(field []byte) bool {
+	if field[0] == ' ' || field[0] == textMarker[0] || field[len(field)-1] == ' ' || !isPrintable(field) {
 		return false
 	}
 	// Where the list separator is a semicolon, a spreadsheet starts a cell after each one.
-	for cell := range bytes.SplitSeq(field, []byte(";")) {
-		if first, _ := utf8.DecodeRune(bytes.TrimLeft(cell, ` "`)); strings.ContainsRune(formulaCharacters, first) {
+	for _, rest, found := bytes.Cut(field, []byte(";")); found; _, rest, found = bytes.Cut(rest, []byte(";")) {
+		if startsFormula(rest) {
 			return false
 		}
 	}
 	return true
+}
+
+func startsFormula(cell []byte) bool {
+	first, _ := utf8.DecodeRune(bytes.TrimLeft(cell, ` "`))
+	return strings.ContainsRune(formulaCharacters, first)
 }
 
 func isPrintable(field []byte) bool {

@@ -37,6 +37,7 @@ type ImportOptions struct {
 	RecordsPerSecond uint
 	// StartLine skips the records that start before it.
 	StartLine int64
+	Undo      *UndoWriter
 	// OnProgress, if set, is called whenever NextLine advances. An error ends the import.
 	OnProgress func(ImportResult) error
 }
@@ -46,6 +47,8 @@ type ImportResult struct {
 	RecordCount int64 `json:"record_count"`
 	// SkippedCount is how many of them IfAbsent left out.
 	SkippedCount int64 `json:"skipped_count"`
+	// ReplacedCount is how many of them overwrote a different value, which may be that of an earlier line.
+	ReplacedCount int64 `json:"replaced_count"`
 	// NextLine is the StartLine with which to resume.
 	NextLine int64 `json:"next_line"`
 }
@@ -56,18 +59,19 @@ type writeGroup struct {
 	byteCount             int
 	startedAt             time.Time
 
-	pending      sync.WaitGroup
-	skippedCount atomic.Int64
-	isIncomplete atomic.Bool
+	pending                     sync.WaitGroup
+	skippedCount, replacedCount atomic.Int64
+	isIncomplete                atomic.Bool
 }
 
 // importer collects records into groups and issues them. One goroutine uses it.
 type importer struct {
-	store     *client.Client
-	condition client.WriteOption
-	limiter   *rate.Limiter
-	fail      func(error)
-	issued    chan<- *writeGroup
+	store    *client.Client
+	ifAbsent bool
+	undo     *UndoWriter
+	limiter  *rate.Limiter
+	fail     func(error)
+	issued   chan<- *writeGroup
 	// group is not issued yet. entriesByShard holds its records, in file order.
 	group          *writeGroup
 	entriesByShard [][]*recordfile.Entry
@@ -92,7 +96,8 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 			if isComplete = isComplete && !group.isIncomplete.Load(); !isComplete {
 				continue
 			}
-			result = ImportResult{result.RecordCount + group.recordCount, result.SkippedCount + group.skippedCount.Load(), group.lastLine + 1}
+			result = ImportResult{result.RecordCount + group.recordCount, result.SkippedCount + group.skippedCount.Load(),
+				result.ReplacedCount + group.replacedCount.Load(), group.lastLine + 1}
 			if options.OnProgress != nil {
 				if err := options.OnProgress(result); err != nil {
 					cancel(err)
@@ -101,11 +106,8 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 		}
 	})
 
-	writer := importer{store: store, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
+	writer := importer{store: store, ifAbsent: options.IfAbsent, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
 		entriesByShard: make([][]*recordfile.Entry, shardCount)}
-	if options.IfAbsent {
-		writer.condition = client.IfAbsent()
-	}
 	err = recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
 		for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
 			if entries[index].Line >= options.StartLine {
@@ -140,22 +142,10 @@ func (i *importer) addEntry(ctx context.Context, entry *recordfile.Entry) {
 // issueGroup starts the writes of the current group. Any failure goes to i.fail, which cancels ctx.
 func (i *importer) issueGroup(ctx context.Context) {
 	group := i.group
-	done := func(_ client.WriteResult, err error) {
-		if errors.Is(err, client.ErrConditionFailed) {
-			group.skippedCount.Add(1)
-		} else if err != nil {
-			group.isIncomplete.Store(true)
-			i.fail(err)
-		}
-		group.pending.Done()
-	}
 	err := i.limiter.WaitN(ctx, int(group.recordCount))
 	for shard, entries := range i.entriesByShard {
-		for index := 0; index < len(entries) && err == nil; index++ {
-			group.pending.Add(1)
-			if err = i.store.PutAsync(ctx, entries[index].Key, entries[index].Value, done, i.condition); err != nil {
-				group.pending.Done()
-			}
+		if err == nil {
+			err = i.issueEntries(ctx, group, entries)
 		}
 		clear(entries)
 		i.entriesByShard[shard] = entries[:0]
@@ -166,6 +156,47 @@ func (i *importer) issueGroup(ctx context.Context) {
 	}
 	i.group = nil
 	i.issued <- group
+}
+
+// issueEntries starts the writes of one shard.
+//
+// A write's result does not say whether the key existed, so a probe precedes it: a delete on the condition that
+// the key is absent, which never changes anything. A shard's callbacks run one at a time, in issue order.
+func (i *importer) issueEntries(ctx context.Context, group *writeGroup, entries []*recordfile.Entry) error {
+	err := i.undo.recordWrites(len(entries), func(index int) fingerprint {
+		return computeFingerprint(entries[index].Key, entries[index].Value, false)
+	})
+	if err != nil {
+		return err
+	}
+	wasPresent := false
+	onProbed := func(_ client.WriteResult, err error) { wasPresent = errors.Is(err, client.ErrConditionFailed) }
+	onWritten := func(result client.WriteResult, err error) {
+		switch {
+		case errors.Is(err, client.ErrConditionFailed):
+			group.skippedCount.Add(1)
+		case err != nil:
+			group.isIncomplete.Store(true)
+			i.fail(err)
+		case wasPresent && result.Changed:
+			group.replacedCount.Add(1)
+		}
+		group.pending.Done()
+	}
+	for _, entry := range entries {
+		var condition client.WriteOption
+		if i.ifAbsent {
+			condition = client.IfAbsent()
+		} else if err := i.store.DeleteAsync(ctx, entry.Key, onProbed, client.IfAbsent()); err != nil {
+			return err
+		}
+		group.pending.Add(1)
+		if err := i.store.PutAsync(ctx, entry.Key, entry.Value, onWritten, condition); err != nil {
+			group.pending.Done()
+			return err
+		}
+	}
+	return nil
 }
 
 type importJob struct {

@@ -1,0 +1,218 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
+)
+
+func init() { addCommand(newUndoCommand) }
+
+// rewriteFlags are the flags of the commands that derive writes from a diff.
+type rewriteFlags struct {
+	recordsPerSecond uint
+	isDryRun         bool
+	undoPath         string
+}
+
+func (f *rewriteFlags) addTo(command *cobra.Command) {
+	flags := command.Flags()
+	flags.UintVar(&f.recordsPerSecond, "rate", 0, "maximum keys per second; 0 means no limit")
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "only print the keys")
+	flags.Bool("force", false, "do not ask for confirmation")
+	addUndoFileFlag(command, &f.undoPath)
+}
+
+func addUndoFileFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "undo-file", "", `new file for the starting roots, which "rootdiff undo" takes (default: in the temporary directory)`)
+}
+
+func (c *dataCommand) listCurrentRoots(ctx context.Context) ([]transfer.ShardCursor, error) {
+	roots, err := c.client.ListShards(ctx)
+	return transfer.NewShardCursors(roots), err
+}
+
+// createUndoFile starts the undo file of a bulk write and names it on standard error. It replaces no regular file.
+func (c *dataCommand) createUndoFile(path string, roots []transfer.ShardCursor) (file *os.File, writer *transfer.UndoWriter, err error) {
+	switch path {
+	case "":
+		file, err = os.CreateTemp("", "rootdiff-*.undo")
+	case os.DevNull:
+		file, err = os.OpenFile(path, os.O_WRONLY, 0)
+	default:
+		file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	if err != nil {
+		return nil, nil, newUsageError("--undo-file: %v", err)
+	}
+	writer, err = transfer.NewUndoWriter(file, roots)
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	if path != os.DevNull {
+		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: the starting roots are in %[1]s; to revert, run: rootdiff undo %[1]s\n", file.Name())
+	}
+	return file, writer, nil
+}
+
+// runRewrite counts the writes of rewrite, asks for confirmation and applies them. warningFormat takes the count.
+func (c *dataCommand) runRewrite(ctx context.Context, rewrite *transfer.Rewrite, flags *rewriteFlags, warningFormat, pastVerb string) error {
+	if flags.isDryRun {
+		return c.printRewrite(ctx, rewrite)
+	}
+	progress := newProgressBar(c.ErrOrStderr())
+	defer progress.clear()
+	var totalCount, sentCount atomic.Int64
+	err := rewrite.Visit(ctx, func(_ context.Context, operations []client.Operation) error {
+		totalCount.Add(int64(len(operations)))
+		progress.addRecords("counting", int64(len(operations)), -1)
+		return nil
+	})
+	progress.clear()
+	if err != nil {
+		return err
+	}
+	var summary struct {
+		transfer.RewriteResult
+		UndoPath string `json:"undo_file,omitempty"`
+	}
+	if totalCount.Load() > 0 {
+		if err := confirmAction(c.Command, warningFormat, totalCount.Load()); err != nil {
+			return err
+		}
+		roots, err := c.listCurrentRoots(ctx)
+		if err != nil {
+			return err
+		}
+		undoFile, undoWriter, err := c.createUndoFile(flags.undoPath, roots)
+		if err != nil {
+			return err
+		}
+		defer undoFile.Close()
+		summary.UndoPath = undoFile.Name()
+		summary.RewriteResult, err = rewrite.Apply(ctx, transfer.RewriteOptions{RecordsPerSecond: flags.recordsPerSecond, Undo: undoWriter, OnProgress: func(writeCount int) {
+			progress.addRecords("writing", int64(writeCount), computeFraction(sentCount.Add(int64(writeCount)), totalCount.Load()))
+		}})
+		if err != nil {
+			return fmt.Errorf("%w; %s at least %d of %d keys, run the command again to continue", err, pastVerb, summary.ChangedCount, totalCount.Load())
+		}
+	}
+	if c.isJSON() {
+		return writeJSON(c.stdout, summary)
+	}
+	line := fmt.Appendf(nil, "%s %d keys", pastVerb, summary.ChangedCount)
+	if summary.SkippedCount > 0 {
+		line = fmt.Appendf(line, ", and skipped %d that others had changed", summary.SkippedCount)
+	}
+	c.writeLine(line)
+	return nil
+}
+
+func (c *dataCommand) printRewrite(ctx context.Context, rewrite *transfer.Rewrite) error {
+	var mutex sync.Mutex
+	return rewrite.Visit(ctx, func(_ context.Context, operations []client.Operation) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index := range operations {
+			c.printKey(operations[index].Key)
+		}
+		return nil
+	})
+}
+
+// deletePrefix implements "del --prefix".
+func deletePrefix(ctx context.Context, command *dataCommand, prefixText string, flags *rewriteFlags) error {
+	if prefixText == "" {
+		return newUsageError("--prefix is empty, which would delete every key")
+	}
+	parsed, err := command.parseArguments(prefixText)
+	if err != nil {
+		return err
+	}
+	if err := command.useBulkTimeout(ctx); err != nil {
+		return err
+	}
+	roots, err := command.listCurrentRoots(ctx)
+	if err != nil {
+		return err
+	}
+	return command.runRewrite(ctx, transfer.NewPrefixDeletion(command.client, roots, parsed[0]), flags, "This deletes %d keys.", "deleted")
+}
+
+func readUndoFile(path string) (*transfer.UndoFile, error) {
+	file, err := openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	undoFile, err := transfer.ReadUndoFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return undoFile, nil
+}
+
+func newUndoCommand(global *globalFlags) *cobra.Command {
+	var flags rewriteFlags
+	var prefixTexts []string
+	var untilPath string
+	command := &cobra.Command{
+		Use: "undo FILE", Short: "Revert a bulk write, and keep later writes",
+		Long: "Give keys the values that they had at earlier roots, which must be within the retention period.\n\n" +
+			"FILE is the undo file of an import, a \"del --prefix\" or an undo. Only the keys that still hold what that command wrote change.\n" +
+			"For another bulk write, FILE and --until are responses of /v1/shards from before and after it. Every change\n" +
+			"between them under --prefix is then reverted, unless the key has changed again.",
+		Example: "  rootdiff undo parcels.undo\n  rootdiff undo before.json --until after.json --prefix parcels/ --dry-run",
+		Args:    cobra.ExactArgs(1),
+		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
+			prefixes, err := command.parseArguments(prefixTexts...)
+			if err != nil {
+				return err
+			}
+			file, err := readUndoFile(arguments[0])
+			if err != nil {
+				return err
+			}
+			if !file.HasFingerprints() && (untilPath == "" || len(prefixes) == 0) {
+				return newUsageError("%s is a list of roots, which needs --until and --prefix to tell the bulk write from other writes", arguments[0])
+			}
+			if err := command.useBulkTimeout(ctx); err != nil {
+				return err
+			}
+			endRoots, err := command.readEndRoots(ctx, untilPath)
+			if err != nil {
+				return err
+			}
+			rewrite, err := transfer.NewUndo(command.client, file, endRoots, prefixes)
+			if err != nil {
+				return err
+			}
+			return command.runRewrite(ctx, rewrite, &flags, "This reverts %d keys.", "reverted")
+		}),
+	}
+	command.Flags().StringArrayVar(&prefixTexts, "prefix", nil, "only keys with this prefix; repeatable")
+	command.Flags().StringVar(&untilPath, "until", "", "file with the roots after the bulk write")
+	flags.addTo(command)
+	addHexFlag(command)
+	return command
+}
+
+// readEndRoots returns the roots in path, or the current ones if path is empty.
+func (c *dataCommand) readEndRoots(ctx context.Context, path string) ([]transfer.ShardCursor, error) {
+	if path == "" {
+		return c.listCurrentRoots(ctx)
+	}
+	file, err := readUndoFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return file.Shards, nil
+}

@@ -1,0 +1,66 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
+)
+
+func TestUndoRevertsOnlyTheImport(t *testing.T) {
+	s := newShell(t)
+	for _, key := range []string{"same", "replaced", "rewritten"} {
+		s.runCommand("put", "undo/"+key, `{"id":"same"}`)
+	}
+	s.writeFile("table.csv", "id\nsame\nreplaced\nrewritten\nadded\n")
+	result := s.runJSON("import", "table.csv", "--key-template", "undo/${id}")
+	require.EqualValues(t, 2, result["replaced_count"])
+	s.runCommand("put", "undo/rewritten", "later")
+	s.runCommand("put", "undo/unrelated", "later")
+
+	undoPath := result["undo_file"].(string)
+	s.expectError(exitUsage, "This reverts 2 keys", "undo", undoPath)
+	require.Equal(t, "undo/added\n", s.runCommand("undo", undoPath, "--dry-run", "--prefix", "undo/a"))
+	require.EqualValues(t, 2, s.runJSON("undo", undoPath, "--force")["changed_count"])
+	require.Equal(t, "undo/replaced\t{\"id\":\"same\"}\nundo/rewritten\tlater\nundo/same\t{\"id\":\"same\"}\nundo/unrelated\tlater\n", s.runCommand("scan", "undo/"))
+	require.Equal(t, "reverted 0 keys\n", s.runCommand("undo", undoPath))
+}
+
+func TestDeletePrefixAndItsUndo(t *testing.T) {
+	s := newShell(t)
+	s.putRecords("purge/", 3000)
+	s.runCommand("put", "purged", "kept")
+	expected := s.listRoots()
+	s.expectError(exitUsage, "This deletes 3000 keys", "del", "--prefix", "purge/")
+	s.expectError(exitUsage, "--prefix is empty", "del", "--prefix", "", "--force")
+	s.expectError(exitUsage, "either a KEY or --prefix", "del", "purged", "--prefix", "purge/", "--force")
+	require.Equal(t, expected, s.listRoots())
+
+	require.Equal(t, "deleted 3000 keys\n", s.runCommand("del", "--prefix", "purge/", "--force", "--rate", "20000", "--undo-file", "purge.undo"))
+	require.Equal(t, "purged\tkept\n", s.runCommand("scan", "purge"))
+	s.runCommand("undo", "purge.undo", "--force")
+	require.Equal(t, expected, s.listRoots())
+}
+
+func TestUndoBetweenRootsKeepsLaterWrites(t *testing.T) {
+	s := newShell(t)
+	saveRoots := func(name string) {
+		text, err := json.Marshal(map[string]any{"shards": transfer.NewShardCursors(s.listShards())})
+		require.NoError(t, err)
+		s.writeFile(name, string(text))
+	}
+	s.runCommand("put", "between/a", "good")
+	saveRoots("before.json")
+	for _, key := range []string{"between/a", "between/b", "outside"} {
+		s.runCommand("put", key, "bad")
+	}
+	saveRoots("after.json")
+	s.runCommand("put", "between/b", "later")
+
+	s.expectError(exitUsage, "needs --until and --prefix", "undo", "before.json", "--force")
+	require.Equal(t, "reverted 1 keys, and skipped 1 that others had changed\n", s.runCommand("undo", "before.json", "--until", "after.json", "--prefix", "between/", "--force"))
+	require.Equal(t, "between/a\tgood\nbetween/b\tlater\n", s.runCommand("scan", "between/"))
+	require.Equal(t, "bad\n", s.runCommand("get", "outside"))
+}
