@@ -72,7 +72,7 @@ func (s *Store) verifyFooters(files []*segmentFile) {
 		}
 		if err := file.VerifyFooter(); err != nil {
 			s.environment.config.Logger.Warn("verifying a segment file failed", "directory", s.directory, "error", err)
-			s.recordDamage(err)
+			s.RecordDamage(err)
 		}
 	}
 }

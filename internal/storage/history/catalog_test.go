@@ -140,7 +140,7 @@ func TestDamagedFooterIsFoundWithoutARead(t *testing.T) {
 		h.flipByte(memory, file, int(file.fileBytes)-1)
 		h.restart(memory)
 		time.Sleep(smallPolicy.maintenanceInterval)
-		require.ErrorIs(t, <-h.startFlush(), ErrCorrupt)
+		require.ErrorIs(t, h.store.GetDamage(), ErrCorrupt)
 	})
 }
 
@@ -152,6 +152,7 @@ func TestFooterVerificationSkipsCompactedFiles(t *testing.T) {
 		h.expireBefore(len(h.roots) - 1)
 		h.requireCompaction()
 		time.Sleep(smallPolicy.maintenanceInterval)
+		require.NoError(t, h.store.GetDamage())
 		h.writeSegments(1)
 	})
 }

@@ -81,7 +81,7 @@ func (s *Store) compact() error {
 	if base := s.findNewBase(current); base != nil {
 		err := s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1])
 		if err != nil {
-			s.recordDamage(err)
+			s.RecordDamage(err)
 			return errors.Join(err, s.deleteObsoleteFiles())
 		}
 		s.compaction.examinedNumber = base.End.Number

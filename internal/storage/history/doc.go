@@ -34,7 +34,7 @@ import (
 )
 
 var (
-	// ErrCorrupt is wrapped by every checksum, hash or decoding failure. The replica must be rebuilt.
+	// ErrCorrupt is wrapped by every checksum, hash or decoding failure. The replica must be repaired.
 	ErrCorrupt = segment.ErrCorrupt
 	// ErrUnsupportedVersion reports intact data in a format that this build does not know.
 	ErrUnsupportedVersion = segment.ErrUnsupportedVersion

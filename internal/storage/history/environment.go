@@ -43,6 +43,8 @@ type Config struct {
 	ExtraTreeBytes int64
 	// MaxOpenFiles bounds the segment files that are open for reading. Default: 8,192.
 	MaxOpenFiles int
+	// ScrubPeriod is the time within which every stored byte is read and verified. Default: no scrub.
+	ScrubPeriod time.Duration
 	// JitterSeed determines the random factors of the flush thresholds. Nodes use different seeds, so
 	// that the replicas of a shard do not flush together.
 	JitterSeed uint64
@@ -66,6 +68,8 @@ type Environment struct {
 	storeCount, treeBytes, unflushedBytes        atomic.Int64
 	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
 	flushCount, checkpointCount, compactionCount atomic.Uint64
+	scrubbedBytes, damageCount                   atomic.Uint64
+	scrubbedAsOf                                 atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex          // Guards the fields below.
 	stores      map[*Store]struct{} // nil after Close
@@ -106,6 +110,10 @@ type EnvironmentStats struct {
 	CacheBytes, MemoryBytes                         int64
 	CacheHits, CacheMisses, BytesWritten, BytesRead uint64
 	FlushCount, CheckpointCount, CompactionCount    uint64
+	// DamageCount counts the stores in which damage was found.
+	ScrubbedBytes, DamageCount uint64
+	// ScrubbedAsOf is the start of the last complete pass of the scrub, or else of the Environment.
+	ScrubbedAsOf time.Time
 }
 
 // NewEnvironment starts an Environment. The caller must Close it.
@@ -136,7 +144,11 @@ func newEnvironment(config Config, limits policy) *Environment {
 		stop:            make(chan struct{}),
 		stores:          map[*Store]struct{}{},
 	}
+	environment.scrubbedAsOf.Store(new(time.Now()))
 	environment.maintenance.Go(environment.runMaintenance)
+	if config.ScrubPeriod > 0 {
+		environment.maintenance.Go(environment.runScrub)
+	}
 	return environment
 }
 
@@ -193,6 +205,7 @@ func (e *Environment) Stats() EnvironmentStats {
 		CacheBytes: int64(e.cache.WeightedSize()), MemoryBytes: e.treeBytes.Load() + e.unflushedBytes.Load(),
 		CacheHits: e.cacheHits.Load(), CacheMisses: e.cacheMisses.Load(), BytesWritten: e.bytesWritten.Load(), BytesRead: bytesRead,
 		FlushCount: e.flushCount.Load(), CheckpointCount: e.checkpointCount.Load(), CompactionCount: e.compactionCount.Load(),
+		ScrubbedBytes: e.scrubbedBytes.Load(), DamageCount: e.damageCount.Load(), ScrubbedAsOf: *e.scrubbedAsOf.Load(),
 	}
 }
 

@@ -336,7 +336,7 @@ func TestDamageIsDetected(t *testing.T) {
 	}
 }
 
-func TestDamageFoundByCompactionStopsWriter(t *testing.T) {
+func TestDamageFoundByCompactionIsRecorded(t *testing.T) {
 	memory := vfs.NewMem()
 	h := newHarness(t, 7, Config{FS: memory}, smallPolicy)
 	h.put("only in the first segment", strings.Repeat("live", 10))
@@ -345,8 +345,7 @@ func TestDamageFoundByCompactionStopsWriter(t *testing.T) {
 	h.flipByte(memory, h.store.view.Load().files[0], 0)
 	h.expireBefore(len(h.roots) - 1)
 	require.ErrorIs(t, h.store.compact(), ErrCorrupt)
-	_, err := h.store.Put([]byte("key"), nil, 0)
-	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorIs(t, h.store.GetDamage(), ErrCorrupt)
 }
 
 func TestImportRefusesBadStreams(t *testing.T) {

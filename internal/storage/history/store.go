@@ -1,8 +1,6 @@
 package history
 
 import (
-	"cmp"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +18,7 @@ type Store struct {
 	view              atomic.Pointer[view] // replaced under viewMutex
 	horizonMs         atomic.Uint64
 	holds             atomic.Pointer[holdList]
+	damage            atomic.Pointer[error]
 	isClosed          atomic.Bool
 	closed            chan struct{} // closed by Close; ends the waits of background work
 	runningFlushCount atomic.Int32
@@ -89,15 +88,6 @@ func (s *Store) SetHorizon(clockMs uint64) {
 func (s *Store) HasSupersededRoots() bool {
 	active := &s.view.Load().active
 	return active.Root.Position != wire.Position{} && active.ClockMs >= s.horizonMs.Load()
-}
-
-// recordDamage makes the writer fail if err wraps ErrCorrupt, so that the replica is rebuilt.
-func (s *Store) recordDamage(err error) {
-	if errors.Is(err, ErrCorrupt) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.err = cmp.Or(s.err, err)
-	}
 }
 
 // updateView publishes a modified copy of the current view.
