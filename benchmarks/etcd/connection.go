@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -48,6 +49,8 @@ type connection struct {
 	lanes      []lane
 	startLanes sync.Once
 	senders    sync.WaitGroup
+	// leaders has the last known leader of each cluster.
+	leaders []atomic.Pointer[member]
 
 	mutex sync.Mutex
 	// clients has one for each member that was a leader, which spares writes a forwarding hop.
@@ -55,7 +58,7 @@ type connection struct {
 }
 
 func (s *store) Connect(options bench.ConnectOptions) (bench.Connection, error) {
-	c := &connection{store: s, options: options, clients: map[*member]*clientv3.Client{}}
+	c := &connection{store: s, options: options, clients: map[*member]*clientv3.Client{}, leaders: make([]atomic.Pointer[member], len(s.clusters))}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }

@@ -69,7 +69,7 @@ func newCommand() *cobra.Command {
 	flags.StringVarP(&format, "output", "o", "text", "text or json")
 	flags.IntVar(&settings.clusterCount, "clusters", 20, "number of independent 3-member clusters, at most the workload's shards")
 	flags.IntVar(&settings.batchSize, "batch-size", 128, "most operations in a transaction")
-	flags.IntVar(&settings.laneCount, "lanes", 4, "most concurrent transactions of a writer on one cluster")
+	flags.IntVar(&settings.laneCount, "lanes", 1, "most concurrent transactions of a writer on one cluster; traffic with atomic batches needs 1")
 	flags.DurationVar(&settings.linger, "linger", 50*time.Millisecond, "longest wait for a transaction to fill; use 0 to measure write latency")
 	flags.Var(&settings.maxTotalMemory, "max-total-memory", "kill the members, and fail, if their anonymous memory and the load's together exceed this")
 	flags.StringArrayVar(&settings.memberArguments, "member-flag", nil, "extra flag for the members, such as --member-flag=--backend-batch-interval=100ms")

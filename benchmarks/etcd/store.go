@@ -25,7 +25,9 @@ import (
 
 const (
 	replicaCount = 3
-	startTimeout = 2 * time.Minute
+	// maxExtraOperationCount covers a retry's fence, a nested transaction, and an atomic batch beyond --batch-size.
+	maxExtraOperationCount = 8
+	startTimeout           = 2 * time.Minute
 )
 
 // member is one etcd server.
@@ -166,7 +168,7 @@ func (s *store) addCluster(executable string, cluster int) error {
 			"--listen-peer-urls", m.peerURL, "--initial-advertise-peer-urls", m.peerURL,
 			"--initial-cluster", strings.Join(peers, ","), "--initial-cluster-token", members[0].peerURL,
 			"--quota-backend-bytes", fmt.Sprint(32 << 30), "--max-request-bytes", fmt.Sprint(2 * maxTransactionBytes),
-			"--max-txn-ops", fmt.Sprint(s.config.batchSize + 1), // A retry also writes its fence.
+			"--max-txn-ops", fmt.Sprint(s.config.batchSize + maxExtraOperationCount),
 			// The write-ahead log makes writes durable, so the backend can commit rarely.
 			"--backend-batch-interval", "500ms", "--backend-batch-limit", "50000",
 			// Entries are transactions of about 30 KB, and those kept for followers stay in memory.

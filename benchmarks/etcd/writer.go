@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -28,8 +30,15 @@ const (
 
 var laneSeed = maphash.MakeSeed()
 
+// write is an atomic write of one or more keys. With conditions, it has one.
+type write struct {
+	operations []clientv3.Op
+	conditions []clientv3.Cmp
+	done       func(client.WriteResult, error)
+}
+
 // transaction is a batch of writes. etcd refuses two writes to one key in a transaction, so a put
-// replaces an earlier put of its key, and both are acknowledged.
+// replaces an earlier put of its key, and the conditions of both, and both are acknowledged.
 type transaction struct {
 	createdAt  time.Time
 	operations []clientv3.Op
@@ -54,11 +63,49 @@ type lane struct {
 }
 
 func (c *connection) PutAsync(ctx context.Context, key, value []byte, done func(client.WriteResult, error), _ ...client.WriteOption) error {
-	return c.addWrite(ctx, key, clientv3.OpPut(string(key), string(value)), done)
+	return c.addWrite(ctx, write{operations: []clientv3.Op{clientv3.OpPut(string(key), string(value))}, done: done})
 }
 
 func (c *connection) DeleteAsync(ctx context.Context, key []byte, done func(client.WriteResult, error), _ ...client.WriteOption) error {
-	return c.addWrite(ctx, key, clientv3.OpDelete(string(key)), done)
+	return c.addWrite(ctx, write{operations: []clientv3.Op{clientv3.OpDelete(string(key))}, done: done})
+}
+
+// SwapAsync does not report a failed condition, which the check of the final copies finds.
+func (c *connection) SwapAsync(ctx context.Context, key, previousValue, value []byte, done func(client.WriteResult, error)) error {
+	condition := clientv3.Compare(clientv3.Value(string(key)), "=", string(previousValue))
+	return c.addWrite(ctx, write{[]clientv3.Op{clientv3.OpPut(string(key), string(value))}, []clientv3.Cmp{condition}, done})
+}
+
+func (c *connection) BatchAsync(ctx context.Context, operations []client.Operation, done func(client.WriteResult, error), _ ...client.WriteOption) error {
+	if c.store.config.laneCount > 1 {
+		return errors.New("an atomic batch needs --lanes 1, since its keys would be in several lanes")
+	}
+	batch := write{done: done}
+	for _, operation := range operations {
+		batch.operations = append(batch.operations, clientv3.OpPut(string(operation.Key), string(operation.Value)))
+	}
+	return c.addWrite(ctx, batch)
+}
+
+// Get is a linearizable read from the member that led when the connection last wrote to the key's cluster.
+func (c *connection) Get(ctx context.Context, key []byte) (record client.Record, err error) {
+	cluster := int(keyspace.LocateKey(key, uint32(len(c.store.clusters))))
+	var response *clientv3.GetResponse
+	if err := retry(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		etcd, err := c.connectToLeader(cmp.Or(c.leaders[cluster].Load(), c.store.clusters[cluster][0]))
+		if err == nil {
+			response, err = etcd.Get(ctx, string(key))
+		}
+		return err
+	}); err != nil {
+		return record, err
+	}
+	if len(response.Kvs) == 0 {
+		return record, client.ErrNotFound
+	}
+	return client.Record{Key: key, Value: response.Kvs[0].Value}, nil
 }
 
 func (c *connection) startSenders() {
@@ -70,7 +117,8 @@ func (c *connection) startSenders() {
 	}
 }
 
-func (c *connection) addWrite(ctx context.Context, key []byte, operation clientv3.Op, done func(client.WriteResult, error)) error {
+func (c *connection) addWrite(ctx context.Context, added write) error {
+	key := added.operations[0].KeyBytes()
 	c.startLanes.Do(c.startSenders)
 	settings := c.store.config
 	cluster := int(keyspace.LocateKey(key, uint32(len(c.store.clusters))))
@@ -82,35 +130,38 @@ func (c *connection) addWrite(ctx context.Context, key []byte, operation clientv
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queue) > 0 && l.queue[len(l.queue)-1].addOperation(operation, done, settings.batchSize) {
+	if len(l.queue) > 0 && l.queue[len(l.queue)-1].addWrite(added, settings.batchSize) {
 		return nil
 	}
 	next := &transaction{createdAt: time.Now(), operations: make([]clientv3.Op, 0, l.lastOperationCount), indexByKey: make(map[string]int, l.lastOperationCount)}
-	next.addOperation(operation, done, settings.batchSize)
+	next.addWrite(added, settings.batchSize)
 	l.queue = append(l.queue, next)
 	l.pendingCount.Add(1)
 	wait.Notify(l.wake)
 	return nil
 }
 
-// addOperation returns false if operation needs a new transaction.
-func (t *transaction) addOperation(operation clientv3.Op, done func(client.WriteResult, error), batchSize int) bool {
-	key := operation.KeyBytes()
-	if t.byteCount >= maxTransactionBytes {
+// addWrite returns false if added needs a new transaction.
+func (t *transaction) addWrite(added write, batchSize int) bool {
+	if t.byteCount >= maxTransactionBytes || len(t.operations) > 0 && len(t.operations)+len(added.operations) > batchSize {
 		return false
 	}
-	if index, found := t.indexByKey[string(key)]; found {
-		if operation.IsDelete() {
-			return false // Replacing an insert would leave the two writes without an event.
+	for _, operation := range added.operations {
+		index, found := t.indexByKey[string(operation.KeyBytes())]
+		switch {
+		case found && operation.IsDelete():
+			return false // Replacing an insert would leave the two writes without an event. A delete is never in a batch.
+		case found:
+			t.operations[index] = operation
+		case len(added.conditions) > 0:
+			t.indexByKey[string(operation.KeyBytes())] = len(t.operations)
+			t.operations = append(t.operations, clientv3.OpTxn(added.conditions, added.operations, nil))
+		default:
+			t.indexByKey[string(operation.KeyBytes())], t.operations = len(t.operations), append(t.operations, operation)
 		}
-		t.operations[index] = operation
-	} else if len(t.operations) < batchSize {
-		t.indexByKey[string(key)], t.operations = len(t.operations), append(t.operations, operation)
-	} else {
-		return false
+		t.byteCount += len(operation.KeyBytes()) + len(operation.ValueBytes())
 	}
-	t.byteCount += len(key) + len(operation.ValueBytes())
-	t.callbacks = append(t.callbacks, done)
+	t.callbacks = append(t.callbacks, added.done)
 	return true
 }
 
@@ -148,9 +199,11 @@ func (c *connection) runSender(l *lane, cluster int) {
 			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 			defer cancel()
 			if leader == nil {
-				if leader, err = c.store.findLeader(ctx, cluster, nil); err != nil {
+				leader, err = c.store.findLeader(ctx, cluster, nil)
+				if err != nil {
 					return err
 				}
+				c.leaders[cluster].Store(leader)
 			}
 			revision, err := c.commitTransaction(ctx, cluster, leader, &guard, next.operations)
 			if err != nil {

@@ -11,7 +11,7 @@ const (
 	// capacityPrecision ends the search: the ratio of the lowest failing rate to the highest passing one.
 	capacityPrecision = 1.05
 	maxTrialCount     = 12
-	capacityTarget    = 600_000
+	capacityTarget    = 750_000
 )
 
 // Trial is one run of a search for the capacity.

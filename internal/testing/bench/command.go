@@ -22,7 +22,6 @@ const (
 	// garbageCollectionPercent keeps the load generator's collector off the cores that the nodes need.
 	garbageCollectionPercent = 400
 	hugePageHeapBytes        = 16 << 30
-	writerProcessFlag        = "writer-process"
 )
 
 // CommandOptions holds the flags that the benchmark commands of all stores have. AddFlags documents them.
@@ -33,7 +32,6 @@ type CommandOptions struct {
 	Retention       time.Duration
 	MaxNodeMemory   bytesize.Size
 	NodeEnvironment []string
-	isWriterProcess bool
 }
 
 // AddFlags binds the options to flags.
@@ -45,22 +43,21 @@ func (o *CommandOptions) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Retention, "retention", 24*time.Hour, "retention period of the temporary cluster")
 	flags.Var(&o.MaxNodeMemory, "max-node-memory", "kill a node, and fail, if its resident memory exceeds this")
 	flags.StringArrayVar(&o.NodeEnvironment, "node-env", nil, "extra NAME=value in the nodes' environment")
-	flags.BoolVar(&o.isWriterProcess, writerProcessFlag, false, "send the scheduled writes of the parent process")
-	flags.Lookup(writerProcessFlag).Hidden = true
 }
 
 // Execute runs o.Workload and prints the result. The command line must be this process's, since
 // the writer process repeats it.
 func (o *CommandOptions) Execute(command *cobra.Command, driver Driver, isJSON bool) (err error) {
 	options := o.Options
-	if o.isWriterProcess {
-		return serveWriters(command.Context(), options, driver, os.Stdin, os.Stdout)
+	if setup := os.Getenv(writerSetupVariable); setup != "" {
+		return serveWriters(command.Context(), driver, setup)
 	}
 	if !o.IsQuiet {
 		options.Progress = command.ErrOrStderr()
 	}
-	options.WriterArgv = append(slices.Clone(os.Args), "--"+writerProcessFlag)
-	if options.WriterArgv[0], err = os.Executable(); err != nil {
+	options.WriterArgv = slices.Clone(os.Args)
+	options.WriterArgv[0], err = os.Executable()
+	if err != nil {
 		return err
 	}
 	result, err := Run(command.Context(), options, driver)

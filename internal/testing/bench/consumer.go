@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -17,6 +18,8 @@ const (
 	// classDoorbell consumers only receive doorbells.
 	classDoorbell consumerClass = iota
 	classDisplay
+	// classHTTPDisplay consumers follow over HTTP, and do not watch.
+	classHTTPDisplay
 	classIndexer
 	classBilling
 	classCustoms
@@ -26,12 +29,13 @@ const (
 	classCount
 )
 
-var classNames = [classCount]string{"subscriber", "display", "indexer", "billing", "customs", "write-back", "stalled"}
+var classNames = [classCount]string{"subscriber", "display", "HTTP display", "indexer", "billing", "customs", "write-back", "stalled"}
 
 const (
 	// doorbellObserverBudget bounds the pairs of a consumer and a shard whose doorbell latency is
 	// measured. With 3,000 consumers, each samples 8 shards and each of 512 shards has about 47 samplers.
 	doorbellObserverBudget  = 24_000
+	receiptInterval         = 100
 	convergencePollInterval = 2 * time.Millisecond
 )
 
@@ -48,12 +52,13 @@ type consumerSpec struct {
 
 // consumer is one downstream system, with its own connection. It keeps its state while offline.
 type consumer struct {
-	run      *run
-	class    consumerClass
-	name     string
-	watcher  *watcher   // May be nil.
-	follower *follower  // May be nil.
-	gate     *stallGate // Set for classStalled.
+	run         *run
+	class       consumerClass
+	name        string
+	watcher     *watcher   // May be nil.
+	follower    *follower  // May be nil.
+	gate        *stallGate // Set for classStalled.
+	updateCount atomic.Uint64
 	// disconnect is set while the consumer is online.
 	disconnect func()
 }
@@ -95,7 +100,7 @@ func (r *run) addConsumer(spec consumerSpec) *consumer {
 func (c *consumer) connect(ctx context.Context) error {
 	r := c.run
 	ctx, cancel := context.WithCancel(ctx)
-	options := ConnectOptions{OnStreamEnd: func(byServer bool) {
+	options := ConnectOptions{UsesHTTP: c.class == classHTTPDisplay, OnStreamEnd: func(byServer bool) {
 		if c.gate != nil || ctx.Err() != nil {
 			return
 		}
@@ -129,6 +134,8 @@ func (c *consumer) connect(ctx context.Context) error {
 		var afterBatch func(context.Context, *client.Batch)
 		if c.class == classWriteBack {
 			afterBatch = func(ctx context.Context, batch *client.Batch) { c.writeBack(ctx, connection, batch) }
+		} else if c.class == classBilling && r.definition.hasReceipts {
+			afterBatch = func(ctx context.Context, batch *client.Batch) { c.writeReceipts(ctx, connection, batch) }
 		}
 		subscribe(func() error { return c.follower.followChanges(ctx, connection, afterBatch) })
 	}
@@ -159,6 +166,32 @@ func (c *consumer) writeBack(ctx context.Context, connection Connection, batch *
 			c.run.writeBackCount.Add(1)
 		}
 	case <-ctx.Done():
+	}
+}
+
+// writeReceipts writes a receipt for one in receiptInterval of the batch's updates, without waiting.
+func (c *consumer) writeReceipts(ctx context.Context, connection Connection, batch *client.Batch) {
+	r := c.run
+	done := func(_ client.WriteResult, err error) {
+		if err == nil {
+			r.writeBackCount.Add(1)
+		} else if ctx.Err() == nil && !r.isOverloaded.Load() {
+			r.failedWrites.report("receipt of %s: %v", c.name, err)
+		}
+	}
+	for index := range batch.Changes {
+		change := &batch.Changes[index]
+		if change.Kind != client.ChangeUpdate || c.updateCount.Add(1)%receiptInterval != 0 {
+			continue
+		}
+		if _, ok := r.data.ParseKey(change.Key); !ok {
+			continue
+		}
+		// The final dot keeps the receipt out of the dataset, so that it is neither checked nor billed.
+		key := fmt.Appendf(nil, "receipt/%s.", change.Key)
+		if err := connection.PutAsync(ctx, key, []byte(batch.Cursor), done); err != nil {
+			done(client.WriteResult{}, err)
+		}
 	}
 }
 

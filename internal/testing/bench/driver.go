@@ -1,6 +1,7 @@
 // Package bench runs the benchmark workloads against a store and checks every answer.
 //
-// Writers send an open-loop schedule (load.go). Consumers keep copies as fingerprints (follower.go)
+// Writers send an open-loop schedule (schedule.go) from a process of their own (writer_process.go).
+// Consumers keep copies as fingerprints (follower.go)
 // and check doorbells (watcher.go). Both only queue timestamps; one goroutine matches them up by
 // position (recorder.go). A workload (workload_*.go) is a sequence of phases, and result.go turns
 // the phases' measurements into a Result.
@@ -61,6 +62,8 @@ type StoreInfo struct {
 	CacheBytes int64
 	// HasDoorbells is false if Connection.Watch must not be called.
 	HasDoorbells bool
+	// HasHTTP is false if ConnectOptions.UsesHTTP must not be set.
+	HasHTTP bool
 	// HasNetDiffs is true if a batch is in key order and holds only keys whose value differs, and
 	// WriteResult.Changed is exact. Otherwise a batch may be a list of events.
 	HasNetDiffs bool
@@ -68,6 +71,8 @@ type StoreInfo struct {
 
 // ConnectOptions configures a Connection.
 type ConnectOptions struct {
+	// UsesHTTP asks for a connection that has only Follow and Close, and uses the HTTP API.
+	UsesHTTP bool
 	// Dial, if set, must open all of the connection's sockets.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// OnStreamEnd, if set, is called when a subscription's stream ends. byServer is false if the
@@ -81,6 +86,11 @@ type ConnectOptions struct {
 type Connection interface {
 	PutAsync(ctx context.Context, key, value []byte, done func(client.WriteResult, error), options ...client.WriteOption) error
 	DeleteAsync(ctx context.Context, key []byte, done func(client.WriteResult, error), options ...client.WriteOption) error
+	// SwapAsync is PutAsync on the condition that key has previousValue.
+	SwapAsync(ctx context.Context, key, previousValue, value []byte, done func(client.WriteResult, error)) error
+	// BatchAsync is called with unconditional puts only.
+	BatchAsync(ctx context.Context, operations []client.Operation, done func(client.WriteResult, error), options ...client.WriteOption) error
+	Get(ctx context.Context, key []byte) (client.Record, error)
 	Flush(ctx context.Context) error
 	Watch(ctx context.Context, options client.WatchOptions, handler func(context.Context, []client.Doorbell) error) error
 	Follow(ctx context.Context, options client.FollowOptions, handler func(context.Context, *client.Batch) error) error

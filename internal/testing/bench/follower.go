@@ -84,7 +84,8 @@ func (f *follower) applyBatch(batch *client.Batch) {
 	if batch.PreviousCursor != state.cursor {
 		f.reportViolation(batch, "expected previous cursor %q, actual %q", state.cursor, batch.PreviousCursor)
 	}
-	if batch.Position.Compare(state.position) < 0 {
+	// Over HTTP, only the last batch of a diff has a position.
+	if batch.Done && batch.Position.Compare(state.position) < 0 {
 		f.reportViolation(batch, "the copy is at %s already", state.position)
 	}
 	f.loadEntries(batch.Changes)

@@ -24,8 +24,8 @@ type HTTPClient struct {
 	Token string
 }
 
-// FetchPath returns the body of a GET request to a node.
-func (c HTTPClient) FetchPath(ctx context.Context, address, path string) ([]byte, error) {
+// NewRequest returns a GET request to a node.
+func (c HTTPClient) NewRequest(ctx context.Context, address, path string) (*http.Request, error) {
 	scheme := "http"
 	if c.TLS != nil {
 		scheme = "https"
@@ -36,6 +36,15 @@ func (c HTTPClient) FetchPath(ctx context.Context, address, path string) ([]byte
 	}
 	if token := c.Token; token != "" && (c.TLS != nil || rpc.IsLoopback(address)) {
 		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	return request, nil
+}
+
+// FetchPath returns the body of a GET request to a node.
+func (c HTTPClient) FetchPath(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := c.NewRequest(ctx, address, path)
+	if err != nil {
+		return nil, err
 	}
 	response, err := (&http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
 	if err != nil {

@@ -25,6 +25,7 @@ const (
 type memoryStore struct {
 	corruptBatch    func(*client.Batch)
 	corruptDoorbell func(*client.Doorbell)
+	corruptRecord   func(*client.Record)
 	// refuseWrite returns an error for a write that must fail.
 	refuseWrite func() error
 	// readUsage, if set, implements ReadUsage.
@@ -68,7 +69,11 @@ func (s *memoryStore) DeleteAsync(ctx context.Context, key []byte, done func(cli
 	return s.PutAsync(ctx, key, nil, done)
 }
 
-func (s *memoryStore) PutAsync(_ context.Context, key, value []byte, done func(client.WriteResult, error), _ ...client.WriteOption) error {
+func (s *memoryStore) PutAsync(ctx context.Context, key, value []byte, done func(client.WriteResult, error), _ ...client.WriteOption) error {
+	return s.BatchAsync(ctx, []client.Operation{{Key: key, Value: value}}, done)
+}
+
+func (s *memoryStore) BatchAsync(_ context.Context, operations []client.Operation, done func(client.WriteResult, error), _ ...client.WriteOption) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.refuseWrite != nil {
@@ -79,14 +84,42 @@ func (s *memoryStore) PutAsync(_ context.Context, key, value []byte, done func(c
 	if s.values == nil {
 		s.values = map[string][]byte{}
 	}
-	change := client.Change{Key: bytes.Clone(key), Value: bytes.Clone(value), OldValue: s.values[string(key)]}
-	result := client.WriteResult{Shard: keyspace.LocateKey(key, memoryShardCount), Changed: !bytes.Equal(value, change.OldValue)}
-	if result.Changed {
-		s.values[string(key)], s.histories[result.Shard] = change.Value, append(s.histories[result.Shard], change)
+	result := client.WriteResult{Shard: keyspace.LocateKey(operations[0].Key, memoryShardCount)}
+	for _, operation := range operations {
+		if keyspace.LocateKey(operation.Key, memoryShardCount) != result.Shard {
+			return client.ErrInvalidArgument
+		}
+		change := client.Change{Key: bytes.Clone(operation.Key), Value: bytes.Clone(operation.Value), OldValue: s.values[string(operation.Key)]}
+		if !bytes.Equal(change.Value, change.OldValue) {
+			s.values[string(change.Key)], s.histories[result.Shard], result.Changed = change.Value, append(s.histories[result.Shard], change), true
+		}
 	}
 	result.Position.Generation = uint64(len(s.histories[result.Shard]))
 	done(result, nil)
 	return nil
+}
+
+func (s *memoryStore) SwapAsync(ctx context.Context, key, previousValue, value []byte, done func(client.WriteResult, error)) error {
+	s.mutex.Lock()
+	isEqual := bytes.Equal(s.values[string(key)], previousValue)
+	s.mutex.Unlock()
+	if !isEqual {
+		return client.ErrConditionFailed
+	}
+	return s.PutAsync(ctx, key, value, done)
+}
+
+func (s *memoryStore) Get(_ context.Context, key []byte) (client.Record, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	record := client.Record{Value: s.values[string(key)]}
+	if s.corruptRecord != nil {
+		s.corruptRecord(&record)
+	}
+	if record.Value == nil {
+		return record, client.ErrNotFound
+	}
+	return record, nil
 }
 
 func (s *memoryStore) getHistory(shard uint32) []client.Change {

@@ -28,10 +28,15 @@ type Options struct {
 	RecordCount, ConsumerCount, WriterCount int
 	NodeCount, ShardCount                   int
 	ValueBytes                              int
-	Incompressible, UniformKeys, BinaryKeys bool
-	DeleteHeavy, SpreadWriters              bool
-	HistoryMultiple                         int
-	Faults                                  []string
+	Incompressible, BinaryKeys              bool
+	DeleteHeavy, PartitionedWriters         bool
+	// KeyDistribution is a key of zipfShares, or empty for the workload's.
+	KeyDistribution string
+	// HTTPShare is negative for the workload's.
+	HTTPShare       float64
+	OverloadRate    float64
+	HistoryMultiple int
+	Faults          []string
 
 	FindCapacity     bool
 	ProfileDirectory string
@@ -48,27 +53,33 @@ type Options struct {
 	// WriterArgv starts a process that calls serveWriters. Without it, all writes are sent from this one.
 	WriterArgv []string
 	// Progress receives a line per second. It may be nil.
-	Progress io.Writer
+	Progress io.Writer `json:"-"`
 }
+
+// zipfShares has, for each key distribution, the fraction of the keys that is drawn by Zipf 0.99.
+var zipfShares = map[string]float64{"uniform": 0, "mixed": 0.5, "zipf": 1}
 
 // AddFlags binds the options to flags.
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Scale, "scale", 1, "multiplies the workload's rates, keys and consumers")
 	flags.Float64Var(&o.Rate, "rate", 0, "writes per second (default: the workload's, scaled)")
-	flags.DurationVar(&o.Duration, "duration", 0, "length of the measured phase (default 30s; storm 60s), or of the missed history in catch-up and offline-hour (20s)")
+	flags.DurationVar(&o.Duration, "duration", 0, "length of the measured phase (default 30s; peak and storm 60s), or of the missed history in catch-up and offline-hour (20s)")
 	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "unmeasured load before the first measured phase")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the keys, values and schedule")
 	flags.IntVar(&o.RecordCount, "records", 0, "initial number of records (default: the workload's, scaled)")
 	flags.IntVar(&o.ConsumerCount, "consumers", 0, "number of consumers (default: the workload's, scaled)")
-	flags.IntVar(&o.WriterCount, "writers", 8, "number of writers, each with its own client")
+	flags.IntVar(&o.WriterCount, "writers", 0, "number of writers of each worker, each with its own client (default: the workload's)")
 	flags.IntVar(&o.NodeCount, "nodes", 0, "number of nodes to start (default: the workload's)")
 	flags.IntVar(&o.ShardCount, "shards", 0, "number of shards to create (default: the workload's)")
 	flags.IntVar(&o.ValueBytes, "value-size", 0, "size of every value in bytes (default: 150 to 400, mean 250)")
 	flags.BoolVar(&o.Incompressible, "incompressible", false, "write random bytes instead of JSON")
-	flags.BoolVar(&o.UniformKeys, "uniform-keys", false, "choose keys uniformly instead of by Zipf 0.99")
+	flags.StringVar(&o.KeyDistribution, "keys", "", "choice of keys: uniform, zipf, or mixed, which is half of each (default: the workload's)")
+	flags.BoolFunc("uniform-keys", "the same as --keys uniform", func(string) error { return flags.Set("keys", "uniform") })
 	flags.BoolVar(&o.BinaryKeys, "binary-keys", false, "use random binary keys")
 	flags.BoolVar(&o.DeleteHeavy, "delete-heavy", false, "make 40% of the writes deletes and 40% inserts")
-	flags.BoolVar(&o.SpreadWriters, "spread-writers", false, "let every writer write to every shard, which makes batches smaller")
+	flags.BoolVar(&o.PartitionedWriters, "partitioned-writers", false, "let the writers divide the shards, which makes batches larger")
+	flags.Float64Var(&o.HTTPShare, "http-displays", -1, "fraction of the displays that follow over HTTP; -1 is 0.1 in storm and otherwise 0")
+	flags.Float64Var(&o.OverloadRate, "overload-rate", 0, "peak: offer this many writes per second, such as twice the capacity, between two periods at --rate")
 	flags.IntVar(&o.HistoryMultiple, "history-multiple", 10, "catch-up: repeat with this many times the writes; 0 skips it")
 	flags.StringSliceVar(&o.Faults, "faults", faultNames, "failover: the faults to inject")
 	flags.BoolVar(&o.FindCapacity, "find-capacity", false, "peak: search for the highest rate that passes, starting at --rate")
@@ -98,7 +109,9 @@ func (o *Options) validate() error {
 		{"run-timeout in seconds", o.RunTimeout.Seconds(), 0, 1e6},
 		{"records", float64(o.RecordCount), 0, maxKeyNumber / 2},
 		{"consumers", float64(o.ConsumerCount), 0, dataset.MaxDepotCount},
-		{"writers", float64(o.WriterCount), 1, 4096},
+		{"writers", float64(o.WriterCount), 0, 4096},
+		{"http-displays", o.HTTPShare, -1, 1},
+		{"overload-rate", o.OverloadRate, 0, 1e8},
 		{"nodes", float64(o.NodeCount), 0, 2000},
 		{"shards", float64(o.ShardCount), 0, wire.MaxShardCount},
 		{"history-multiple", float64(o.HistoryMultiple), 0, 1000},
@@ -111,6 +124,12 @@ func (o *Options) validate() error {
 	}
 	if o.ValueBytes != 0 && (o.ValueBytes < dataset.MinValueBytes || o.ValueBytes > wire.MaxValueBytes) {
 		return newOptionError("--value-size is %d, expected %d to %d", o.ValueBytes, dataset.MinValueBytes, wire.MaxValueBytes)
+	}
+	if _, found := zipfShares[o.KeyDistribution]; !found && o.KeyDistribution != "" {
+		return newOptionError("--keys is %q, expected uniform, zipf or mixed", o.KeyDistribution)
+	}
+	if o.OverloadRate > 0 && (o.Workload != "peak" || o.FindCapacity) {
+		return newOptionError("--overload-rate applies to peak without --find-capacity")
 	}
 	for _, fault := range o.Faults {
 		if !slices.Contains(faultNames, fault) {

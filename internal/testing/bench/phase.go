@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -25,6 +26,8 @@ type phaseSpec struct {
 	IsSteady bool `json:"is_steady"`
 	// HasFault is true if nodes are down, so that a full client buffer may hold up the generator.
 	HasFault bool `json:"has_fault"`
+	// OverloadRate, if positive, replaces the run's rate. The requests then have a deadline, and may fail.
+	OverloadRate float64 `json:"overload_rate,omitempty"`
 	// IsMain marks the phase that gives the result's top-level figures.
 	IsMain bool `json:"is_main"`
 }
@@ -35,6 +38,9 @@ type phaseMeasurement struct {
 	// Seconds runs until the phase's last acknowledgement.
 	Seconds             float64                         `json:"seconds"`
 	Write               histogram.Histogram             `json:"write"`
+	Read                histogram.Histogram             `json:"read"`
+	Refusal             histogram.Histogram             `json:"refusal"`
+	UnknownCount        uint64                          `json:"unknown_count"`
 	GeneratorLag        histogram.Histogram             `json:"generator_lag"`
 	ByClass             [classCount]histogram.Histogram `json:"by_class"`
 	WorstShard          int                             `json:"worst_shard"`
@@ -50,6 +56,7 @@ type phaseMeasurement struct {
 
 func (p *phaseMeasurement) addLatencies(latencies *phaseLatencies) {
 	p.Write, p.ByClass, p.LongestGapUs = latencies.write, latencies.byClass, latencies.longestGapUs
+	p.Read, p.Refusal, p.UnknownCount = latencies.read, latencies.refusal, latencies.unknownCount
 	p.Seconds = max(p.Seconds, float64(latencies.lastAcknowledgementUs-p.startUs)/1e6)
 	for shard := range latencies.applyByShard {
 		if p99Ms := latencies.applyByShard[shard].GetQuantileMs(0.99); p99Ms > p.WorstShardP99Ms {
@@ -61,6 +68,9 @@ func (p *phaseMeasurement) addLatencies(latencies *phaseLatencies) {
 // merge adds the same phase of another worker. All workers observe the same servers.
 func (p *phaseMeasurement) merge(other *phaseMeasurement) {
 	p.Write.Merge(&other.Write)
+	p.Read.Merge(&other.Read)
+	p.Refusal.Merge(&other.Refusal)
+	p.UnknownCount += other.UnknownCount
 	p.GeneratorLag.Merge(&other.GeneratorLag)
 	for class := range p.ByClass {
 		p.ByClass[class].Merge(&other.ByClass[class])
@@ -80,7 +90,7 @@ func readProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// runPhase sends the scheduled load for as long as action takes.
+// runPhase measures the scheduled load for as long as action takes. The load then continues unmeasured.
 func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error) error {
 	r.setStage("%s", spec.Name)
 	phase := &phaseMeasurement{phaseSpec: spec, index: r.recorder.addPhase()}
@@ -89,19 +99,21 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 	if spec.IsMain && r.options.ProfileDirectory != "" {
 		profiler.Go(func() error { return r.captureProfiles(ctx) })
 	}
-	startUs, stopLoad := r.startLoad(ctx, phase.index)
+	startUs, err := r.switchLoad(LoadRequest{phase.index, cmp.Or(spec.OverloadRate, r.options.Rate), spec.OverloadRate > 0})
+	if err != nil {
+		return errors.Join(err, profiler.Wait())
+	}
 	// Reading 1,000 nodes takes a second, by which this worker's phase would outlast the others'.
 	usage := make(chan Usage, 1)
 	go func() { usage <- r.readUsage(ctx) }()
-	generatorTime := readProcessCPUTime()
-	err := action()
-	endUs := r.recorder.getTimeUs()
-	sent, startUsage := stopLoad(endUs), <-usage
+	generatorTime := r.readGeneratorCPUTime()
+	err = action()
+	phase.startUs, phase.Seconds = startUs, float64(r.recorder.getTimeUs()-startUs)/1e6
+	_, switchErr := r.switchLoad(LoadRequest{Rate: r.options.Rate})
+	startUsage := <-usage
 	phase.ServerCPUSeconds = subtractCPUTime(r.readUsage(ctx), startUsage).Seconds()
-	phase.GeneratorCPUSeconds = (readProcessCPUTime() - generatorTime + sent.ChildCPUTime).Seconds()
-	phase.startUs, phase.GeneratorLag, phase.UnsentCount = startUs, sent.Lag, sent.UnsentCount
-	phase.Seconds = float64(endUs-phase.startUs) / 1e6
-	return errors.Join(err, profiler.Wait())
+	phase.GeneratorCPUSeconds = (r.readGeneratorCPUTime() - generatorTime).Seconds()
+	return errors.Join(cmp.Or(err, switchErr), profiler.Wait())
 }
 
 // runTimedPhase sends the scheduled load for duration.
@@ -112,8 +124,9 @@ func (r *run) runTimedPhase(ctx context.Context, spec phaseSpec, duration time.D
 // warmUp sends unmeasured load.
 func (r *run) warmUp(ctx context.Context) error {
 	r.setStage("warming up")
-	_, stopLoad := r.startLoad(ctx, 0)
-	defer func() { stopLoad(r.recorder.getTimeUs()) }()
+	if _, err := r.switchLoad(LoadRequest{Rate: r.options.Rate}); err != nil {
+		return err
+	}
 	return wait.SleepOrError(ctx, r.options.WarmUp)
 }
 

@@ -81,13 +81,12 @@ func (r *recorder) describeCurrentPhase() string {
 func (r *run) newProgressReporter(ctx context.Context) func() {
 	r.setStage("starting")
 	lastTime, lastCount := time.Now(), uint64(0)
-	lastUsage, lastGeneratorTime := r.readUsage(ctx), readProcessCPUTime()
+	lastUsage, lastGeneratorTime := r.readUsage(ctx), r.readGeneratorCPUTime()
 	return func() {
 		if err := r.store.Err(); err != nil {
 			r.abort(err)
 		}
-		r.recorder.collect()
-		usage, generatorTime := r.readUsage(ctx), readProcessCPUTime()
+		usage, generatorTime := r.readUsage(ctx), r.readGeneratorCPUTime()
 		now, count := time.Now(), r.recorder.acknowledgedCount.Load()
 		seconds := now.Sub(lastTime).Seconds()
 		printProgress(&r.options, "%4.0fs %-26s %8.0f writes/s  cores %4.1f + load %4.1f  RSS %4d MiB%s",

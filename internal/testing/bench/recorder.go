@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -40,15 +39,6 @@ func (q *queue[T]) takeAll() []T {
 	return q.spare
 }
 
-// acknowledgement is a successful write.
-type acknowledgement struct {
-	generation                  uint64
-	scheduledUs, acknowledgedUs int64
-	group                       dataset.Group
-	phase                       phaseIndex
-	changesState                bool
-}
-
 // arrival says that an observer had everything up to generation at timeUs.
 type arrival struct {
 	observer   *observer
@@ -73,7 +63,7 @@ type timeline struct {
 	observers               []*observer
 }
 
-func (t *timeline) addWrite(write *acknowledgement, startUs int64) {
+func (t *timeline) addWrite(write *outcome, startUs int64) {
 	t.lastGeneration = max(t.lastGeneration, write.generation)
 	if write.phase == 0 || len(t.observers) == 0 {
 		return
@@ -117,7 +107,10 @@ type observer struct {
 
 // phaseLatencies is what the recorder knows about one phase.
 type phaseLatencies struct {
-	write histogram.Histogram
+	write, read histogram.Histogram
+	// refusal has the writes of an overload that failed, of which unknownCount may have been applied.
+	refusal      histogram.Histogram
+	unknownCount uint64
 	// byClass holds the apply latencies, and at classDoorbell the doorbell latencies.
 	byClass      [classCount]histogram.Histogram
 	applyByShard []histogram.Histogram
@@ -128,19 +121,14 @@ type phaseLatencies struct {
 
 // recorder computes latencies off the writers' and consumers' goroutines, which only push to queues.
 type recorder struct {
-	origin     time.Time
-	shardCount int
-	// acknowledgements is indexed by shard.
-	acknowledgements  []queue[acknowledgement]
+	clock
+	timelineIndexer
+	// fetchReport returns the writers' outcomes since its last call.
+	fetchReport       func() WriterReport
 	acknowledgedCount atomic.Uint64
-	// reportedUntilUs is the time up to which a writer process has reported its acknowledgements, or
-	// 0 if none is writing.
-	reportedUntilUs atomic.Int64
 
 	mutex         sync.Mutex // Guards the fields below.
 	arrivalQueues []*queue[arrival]
-	// heldArrivals are later than reportedUntilUs. Each observer's are in order.
-	heldArrivals []arrival
 	// applyTimelines start at the scheduled send and are indexed by getTimelineIndex.
 	applyTimelines []timeline
 	// doorbellTimelines start at the acknowledgement and are indexed by shard.
@@ -149,25 +137,15 @@ type recorder struct {
 	phases                []*phaseLatencies
 }
 
-func newRecorder(shardCount, depotCount int) *recorder {
+func newRecorder(shardCount, depotCount int, fetchReport func() WriterReport) *recorder {
+	indexer := timelineIndexer{shardCount, depotCount}
 	return &recorder{
-		origin: time.Now(), shardCount: shardCount,
-		acknowledgements:      make([]queue[acknowledgement], shardCount),
-		applyTimelines:        make([]timeline, 2*shardCount+depotCount),
+		clock: clock{time.Now()}, timelineIndexer: indexer, fetchReport: fetchReport,
+		applyTimelines:        make([]timeline, indexer.countTimelines()),
 		doorbellTimelines:     make([]timeline, shardCount),
 		lastAcknowledgementUs: make([]int64, shardCount),
 		phases:                []*phaseLatencies{nil},
 	}
-}
-
-func (r *recorder) getTimeUs() int64 { return time.Since(r.origin).Microseconds() }
-
-// getTimelineIndex numbers the pairs of a group and one of its shards. For AllKeys it is the shard.
-func (r *recorder) getTimelineIndex(group dataset.Group, shard uint32) int {
-	if group >= dataset.FirstDepotGroup {
-		return 2*r.shardCount + int(group-dataset.FirstDepotGroup)
-	}
-	return int(group)*r.shardCount + int(shard)
 }
 
 func (r *recorder) addPhase() phaseIndex {
@@ -212,31 +190,18 @@ func (r *recorder) removeObserver(o *observer) {
 func (r *recorder) collect() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// Arrivals are taken first, so that the acknowledgements are at least as recent.
+	// Arrivals are taken first, so that the acknowledgements are at least as recent. An observer remembers only
+	// its latest arrival, so a write that was reported late would be timed by that one, not the first that covered it.
 	for _, arrivals := range r.arrivalQueues {
 		arrivals.takeAll()
 	}
-	untilUs := cmp.Or(r.reportedUntilUs.Load(), math.MaxInt64)
-	r.collectAcknowledgements()
-	held := r.heldArrivals
-	r.heldArrivals = held[:0]
-	r.recordArrivals(held, untilUs)
+	r.collectOutcomes()
 	for _, arrivals := range r.arrivalQueues {
-		r.recordArrivals(arrivals.spare, untilUs)
-	}
-	r.forEachTimeline((*timeline).dropCoveredEntries)
-}
-
-// recordArrivals holds back those after untilUs. An observer remembers only its latest arrival, so a
-// write that is reported later would be timed by that one instead of the first that covered it.
-func (r *recorder) recordArrivals(arrivals []arrival, untilUs int64) {
-	for _, next := range arrivals {
-		if next.timeUs > untilUs {
-			r.heldArrivals = append(r.heldArrivals, next)
-		} else {
+		for _, next := range arrivals.spare {
 			r.recordCoveredWrites(next.observer, next.generation, next.timeUs)
 		}
 	}
+	r.forEachTimeline((*timeline).dropCoveredEntries)
 }
 
 func (r *recorder) forEachTimeline(visit func(*timeline)) {
@@ -247,26 +212,45 @@ func (r *recorder) forEachTimeline(visit func(*timeline)) {
 	}
 }
 
-func (r *recorder) collectAcknowledgements() {
-	for shard := range r.acknowledgements {
-		writes := r.acknowledgements[shard].takeAll()
-		r.acknowledgedCount.Add(uint64(len(writes)))
-		for index := range writes {
-			write := &writes[index]
-			if phase := r.phases[write.phase]; phase != nil {
-				phase.write.Record(write.acknowledgedUs-write.scheduledUs, 1)
-				phase.longestGapUs = max(phase.longestGapUs, write.acknowledgedUs-max(write.scheduledUs, r.lastAcknowledgementUs[shard]))
-				phase.lastAcknowledgementUs = max(phase.lastAcknowledgementUs, write.acknowledgedUs)
+func (r *recorder) collectOutcomes() {
+	report := r.fetchReport()
+	acknowledgedCount := report.BulkWriteCount
+	for shard, encoded := range report.Outcomes {
+		for next := range decodeOutcomes(encoded) {
+			if phase := r.phases[next.phase]; phase != nil {
+				phase.recordOutcome(&next, r.lastAcknowledgementUs[shard])
 			}
-			r.lastAcknowledgementUs[shard] = write.acknowledgedUs
-			if write.changesState {
-				r.doorbellTimelines[shard].addWrite(write, write.acknowledgedUs)
-				r.applyTimelines[shard].addWrite(write, write.scheduledUs)
-				if write.group != dataset.AllKeys {
-					r.applyTimelines[r.getTimelineIndex(write.group, uint32(shard))].addWrite(write, write.scheduledUs)
+			if next.kind == outcomeWrite {
+				acknowledgedCount++
+				r.lastAcknowledgementUs[shard] = max(r.lastAcknowledgementUs[shard], next.endUs)
+			}
+			if next.changesState {
+				r.doorbellTimelines[shard].addWrite(&next, next.endUs)
+				r.applyTimelines[shard].addWrite(&next, next.scheduledUs)
+				if next.group != dataset.AllKeys {
+					r.applyTimelines[r.getTimelineIndex(next.group, uint32(shard))].addWrite(&next, next.scheduledUs)
 				}
 			}
 		}
+	}
+	r.acknowledgedCount.Add(acknowledgedCount)
+}
+
+// recordOutcome takes the time of the previous acknowledgement on the outcome's shard.
+func (p *phaseLatencies) recordOutcome(next *outcome, previousUs int64) {
+	switch latencyUs := next.endUs - next.scheduledUs; next.kind {
+	case outcomeWrite:
+		p.write.Record(latencyUs, 1)
+		p.longestGapUs = max(p.longestGapUs, next.endUs-max(next.scheduledUs, previousUs))
+		p.lastAcknowledgementUs = max(p.lastAcknowledgementUs, next.endUs)
+	case outcomeRead:
+		p.read.Record(latencyUs, 1)
+	case outcomeUnknown:
+		p.unknownCount++
+		fallthrough
+	case outcomeRefused:
+		p.refusal.Record(latencyUs, 1)
+	case outcomeFurtherKey:
 	}
 }
 
@@ -311,7 +295,7 @@ func (r *recorder) finish() {
 func (r *recorder) getLastGenerations() []uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.collectAcknowledgements()
+	r.collectOutcomes()
 	generations := make([]uint64, len(r.applyTimelines))
 	for index := range generations {
 		generations[index] = r.applyTimelines[index].lastGeneration

@@ -10,20 +10,24 @@ import (
 )
 
 func TestRecorderTimesEveryCoveredWrite(t *testing.T) {
-	r := newRecorder(2, 1)
+	var outcomes []outcome
+	r := newRecorder(2, 1, func() WriterReport {
+		defer func() { outcomes = nil }()
+		return WriterReport{Outcomes: [][]byte{1: encodeOutcomes(outcomes)}}
+	})
 	phase, arrivals := r.addPhase(), r.addArrivalQueue()
 	indexer := r.addObserver(classIndexer, dataset.AllKeys, 1)
 	display := r.addObserver(classDisplay, dataset.FirstDepotGroup, 1)
 	subscriber := r.addObserver(classDoorbell, dataset.AllKeys, 1)
-	r.acknowledgements[1].push(
-		acknowledgement{generation: 5, scheduledUs: 1000, acknowledgedUs: 2000, phase: phase, changesState: true},
-		acknowledgement{generation: 6, scheduledUs: 3000, acknowledgedUs: 4000, phase: phase, changesState: true, group: dataset.FirstDepotGroup},
-		acknowledgement{generation: 6, scheduledUs: 3500, acknowledgedUs: 4000, phase: phase},
+	outcomes = append(outcomes,
+		outcome{generation: 5, scheduledUs: 1000, endUs: 2000, phase: phase, changesState: true},
+		outcome{generation: 6, scheduledUs: 3000, endUs: 4000, phase: phase, changesState: true, group: dataset.FirstDepotGroup},
+		outcome{generation: 6, scheduledUs: 3500, endUs: 4000, phase: phase},
 	)
 	arrivals.push(arrival{indexer, 7, 10_000}, arrival{display, 5, 11_000}, arrival{display, 7, 20_000}, arrival{subscriber, 7, 9000})
 	r.collect()
 	// This write reached the consumers before its acknowledgement reached the writer.
-	r.acknowledgements[1].push(acknowledgement{generation: 7, scheduledUs: 5000, acknowledgedUs: 30_000, phase: phase, changesState: true})
+	outcomes = append(outcomes, outcome{generation: 7, scheduledUs: 5000, endUs: 30_000, phase: phase, changesState: true})
 	r.finish()
 
 	latencies := r.phases[phase]
@@ -56,18 +60,19 @@ func TestOneSlowShardFailsTheRun(t *testing.T) {
 }
 
 func TestLateReportIsTimedByTheFirstCoveringArrival(t *testing.T) {
-	r := newRecorder(1, 0)
+	r := newRecorder(1, 0, nil)
 	phase, arrivals := r.addPhase(), r.addArrivalQueue()
 	subscriber := r.addObserver(classDoorbell, dataset.AllKeys, 0)
-	r.addReportedWrites(&reportedWrites{UntilUs: 1000}, phase)
-	arrivals.push(arrival{subscriber, 5, 9000}, arrival{subscriber, 6, 500_000})
+	// The write is acknowledged, and both doorbells arrive, while the first report is on its way.
+	r.fetchReport = func() WriterReport {
+		arrivals.push(arrival{subscriber, 5, 9000}, arrival{subscriber, 6, 500_000})
+		return WriterReport{}
+	}
 	r.collect()
-	r.addReportedWrites(&reportedWrites{
-		UntilUs: 10_000, Generations: []uint64{5}, ScheduledUs: []int64{1000}, AcknowledgedUs: []int64{2000},
-		Shards: []int{0}, Groups: []int{int(dataset.AllKeys)}, ChangesState: []bool{true},
-	}, phase)
+	r.fetchReport = func() WriterReport {
+		return WriterReport{Outcomes: [][]byte{encodeOutcomes([]outcome{{generation: 5, scheduledUs: 1000, endUs: 2000, phase: phase, changesState: true}})}}
+	}
 	r.collect()
 	actual := r.phases[phase].byClass[classDoorbell]
 	require.Equal(t, [2]int64{1, 7000}, [2]int64{int64(actual.Count), actual.MaxUs})
-	require.Len(t, r.heldArrivals, 1)
 }

@@ -67,11 +67,15 @@ type Measurement struct {
 // PhaseResult holds the figures of one phase.
 type PhaseResult struct {
 	phaseSpec
-	Seconds         float64                      `json:"seconds"`
-	WritesPerSecond float64                      `json:"writes_per_second"`
-	Write           histogram.Summary            `json:"write"`
-	Doorbell        histogram.Summary            `json:"doorbell"`
-	ApplyByClass    map[string]histogram.Summary `json:"apply_by_class"`
+	Seconds         float64           `json:"seconds"`
+	WritesPerSecond float64           `json:"writes_per_second"`
+	Write           histogram.Summary `json:"write"`
+	Read            histogram.Summary `json:"read"`
+	// Refusal has the writes of an overload that failed, of which UnknownCount may have been applied.
+	Refusal      histogram.Summary            `json:"refusal"`
+	UnknownCount uint64                       `json:"outcome_unknown_count"`
+	Doorbell     histogram.Summary            `json:"doorbell"`
+	ApplyByClass map[string]histogram.Summary `json:"apply_by_class"`
 	// ApplyP99Ms is the highest p99 of any consumer class or shard.
 	ApplyP99Ms           float64           `json:"apply_p99_ms"`
 	WorstShard           int               `json:"worst_shard"`
@@ -171,6 +175,7 @@ func summarizePhase(m *phaseMeasurement) PhaseResult {
 	phase := PhaseResult{
 		phaseSpec: m.phaseSpec, Seconds: m.Seconds, WritesPerSecond: divideOrZero(float64(m.Write.Count), m.Seconds),
 		Write: m.Write.Summarize(), Doorbell: m.ByClass[classDoorbell].Summarize(), ApplyByClass: map[string]histogram.Summary{},
+		Read: m.Read.Summarize(), Refusal: m.Refusal.Summarize(), UnknownCount: m.UnknownCount,
 		ApplyP99Ms: m.WorstShardP99Ms, WorstShard: m.WorstShard, WorstShardApplyP99Ms: m.WorstShardP99Ms,
 		LongestWriteGapMs: float64(m.LongestGapUs) / 1000, GeneratorLag: m.GeneratorLag.Summarize(), UnsentCount: m.UnsentCount,
 		ServerCores: divideOrZero(m.ServerCPUSeconds, m.Seconds), GeneratorCores: divideOrZero(m.GeneratorCPUSeconds, m.Seconds),
@@ -217,7 +222,7 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 		if phase.IsMain {
 			r.setMainFigures(&phase)
 		}
-		r.addFailureIf(phase.UnsentCount > 0 || !phase.HasFault && phase.GeneratorLag.P99Ms > maxGeneratorLagMs,
+		r.addFailureIf(phase.OverloadRate == 0 && (phase.UnsentCount > 0 || !phase.HasFault && phase.GeneratorLag.P99Ms > maxGeneratorLagMs),
 			"%s: the load generator was saturated, or blocked by a full client buffer: lag p99 %.0f ms, limit %d ms, about %d writes unsent",
 			phase.Name, phase.GeneratorLag.P99Ms, maxGeneratorLagMs, phase.UnsentCount)
 		r.addFailureIf(phase.IsSteady && phase.ApplyP99Ms >= syncBoundMs, "%s: apply p99 is %.0f ms, expected under %d", phase.Name, phase.ApplyP99Ms, syncBoundMs)

@@ -5,42 +5,36 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/rpc"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
 // run is one execution of a workload. The workload's goroutine owns the fields that are neither
 // immutable nor synchronized.
 type run struct {
-	// options has the workload's defaults filled in.
-	options  Options
+	plan
 	store    Store
-	info     StoreInfo
-	data     *dataset.Dataset
 	recorder *recorder
 	// abort ends the run as failed.
 	abort context.CancelCauseFunc
 
-	population population
-	// activeShards have keys. ownedShards are those that this worker writes to.
-	activeShards, ownedShards []uint32
-	writers                   []*writer
-	writerProcess             *writerProcess // May be nil.
-	consumers                 []*consumer
-	measurement               Measurement
+	// writers is the client of the writerPool, and writerTotals has the cumulative fields of its last report.
+	writers      *rpc.Client
+	writerTotals atomic.Pointer[WriterReport]
+	consumers    []*consumer
+	measurement  Measurement
 
-	violations, failedWrites problemLog
-	// uncertainShards marks the shards with a failed write, whose state the writers cannot know.
-	uncertainShards                   []atomic.Bool
+	violations, failedWrites          problemLog
 	disconnectCount, resubscribeCount atomic.Uint64
 	doorbellCount, writeBackCount     atomic.Uint64
-	peakRSSBytes                      atomic.Int64
-	stage                             atomic.Pointer[string]
+	// isOverloaded is set while the store may refuse the consumers' receipts.
+	isOverloaded atomic.Bool
+	peakRSSBytes atomic.Int64
+	stage        atomic.Pointer[string]
 }
 
 // Run executes a workload against the store that driver provides. A run that started but went wrong
@@ -69,11 +63,12 @@ func (o *Options) resolveDefaults() (*workload, error) {
 	o.Duration = cmp.Or(o.Duration, definition.duration)
 	o.RecordCount = cmp.Or(o.RecordCount, scaleCount(definition.recordCount, o.Scale))
 	o.ConsumerCount = cmp.Or(o.ConsumerCount, scaleCount(definition.consumerCount, o.Scale))
+	o.WriterCount = cmp.Or(o.WriterCount, definition.writerCount)
+	o.KeyDistribution = cmp.Or(o.KeyDistribution, definition.keyDistribution)
+	if o.HTTPShare < 0 {
+		o.HTTPShare = definition.httpShare
+	}
 	return definition, nil
-}
-
-func newRun(options Options, store Store) *run {
-	return &run{options: options, store: store, info: store.GetInfo(), population: newPopulation(options.ConsumerCount)}
 }
 
 func runOnce(parent context.Context, definition *workload, options Options, driver Driver) (result *Result, err error) {
@@ -89,7 +84,13 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	if definition.needsCluster && store.GetCluster() == nil {
 		return nil, newOptionError("%s stops and starts nodes, so it cannot run against an existing cluster", definition.name)
 	}
-	r := newRun(options, store)
+	runPlan, err := newPlan(definition, options, store.GetInfo())
+	if err != nil {
+		return nil, err
+	}
+	r := &run{plan: runPlan, store: store}
+	r.recorder = newRecorder(r.info.ShardCount, r.data.DepotCount, r.fetchWriterReport)
+	r.writerTotals.Store(&WriterReport{})
 	r.measurement.Details = map[string]float64{}
 	if store.GetCluster() != nil {
 		r.recordSeconds("ready_seconds", start)
@@ -97,16 +98,11 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	ctx, abort := context.WithCancelCause(parent)
 	defer abort(nil)
 	r.abort = abort
-	defer r.closeWriters()
-	if err := r.prepareWriters(definition); err != nil {
+	waitForWriters, err := r.startWriters(ctx)
+	if err != nil {
 		return nil, err
 	}
-	if definition.hasWriterProcess && len(options.WriterArgv) > 0 {
-		if r.writerProcess, err = r.startWriterProcess(ctx); err != nil {
-			return nil, err
-		}
-		defer func() { _ = r.writerProcess.command.Wait() }() // abort has killed it.
-	}
+	defer waitForWriters()
 
 	var monitors sync.WaitGroup
 	monitors.Go(func() { repeatUntilDone(ctx, collectInterval, r.recorder.collect) })
@@ -120,6 +116,7 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 		})
 	}
 	runErr := definition.execute(r, ctx)
+	r.recorder.collect()
 	runErr = cmp.Or(store.Err(), context.Cause(ctx), runErr)
 	abort(nil)
 	monitors.Wait()
@@ -132,72 +129,6 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	return summarizeMeasurement(&r.measurement)
 }
 
-// isOwnedShard reports whether this worker writes to shard. A worker owns whole partitions of the
-// consumer fleets, so that it can time and check its fleet members against its own writes.
-func (r *run) isOwnedShard(shard uint32) bool {
-	return int(shard)%r.population.fleetSize%r.options.WorkerCount == r.options.WorkerIndex
-}
-
-func (r *run) prepareWriters(definition *workload) error {
-	options, shardCount := &r.options, uint32(r.info.ShardCount)
-	if limit := min(r.population.fleetSize, r.info.ShardCount); options.WorkerCount > limit {
-		return newOptionError("--worker-count is %d, expected at most %d, the number of partitions of a consumer fleet", options.WorkerCount, limit)
-	}
-	config := dataset.Config{
-		Seed: options.Seed, RunID: options.RunID, ShardCount: shardCount, DepotCount: r.population.displayCount,
-		BinaryKeys: options.BinaryKeys, Incompressible: options.Incompressible || definition.incompressible, ValueBytes: options.ValueBytes,
-	}
-	if definition.usesOneShard && shardCount > 1 {
-		config.Tag = "{hot}"
-	}
-	r.data = dataset.New(config)
-	r.recorder = newRecorder(r.info.ShardCount, config.DepotCount)
-	r.uncertainShards = make([]atomic.Bool, shardCount)
-
-	writerByShard := make([]int, shardCount)
-	for shard := range shardCount {
-		writerByShard[shard] = -1
-		if config.Tag != "" && shard != keyspace.LocateKey([]byte(config.Tag), shardCount) {
-			continue
-		}
-		r.activeShards = append(r.activeShards, shard)
-		if r.isOwnedShard(shard) {
-			writerByShard[shard] = len(r.ownedShards) % options.WriterCount
-			r.ownedShards = append(r.ownedShards, shard)
-		}
-	}
-	isSpread := options.SpreadWriters || definition.usesOneShard
-	traffic := dataset.Traffic{RecordCount: options.RecordCount, Exponent: dataset.ZipfExponent, Mix: definition.mix, GetOwner: func(number, shard uint32) int {
-		if isSpread && writerByShard[shard] >= 0 {
-			return int(number) % options.WriterCount
-		}
-		return writerByShard[shard]
-	}}
-	if options.UniformKeys || definition.uniformKeys {
-		traffic.Exponent = 0
-	}
-	if options.DeleteHeavy {
-		traffic.Mix = deleteHeavyMix
-	}
-	for _, generator := range r.data.NewGenerators(traffic, options.WriterCount) {
-		if generator.Share == 0 {
-			continue
-		}
-		connection, err := r.store.Connect(ConnectOptions{})
-		if err != nil {
-			return err
-		}
-		r.writers = append(r.writers, &writer{run: r, generator: generator, connection: connection})
-	}
-	return nil
-}
-
-func (r *run) closeWriters() {
-	for _, w := range r.writers {
-		_ = w.connection.Close()
-	}
-}
-
 func (r *run) completeMeasurement(definition *workload, runErr error) {
 	m := &r.measurement
 	m.Setup = Setup{
@@ -208,9 +139,12 @@ func (r *run) completeMeasurement(definition *workload, runErr error) {
 	m.WorkerIndexes = []int{r.options.WorkerIndex}
 	m.ConsumerCount, m.PeakRSSBytes, m.DoorbellCount = len(r.consumers), r.peakRSSBytes.Load(), r.doorbellCount.Load()
 	m.DisconnectCount, m.ResubscribeCount = r.disconnectCount.Load(), r.resubscribeCount.Load()
+	r.violations.addProblems(r.writerTotals.Load().Violations)
+	r.failedWrites.addProblems(r.writerTotals.Load().FailedWrites)
+	m.Details["write_back_count"] = float64(r.writeBackCount.Load())
 	m.ViolationCount, m.Violations = r.violations.count.Load(), r.violations.listExamples()
 	m.FailedWriteCount = r.failedWrites.count.Load()
-	for _, err := range []error{runErr, r.failedWrites.toError("failed writes")} {
+	for _, err := range []error{runErr, r.failedWrites.toError("failed requests")} {
 		if err != nil {
 			m.Failures = append(m.Failures, err.Error())
 		}

@@ -37,7 +37,7 @@ func runOnMemoryStore(t *testing.T, store *memoryStore, options Options) *Result
 
 func TestCorrectStoreHasNoViolation(t *testing.T) {
 	for _, commandLine := range []string{
-		"peak", "peak --delete-heavy --binary-keys --spread-writers --value-size 16", "quiet", "hot-shard --rate 200",
+		"peak", "peak --delete-heavy --binary-keys --partitioned-writers --value-size 16", "quiet", "hot-shard --rate 200",
 		"catch-up --consumers 3 --records 200", "offline-hour --consumers 1", "large-cluster",
 	} {
 		t.Run(commandLine, func(t *testing.T) {
@@ -86,7 +86,7 @@ func TestUnmeasuredTargetsAreLeftOut(t *testing.T) {
 	// The store has no doorbells, and the memory of its nodes is unknown.
 	phase := &phaseMeasurement{phaseSpec: phaseSpec{IsMain: true}, WorstShardP99Ms: 500}
 	measurement := &Measurement{Setup: Setup{Workload: "peak", CacheBytes: 1 << 30}, Phases: []*phaseMeasurement{phase}}
-	applyTarget := Target{Name: "apply p99", Comparison: "<=", Limit: 400, Actual: 500, Unit: "ms"}
+	applyTarget := Target{Name: "apply p99", Comparison: "<=", Limit: 250, Actual: 500, Unit: "ms"}
 	result, err := summarizeMeasurement(measurement)
 	require.NoError(t, err)
 	require.Equal(t, []Target{applyTarget}, result.Targets)
@@ -135,6 +135,7 @@ func TestWrongAnswersAreViolations(t *testing.T) {
 				batch.Changes[index].OldValue = batch.Changes[index].Value
 			}
 		}},
+		"get of key":          {corruptRecord: func(record *client.Record) { record.Value = nil }},
 		"follows one at":      {corruptDoorbell: func(doorbell *client.Doorbell) { doorbell.Position.Epoch = doorbell.Position.Generation % 2 }},
 		"expected prior root": {corruptDoorbell: func(doorbell *client.Doorbell) { doorbell.PriorRoot = doorbell.Root }},
 	} {
@@ -165,6 +166,23 @@ func TestFailedWriteFailsTheRunWithoutAViolation(t *testing.T) {
 	require.False(t, result.Passed)
 	require.EqualValues(t, 1, result.FailedWriteCount)
 	require.Zero(t, result.ViolationCount)
+}
+
+func TestRefusedWritesOfAnOverloadAreCountedAndRepaired(t *testing.T) {
+	// The overload has nearly all of the scheduled writes, so that the refused ones fall within it.
+	writeCount := 0
+	store := &memoryStore{refuseWrite: func() error {
+		writeCount++
+		if writeCount > 1500 && writeCount <= 1600 {
+			return client.ErrOverloaded
+		}
+		return nil
+	}}
+	result := runOnMemoryStore(t, store, newTestOptions(t, "peak", "--rate=10", "--overload-rate=3000", "--duration=1.5s"))
+	require.True(t, result.Completed, result.Failures)
+	require.Empty(t, result.Violations)
+	require.NotZero(t, result.VerifiedCopyCount)
+	require.InDelta(t, 100, result.findPhase(overloadPhaseName).Refusal.Count, 20, "some are receipts")
 }
 
 func TestSaturatedGeneratorFailsTheRun(t *testing.T) {

@@ -30,6 +30,8 @@ func (p *PhaseResult) writeText(output io.Writer) {
 		p.Name, p.WritesPerSecond, p.Seconds, p.ServerCores, p.GeneratorCores, p.LongestWriteGapMs)
 	fmt.Fprintln(output, "  LATENCY (ms)\tP50\tP99\tP99.9\tMAX")
 	writeLatencyRow(output, "write", p.Write)
+	writeLatencyRow(output, "get", p.Read)
+	writeLatencyRow(output, "refused write", p.Refusal)
 	writeLatencyRow(output, "doorbell", p.Doorbell)
 	for _, class := range slices.Sorted(maps.Keys(p.ApplyByClass)) {
 		writeLatencyRow(output, "apply, "+class, p.ApplyByClass[class])
@@ -38,6 +40,10 @@ func (p *PhaseResult) writeText(output io.Writer) {
 		fmt.Fprintf(output, "  apply, worst shard (%d)\t\t%.1f\t\t\n", p.WorstShard, p.WorstShardApplyP99Ms)
 	}
 	writeLatencyRow(output, "generator lag", p.GeneratorLag)
+	if p.OverloadRate > 0 {
+		fmt.Fprintf(output, "  Of %.0f writes/s offered, %d were acknowledged, %d refused, %d of unknown outcome, and %d blocked in the client until their deadline.\n",
+			p.OverloadRate, p.Write.Count, p.Refusal.Count-p.UnknownCount, p.UnknownCount, p.UnsentCount)
+	}
 }
 
 // WriteText writes the result for a person to read.

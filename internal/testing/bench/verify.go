@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
@@ -40,13 +38,9 @@ type problemList struct {
 	Examples []string
 }
 
-// takeProblems empties p.
-func (p *problemLog) takeProblems() problemList {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	list := problemList{p.count.Swap(0), p.examples}
-	p.examples = nil
-	return list
+func (p *problemLog) getProblems() problemList {
+	examples := p.listExamples()
+	return problemList{p.count.Load(), examples}
 }
 
 func (p *problemLog) addProblems(list problemList) {
@@ -72,59 +66,26 @@ type CopyDigest struct {
 	Digest     uint64 `json:"digest,string"`
 }
 
-func (r *run) computeRecordFingerprint(record dataset.Operation, buffer *[]byte) uint64 {
-	*buffer = r.data.AppendKey((*buffer)[:0], record.Number)
-	keyHash := xxhash.Sum64(*buffer)
-	*buffer = r.data.AppendValue((*buffer)[:0], record.Number, record.Version)
-	return computeFingerprint(keyHash, *buffer)
-}
-
-// computeExpectedDigests regenerates every live record from the writers' own record, and returns
-// the sum of the fingerprints by timeline index. The writers must be idle.
-func (r *run) computeExpectedDigests() []uint64 {
-	var mutex sync.Mutex
-	digests := make([]uint64, len(r.recorder.applyTimelines))
-	_ = r.forEachWriter(func(w *writer) error {
-		partial := make([]uint64, len(digests))
-		for record := range w.generator.ListRecords() {
-			fingerprint := r.computeRecordFingerprint(record, &w.value)
-			partial[record.Shard] += fingerprint
-			if record.Group != dataset.AllKeys {
-				partial[r.recorder.getTimelineIndex(record.Group, uint32(record.Shard))] += fingerprint
-			}
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for index, digest := range partial {
-			digests[index] += digest
-		}
-		return nil
-	})
-	return digests
-}
-
 // describeDifference names a key on which a wrong copy of shard differs. It needs f.mutex.
 func (r *run) describeDifference(f *follower, shard uint32) string {
-	var buffer []byte
-	for _, w := range r.writers {
-		for record := range w.generator.ListRecords() {
-			if uint32(record.Shard) != shard || f.group != dataset.AllKeys && f.group != record.Group {
-				continue
-			}
-			if actual := *f.table.getEntry(record.Number); actual == 0 {
-				return fmt.Sprintf("key %q is missing", r.data.AppendKey(nil, record.Number))
-			} else if actual != r.computeRecordFingerprint(record, &buffer) {
-				return fmt.Sprintf("key %q has a wrong value", r.data.AppendKey(nil, record.Number))
-			}
+	fingerprints, err := callWriters[map[uint32]uint64](r, "ListFingerprints", KeySet{shard, f.group})
+	if err != nil {
+		return err.Error()
+	}
+	for number, expected := range fingerprints {
+		if actual := *f.table.getEntry(number); actual == 0 {
+			return fmt.Sprintf("key %q is missing", r.data.AppendKey(nil, number))
+		} else if actual != expected {
+			return fmt.Sprintf("key %q has a wrong value", r.data.AppendKey(nil, number))
 		}
 	}
 	return "it has a key that was deleted, never written, or belongs to another shard"
 }
 
-// drainWrites waits until every write that was sent is acknowledged and has reached the consumers.
+// drainWrites stops the load, and waits until every write is acknowledged and has reached the consumers.
 func (r *run) drainWrites(ctx context.Context, consumers []*consumer) error {
 	r.setStage("draining")
-	if err := r.flushWriters(ctx); err != nil {
+	if err := r.stopLoad(); err != nil {
 		return err
 	}
 	return r.synchronizeConsumers(ctx, consumers)
@@ -137,7 +98,11 @@ func (r *run) verifyCopies(ctx context.Context, consumers []*consumer) error {
 		return err
 	}
 	r.setStage("verifying %d consumers", len(consumers))
-	expected, generations := r.computeExpectedDigests(), r.recorder.getLastGenerations()
+	expected, err := callWriters[[]uint64](r, "ComputeDigests", true)
+	if err != nil {
+		return err
+	}
+	generations := r.recorder.getLastGenerations()
 	for _, c := range consumers {
 		if c.follower != nil {
 			r.verifyCopy(c.follower, expected)
@@ -145,9 +110,8 @@ func (r *run) verifyCopies(ctx context.Context, consumers []*consumer) error {
 	}
 	if r.options.WorkerCount > 1 {
 		for _, shard := range r.ownedShards {
-			if index := r.recorder.getTimelineIndex(dataset.CustomsGroup, shard); !r.uncertainShards[shard].Load() {
-				r.measurement.WriterDigests = append(r.measurement.WriterDigests, CopyDigest{"", index, generations[index], expected[index]})
-			}
+			index := r.recorder.getTimelineIndex(dataset.CustomsGroup, shard)
+			r.measurement.WriterDigests = append(r.measurement.WriterDigests, CopyDigest{"", index, generations[index], expected[index]})
 		}
 	}
 	return nil
@@ -162,8 +126,6 @@ func (r *run) verifyCopy(f *follower, expected []uint64) {
 		case !r.isOwnedShard(shard):
 			name := fmt.Sprintf("%s of worker %d", f.name, r.options.WorkerIndex)
 			r.measurement.ForeignCopies = append(r.measurement.ForeignCopies, CopyDigest{name, index, state.position.Generation, state.digest})
-		case r.uncertainShards[shard].Load():
-			// A write failed, which fails the run, and the writers' record may be wrong.
 		case state.digest == expected[index]:
 			r.measurement.VerifiedCopyCount++
 		case r.violations.count.Load() < maxExampleCount:

@@ -16,23 +16,34 @@ type workload struct {
 	rate                       float64
 	recordCount, consumerCount int
 	duration                   time.Duration
-	mix                        dataset.Mix
-	uniformKeys                bool
-	incompressible             bool
-	usesOneShard               bool
+	trafficShape
+	httpShare      float64
+	incompressible bool
+	usesOneShard   bool
 	// needsCluster is true if the workload cannot run without controlling the nodes' processes.
 	needsCluster bool
-	// hasWriterProcess sends the scheduled writes from a child process; see writer_process.go.
-	hasWriterProcess bool
 
 	getCluster  func(*Options) ClusterSpec
 	execute     func(*run, context.Context) error
 	listTargets func(*Result) []Target
 }
 
+// trafficShape describes a workload's scheduled requests.
+type trafficShape struct {
+	mix                                                     dataset.Mix
+	keyDistribution                                         string
+	writerCount                                             int
+	hasPartitionedWriters, hasReads, hasBursts, hasReceipts bool
+}
+
 var (
-	peakMix        = dataset.Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1}
-	deleteHeavyMix = dataset.Mix{Insert: 40, Delete: 40, Revert: 2, Rewrite: 1}
+	peakTraffic = trafficShape{
+		mix:             dataset.Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1, Conditional: 10, Batch: 5},
+		keyDistribution: "mixed", writerCount: 64, hasReads: true, hasBursts: true, hasReceipts: true,
+	}
+	// singleKeyTraffic has no conditions, batches, reads, bursts or receipts.
+	singleKeyTraffic   = trafficShape{mix: dataset.Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1}, keyDistribution: "zipf", writerCount: 8}
+	partitionedTraffic = trafficShape{mix: singleKeyTraffic.mix, keyDistribution: "zipf", writerCount: 8, hasPartitionedWriters: true}
 
 	workloads = []*workload{
 		&peakWorkload, &quietWorkload, &hotShardWorkload, &catchUpWorkload,
@@ -43,7 +54,7 @@ var (
 const (
 	defaultDuration   = 30 * time.Second
 	peakRate          = 300_000
-	peakRecordCount   = 5_000_000
+	peakRecordCount   = 20_000_000
 	peakConsumerCount = 3000
 )
 

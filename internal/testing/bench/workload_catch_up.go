@@ -24,9 +24,10 @@ const (
 
 var catchUpWorkload = workload{
 	name: "catch-up", description: "1 consumer, then 300, return after 2 million writes to 200,000 keys",
-	rate: 2000, recordCount: 200_000, consumerCount: 300, duration: historyDuration, uniformKeys: true, hasWriterProcess: true,
-	getCluster: getPeakCluster,
-	execute:    (*run).runCatchUp,
+	rate: 2000, recordCount: 200_000, consumerCount: 300, duration: historyDuration,
+	trafficShape: trafficShape{keyDistribution: "uniform", writerCount: 8},
+	getCluster:   getPeakCluster,
+	execute:      (*run).runCatchUp,
 	listTargets: func(result *Result) []Target {
 		return []Target{
 			result.newDetailCeiling("single_catch_up_seconds", 0.2),
@@ -40,8 +41,9 @@ var catchUpWorkload = workload{
 var offlineHourWorkload = workload{
 	name: "offline-hour", description: "a consumer returns to a shard of 3.9 million keys after an hour's writes",
 	rate: peakRate / 512, recordCount: offlineHourRecordCount, consumerCount: 1, duration: historyDuration, incompressible: true, usesOneShard: true,
-	getCluster: func(*Options) ClusterSpec { return ClusterSpec{NodeCount: 3, ShardCount: 1, MaxRSSBytes: 512 << 20} },
-	execute:    (*run).runOfflineHour,
+	trafficShape: trafficShape{keyDistribution: "zipf", writerCount: 8},
+	getCluster:   func(*Options) ClusterSpec { return ClusterSpec{NodeCount: 3, ShardCount: 1, MaxRSSBytes: 512 << 20} },
+	execute:      (*run).runOfflineHour,
 	listTargets: func(result *Result) []Target {
 		return []Target{
 			result.newDetailCeiling(catchUpDetail, 2),
@@ -51,10 +53,10 @@ var offlineHourWorkload = workload{
 	},
 }
 
-// prepareOfflineConsumers imports the records and returns count offline consumers of every key whose
+// prepareOfflineConsumers writes the records and returns count offline consumers of every key whose
 // copies are current. One reads a snapshot, and the others start from a clone of its state.
 func (r *run) prepareOfflineConsumers(ctx context.Context, count int) ([]*consumer, error) {
-	if err := r.importRecords(ctx); err != nil {
+	if err := r.writeRecords(); err != nil {
 		return nil, err
 	}
 	for range count {
@@ -86,7 +88,7 @@ func (r *run) writeHistory(ctx context.Context, prefix string, count int) error 
 			if err := wait.SleepOrError(ctx, r.options.Duration*time.Duration(burst)/(historyBurstCount-1)-time.Since(start)); err != nil {
 				return err
 			}
-			if err := r.writeBacklog(ctx, count*(burst+1)/historyBurstCount-count*burst/historyBurstCount); err != nil {
+			if err := r.writeBacklog(count*(burst+1)/historyBurstCount - count*burst/historyBurstCount); err != nil {
 				return err
 			}
 		}

@@ -24,8 +24,8 @@ var faultNames = []string{"kill", "pause", "isolate"}
 
 var stormWorkload = workload{
 	name: "storm", description: "3,000 consumers drop out, every node restarts, and all reconnect at once",
-	rate: 100_000, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, mix: peakMix, needsCluster: true,
-	getCluster: getPeakCluster, hasWriterProcess: true,
+	rate: 100_000, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, trafficShape: peakTraffic, httpShare: 0.1, needsCluster: true,
+	getCluster: getPeakCluster,
 	execute: func(r *run, ctx context.Context) error {
 		return r.runPeakTraffic(ctx, func() error { return r.runStormPhases(ctx) })
 	},
@@ -41,7 +41,7 @@ var stormWorkload = workload{
 
 var failoverWorkload = workload{
 	name: "failover", description: "peak's traffic while a node is killed, then paused, then isolated",
-	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix, needsCluster: true,
+	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration, trafficShape: peakTraffic, needsCluster: true,
 	getCluster: func(options *Options) ClusterSpec {
 		spec := getPeakCluster(options)
 		spec.NeedsIsolation = slices.Contains(options.Faults, "isolate")
@@ -62,7 +62,7 @@ var failoverWorkload = workload{
 
 var largeClusterWorkload = workload{
 	name: "large-cluster", description: "1,000 nodes in 10 zones, one of which is killed",
-	rate: 2000, recordCount: 500_000, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix,
+	rate: 2000, recordCount: 500_000, consumerCount: peakConsumerCount, duration: defaultDuration, trafficShape: partitionedTraffic,
 	getCluster: func(options *Options) ClusterSpec {
 		return ClusterSpec{
 			NodeCount: max(scaleCount(1000, options.Scale), largeClusterZoneCount), ShardCount: 512, ZoneCount: largeClusterZoneCount,
@@ -139,6 +139,9 @@ func (r *run) runStormPhases(ctx context.Context) error {
 		}
 		return nil
 	}); err != nil {
+		return err
+	}
+	if err := r.stopLoad(); err != nil {
 		return err
 	}
 	r.setStage("restarting every node")

@@ -18,7 +18,7 @@ const (
 
 var hotShardWorkload = workload{
 	name: "hot-shard", description: "40,000 writes/s on one shard with 3,000 subscribers, some stalling or writing back",
-	rate: 40_000, recordCount: 200_000, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix, usesOneShard: true, hasWriterProcess: true,
+	rate: 40_000, recordCount: 200_000, consumerCount: peakConsumerCount, duration: defaultDuration, trafficShape: singleKeyTraffic, usesOneShard: true,
 	getCluster: getPeakCluster,
 	execute:    (*run).runHotShard,
 	listTargets: func(result *Result) []Target {
@@ -32,7 +32,7 @@ var hotShardWorkload = workload{
 }
 
 func (r *run) runHotShard(ctx context.Context) error {
-	if err := r.writeRecords(ctx); err != nil {
+	if err := r.writeRecords(); err != nil {
 		return err
 	}
 	if err := r.warmUp(ctx); err != nil {
@@ -68,11 +68,10 @@ func (r *run) runHotShard(ctx context.Context) error {
 	if err := r.verifyCopies(ctx, r.consumers); err != nil {
 		return err
 	}
-	r.measurement.Details["write_back_count"] = float64(r.writeBackCount.Load())
 	disconnectConsumers(r.consumers)
 
 	start, count := time.Now(), int(r.options.Rate*ceilingWriteSeconds)
-	if err := r.writeBacklog(ctx, count); err != nil {
+	if err := r.writeBacklog(count); err != nil {
 		return err
 	}
 	r.measurement.Details["ceiling_writes_per_second"] = float64(count) / time.Since(start).Seconds()

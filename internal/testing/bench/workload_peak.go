@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	steadyPhaseName   = "steady"
 	indexerFleetCount = 4
 	// workerGracePeriod is how long a worker waits for the other workers' last writes.
 	workerGracePeriod = 3 * time.Second
@@ -19,24 +20,37 @@ const (
 
 var peakWorkload = workload{
 	name: "peak", description: "300,000 writes/s on 512 shards, followed by 3,000 consumers",
-	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration, mix: peakMix,
-	getCluster: getPeakCluster, hasWriterProcess: true,
+	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, trafficShape: peakTraffic,
+	getCluster: getPeakCluster,
 	execute: func(r *run, ctx context.Context) error {
+		if r.options.OverloadRate > 0 {
+			return r.runPeakTraffic(ctx, func() error { return r.runOverloadPhases(ctx) })
+		}
 		return r.runPeakTraffic(ctx, func() error { return r.runSteadyPhase(ctx) })
 	},
 	listTargets: func(result *Result) []Target {
-		return []Target{
-			newLatencyCeiling("write p99", result.WriteP99Ms, 50),
-			newLatencyCeiling("doorbell p99.9", result.DoorbellP999Ms, 250),
-			newLatencyCeiling("apply p99", result.ApplyP99Ms, 400),
+		return append(listOverloadTargets(result),
+			newLatencyCeiling("write p99", result.WriteP99Ms, 40),
+			newLatencyCeiling("doorbell p99.9", result.DoorbellP999Ms, 200),
+			newLatencyCeiling("apply p99", result.ApplyP99Ms, 250),
+			newCoreTarget(result),
 			newMemoryTarget(result),
-		}
+		)
 	},
+}
+
+// newCoreTarget has a limit for rates up to 90,000 writes/s, another for rates up to peakRate, and none beyond.
+func newCoreTarget(result *Result) Target {
+	cores, limit := result.findPhase(steadyPhaseName).ServerCores, 9.0
+	if result.OfferedRate <= 90_000 {
+		limit = 5
+	}
+	return newCeiling("nodes' CPU", cores, limit, "cores", cores > 0 && result.OfferedRate <= peakRate)
 }
 
 var quietWorkload = workload{
 	name: "quiet", description: "latency at 100 writes/s, then CPU use with none",
-	rate: 100, recordCount: peakRecordCount, consumerCount: 10, duration: defaultDuration, mix: peakMix,
+	rate: 100, recordCount: 5_000_000, consumerCount: 10, duration: defaultDuration, trafficShape: partitionedTraffic,
 	getCluster: getPeakCluster,
 	execute:    (*run).runQuiet,
 	listTargets: func(result *Result) []Target {
@@ -51,10 +65,11 @@ var quietWorkload = workload{
 // population is the number of consumers of each class in peak's traffic.
 type population struct{ displayCount, fleetSize, customsCount, stalledCount int }
 
-// newPopulation returns the classes in peak's proportions, with at least one consumer in each.
-func newPopulation(consumerCount int) population {
+// newPopulation returns the classes in peak's proportions, with at least one consumer in each, and
+// one member of each fleet for each worker.
+func newPopulation(consumerCount, workerCount int) population {
 	factor := float64(consumerCount) / peakConsumerCount
-	p := population{fleetSize: scaleCount(32, factor), customsCount: scaleCount(10, factor), stalledCount: scaleCount(30, factor)}
+	p := population{fleetSize: max(scaleCount(32, factor), workerCount), customsCount: scaleCount(10, factor), stalledCount: scaleCount(30, factor)}
 	p.displayCount = max(consumerCount-(indexerFleetCount+1)*p.fleetSize-p.customsCount-p.stalledCount, 1)
 	return p
 }
@@ -76,8 +91,12 @@ func (r *run) addPeakConsumers() (healthy, stalled []*consumer) {
 	displayTable := &fingerprintTable{stride: dataset.FirstDepotGroup.GetStride()}
 	for depot := range p.displayCount {
 		group := dataset.FirstDepotGroup + dataset.Group(depot)
-		if shard := r.data.LocateDepot(group); r.isOwnedShard(shard) {
-			r.addConsumer(consumerSpec{class: classDisplay, watches: true, table: displayTable, group: group, shards: []uint32{shard}})
+		spec := consumerSpec{class: classDisplay, watches: true, table: displayTable, group: group, shards: []uint32{r.data.LocateDepot(group)}}
+		if r.info.HasHTTP && float64(depot) < r.options.HTTPShare*float64(p.displayCount) {
+			spec.class, spec.watches = classHTTPDisplay, false
+		}
+		if r.isOwnedShard(spec.shards[0]) {
+			r.addConsumer(spec)
 		}
 	}
 	for range indexerFleetCount {
@@ -99,7 +118,7 @@ func (r *run) listHealthyConsumers() []*consumer {
 // runPeakTraffic writes the records, starts peak's consumers, warms up, runs the phases, and checks
 // every copy. The stalled consumers are frozen from the warm-up until the phases have ended.
 func (r *run) runPeakTraffic(ctx context.Context, runPhases func() error) error {
-	if err := r.writeRecords(ctx); err != nil {
+	if err := r.writeRecords(); err != nil {
 		return err
 	}
 	healthy, stalled := r.addPeakConsumers()
@@ -152,12 +171,12 @@ func (r *run) waitForStartTime(ctx context.Context) error {
 
 func (r *run) runSteadyPhase(ctx context.Context) error {
 	return r.recordCounters(ctx, "", func() error {
-		return r.runTimedPhase(ctx, phaseSpec{Name: "steady", IsSteady: true, IsMain: true}, r.options.Duration)
+		return r.runTimedPhase(ctx, phaseSpec{Name: steadyPhaseName, IsSteady: true, IsMain: true}, r.options.Duration)
 	})
 }
 
 func (r *run) runQuiet(ctx context.Context) error {
-	if err := r.writeRecords(ctx); err != nil {
+	if err := r.writeRecords(); err != nil {
 		return err
 	}
 	if err := r.startConsumers(ctx, r.addFleet(classIndexer, r.options.ConsumerCount, r.options.ConsumerCount)); err != nil {

@@ -2,152 +2,63 @@ package bench
 
 import (
 	"context"
-	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/rpc"
 	"os"
 	"os/exec"
-	"sync"
+	"slices"
 	"time"
-
-	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
 // A writer in the consumers' process would wait in the Go scheduler's queues during their garbage
-// collections, and for seconds while they catch up. So some workloads send their scheduled writes from a
-// child process. A generator's state depends only on its operation count, so the two processes take
-// turns with equal generators and exchange the counts. The messages are gob values:
-//
-//	parent: writerSetup, and then for each load a loadRequest and the end time
-//	child:  for each load, a loadReport once it has started, more periodically, and a final one
+// collections, and for seconds while they catch up. So the writerPool runs in a child process, which
+// serves net/rpc on its standard input and output. Without Options.WriterArgv it serves a pipe in this process.
+
+const (
+	writerServiceName = "writers"
+	// writerSetupVariable passes a writerSetup, as JSON, to the child.
+	writerSetupVariable = "BENCH_WRITER_SETUP"
+)
 
 type writerSetup struct {
 	Endpoints []string
-	RunID     uint32
-	// Rate differs from the command line's in a capacity search.
-	Rate   float64
-	Origin time.Time
+	Options   Options
+	Origin    time.Time
 }
 
-type loadRequest struct {
-	Phase           phaseIndex
-	OperationCounts []uint64
+type pipePair struct {
+	io.Reader
+	io.WriteCloser
 }
 
-// reportedWrites holds acknowledgements in columns, which gob encodes without reflection.
-type reportedWrites struct {
-	// UntilUs is a time up to which no acknowledgement is missing from this and earlier reports.
-	UntilUs                     int64
-	Generations                 []uint64
-	ScheduledUs, AcknowledgedUs []int64
-	Shards, Groups              []int
-	ChangesState                []bool
-}
-
-type loadReport struct {
-	StartUs int64
-	Writes  reportedWrites
-	// Outcome is set in the final report, which follows the last acknowledgement.
-	Outcome *loadOutcome
-}
-
-type loadOutcome struct {
-	Result                   loadResult
-	OperationCounts          []uint64
-	UncertainShards          []int
-	Violations, FailedWrites problemList
-}
-
-// writerProcess is the parent's end.
-type writerProcess struct {
-	command *exec.Cmd
-	encoder *gob.Encoder
-	decoder *gob.Decoder
-}
-
-// startWriterProcess starts a child that runs until ctx ends.
-func (r *run) startWriterProcess(ctx context.Context) (*writerProcess, error) {
-	argv := r.options.WriterArgv
-	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	command.Stderr = os.Stderr
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
-		return nil, fmt.Errorf("starting the writer process: %w", err)
-	}
-	p := &writerProcess{command, gob.NewEncoder(input), gob.NewDecoder(output)}
-	// If this fails, the child has exited, which the first load reports.
-	_ = p.encoder.Encode(writerSetup{r.info.Endpoints, r.options.RunID, r.options.Rate, r.recorder.origin})
-	return p, nil
-}
-
-// startLoad aborts the run if the child fails. Its stop also waits for the acknowledgements.
-func (p *writerProcess) startLoad(r *run, phase phaseIndex) (startUs int64, stop func(endUs int64) loadResult) {
-	var report loadReport
-	err := p.encoder.Encode(loadRequest{phase, r.getOperationCounts()})
-	if err == nil {
-		err = p.decoder.Decode(&report)
-	}
-	startUs = report.StartUs
-	var receiver sync.WaitGroup
-	r.recorder.reportedUntilUs.Store(startUs)
-	receiver.Go(func() {
-		defer r.recorder.reportedUntilUs.Store(0)
-		for err == nil && report.Outcome == nil {
-			report = loadReport{}
-			err = p.decoder.Decode(&report)
-			r.recorder.addReportedWrites(&report.Writes, phase)
-		}
-		if err != nil {
-			r.abort(fmt.Errorf("the writer process failed: %w", err))
-		}
-	})
-	return startUs, func(endUs int64) loadResult {
-		_ = p.encoder.Encode(endUs) // The receiver reports the child's exit.
-		if receiver.Wait(); err != nil {
-			return loadResult{}
-		}
-		outcome := report.Outcome
-		r.skipOperations(outcome.OperationCounts)
-		r.violations.addProblems(outcome.Violations)
-		r.failedWrites.addProblems(outcome.FailedWrites)
-		for _, shard := range outcome.UncertainShards {
-			r.uncertainShards[shard].Store(true)
-		}
-		return outcome.Result
-	}
-}
-
-func (r *run) getOperationCounts() (counts []uint64) {
-	for _, w := range r.writers {
-		counts = append(counts, w.generator.OperationCount)
-	}
-	return counts
-}
-
-// skipOperations advances the generators past the operations that the other process has sent.
-func (r *run) skipOperations(counts []uint64) {
-	var generators sync.WaitGroup
-	for index, w := range r.writers {
-		generators.Go(func() {
-			for w.generator.OperationCount < counts[index] {
-				w.generator.DrawOperation()
-			}
-		})
-	}
-	generators.Wait()
-}
-
-// serveWriters is the child. options must equal the parent's. It returns when input ends.
-func serveWriters(ctx context.Context, options Options, driver Driver, input io.Reader, output io.Writer) error {
-	definition, err := options.resolveDefaults()
+// servePool serves connection until it is closed.
+func servePool(ctx context.Context, runPlan plan, origin time.Time, store Store, connection io.ReadWriteCloser) error {
+	defer connection.Close()
+	pool, err := newWriterPool(ctx, runPlan, origin, store)
+	defer pool.closeConnections()
 	if err != nil {
 		return err
 	}
-	decoder, encoder := gob.NewDecoder(input), gob.NewEncoder(output)
+	server := rpc.NewServer()
+	if err := server.RegisterName(writerServiceName, pool); err != nil {
+		return err
+	}
+	server.ServeConn(connection)
+	return nil
+}
+
+// serveWriters is the child.
+func serveWriters(ctx context.Context, driver Driver, encodedSetup string) error {
 	var setup writerSetup
-	if err := decoder.Decode(&setup); err != nil {
+	if err := json.Unmarshal([]byte(encodedSetup), &setup); err != nil {
+		return err
+	}
+	definition, err := findWorkload(setup.Options.Workload)
+	if err != nil {
 		return err
 	}
 	store, err := driver(ctx, ClusterSpec{Endpoints: setup.Endpoints})
@@ -155,77 +66,98 @@ func serveWriters(ctx context.Context, options Options, driver Driver, input io.
 		return err
 	}
 	defer store.Close()
-	options.RunID, options.Rate = setup.RunID, setup.Rate
-	r := newRun(options, store)
-	defer r.closeWriters()
-	if err := r.prepareWriters(definition); err != nil {
+	runPlan, err := newPlan(definition, setup.Options, store.GetInfo())
+	if err != nil {
 		return err
 	}
-	r.recorder.origin = time.Now().Add(-time.Since(setup.Origin)) // This keeps the monotonic clock.
-	for {
-		if err := r.serveLoad(ctx, decoder, encoder); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
+	origin := time.Now().Add(-time.Since(setup.Origin)) // This keeps the monotonic clock.
+	return servePool(ctx, runPlan, origin, store, pipePair{os.Stdin, os.Stdout})
 }
 
-func (r *run) serveLoad(ctx context.Context, decoder *gob.Decoder, encoder *gob.Encoder) error {
-	var request loadRequest
-	if err := decoder.Decode(&request); err != nil {
-		return err
-	}
-	r.skipOperations(request.OperationCounts)
-	cpuTime := readProcessCPUTime()
-	startUs, stop := r.startLocalLoad(ctx, request.Phase)
-	if err := encoder.Encode(loadReport{StartUs: startUs}); err != nil {
-		return err
-	}
-	reportContext, stopReports := context.WithCancel(ctx)
-	defer stopReports()
-	var reporter sync.WaitGroup
-	reporter.Go(func() {
-		// An error recurs in the final report.
-		repeatUntilDone(reportContext, collectInterval, func() { _ = encoder.Encode(loadReport{Writes: r.recorder.takeReportedWrites()}) })
-	})
-	var endUs int64
-	if err := decoder.Decode(&endUs); err != nil {
-		return err
-	}
-	outcome := &loadOutcome{Result: stop(endUs), OperationCounts: r.getOperationCounts()}
-	if err := r.flushWriters(ctx); err != nil {
-		return err
-	}
-	stopReports()
-	reporter.Wait()
-	outcome.Result.ChildCPUTime = readProcessCPUTime() - cpuTime
-	outcome.Violations, outcome.FailedWrites = r.violations.takeProblems(), r.failedWrites.takeProblems()
-	for shard := range r.uncertainShards {
-		if r.uncertainShards[shard].Load() {
-			outcome.UncertainShards = append(outcome.UncertainShards, shard)
+// startWriters starts a writerPool that runs until ctx ends, and aborts the run if it fails.
+// waitForExit must be called after that.
+func (r *run) startWriters(ctx context.Context) (waitForExit func(), err error) {
+	var serve func() error
+	if argv := r.options.WriterArgv; len(argv) == 0 {
+		clientEnd, serverEnd := net.Pipe()
+		r.writers = rpc.NewClient(clientEnd)
+		serve = func() error { return servePool(ctx, r.plan, r.recorder.origin, r.store, serverEnd) }
+	} else {
+		setup, setupErr := json.Marshal(writerSetup{r.info.Endpoints, r.options, r.recorder.origin})
+		command := exec.CommandContext(ctx, argv[0], argv[1:]...)
+		command.Stderr, command.Env = os.Stderr, append(slices.Clip(os.Environ()), writerSetupVariable+"="+string(setup))
+		input, inputErr := command.StdinPipe()
+		output, outputErr := command.StdoutPipe()
+		if err := errors.Join(setupErr, inputErr, outputErr, command.Start()); err != nil {
+			return nil, fmt.Errorf("starting the writer process: %w", err)
 		}
+		r.writers, serve = rpc.NewClient(pipePair{output, input}), command.Wait
 	}
-	return encoder.Encode(loadReport{Writes: r.recorder.takeReportedWrites(), Outcome: outcome})
+	context.AfterFunc(ctx, func() { _ = r.writers.Close() })
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		r.abort(errors.Join(errors.New("the writers have ended"), serve()))
+	}()
+	return func() { <-exited }, nil
 }
 
-func (r *recorder) takeReportedWrites() reportedWrites {
-	writes := reportedWrites{UntilUs: r.getTimeUs()}
-	for shard := range r.acknowledgements {
-		for _, write := range r.acknowledgements[shard].takeAll() {
-			writes.Generations, writes.ChangesState = append(writes.Generations, write.generation), append(writes.ChangesState, write.changesState)
-			writes.ScheduledUs, writes.AcknowledgedUs = append(writes.ScheduledUs, write.scheduledUs), append(writes.AcknowledgedUs, write.acknowledgedUs)
-			writes.Shards, writes.Groups = append(writes.Shards, shard), append(writes.Groups, int(write.group))
-		}
-	}
-	return writes
+// callWriters calls a method of the writerPool. It returns once the run has been aborted, at the latest.
+func callWriters[Reply any](r *run, method string, argument any) (reply Reply, err error) {
+	err = r.writers.Call(writerServiceName+"."+method, argument, &reply)
+	return reply, err
 }
 
-func (r *recorder) addReportedWrites(writes *reportedWrites, phase phaseIndex) {
-	for index, shard := range writes.Shards {
-		r.acknowledgements[shard].push(acknowledgement{
-			writes.Generations[index], writes.ScheduledUs[index], writes.AcknowledgedUs[index], dataset.Group(writes.Groups[index]), phase, writes.ChangesState[index],
-		})
+// fetchWriterReport returns an empty report if the writers have ended, which has aborted the run.
+func (r *run) fetchWriterReport() WriterReport {
+	report, err := callWriters[WriterReport](r, "TakeReport", true)
+	if err != nil {
+		return WriterReport{}
 	}
-	r.reportedUntilUs.Store(writes.UntilUs)
+	r.writerTotals.Store(&WriterReport{Violations: report.Violations, FailedWrites: report.FailedWrites, CPUTime: report.CPUTime})
+	return report
+}
+
+// readGeneratorCPUTime returns the CPU time of this process and the writers'.
+func (r *run) readGeneratorCPUTime() time.Duration {
+	r.recorder.collect()
+	if len(r.options.WriterArgv) == 0 {
+		return readProcessCPUTime()
+	}
+	return readProcessCPUTime() + r.writerTotals.Load().CPUTime
+}
+
+// writeRecords writes the initial records.
+func (r *run) writeRecords() error {
+	r.setStage("writing %d records", r.options.RecordCount)
+	defer r.recordSeconds("load_seconds", time.Now())
+	_, err := callWriters[bool](r, "WriteRecords", true)
+	return err
+}
+
+// writeBacklog sends writeCount of the workload's writes without a schedule.
+func (r *run) writeBacklog(writeCount int) error {
+	if err := r.stopLoad(); err != nil {
+		return err
+	}
+	r.setStage("sending %d writes", writeCount)
+	_, err := callWriters[bool](r, "WriteBacklog", writeCount)
+	return err
+}
+
+// switchLoad starts the scheduled load, or changes it without a pause. It runs until stopLoad.
+func (r *run) switchLoad(request LoadRequest) (startUs int64, err error) {
+	return callWriters[int64](r, "SwitchLoad", request)
+}
+
+// stopLoad ends the scheduled load, if any, and waits until all of its writes are acknowledged.
+func (r *run) stopLoad() error {
+	results, err := callWriters[[]LoadResult](r, "StopLoad", true)
+	for _, result := range results {
+		if result.Phase > 0 {
+			phase := r.measurement.Phases[result.Phase-1]
+			phase.GeneratorLag, phase.UnsentCount = result.Lag, result.UnsentCount
+		}
+	}
+	return err
 }

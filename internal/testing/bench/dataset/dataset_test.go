@@ -11,8 +11,35 @@ import (
 
 var (
 	testConfig = Config{Seed: 1, RunID: 7, ShardCount: 512, DepotCount: 2800}
-	testMix    = Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1}
+	testMix    = Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1, Conditional: 10, Batch: 5}
 )
+
+func newTestGenerators(data *Dataset, recordCount int, zipfShare float64, isPartitioned bool, count int) []*Generator {
+	traffic := Traffic{RecordCount: recordCount, ZipfShare: zipfShare, IsPartitioned: isPartitioned}
+	for shard := range data.ShardCount {
+		traffic.Shards = append(traffic.Shards, shard)
+	}
+	generators := data.NewGenerators(traffic, count)
+	for _, generator := range generators {
+		generator.PrepareBatches()
+	}
+	return generators
+}
+
+func TestHalfOfTheKeysAreZipfAndThePopularOnesDrift(t *testing.T) {
+	const recordCount = 100_000
+	generator := newTestGenerators(New(testConfig), recordCount, 0.5, false, 1)[0]
+	for _, popularNumber := range []uint32{0, recordCount - 1} {
+		popularCount := 0
+		for range driftWriteCount {
+			if generator.DrawWrite(&Mix{}, nil)[0].Number == popularNumber {
+				popularCount++
+			}
+		}
+		// The sum of the Zipf weights of 100,000 keys is 12.8.
+		require.InEpsilon(t, 0.5/12.8, float64(popularCount)/driftWriteCount, 0.05)
+	}
+}
 
 func TestKeysRoundTripAndStartWithTheirGroupPrefix(t *testing.T) {
 	for _, binaryKeys := range []bool{false, true} {
@@ -63,7 +90,7 @@ func TestValuesHaveTheStatedSizesAndEntropy(t *testing.T) {
 func TestOperationsFollowTheMixAndMatchTheRecord(t *testing.T) {
 	const recordCount, operationCount = 200_000, 400_000
 	data := New(testConfig)
-	generators := data.NewGenerators(Traffic{recordCount, ZipfExponent, testMix, func(_, shard uint32) int { return int(shard % 4) }}, 4)
+	generators := newTestGenerators(data, recordCount, 1, true, 4)
 	versions, seen := map[uint32]uint32{}, map[[2]uint32]bool{}
 	counts := map[string]float64{}
 	for index, generator := range generators {
@@ -71,10 +98,15 @@ func TestOperationsFollowTheMixAndMatchTheRecord(t *testing.T) {
 			versions[record.Number], seen[[2]uint32{record.Number, record.Version}] = record.Version, true
 		}
 		for range int(generator.Share * operationCount) {
-			operation := generator.DrawOperation()
+			operations := generator.DrawWrite(&testMix, nil)
+			operation := operations[0]
 			before, kind := versions[operation.Number], "update"
 			switch {
-			case operation.IsDelete:
+			case len(operations) > 1:
+				kind = "batch"
+			case operation.IsConditional:
+				kind = "conditional"
+			case operation.Version == 0:
 				kind = "delete"
 			case before == 0:
 				kind = "insert"
@@ -83,15 +115,17 @@ func TestOperationsFollowTheMixAndMatchTheRecord(t *testing.T) {
 			case seen[[2]uint32{operation.Number, operation.Version}]:
 				kind = "revert"
 			}
-			if int(operation.Shard)%4 != index || operation.ChangesState != (before != operation.Version) {
-				t.Fatalf("generator %d drew %+v at version %d", index, operation, before)
-			}
 			counts[kind]++
 			counts[[]string{"other", "customs", "depot"}[min(operation.Group, FirstDepotGroup)]]++
-			versions[operation.Number], seen[[2]uint32{operation.Number, operation.Version}] = operation.Version, true
+			for _, next := range operations {
+				if int(next.Shard)%4 != index || next.Shard != operation.Shard || next.PreviousVersion != versions[next.Number] || len(operations) > 5 {
+					t.Fatalf("generator %d drew %+v at version %d", index, operations, versions[next.Number])
+				}
+				versions[next.Number], seen[[2]uint32{next.Number, next.Version}] = next.Version, true
+			}
 		}
 	}
-	for kind, expected := range map[string]float64{"update": 85, "insert": 8, "delete": 4, "revert": 2, "rewrite": 1, "depot": 20, "customs": 2} {
+	for kind, expected := range map[string]float64{"update": 70, "conditional": 10, "batch": 5, "insert": 8, "delete": 4, "revert": 2, "rewrite": 1, "depot": 20, "customs": 2} {
 		require.InEpsilon(t, expected, 100*counts[kind]/operationCount, 0.1, kind)
 	}
 	for _, generator := range generators {
@@ -107,11 +141,13 @@ func TestOperationsFollowTheMixAndMatchTheRecord(t *testing.T) {
 
 func BenchmarkGenerateWrite(b *testing.B) {
 	data := New(testConfig)
-	generator := data.NewGenerators(Traffic{5_000_000, ZipfExponent, testMix, func(_, shard uint32) int { return int(shard % 8) }}, 8)[0]
+	generator := newTestGenerators(data, 20_000_000, 0.5, false, 64)[0]
+	var operations []Operation
 	var key, value []byte
 	for b.Loop() {
 		generator.DrawInterval()
-		operation := generator.DrawOperation()
+		operations = generator.DrawWrite(&testMix, operations)
+		operation := operations[0]
 		key, value = data.AppendKey(key[:0], operation.Number), data.AppendValue(value[:0], operation.Number, operation.Version)
 	}
 }

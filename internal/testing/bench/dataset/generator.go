@@ -4,16 +4,20 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 )
 
 const (
-	// ZipfExponent is the skew of the default key distribution.
-	ZipfExponent = 0.99
+	zipfExponent = 0.99
 	// bandGrowth is the ratio of the last rank of a band to its first. The keys of a band are drawn
 	// with equal probability, so the first 64 ranks are exact and the others within 1%.
 	bandGrowth = 1 + 1.0/64
 	// recentUpdateCount is how many of a generator's latest updates a revert chooses from.
 	recentUpdateCount = 4096
+	// driftWriteCount is the number of writes, of all generators together, after which each generator's
+	// keys move down by one rank and one of its least popular keys becomes its most popular.
+	driftWriteCount                    = 300_000
+	minBatchKeyCount, maxBatchKeyCount = 2, 5
 )
 
 // Mix gives the percentage of each kind of write. The remainder updates an existing key.
@@ -26,17 +30,22 @@ type Mix struct {
 	Revert int
 	// Rewrite stores the value that the key has already.
 	Rewrite int
+	// Conditional updates a key on the condition that it has its previous value.
+	Conditional int
+	// Batch atomically updates a key and 1 to 4 uniformly chosen keys of its shard.
+	Batch int
 }
 
-// Operation is one write.
+// Operation takes one key from PreviousVersion to Version. Version 0 is an absent key.
 type Operation struct {
-	Number, Version uint32
-	Shard           uint16
-	Group           Group
-	IsDelete        bool
-	// ChangesState is false if the write leaves its key as it was.
-	ChangesState bool
+	Number, PreviousVersion, Version uint32
+	Shard                            uint16
+	Group                            Group
+	IsConditional                    bool
 }
+
+// ChangesState is false if the operation leaves its key as it was.
+func (o Operation) ChangesState() bool { return o.Version != o.PreviousVersion }
 
 // slot holds a live key, or none if version is 0. An insert takes over a deleted key's slot, and
 // with it that key's popularity.
@@ -46,8 +55,8 @@ type slot struct {
 	group                            Group
 }
 
-func (s *slot) toOperation(changesState bool) Operation {
-	return Operation{Number: s.number, Version: s.version, Shard: s.shard, Group: s.group, IsDelete: s.version == 0, ChangesState: changesState}
+func (s *slot) toOperation(previousVersion uint32) Operation {
+	return Operation{Number: s.number, PreviousVersion: previousVersion, Version: s.version, Shard: s.shard, Group: s.group}
 }
 
 // Generator produces the writes to the keys that it owns, and is the record of their state. No two
@@ -55,79 +64,104 @@ func (s *slot) toOperation(changesState bool) Operation {
 type Generator struct {
 	// Share is the generator's fraction of all writes.
 	Share float64
-	// OperationCount counts the calls of DrawOperation, and determines the state of the keys.
-	OperationCount uint64
 
 	dataset *Dataset
-	mix     Mix
-	isOwner func(number, shard uint32) bool
-	// random draws the operations, and intervalRandom the intervals.
-	random, intervalRandom randomSource
+	// The generator owns the numbers nextNumber+i*stride, and the lower ones in that sequence, on the shards of ownsShard.
+	nextNumber, stride uint32
+	ownsShard          []bool
+	// random draws the writes, so that the other draws do not change them.
+	random, scheduleRandom randomSource
 
-	slots []slot // In order of popularity; inserts that found no free slot follow.
-	// Band i holds the slots from bandStarts[i] to bandStarts[i+1]. cumulativeWeights is by band.
+	slots []slot // In initial order of popularity; inserts that found no free slot follow.
+	// Band i holds the ranks from bandStarts[i] to bandStarts[i+1]. cumulativeWeights is by band.
 	bandStarts        []int
 	cumulativeWeights []float64
-	freeSlots         []uint32
-	recentUpdates     []uint32
-	lastVersion       uint32
-	nextNumber        uint32
+	// slotsByShard lists the slots of each shard for batches. It also has slots that have since moved to another.
+	slotsByShard  [][]uint32
+	freeSlots     []uint32
+	recentUpdates []uint32
+	lastVersion   uint32
+	writeCount    uint64
 }
 
-// Traffic describes the writes of all generators together.
+// Traffic describes the keys of all generators together.
 type Traffic struct {
 	RecordCount int
-	// Exponent is the Zipf exponent; 0 is uniform.
-	Exponent float64
-	Mix      Mix
-	// GetOwner returns the index of a key's generator, or -1 if another process writes the key.
-	GetOwner func(number, shard uint32) int
+	// ZipfShare is the fraction of the keys that is drawn by Zipf 0.99. The others are uniform.
+	ZipfShare float64
+	// Shards are those that this process writes to.
+	Shards []uint32
+	// IsPartitioned divides the shards among the generators. Otherwise each writes to all of them.
+	IsPartitioned bool
+}
+
+// band is a range of key numbers, up to end, that are equally popular.
+type band struct {
+	end int
+	// keyShare is one key's fraction of all writes.
+	keyShare float64
+}
+
+func listBands(traffic Traffic) (bands []band) {
+	var totalWeight float64
+	for start := 0; start < traffic.RecordCount; {
+		end := min(max(start+1, int(float64(start)*bandGrowth)), traffic.RecordCount)
+		keyWeight := math.Pow(float64(start+end+1)/2, -zipfExponent)
+		totalWeight += keyWeight * float64(end-start)
+		bands, start = append(bands, band{end, keyWeight}), end
+	}
+	for index := range bands {
+		bands[index].keyShare = traffic.ZipfShare*bands[index].keyShare/totalWeight + (1-traffic.ZipfShare)/float64(traffic.RecordCount)
+	}
+	return bands
 }
 
 // NewGenerators returns count generators whose keys exist at version 1. A generator that owns none
 // of the initial keys has a Share of 0 and must not be asked for operations.
 func (d *Dataset) NewGenerators(traffic Traffic, count int) []*Generator {
+	bands := listBands(traffic)
 	generators := make([]*Generator, count)
+	var builders sync.WaitGroup
 	for index := range generators {
-		generators[index] = &Generator{
-			dataset: d, mix: traffic.Mix, bandStarts: []int{0}, lastVersion: 1, nextNumber: uint32(traffic.RecordCount),
-			isOwner: func(number, shard uint32) bool { return traffic.GetOwner(number, shard) == index },
+		g := &Generator{dataset: d, bandStarts: []int{0}, lastVersion: 1, nextNumber: uint32(index), stride: uint32(count), ownsShard: make([]bool, d.ShardCount)}
+		if traffic.IsPartitioned {
+			g.nextNumber, g.stride = 0, 1
 		}
+		for shardIndex, shard := range traffic.Shards {
+			g.ownsShard[shard] = !traffic.IsPartitioned || shardIndex%count == index
+		}
+		// With a tag, every key is on the one shard of traffic.Shards, and the slice grows.
+		g.slots = make([]slot, 0, traffic.RecordCount/count*len(traffic.Shards)/int(d.ShardCount)*17/16)
+		generators[index] = g
+		builders.Go(func() { g.addInitialKeys(bands) })
 	}
-	var totalWeight float64
-	for start := 0; start < traffic.RecordCount; {
-		end := min(max(start+1, int(float64(start)*bandGrowth)), traffic.RecordCount)
-		keyWeight := math.Pow(float64(start+end+1)/2, -traffic.Exponent)
-		totalWeight += keyWeight * float64(end-start)
-		for number := uint32(start); number < uint32(end); number++ {
-			shard := d.LocateNumber(number)
-			if owner := traffic.GetOwner(number, shard); owner >= 0 {
-				generators[owner].slots = append(generators[owner].slots, slot{number, 1, 1, uint16(shard), d.GetGroup(number)})
-			}
-		}
-		for _, g := range generators {
-			if keyCount := len(g.slots) - g.bandStarts[len(g.bandStarts)-1]; keyCount > 0 {
-				g.Share += keyWeight * float64(keyCount)
-				g.bandStarts, g.cumulativeWeights = append(g.bandStarts, len(g.slots)), append(g.cumulativeWeights, g.Share)
-			}
-		}
-		start = end
-	}
-	for _, g := range generators {
-		g.Share /= totalWeight
-		if len(g.slots) > 0 {
-			g.random = newRandomSource(d.Seed+2, uint64(g.slots[0].number))
-			g.intervalRandom = newRandomSource(d.Seed+3, uint64(g.slots[0].number))
-		}
-	}
+	builders.Wait()
 	return generators
 }
 
-// ListRecords yields the put that establishes each live key's current value.
+func (g *Generator) addInitialKeys(bands []band) {
+	for _, next := range bands {
+		for ; int(g.nextNumber) < next.end; g.nextNumber += g.stride {
+			if shard := g.dataset.LocateNumber(g.nextNumber); g.ownsShard[shard] {
+				g.slots = append(g.slots, slot{g.nextNumber, 1, 1, uint16(shard), g.dataset.GetGroup(g.nextNumber)})
+			}
+		}
+		if keyCount := len(g.slots) - g.bandStarts[len(g.bandStarts)-1]; keyCount > 0 {
+			g.Share += next.keyShare * float64(keyCount)
+			g.bandStarts, g.cumulativeWeights = append(g.bandStarts, len(g.slots)), append(g.cumulativeWeights, g.Share)
+		}
+	}
+	if len(g.slots) > 0 {
+		g.random = newRandomSource(g.dataset.Seed+2, uint64(g.slots[0].number))
+		g.scheduleRandom = newRandomSource(g.dataset.Seed+3, uint64(g.slots[0].number))
+	}
+}
+
+// ListRecords yields the insert that establishes each live key's current value.
 func (g *Generator) ListRecords() iter.Seq[Operation] {
 	return func(yield func(Operation) bool) {
 		for index := range g.slots {
-			if record := &g.slots[index]; record.version != 0 && !yield(record.toOperation(true)) {
+			if record := &g.slots[index]; record.version != 0 && !yield(record.toOperation(0)) {
 				return
 			}
 		}
@@ -135,67 +169,118 @@ func (g *Generator) ListRecords() iter.Seq[Operation] {
 }
 
 // DrawInterval returns the time to the next arrival of a Poisson process with mean interval 1.
-func (g *Generator) DrawInterval() float64 { return -math.Log(1 - g.intervalRandom.nextFraction()) }
+func (g *Generator) DrawInterval() float64 { return -math.Log(1 - g.scheduleRandom.nextFraction()) }
 
-func (g *Generator) drawPopularSlot() int {
-	weight := g.random.nextFraction() * g.cumulativeWeights[len(g.cumulativeWeights)-1]
-	band, _ := slices.BinarySearch(g.cumulativeWeights, weight)
-	return g.bandStarts[band] + g.random.nextIndex(g.bandStarts[band+1]-g.bandStarts[band])
+// DrawRead returns the current state of a key that is drawn as for an update.
+func (g *Generator) DrawRead() Operation {
+	record := &g.slots[g.drawPopularSlot(&g.scheduleRandom)]
+	return record.toOperation(record.version)
 }
 
-// DrawOperation returns the next write and applies it to the record.
-func (g *Generator) DrawOperation() Operation {
-	g.OperationCount++
+func (g *Generator) drawPopularSlot(random *randomSource) int {
+	band, _ := slices.BinarySearch(g.cumulativeWeights, random.nextFraction()*g.Share)
+	rank := g.bandStarts[band] + random.nextIndex(g.bandStarts[band+1]-g.bandStarts[band])
+	rankCount := g.bandStarts[len(g.bandStarts)-1]
+	drift := int(float64(g.writeCount)/(g.Share*driftWriteCount)) % rankCount
+	return (rank + rankCount - drift) % rankCount
+}
+
+// DrawWrite applies the next write to the record, and returns its operations in buffer: one, or an atomic batch.
+func (g *Generator) DrawWrite(mix *Mix, buffer []Operation) []Operation {
+	g.writeCount++
 	for {
 		var operation Operation
 		var ok bool
-		switch percentile, mix := g.random.nextIndex(100), &g.mix; {
-		case percentile < mix.Insert:
-			return g.insertKey()
-		case percentile < mix.Insert+mix.Delete:
+		percentile := g.random.nextIndex(100)
+		isWithin := func(percent int) bool {
+			percentile -= percent
+			return percentile < 0
+		}
+		switch {
+		case isWithin(mix.Insert):
+			operation, ok = g.insertKey(), true
+		case isWithin(mix.Delete):
 			operation, ok = g.deleteKey()
-		case percentile < mix.Insert+mix.Delete+mix.Revert:
+		case isWithin(mix.Revert):
 			operation, ok = g.revertKey()
-		case percentile < mix.Insert+mix.Delete+mix.Revert+mix.Rewrite:
-			record := &g.slots[g.drawPopularSlot()]
-			operation, ok = record.toOperation(false), record.version != 0
+		case isWithin(mix.Rewrite):
+			record := &g.slots[g.drawPopularSlot(&g.random)]
+			operation, ok = record.toOperation(record.version), record.version != 0
+		case isWithin(mix.Conditional):
+			operation, ok = g.updateKey(g.drawPopularSlot(&g.random))
+			operation.IsConditional = true
+		case isWithin(mix.Batch):
+			operation, ok = g.updateKey(g.drawPopularSlot(&g.random))
+			if ok {
+				return g.extendBatch(append(buffer[:0], operation))
+			}
 		default:
-			operation, ok = g.updateKey()
+			operation, ok = g.updateKey(g.drawPopularSlot(&g.random))
 		}
 		if ok {
-			return operation
+			return append(buffer[:0], operation)
 		}
 	}
+}
+
+// PrepareBatches must precede the first DrawWrite whose mix has batches.
+func (g *Generator) PrepareBatches() {
+	g.slotsByShard = make([][]uint32, g.dataset.ShardCount)
+	for index := range g.slots {
+		shard := g.slots[index].shard
+		g.slotsByShard[shard] = append(g.slotsByShard[shard], uint32(index))
+	}
+}
+
+// extendBatch adds fewer keys than it drew only if the generator has few on the shard.
+func (g *Generator) extendBatch(batch []Operation) []Operation {
+	keyCount, shard := minBatchKeyCount+g.random.nextIndex(maxBatchKeyCount-minBatchKeyCount+1), batch[0].Shard
+	for attempt := 0; len(batch) < keyCount && attempt < 4*maxBatchKeyCount; attempt++ {
+		candidates := g.slotsByShard[shard]
+		choice := g.random.nextIndex(len(candidates))
+		record := &g.slots[candidates[choice]]
+		if record.shard != shard {
+			candidates[choice], g.slotsByShard[shard] = candidates[len(candidates)-1], candidates[:len(candidates)-1]
+		} else if record.version != 0 && !slices.ContainsFunc(batch, func(added Operation) bool { return added.Number == record.number }) {
+			operation, _ := g.updateKey(int(candidates[choice]))
+			batch = append(batch, operation)
+		}
+	}
+	return batch
 }
 
 func (g *Generator) insertKey() Operation {
 	number, shard := g.nextNumber, g.dataset.LocateNumber(g.nextNumber)
-	for !g.isOwner(number, shard) {
-		number++
+	for !g.ownsShard[shard] {
+		number += g.stride
 		shard = g.dataset.LocateNumber(number)
 	}
-	g.nextNumber = number + 1
-	record := slot{number, 1, 1, uint16(shard), g.dataset.GetGroup(number)}
+	g.nextNumber = number + g.stride
+	record, index := slot{number, 1, 1, uint16(shard), g.dataset.GetGroup(number)}, uint32(len(g.slots))
 	if last := len(g.freeSlots) - 1; last >= 0 {
-		g.slots[g.freeSlots[last]], g.freeSlots = record, g.freeSlots[:last]
+		index, g.freeSlots = g.freeSlots[last], g.freeSlots[:last]
+		g.slots[index] = record
 	} else {
 		g.slots = append(g.slots, record)
 	}
-	return record.toOperation(true)
+	if g.slotsByShard != nil {
+		g.slotsByShard[shard] = append(g.slotsByShard[shard], index)
+	}
+	return record.toOperation(0)
 }
 
 func (g *Generator) deleteKey() (Operation, bool) {
 	index := g.random.nextIndex(len(g.slots))
 	record := &g.slots[index]
-	if record.version == 0 {
+	previousVersion := record.version
+	if previousVersion == 0 {
 		return Operation{}, false
 	}
 	record.version, g.freeSlots = 0, append(g.freeSlots, uint32(index))
-	return record.toOperation(true), true
+	return record.toOperation(previousVersion), true
 }
 
-func (g *Generator) updateKey() (Operation, bool) {
-	index := g.drawPopularSlot()
+func (g *Generator) updateKey(index int) (Operation, bool) {
 	record := &g.slots[index]
 	if record.version == 0 {
 		return Operation{}, false
@@ -207,7 +292,7 @@ func (g *Generator) updateKey() (Operation, bool) {
 	} else {
 		g.recentUpdates[g.lastVersion%recentUpdateCount] = uint32(index)
 	}
-	return record.toOperation(true), true
+	return record.toOperation(record.previousVersion), true
 }
 
 func (g *Generator) revertKey() (Operation, bool) {
@@ -219,5 +304,5 @@ func (g *Generator) revertKey() (Operation, bool) {
 		return Operation{}, false
 	}
 	record.version, record.previousVersion = record.previousVersion, record.version
-	return record.toOperation(true), true
+	return record.toOperation(record.previousVersion), true
 }

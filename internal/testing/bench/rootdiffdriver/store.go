@@ -47,7 +47,7 @@ type store struct {
 // New returns the driver for config.
 func New(config Config) bench.Driver {
 	return func(ctx context.Context, spec bench.ClusterSpec) (bench.Store, error) {
-		s := &store{clientConfig: config.Client, info: bench.StoreInfo{Name: "rootdiff", HasDoorbells: true, HasNetDiffs: true}}
+		s := &store{clientConfig: config.Client, info: bench.StoreInfo{Name: "rootdiff", HasDoorbells: true, HasHTTP: true, HasNetDiffs: true}}
 		if len(spec.Endpoints) > 0 {
 			s.clientConfig.Endpoints = spec.Endpoints
 		} else if len(config.Client.Endpoints) == 0 {
@@ -106,6 +106,9 @@ func (s *store) loadTopology(ctx context.Context) error {
 func (s *store) GetInfo() bench.StoreInfo { return s.info }
 
 func (s *store) Connect(options bench.ConnectOptions) (bench.Connection, error) {
+	if options.UsesHTTP {
+		return s.connectOverHTTP(options), nil
+	}
 	config := s.clientConfig
 	config.DialOptions = slices.Clip(config.DialOptions)
 	if options.Dial != nil {
@@ -114,7 +117,8 @@ func (s *store) Connect(options bench.ConnectOptions) (bench.Connection, error) 
 	if options.OnStreamEnd != nil {
 		config.DialOptions = append(config.DialOptions, grpc.WithChainStreamInterceptor(newWatchInterceptor(options.OnStreamEnd)))
 	}
-	return client.New(config)
+	opened, err := client.New(config)
+	return connection{opened}, err
 }
 
 // newWatchInterceptor reports the end of every watch stream that had delivered a frame.

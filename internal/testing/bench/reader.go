@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+// pendingRead is a linearizable get of one of a writer's keys.
+type pendingRead struct {
+	record      dataset.Operation
+	segment     *loadSegment
+	scheduledUs int64
+	// versions are the legal answers: the version that was acknowledged when the read was issued, and
+	// every later one. writer.mutex guards them until the read has left its activeKey.
+	versions []uint32
+}
+
+// issueRead hands a read to an idle reader goroutine, or starts one, which runs until ctx ends.
+func (w *writer) issueRead(ctx context.Context, segment *loadSegment, scheduledUs int64) {
+	read := &pendingRead{record: w.generator.DrawRead(), segment: segment, scheduledUs: scheduledUs}
+	w.mutex.Lock()
+	key := w.getActiveKey(read.record)
+	read.versions, key.reads = slices.Clone(key.versions), append(key.reads, read)
+	w.mutex.Unlock()
+	w.pendingReads.Add(1)
+	select {
+	case w.reads <- read:
+	default:
+		go w.runReader(ctx, read)
+	}
+}
+
+func (w *writer) runReader(ctx context.Context, read *pendingRead) {
+	var buffer []byte
+	for {
+		w.performRead(ctx, read, &buffer)
+		select {
+		case read = <-w.reads:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *writer) performRead(ctx context.Context, read *pendingRead, buffer *[]byte) {
+	defer w.pendingReads.Done()
+	pool, number := w.pool, read.record.Number
+	ctx, cancel := pool.limitRequest(ctx, read.segment, read.scheduledUs)
+	defer cancel()
+	record, err := w.connection.Get(ctx, pool.data.AppendKey(nil, number))
+	isAbsent := errors.Is(err, client.ErrNotFound)
+
+	w.mutex.Lock()
+	key, hasDiverged := w.activeKeys[number], w.divergedKeys[number]
+	key.reads = slices.DeleteFunc(key.reads, func(other *pendingRead) bool { return other == read })
+	w.removeKeyIfIdle(number, key)
+	w.mutex.Unlock()
+
+	if err != nil && !isAbsent {
+		if !read.segment.IsOverload {
+			pool.failedWrites.report("get from shard %d: %v", read.record.Shard, err)
+		}
+		return
+	}
+	pool.recordOutcome(read.record.Shard, outcomeRead, read.segment, read.scheduledUs)
+	if !hasDiverged && !slices.ContainsFunc(read.versions, func(version uint32) bool {
+		if isAbsent || version == 0 {
+			return isAbsent && version == 0
+		}
+		*buffer = pool.data.AppendValue((*buffer)[:0], number, version)
+		return bytes.Equal(*buffer, record.Value)
+	}) {
+		pool.violations.report("get of key %q: expected version %d or a later one, actual %.100q", pool.data.AppendKey(nil, number), read.versions[0], record.Value)
+	}
+}

@@ -1,0 +1,296 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+// writer sends one generator's writes through its own connection. One goroutine at a time, the sender,
+// calls its methods, except for pendingWrite.complete and the reads.
+//
+// The writes to a key are sent in the generator's order. A conditional write is held until its key has
+// no unacknowledged write, and the key's later writes are held behind it. They are then all sent together:
+// if each conditional write waited for its own round trip, the most popular key would need a latency of 1 ms.
+type writer struct {
+	pool       *writerPool
+	generator  *dataset.Generator
+	connection Connection
+
+	// Buffers of the sender.
+	key, value, previousValue []byte
+	operations                []dataset.Operation
+	batch                     []client.Operation
+	// heldKeyCount counts the keys with held writes.
+	heldKeyCount int
+
+	reads        chan *pendingRead
+	pendingReads sync.WaitGroup
+
+	mutex sync.Mutex // Guards the fields below. It is never held during a call of the connection.
+	// freeWrites are recycled, so that a write allocates no callback.
+	freeWrites []*pendingWrite
+	// activeKeys has the keys with tracked writes or reads in progress.
+	activeKeys map[uint32]*activeKey
+	freeKeys   []*activeKey
+	// releasedKeys have held writes and no longer any other unacknowledged write.
+	releasedKeys []uint32
+	// divergedKeys had a failed write, so that the store may differ from the record until repairKeys.
+	divergedKeys map[uint32]bool
+}
+
+// activeKey is the state of a key with writes or reads in progress.
+type activeKey struct {
+	// versions has the last acknowledged version, then those that were sent, then those of heldWrites.
+	versions   []uint32
+	heldWrites []*pendingWrite
+	reads      []*pendingRead
+}
+
+func (k *activeKey) countSentWrites() int { return len(k.versions) - 1 - len(k.heldWrites) }
+
+type pendingWrite struct {
+	writer     *writer
+	done       func(client.WriteResult, error)
+	operations []dataset.Operation
+	// segment is nil for an unscheduled write.
+	segment     *loadSegment
+	scheduledUs int64
+}
+
+// isTracked reports whether the write's keys are in activeKeys.
+func (p *pendingWrite) isTracked() bool { return p.segment != nil && p.writer.pool.tracksKeys }
+
+func (p *pendingWrite) complete(result client.WriteResult, err error) {
+	w := p.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err == nil {
+		p.recordAcknowledgement(result)
+	} else {
+		p.recordFailure(err)
+	}
+	if p.isTracked() {
+		for _, operation := range p.operations {
+			key := w.activeKeys[operation.Number]
+			key.versions = key.versions[:copy(key.versions, key.versions[1:])]
+			if len(key.heldWrites) > 0 && key.countSentWrites() == 0 {
+				w.releasedKeys = append(w.releasedKeys, operation.Number)
+			}
+			w.removeKeyIfIdle(operation.Number, key)
+		}
+	}
+	w.freeWrites = append(w.freeWrites, p)
+}
+
+func (p *pendingWrite) recordAcknowledgement(result client.WriteResult) {
+	pool, first := p.writer.pool, p.operations[0]
+	changesState := first.ChangesState()
+	if p.writer.divergedKeys[first.Number] {
+		changesState = result.Changed
+	} else if pool.info.HasNetDiffs && result.Changed != changesState {
+		pool.violations.report("write to key %q at %s: expected changed %t, actual %t", pool.data.AppendKey(nil, first.Number), result.Position, changesState, result.Changed)
+	}
+	pool.recordWrite(p, result.Position.Generation, changesState)
+}
+
+func (p *pendingWrite) recordFailure(err error) {
+	w, shard := p.writer, p.operations[0].Shard
+	if errors.Is(err, client.ErrConditionFailed) && !w.divergedKeys[p.operations[0].Number] {
+		w.pool.violations.report("write to key %q: the condition on its previous value failed", w.pool.data.AppendKey(nil, p.operations[0].Number))
+	}
+	for _, operation := range p.operations {
+		w.divergedKeys[operation.Number] = true
+	}
+	if p.segment == nil || !p.segment.IsOverload {
+		w.pool.failedWrites.report("write to shard %d: %v", shard, err)
+	} else if errors.Is(err, client.ErrOutcomeUnknown) {
+		w.pool.recordOutcome(shard, outcomeUnknown, p.segment, p.scheduledUs)
+	} else {
+		w.pool.recordOutcome(shard, outcomeRefused, p.segment, p.scheduledUs)
+	}
+}
+
+// getActiveKey needs w.mutex. operation is the next one on its key.
+func (w *writer) getActiveKey(operation dataset.Operation) *activeKey {
+	key := w.activeKeys[operation.Number]
+	if key == nil {
+		key = popOrAllocate(&w.freeKeys)
+		key.versions, w.activeKeys[operation.Number] = append(key.versions[:0], operation.PreviousVersion), key
+	}
+	return key
+}
+
+// removeKeyIfIdle needs w.mutex.
+func (w *writer) removeKeyIfIdle(number uint32, key *activeKey) {
+	if len(key.versions) == 1 && len(key.reads) == 0 {
+		delete(w.activeKeys, number)
+		w.freeKeys = append(w.freeKeys, key)
+	}
+}
+
+func popOrAllocate[T any](free *[]*T) *T {
+	last := len(*free) - 1
+	if last < 0 {
+		return new(T)
+	}
+	item := (*free)[last]
+	*free = (*free)[:last]
+	return item
+}
+
+// issueWrite sends or holds the write of operations, which it copies.
+func (w *writer) issueWrite(ctx context.Context, operations []dataset.Operation, segment *loadSegment, scheduledUs int64) {
+	if len(operations) > 1 && w.heldKeyCount > 0 {
+		// A batch cannot be held behind several keys, so it ends their wait.
+		for _, operation := range operations {
+			w.sendHeldWrites(ctx, operation.Number)
+		}
+	}
+	w.mutex.Lock()
+	pending := popOrAllocate(&w.freeWrites)
+	if pending.done == nil {
+		pending.writer, pending.done = w, pending.complete
+	}
+	pending.operations, pending.segment, pending.scheduledUs = append(pending.operations[:0], operations...), segment, scheduledUs
+	isHeld := pending.isTracked() && w.trackWrite(pending)
+	w.mutex.Unlock()
+	if !isHeld {
+		w.sendWrite(ctx, pending)
+	}
+}
+
+// trackWrite needs w.mutex.
+func (w *writer) trackWrite(pending *pendingWrite) (isHeld bool) {
+	for _, operation := range pending.operations {
+		key := w.getActiveKey(operation)
+		if len(key.heldWrites) == 0 && operation.IsConditional && key.countSentWrites() > 0 {
+			w.heldKeyCount++
+			isHeld = true
+		}
+		if isHeld || len(key.heldWrites) > 0 {
+			key.heldWrites, isHeld = append(key.heldWrites, pending), true
+		}
+		key.versions = append(key.versions, operation.Version)
+		for _, read := range key.reads {
+			read.versions = append(read.versions, operation.Version)
+		}
+	}
+	return isHeld
+}
+
+func (w *writer) sendHeldWrites(ctx context.Context, number uint32) {
+	var heldWrites []*pendingWrite
+	w.mutex.Lock()
+	if key := w.activeKeys[number]; key != nil && len(key.heldWrites) > 0 {
+		heldWrites, key.heldWrites = key.heldWrites, nil
+		w.releasedKeys = slices.DeleteFunc(w.releasedKeys, func(released uint32) bool { return released == number })
+		w.heldKeyCount--
+	}
+	w.mutex.Unlock()
+	for _, pending := range heldWrites {
+		w.sendWrite(ctx, pending)
+	}
+}
+
+// sendReleasedWrites sends the held writes whose wait has ended.
+func (w *writer) sendReleasedWrites(ctx context.Context) {
+	if w.heldKeyCount == 0 {
+		return
+	}
+	w.mutex.Lock()
+	numbers := w.releasedKeys
+	w.releasedKeys = nil
+	w.mutex.Unlock()
+	for _, number := range numbers {
+		w.sendHeldWrites(ctx, number)
+	}
+}
+
+func (w *writer) sendWrite(ctx context.Context, pending *pendingWrite) {
+	data, operation := w.pool.data, pending.operations[0]
+	w.key = data.AppendKey(w.key[:0], operation.Number)
+	var err error
+	switch {
+	case len(pending.operations) > 1:
+		err = w.connection.BatchAsync(ctx, w.buildBatch(pending.operations), pending.done)
+	case operation.Version == 0:
+		err = w.connection.DeleteAsync(ctx, w.key, pending.done)
+	case operation.IsConditional && !w.hasDiverged(operation.Number):
+		w.value = data.AppendValue(w.value[:0], operation.Number, operation.Version)
+		w.previousValue = data.AppendValue(w.previousValue[:0], operation.Number, operation.PreviousVersion)
+		err = w.connection.SwapAsync(ctx, w.key, w.previousValue, w.value, pending.done)
+	default:
+		w.value = data.AppendValue(w.value[:0], operation.Number, operation.Version)
+		err = w.connection.PutAsync(ctx, w.key, w.value, pending.done)
+	}
+	if err != nil {
+		pending.complete(client.WriteResult{}, err)
+	}
+}
+
+func (w *writer) hasDiverged(number uint32) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.divergedKeys[number]
+}
+
+func (w *writer) buildBatch(operations []dataset.Operation) []client.Operation {
+	w.batch = slices.Grow(w.batch[:0], len(operations))[:len(operations)]
+	for index, operation := range operations {
+		put := &w.batch[index]
+		put.Kind, put.Key = client.OperationPut, w.pool.data.AppendKey(put.Key[:0], operation.Number)
+		put.Value = w.pool.data.AppendValue(put.Value[:0], operation.Number, operation.Version)
+	}
+	return w.batch
+}
+
+// sendBulk sends operations as fast as the store accepts them, and waits for the last. It gives up
+// once a write has failed.
+func (w *writer) sendBulk(ctx context.Context, operations iter.Seq[dataset.Operation]) error {
+	failedCount, windowBytes := w.pool.failedWrites.count.Load(), 0
+	flush := func() error {
+		if err := w.connection.Flush(ctx); err != nil || w.pool.failedWrites.count.Load() == failedCount {
+			return err
+		}
+		return w.pool.failedWrites.toError("failed writes")
+	}
+	for operation := range operations {
+		w.issueWrite(ctx, []dataset.Operation{operation}, nil, 0)
+		windowBytes += len(w.key) + len(w.value)
+		if windowBytes >= w.pool.bulkWindowBytes {
+			windowBytes = 0
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return flush()
+}
+
+// repairKeys writes the record's state of the diverged keys again. No write may be in progress.
+func (w *writer) repairKeys(ctx context.Context) error {
+	if len(w.divergedKeys) == 0 {
+		return nil
+	}
+	repairs := make(map[uint32]dataset.Operation, len(w.divergedKeys))
+	for number := range w.divergedKeys {
+		repairs[number] = dataset.Operation{Number: number, Shard: uint16(w.pool.data.LocateNumber(number)), Group: w.pool.data.GetGroup(number)}
+	}
+	for record := range w.generator.ListRecords() {
+		if w.divergedKeys[record.Number] {
+			repairs[record.Number] = record
+		}
+	}
+	if err := w.sendBulk(ctx, maps.Values(repairs)); err != nil {
+		return err
+	}
+	clear(w.divergedKeys)
+	return nil
+}

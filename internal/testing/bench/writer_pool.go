@@ -1,0 +1,264 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+// In an unscheduled load, these bound the unacknowledged bytes of one writer, and of all writers on one shard.
+const maxWriterWindowBytes, maxShardWindowBytes = 4 << 20, 16 << 20
+
+// writerPool sends all of a worker's writes, and keeps the record that every answer is checked against.
+// Its exported methods are called through net/rpc; see writer_process.go. TakeReport may run concurrently
+// with the others, which the workload calls one at a time.
+type writerPool struct {
+	plan
+	clock
+	timelineIndexer
+	ctx     context.Context
+	writers []*writer
+	mix     dataset.Mix
+	// tracksKeys is true if the scheduled traffic needs to know each key's unacknowledged writes.
+	tracksKeys      bool
+	bulkWindowBytes int
+	// shards is indexed by shard.
+	shards                   []shardOutcomes
+	violations, failedWrites problemLog
+
+	// segments are those of the scheduled load that is running, if any.
+	segments []*loadSegment
+	senders  *errgroup.Group
+}
+
+// shardOutcomes holds the outcomes of one shard's requests until the next report.
+type shardOutcomes struct {
+	mutex    sync.Mutex
+	outcomes []outcome
+	// Unscheduled writes are only counted, and raise the last generation of their group.
+	bulkWriteCount  uint64
+	bulkGenerations map[dataset.Group]uint64
+}
+
+// newWriterPool returns a pool that works until ctx ends. Call closeConnections, also after an error.
+func newWriterPool(ctx context.Context, runPlan plan, origin time.Time, store Store) (*writerPool, error) {
+	options := &runPlan.options
+	p := &writerPool{
+		plan: runPlan, clock: clock{origin}, timelineIndexer: timelineIndexer{runPlan.info.ShardCount, runPlan.data.DepotCount},
+		ctx: ctx, mix: runPlan.definition.mix, shards: make([]shardOutcomes, runPlan.info.ShardCount),
+		bulkWindowBytes: min(maxWriterWindowBytes, maxShardWindowBytes*len(runPlan.ownedShards)/options.WriterCount),
+	}
+	if options.DeleteHeavy {
+		p.mix.Insert, p.mix.Delete = 40, 40
+	}
+	p.tracksKeys = p.mix.Conditional > 0 || p.definition.hasReads
+	for _, shard := range p.ownedShards {
+		p.shards[shard].bulkGenerations = map[dataset.Group]uint64{}
+	}
+	traffic := dataset.Traffic{
+		RecordCount: options.RecordCount, ZipfShare: zipfShares[options.KeyDistribution], Shards: p.ownedShards,
+		IsPartitioned: options.PartitionedWriters || p.definition.hasPartitionedWriters,
+	}
+	for _, generator := range p.data.NewGenerators(traffic, options.WriterCount) {
+		if generator.Share == 0 {
+			continue
+		}
+		connection, err := store.Connect(ConnectOptions{})
+		if err != nil {
+			return p, err
+		}
+		p.writers = append(p.writers, &writer{
+			pool: p, generator: generator, connection: connection,
+			reads: make(chan *pendingRead), activeKeys: map[uint32]*activeKey{}, divergedKeys: map[uint32]bool{},
+		})
+	}
+	return p, p.forEachWriter(func(w *writer) error {
+		if p.mix.Batch > 0 {
+			w.generator.PrepareBatches()
+		}
+		return nil
+	})
+}
+
+func (p *writerPool) closeConnections() {
+	_ = p.forEachWriter(func(w *writer) error { return w.connection.Close() })
+}
+
+func (p *writerPool) forEachWriter(action func(*writer) error) error {
+	var group errgroup.Group
+	for _, w := range p.writers {
+		group.Go(func() error { return action(w) })
+	}
+	return group.Wait()
+}
+
+// recordWrite records the acknowledgement of write.
+func (p *writerPool) recordWrite(write *pendingWrite, generation uint64, changesState bool) {
+	shard := &p.shards[write.operations[0].Shard]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if write.segment == nil {
+		shard.bulkWriteCount++
+		if group := write.operations[0].Group; changesState && generation > shard.bulkGenerations[group] {
+			shard.bulkGenerations[group] = generation
+		}
+		return
+	}
+	kind, nowUs := outcomeWrite, p.getTimeUs()
+	for _, operation := range write.operations {
+		shard.outcomes = append(shard.outcomes, outcome{generation, write.scheduledUs, nowUs, operation.Group, write.segment.Phase, kind, changesState})
+		kind = outcomeFurtherKey
+	}
+}
+
+// recordOutcome records the end of a request that is not an acknowledged write.
+func (p *writerPool) recordOutcome(shardIndex uint16, kind outcomeKind, segment *loadSegment, scheduledUs int64) {
+	shard := &p.shards[shardIndex]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.outcomes = append(shard.outcomes, outcome{scheduledUs: scheduledUs, endUs: p.getTimeUs(), phase: segment.Phase, kind: kind})
+}
+
+// WriterReport holds what has happened to the writers since their last report.
+type WriterReport struct {
+	// Outcomes has, by shard, the encoded outcomes in the order of their generations.
+	Outcomes       [][]byte
+	BulkWriteCount uint64
+	// Violations and FailedWrites are cumulative.
+	Violations, FailedWrites problemList
+	// CPUTime is cumulative, of the writers' whole process.
+	CPUTime time.Duration
+}
+
+// TakeReport includes every outcome from before its call.
+func (p *writerPool) TakeReport(_ bool, report *WriterReport) error {
+	*report = WriterReport{Outcomes: make([][]byte, len(p.shards)), Violations: p.violations.getProblems(), FailedWrites: p.failedWrites.getProblems(), CPUTime: readProcessCPUTime()}
+	var outcomes []outcome
+	for _, index := range p.ownedShards {
+		shard := &p.shards[index]
+		shard.mutex.Lock()
+		outcomes = append(outcomes[:0], shard.outcomes...)
+		for group, generation := range shard.bulkGenerations {
+			outcomes = append(outcomes, outcome{generation: generation, group: group, kind: outcomeFurtherKey, changesState: true})
+		}
+		report.BulkWriteCount += shard.bulkWriteCount
+		shard.outcomes, shard.bulkWriteCount = shard.outcomes[:0], 0
+		clear(shard.bulkGenerations)
+		shard.mutex.Unlock()
+		// The writers' acknowledgements interleave, and a timeline needs the order of the generations.
+		slices.SortStableFunc(outcomes, func(a, b outcome) int { return cmp.Compare(a.generation, b.generation) })
+		report.Outcomes[index] = encodeOutcomes(outcomes)
+	}
+	return nil
+}
+
+// WriteRecords writes the initial records, which are in no order of their keys.
+func (p *writerPool) WriteRecords(_ bool, _ *bool) error {
+	return p.forEachWriter(func(w *writer) error { return w.sendBulk(p.ctx, w.generator.ListRecords()) })
+}
+
+// WriteBacklog sends this worker's share of writeCount single-key writes, without a schedule or conditions.
+func (p *writerPool) WriteBacklog(writeCount int, _ *bool) error {
+	mix := p.mix
+	mix.Conditional, mix.Batch = 0, 0
+	return p.forEachWriter(func(w *writer) error {
+		return w.sendBulk(p.ctx, func(yield func(dataset.Operation) bool) {
+			for range int(math.Round(float64(writeCount) * w.generator.Share)) {
+				w.operations = w.generator.DrawWrite(&mix, w.operations)
+				if !yield(w.operations[0]) {
+					return
+				}
+			}
+		})
+	})
+}
+
+// SwitchLoad starts the scheduled load, or continues it without a pause as request says.
+func (p *writerPool) SwitchLoad(request LoadRequest, startUs *int64) error {
+	segment := newLoadSegment(request, p.getTimeUs())
+	if len(p.segments) == 0 {
+		p.senders = &errgroup.Group{}
+		for _, w := range p.writers {
+			p.senders.Go(func() error { return w.sendSchedule(p.ctx, segment) })
+		}
+	} else {
+		previous := p.segments[len(p.segments)-1]
+		previous.next = segment
+		previous.endUs.Store(segment.startUs)
+	}
+	p.segments, *startUs = append(p.segments, segment), segment.startUs
+	return nil
+}
+
+// StopLoad ends the scheduled load, if any, waits for its requests, and repairs the keys of those that failed.
+func (p *writerPool) StopLoad(_ bool, results *[]LoadResult) error {
+	segments := p.segments
+	if len(segments) == 0 {
+		return nil
+	}
+	p.segments = nil
+	segments[len(segments)-1].endUs.Store(p.getTimeUs())
+	if err := p.senders.Wait(); err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		*results = append(*results, segment.result)
+	}
+	return p.forEachWriter(func(w *writer) error { return w.repairKeys(p.ctx) })
+}
+
+func (p *writerPool) computeRecordFingerprint(record dataset.Operation, buffer *[]byte) uint64 {
+	*buffer = p.data.AppendKey((*buffer)[:0], record.Number)
+	keyHash := xxhash.Sum64(*buffer)
+	*buffer = p.data.AppendValue((*buffer)[:0], record.Number, record.Version)
+	return computeFingerprint(keyHash, *buffer)
+}
+
+// ComputeDigests regenerates every live record, and returns the sum of the fingerprints by timeline
+// index. No load may be running.
+func (p *writerPool) ComputeDigests(_ bool, digests *[]uint64) error {
+	var mutex sync.Mutex
+	*digests = make([]uint64, p.countTimelines())
+	return p.forEachWriter(func(w *writer) error {
+		partial := make([]uint64, p.countTimelines())
+		for record := range w.generator.ListRecords() {
+			fingerprint := p.computeRecordFingerprint(record, &w.value)
+			partial[record.Shard] += fingerprint
+			if record.Group != dataset.AllKeys {
+				partial[p.getTimelineIndex(record.Group, uint32(record.Shard))] += fingerprint
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index, digest := range partial {
+			(*digests)[index] += digest
+		}
+		return nil
+	})
+}
+
+// KeySet names the keys of Group on Shard.
+type KeySet struct {
+	Shard uint32
+	Group dataset.Group
+}
+
+// ListFingerprints returns the fingerprints of the live records of keys, by key number. No load may be running.
+func (p *writerPool) ListFingerprints(keys KeySet, fingerprints *map[uint32]uint64) error {
+	for _, w := range p.writers {
+		for record := range w.generator.ListRecords() {
+			if uint32(record.Shard) == keys.Shard && (keys.Group == dataset.AllKeys || keys.Group == record.Group) {
+				(*fingerprints)[record.Number] = p.computeRecordFingerprint(record, &w.value)
+			}
+		}
+	}
+	return nil
+}
