@@ -44,7 +44,7 @@ type follower struct {
 
 // followChanges runs until ctx ends. afterBatch may be nil.
 func (f *follower) followChanges(ctx context.Context, connection Connection, afterBatch func(context.Context, *client.Batch)) error {
-	options := client.FollowOptions{Shards: f.shards, OldValues: f.oldValues, ReuseBytes: true, LoadCursors: f.loadCursors}
+	options := client.FollowOptions{Shards: f.shards, OldValues: f.oldValues, LoadCursors: f.loadCursors}
 	if f.group != dataset.AllKeys {
 		options.Prefixes = [][]byte{f.run.data.GetPrefix(f.group)}
 	}

@@ -135,7 +135,32 @@ func (r *run) captureProfiles(ctx context.Context) error {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
-	file, err := os.Create(filepath.Join(directory, "generator.pprof"))
+	var profilers errgroup.Group
+	profilers.Go(func() error {
+		return saveOwnProfile(ctx, ProfileRequest{filepath.Join(directory, "generator.pprof"), duration})
+	})
+	if len(r.options.WriterArgv) > 0 {
+		profilers.Go(func() error {
+			_, err := callWriters[bool](r, "SaveProfile", ProfileRequest{filepath.Join(directory, "writers.pprof"), duration})
+			return err
+		})
+	}
+	return errors.Join(r.store.CaptureProfiles(ctx, directory, duration), profilers.Wait())
+}
+
+// ProfileRequest asks for a CPU profile of the next Duration.
+type ProfileRequest struct {
+	Path     string
+	Duration time.Duration
+}
+
+// SaveProfile profiles the writers' process. It may run concurrently with the other methods.
+func (p *writerPool) SaveProfile(request ProfileRequest, _ *bool) error {
+	return saveOwnProfile(p.ctx, request)
+}
+
+func saveOwnProfile(ctx context.Context, request ProfileRequest) error {
+	file, err := os.Create(request.Path)
 	if err != nil {
 		return err
 	}
@@ -144,7 +169,7 @@ func (r *run) captureProfiles(ctx context.Context) error {
 		return err
 	}
 	defer pprof.StopCPUProfile()
-	return r.store.CaptureProfiles(ctx, directory, duration)
+	return wait.SleepOrError(ctx, request.Duration)
 }
 
 // RestartCounter is the entry of Store.ReadCounters with the number of node restarts that reset the others.

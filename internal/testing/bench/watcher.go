@@ -39,7 +39,7 @@ func (w *watcher) resetSubscription() {
 
 // watchDoorbells runs until ctx ends.
 func (w *watcher) watchDoorbells(ctx context.Context, connection Connection) error {
-	options := client.WatchOptions{ReuseDoorbells: true}
+	var options client.WatchOptions
 	if len(w.run.activeShards) < len(w.states) {
 		options.Shards = w.run.activeShards
 	}

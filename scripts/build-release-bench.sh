@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Builds an earlier commit's nodes and client with this checkout's workloads, so that both versions run
+# the same benchmark. With SOURCE_DIRECTORY, the combined source is kept there.
+# Usage: scripts/build-release-bench.sh COMMIT OUTPUT_FILE [SOURCE_DIRECTORY]
+set -euo pipefail
+commit=$1
+output_file=$(realpath -m "$2")
+cd "$(dirname "$0")/.."
+source_directory=${3:-$(mktemp -d)}
+[[ $# -eq 3 ]] || trap 'rm -rf "$source_directory"' EXIT
+mkdir -p "$source_directory"
+git archive "$commit" | tar -x -C "$source_directory"
+
+rm -rf "$source_directory"/internal/{bench,localcluster,testing/bench,tools/localcluster} "$source_directory"/cmd/rootdiff/bench*.go
+mkdir -p "$source_directory"/internal/{testing,tools}
+cp -r internal/testing/bench "$source_directory/internal/testing/"
+cp -r internal/tools/localcluster "$source_directory/internal/tools/"
+cp cmd/rootdiff/bench*.go "$source_directory/cmd/rootdiff/"
+rm "$source_directory/internal/testing/bench/rootdiffdriver/client_options.go"
+
+# The packages of internal/ were not grouped in the first release.
+cd "$source_directory"
+if [[ -d internal/wire ]]; then
+  mv internal/testing/bench internal/tools/localcluster internal/
+  grep -rlE 'rootdiff/internal/[a-z]+/' internal/bench internal/localcluster cmd/rootdiff/bench*.go |
+    xargs sed -i -E 's#rootdiff/internal/(base|node|protocol|security|testing|tools)/#rootdiff/internal/#'
+fi
+go build -o "$output_file" ./cmd/rootdiff
