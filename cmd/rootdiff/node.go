@@ -55,11 +55,12 @@ func formatNodeState(state rootdiffv1.NodeState) string {
 }
 
 func printNodes(output io.Writer, nodes []*rootdiffv1.NodeStatus) {
-	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tHEALTH\tSTATE\tREPLICAS\tLEADERS\tWRITES/S\tDISK FREE\tROLES")
+	fmt.Fprintln(output, "ID\tADDRESS\tZONE\tHEALTH\tSTATE\tREPLICAS\tLEADERS\tWRITES/S\tDISK FREE\tROLES\tFORMAT\tRELEASE")
 	for _, node := range nodes {
-		health, freeDisk := "down", "-"
+		health, freeDisk, format := "down", "-", "-"
 		if node.IsLive {
 			health, freeDisk = "live", fmt.Sprintf("%.1f GiB", float64(node.FreeDiskBytes)/(1<<30))
+			format = strconv.Itoa(int(max(node.SupportedFormatVersion, 1)))
 		}
 		var roles []string
 		if node.IsMetadataVoter {
@@ -68,8 +69,9 @@ func printNodes(output io.Writer, nodes []*rootdiffv1.NodeStatus) {
 		if node.IsRelay {
 			roles = append(roles, "relay")
 		}
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s\n", node.Id, node.GrpcAddress, formatList([]string{node.Zone}, ""), health,
-			formatNodeState(node.State), node.ReplicaCount, node.LeaderCount, node.WriteRate, freeDisk, formatList(roles, ","))
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s\t%s\t%s\n", node.Id, node.GrpcAddress, formatList([]string{node.Zone}, ""), health,
+			formatNodeState(node.State), node.ReplicaCount, node.LeaderCount, node.WriteRate, freeDisk, formatList(roles, ","),
+			format, formatList([]string{node.Release}, ""))
 	}
 }
 

@@ -49,7 +49,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				goheap.PaceCollections(config.MemoryLimitBytes)
 			}
-			config.TLS = global.tlsFiles
+			config.TLS, config.Release = global.tlsFiles, getRelease()
 			return server.Run(command.Context(), config)
 		},
 	}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -60,7 +61,8 @@ func printStatus(output io.Writer, status *rootdiffv1.StatusResponse, allShards 
 		}
 	}
 	fmt.Fprintf(output, "Cluster:\t%s, %s\n", status.ClusterId, health)
-	fmt.Fprintf(output, "Settings:\t%s\n", formatClusterConfig(status.Config))
+	fmt.Fprintf(output, "Settings:\t%s, format version %d\n", formatClusterConfig(status.Config), max(status.FormatVersion, 1))
+	fmt.Fprintf(output, "Data:\t%d keys, %s on disk per copy\n", status.KeyCount, humanize.IBytes(status.DiskBytes))
 	fmt.Fprintf(output, "Nodes:\t%d live, %d down\n", len(status.Nodes)-downCount, downCount)
 	fmt.Fprintf(output, "Shards:\t%d without a leader, %d under-replicated, %d moving\n",
 		status.LeaderlessShardCount, status.UnderReplicatedShardCount, status.MovingShardCount)
@@ -88,11 +90,11 @@ func printStatus(output io.Writer, status *rootdiffv1.StatusResponse, allShards 
 		shards = shards[:min(len(shards), maxStatusRows)]
 	}
 	if len(shards) > 0 {
-		fmt.Fprintln(output, "\nSHARD\tLEADER\tNODES\tLEAVING\tWRITES/S\tPROBLEMS")
+		fmt.Fprintln(output, "\nSHARD\tLEADER\tNODES\tLEAVING\tKEYS\tDISK\tWRITES/S\tPROBLEMS")
 	}
 	for _, shard := range shards {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%.0f\t%s\n", shard.Shard, formatNodeIDs(shard.Leader), formatNodeIDs(shard.NodeIds...),
-			formatNodeIDs(shard.LeavingNodeIds...), shard.WriteRate, formatList(shard.Problems, "; "))
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%s\t%.0f\t%s\n", shard.Shard, formatNodeIDs(shard.Leader), formatNodeIDs(shard.NodeIds...),
+			formatNodeIDs(shard.LeavingNodeIds...), shard.KeyCount, humanize.IBytes(shard.DiskBytes), shard.WriteRate, formatList(shard.Problems, "; "))
 	}
 	if hiddenCount := len(status.Shards) - len(shards); hiddenCount > 0 {
 		fmt.Fprintf(output, "(%d more shards: rootdiff status --all-shards)\n", hiddenCount)

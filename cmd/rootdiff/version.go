@@ -12,6 +12,13 @@ var version string
 
 func init() { addCommand(newVersionCommand) }
 
+func getRelease() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}
+
 func newVersionCommand(global *globalFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",
@@ -19,13 +26,10 @@ func newVersionCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff version -o json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-				version = info.Main.Version
-			}
 			if global.isJSON() {
-				return writeJSON(command.OutOrStdout(), map[string]string{"version": version})
+				return writeJSON(command.OutOrStdout(), map[string]string{"version": getRelease()})
 			}
-			_, err := fmt.Fprintln(command.OutOrStdout(), "rootdiff", version)
+			_, err := fmt.Fprintln(command.OutOrStdout(), "rootdiff", getRelease())
 			return err
 		},
 	}

@@ -287,8 +287,12 @@ type NodeStatus struct {
 	FreeDiskBytes   uint64  `protobuf:"varint,12,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
 	TotalDiskBytes  uint64  `protobuf:"varint,13,opt,name=total_disk_bytes,json=totalDiskBytes,proto3" json:"total_disk_bytes,omitempty"`
 	SubscriberCount uint32  `protobuf:"varint,14,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the program. Empty if the node is down or runs 0.1.0.
+	Release string `protobuf:"bytes,15,opt,name=release,proto3" json:"release,omitempty"`
+	// The highest format version that the program supports. 0 if the node is down.
+	SupportedFormatVersion uint32 `protobuf:"varint,16,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -419,6 +423,20 @@ func (x *NodeStatus) GetSubscriberCount() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSupportedFormatVersion() uint32 {
+	if x != nil {
+		return x.SupportedFormatVersion
+	}
+	return 0
+}
+
 // GroupStatus describes the Raft group of a shard, or the metadata group.
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -432,7 +450,10 @@ type GroupStatus struct {
 	CaughtUpNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=caught_up_node_ids,json=caughtUpNodeIds,proto3" json:"caught_up_node_ids,omitempty"`
 	WriteRate       float64  `protobuf:"fixed64,6,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	// Why the group has no leader or too few current replicas.
-	Problems      []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The keys of a shard, and the size of its records and history on the leader's disk. 0 without a leader.
+	KeyCount      uint64 `protobuf:"varint,8,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	DiskBytes     uint64 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +537,20 @@ func (x *GroupStatus) GetProblems() []string {
 	return nil
 }
 
+func (x *GroupStatus) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// List every shard, and not only those that are moving or have problems.
@@ -578,8 +613,13 @@ type StatusResponse struct {
 	UnderReplicatedShardCount uint32 `protobuf:"varint,9,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
 	MovingShardCount          uint32 `protobuf:"varint,10,opt,name=moving_shard_count,json=movingShardCount,proto3" json:"moving_shard_count,omitempty"`
 	TopologyVersion           uint64 `protobuf:"varint,11,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The format version in use. It rises once every node supports the next one.
+	FormatVersion uint32 `protobuf:"varint,12,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The sums over all shards.
+	KeyCount      uint64 `protobuf:"varint,13,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	DiskBytes     uint64 `protobuf:"varint,14,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -685,6 +725,27 @@ func (x *StatusResponse) GetMovingShardCount() uint32 {
 func (x *StatusResponse) GetTopologyVersion() uint64 {
 	if x != nil {
 		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
 	}
 	return 0
 }
@@ -1864,7 +1925,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x06config\x18\x02 \x01(\v2\x1a.rootdiff.v1.ClusterConfigR\x06config\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x03 \x01(\rR\tnodeCount\"\xe8\x03\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCount\"\xbc\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
@@ -1882,7 +1943,9 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"write_rate\x18\v \x01(\x01R\twriteRate\x12&\n" +
 	"\x0ffree_disk_bytes\x18\f \x01(\x04R\rfreeDiskBytes\x12(\n" +
 	"\x10total_disk_bytes\x18\r \x01(\x04R\x0etotalDiskBytes\x12)\n" +
-	"\x10subscriber_count\x18\x0e \x01(\rR\x0fsubscriberCount\"\xe8\x01\n" +
+	"\x10subscriber_count\x18\x0e \x01(\rR\x0fsubscriberCount\x12\x18\n" +
+	"\arelease\x18\x0f \x01(\tR\arelease\x128\n" +
+	"\x18supported_format_version\x18\x10 \x01(\rR\x16supportedFormatVersion\"\xa4\x02\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x19\n" +
@@ -1891,10 +1954,13 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x12caught_up_node_ids\x18\x05 \x03(\rR\x0fcaughtUpNodeIds\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x06 \x01(\x01R\twriteRate\x12\x1a\n" +
-	"\bproblems\x18\a \x03(\tR\bproblems\".\n" +
+	"\bproblems\x18\a \x03(\tR\bproblems\x12\x1b\n" +
+	"\tkey_count\x18\b \x01(\x04R\bkeyCount\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x01 \x01(\bR\tallShards\"\x85\x04\n" +
+	"all_shards\x18\x01 \x01(\bR\tallShards\"\xe8\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
@@ -1909,7 +1975,11 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x1cunder_replicated_shard_count\x18\t \x01(\rR\x19underReplicatedShardCount\x12,\n" +
 	"\x12moving_shard_count\x18\n" +
 	" \x01(\rR\x10movingShardCount\x12)\n" +
-	"\x10topology_version\x18\v \x01(\x04R\x0ftopologyVersion\"\x12\n" +
+	"\x10topology_version\x18\v \x01(\x04R\x0ftopologyVersion\x12%\n" +
+	"\x0eformat_version\x18\f \x01(\rR\rformatVersion\x12\x1b\n" +
+	"\tkey_count\x18\r \x01(\x04R\bkeyCount\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x0e \x01(\x04R\tdiskBytes\"\x12\n" +
 	"\x10ListNodesRequest\"B\n" +
 	"\x11ListNodesResponse\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.rootdiff.v1.NodeStatusR\x05nodes\"?\n" +

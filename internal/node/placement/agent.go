@@ -53,7 +53,9 @@ type Agent struct {
 	lastSyncedAt   atomic.Pointer[time.Time]
 	hostVersion    atomic.Uint64 // The last state version that was handed to the host.
 	isBootstrapped atomic.Bool
-	rates          rateTracker
+	// storedFormatVersion is the format version in which this process has written both membership files, or 0.
+	storedFormatVersion atomic.Uint32
+	rates               rateTracker
 	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
 	lastContactAt atomic.Pointer[time.Time]
 	tokenLease    tokenLease
@@ -151,7 +153,7 @@ func (a *Agent) ResolveAddress(nodeID uint32) (address string, found bool) {
 
 // Stats returns the agent's gauges.
 func (a *Agent) Stats() Stats {
-	stats := Stats{TopologyVersion: a.GetTopology().GetVersion(), SyncAge: time.Since(*a.lastSyncedAt.Load())}
+	stats := Stats{TopologyVersion: a.GetTopology().GetVersion(), FormatVersion: getFormatVersion(a.getState()), SyncAge: time.Since(*a.lastSyncedAt.Load())}
 	if l := a.leader.Load(); l != nil {
 		l.addStats(&stats)
 	}

@@ -19,12 +19,12 @@ const lazySaveDelay = 15 * time.Second
 func (a *Agent) runApplyLoop() {
 	saved := a.firstSavedState     // nil after a restart, which then also restores a damaged copy of the file.
 	var saveTimer <-chan time.Time // Set while there is something to save.
-	isSaveDue := false
+	identity, isSaveDue := a.identity.Load(), false
 	for {
 		current := a.view.Load()
 		state := current.state
-		if state != saved && (isSaveDue || mustSave(saved, state, a.identity.Load().NodeID)) {
-			if err := a.saveMembership(*a.identity.Load(), state); err != nil {
+		if state != saved && (isSaveDue || mustSave(saved, state, identity.NodeID)) {
+			if err := a.saveMembership(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: state}); err != nil {
 				a.config.Logger.Error("cannot save the local copy of the metadata", "error", err)
 			} else {
 				saved = state
@@ -37,7 +37,8 @@ func (a *Agent) runApplyLoop() {
 			isSaveDue = true
 			continue
 		}
-		if isSaveDue = false; state != saved && saveTimer == nil {
+		isSaveDue = false
+		if state != saved && saveTimer == nil {
 			saveTimer = time.After(lazySaveDelay + rand.N(lazySaveDelay))
 		}
 		// A node with shard replicas must find the shard map on disk when it restarts.
@@ -63,7 +64,8 @@ func (a *Agent) runApplyLoop() {
 // mustSave reports whether node self would act wrongly if it restarted from saved instead of state.
 func mustSave(saved, state *peerpb.ClusterState, self uint32) bool {
 	if saved.GetVersion() <= foundingVersion || len(saved.Shards) != len(state.Shards) || state.Metadata.Version > saved.Version ||
-		state.Tokens.GetVersion() > saved.Version || !proto.Equal(saved.Config, state.Config) {
+		state.Tokens.GetVersion() > saved.Version || !proto.Equal(saved.Config, state.Config) ||
+		saved.FormatVersion != state.FormatVersion || saved.NextFormatVersion != state.NextFormatVersion {
 		return true
 	}
 	for _, record := range selectNewer(state.Nodes, saved.Version) {
@@ -94,8 +96,4 @@ func (a *Agent) bootstrapShards(state *peerpb.ClusterState) error {
 	}
 	a.isBootstrapped.Store(true)
 	return nil
-}
-
-func (a *Agent) saveMembership(identity Identity, state *peerpb.ClusterState) error {
-	return a.directory.writeFiles(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: state}, membershipFileNames...)
 }

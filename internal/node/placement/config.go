@@ -16,6 +16,8 @@ type Config struct {
 	// GRPCAddress and HTTPAddress are the advertised addresses.
 	GRPCAddress, HTTPAddress string
 	Zone                     string
+	// Release is the version of the program.
+	Release string
 	// JoinAddresses may include GRPCAddress.
 	JoinAddresses []string
 	// DialOptions follow rpc.NewDialOptions on connections to peers, and carry the peer credential.
@@ -32,12 +34,17 @@ type Config struct {
 type Load struct {
 	// WriteCounts holds the cumulative number of writes that each hosted shard replica has applied,
 	// as leader or follower. A count may restart from zero.
-	WriteCounts                   map[uint32]uint64
+	WriteCounts map[uint32]uint64
+	// Contents describes each hosted shard replica.
+	Contents                      map[uint32]ShardContents
 	FreeDiskBytes, TotalDiskBytes uint64
 	// IsDiskFull is true while the node refuses writes for lack of space.
 	IsDiskFull      bool
 	SubscriberCount int
 }
+
+// ShardContents is the size of a replica and the generation of its latest published root.
+type ShardContents struct{ KeyCount, DiskBytes, Generation uint64 }
 
 // Identity names a node's data directory. It never changes.
 type Identity struct {
@@ -50,6 +57,7 @@ type Identity struct {
 // Stats is a snapshot of an agent's gauges.
 type Stats struct {
 	TopologyVersion uint64
+	FormatVersion   uint32
 	// SyncAge is the time since the metadata leader last answered this node, or since it started.
 	SyncAge          time.Duration
 	IsMetadataLeader bool

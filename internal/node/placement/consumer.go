@@ -156,6 +156,9 @@ func (l *leader) saveConsumers(now time.Time) {
 }
 
 func (l *leader) removeConsumer(_ context.Context, request *rootdiffv1.RemoveConsumerRequest) (*rootdiffv1.RemoveConsumerResponse, error) {
+	if err := requireFormatVersion(l.agent.getState(), wire.FormatVersion2, "removing a consumer"); err != nil {
+		return nil, err
+	}
 	l.proposalMutex.Lock()
 	defer l.proposalMutex.Unlock()
 	removed := slices.DeleteFunc(l.listConsumers(time.Now()), func(consumer *rootdiffv1.ConsumerStatus) bool {

@@ -16,18 +16,15 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
-// formatVersion covers the files, the snapshots and the log entries of this package.
-const formatVersion = 1
-
 const metadataFileName = "metadata"
 
 // membershipFileNames hold the same contents, so that damage to one does not cost a node its identity.
 var membershipFileNames = []string{"membership", "membership.copy"}
 
 // encodeFile returns the format version (1 byte), the message, and the CRC-32 of both.
-func encodeFile(contents proto.Message) ([]byte, error) {
+func encodeFile(formatVersion uint32, contents proto.Message) ([]byte, error) {
 	payload, err := proto.Marshal(contents)
-	data := append([]byte{formatVersion}, payload...)
+	data := append([]byte{byte(formatVersion)}, payload...)
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
 }
 
@@ -39,8 +36,8 @@ func decodeFile(data []byte, contents proto.Message) error {
 	if expected, actual := binary.LittleEndian.Uint32(data[end:]), crc32.ChecksumIEEE(data[:end]); expected != actual {
 		return fmt.Errorf("%w: expected checksum %08x, actual %08x", multiraft.ErrDamaged, expected, actual)
 	}
-	if data[0] != formatVersion {
-		return fmt.Errorf("expected format version %d, actual %d", formatVersion, data[0])
+	if err := checkFormatVersion(uint32(data[0])); err != nil {
+		return err
 	}
 	return proto.Unmarshal(data[1:end], contents)
 }
@@ -74,8 +71,8 @@ func (d directory) readFile(name string, contents proto.Message) (found bool, er
 }
 
 // writeFiles durably replaces each named file with contents.
-func (d directory) writeFiles(contents proto.Message, names ...string) error {
-	data, err := encodeFile(contents)
+func (d directory) writeFiles(formatVersion uint32, contents proto.Message, names ...string) error {
+	data, err := encodeFile(formatVersion, contents)
 	if err != nil {
 		return err
 	}

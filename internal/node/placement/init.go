@@ -130,7 +130,7 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	const nodeID = 1
 	diskID := rand.Uint64()
 	state := &draft{ClusterState: &peerpb.ClusterState{
-		ClusterId: make([]byte, len(Identity{}.ClusterID)), Version: foundingVersion,
+		ClusterId: make([]byte, len(Identity{}.ClusterID)), Version: foundingVersion, FormatVersion: wire.LatestFormatVersion,
 		Config: request.Config, InitialNodeCount: request.NodeCount, InitRequestId: request.RequestId,
 		Nodes: []*peerpb.NodeRecord{{Version: foundingVersion, Node: a.describeSelf(nodeID), State: nodeActive, DiskId: diskID}},
 	}}

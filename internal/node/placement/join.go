@@ -15,6 +15,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -49,7 +50,7 @@ func (a *Agent) adoptMembership(membership *peerpb.MembershipFile) {
 
 // createIdentity stores and adopts a membership. The caller holds identityMutex.
 func (a *Agent) createIdentity(membership *peerpb.MembershipFile) error {
-	if err := a.directory.writeFiles(membership, membershipFileNames...); err != nil {
+	if err := a.saveMembership(membership); err != nil {
 		return fmt.Errorf("save the node's identity: %w", err)
 	}
 	a.firstSavedState = membership.State
@@ -60,7 +61,7 @@ func (a *Agent) createIdentity(membership *peerpb.MembershipFile) error {
 
 // joinCluster asks the --join nodes in turn until one admits this node, or Init gives it an identity.
 func (a *Agent) joinCluster(ctx context.Context) error {
-	request := &peerpb.JoinRequest{Node: a.describeSelf(0), DiskId: rand.Uint64(), ProcessId: a.processID}
+	request := &peerpb.JoinRequest{Node: a.describeSelf(0), DiskId: rand.Uint64(), ProcessId: a.processID, SupportedFormatVersion: wire.LatestFormatVersion}
 	startedAt, loggedAt := time.Now(), time.Time{}
 	empty := a.view.Load()
 	seeds := a.listOtherSeeds()
@@ -211,8 +212,13 @@ func (l *leader) admitNode(ctx context.Context, request *peerpb.JoinRequest) (*p
 		}
 	}
 	err := l.mutate(ctx, func(d *draft) error {
-		if node.Id = findNodeByAddress(d.ClusterState, node.GrpcAddress); node.Id == 0 {
-			if node.Id = uint32(len(d.Nodes)) + 1; node.Id > multiraft.MaxNodeID {
+		if err := checkFormatSupport(node.GrpcAddress, request.SupportedFormatVersion, getRequiredFormatVersion(d.ClusterState)); err != nil {
+			return err
+		}
+		node.Id = findNodeByAddress(d.ClusterState, node.GrpcAddress)
+		if node.Id == 0 {
+			node.Id = uint32(len(d.Nodes)) + 1
+			if node.Id > multiraft.MaxNodeID {
 				return apierror.New(apierror.ConditionFailed, "all %d node IDs are used", multiraft.MaxNodeID)
 			}
 			d.Nodes = append(d.Nodes, &peerpb.NodeRecord{State: nodeActive})

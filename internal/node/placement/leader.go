@@ -169,7 +169,7 @@ func (l *leader) commitMutations(batch []mutation) {
 
 // propose reports whether entry is known to have been applied. The caller holds proposalMutex.
 func (l *leader) propose(entry *peerpb.MetadataEntry) bool {
-	entry.FormatVersion = formatVersion
+	entry.FormatVersion = getFormatVersion(l.agent.getState())
 	data, err := proto.Marshal(entry)
 	if err != nil || l.ctx.Err() != nil {
 		return false

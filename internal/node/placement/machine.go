@@ -57,7 +57,7 @@ func (f machineFactory) Restore(group multiraft.GroupID, input io.Reader) error 
 	if err := decodeFile(data, snapshot); err != nil {
 		return fmt.Errorf("metadata snapshot: %w", err)
 	}
-	return f.agent.directory.writeFiles(snapshot, metadataFileName)
+	return f.agent.directory.writeFiles(getFormatVersion(snapshot.State), snapshot, metadataFileName)
 }
 
 func (f machineFactory) Destroy(group multiraft.GroupID) error {
@@ -115,8 +115,8 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 		if err := proto.Unmarshal(entry.Data, command); err != nil {
 			return false, err
 		}
-		if command.FormatVersion != formatVersion {
-			return false, fmt.Errorf("expected format version %d, actual %d", formatVersion, command.FormatVersion)
+		if err := checkFormatVersion(command.FormatVersion); err != nil {
+			return false, err
 		}
 	}
 	m.mutex.Lock()
@@ -172,7 +172,7 @@ func (m *machine) RequestFlush() {
 	if snapshot.AppliedIndex == m.durableIndex.Load() {
 		return
 	}
-	if err := m.agent.directory.writeFiles(snapshot, metadataFileName); err != nil {
+	if err := m.agent.directory.writeFiles(getFormatVersion(snapshot.State), snapshot, metadataFileName); err != nil {
 		m.agent.config.Logger.Error("cannot save the metadata replica", "error", err)
 		return
 	}
@@ -181,7 +181,7 @@ func (m *machine) RequestFlush() {
 
 func (m *machine) WriteSnapshot(output io.Writer) (uint64, error) {
 	snapshot := m.takeSnapshot()
-	data, err := encodeFile(snapshot)
+	data, err := encodeFile(getFormatVersion(snapshot.State), snapshot)
 	if err == nil {
 		_, err = output.Write(data)
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -60,7 +61,8 @@ func (t *rateTracker) update(now time.Time, getLoad func() Load) (Load, map[uint
 		if found && count >= rate.writeCount {
 			rate.rate += smoothing * (float64(count-rate.writeCount)/elapsed - rate.rate)
 		}
-		if rate.writeCount = count; isSampleDue {
+		rate.writeCount = count
+		if isSampleDue {
 			copy(rate.samples[1:], rate.samples[:])
 			rate.samples[0] = rate.rate
 		}
@@ -78,6 +80,7 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 	report := &peerpb.NodeReport{
 		StateVersion: a.hostVersion.Load(), HasBootstrapped: a.isBootstrapped.Load(), SubscriberCount: uint32(load.SubscriberCount),
 		FreeDiskBytes: load.FreeDiskBytes, TotalDiskBytes: load.TotalDiskBytes, IsDiskFull: load.IsDiskFull,
+		Release: a.config.Release, SupportedFormatVersion: wire.LatestFormatVersion, StoredFormatVersion: a.storedFormatVersion.Load(),
 	}
 	for _, group := range a.host.Load().ListGroups() {
 		status, rate := group.GetStatus(), rates[group.GetID()]
@@ -88,6 +91,8 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 		if status.IsLeader {
 			members := group.GetMembers()
 			replica.Voters, replica.Learners, replica.CaughtUp = members.Voters, members.Learners, members.CaughtUp
+			contents := load.Contents[group.GetID()]
+			replica.KeyCount, replica.DiskBytes, replica.Generation = contents.KeyCount, contents.DiskBytes, contents.Generation
 		}
 		report.Replicas = append(report.Replicas, replica)
 	}

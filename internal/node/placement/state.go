@@ -8,7 +8,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -31,6 +30,7 @@ func copyState(state *peerpb.ClusterState) *peerpb.ClusterState {
 		InitialNodeCount: state.InitialNodeCount, InitRequestId: state.InitRequestId,
 		Nodes: state.Nodes, Shards: state.Shards, Metadata: state.Metadata,
 		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens,
+		FormatVersion: state.FormatVersion, NextFormatVersion: state.NextFormatVersion,
 	}
 }
 
@@ -141,7 +141,7 @@ func buildTopology(state *peerpb.ClusterState) *rootdiffv1.Topology {
 		return nil
 	}
 	topology := &rootdiffv1.Topology{
-		ClusterId: state.ClusterId, Version: state.Version, RelayNodeIds: state.RelayNodeIds, FormatVersion: wire.LatestFormatVersion,
+		ClusterId: state.ClusterId, Version: state.Version, RelayNodeIds: state.RelayNodeIds, FormatVersion: getFormatVersion(state),
 		ShardCount: state.Config.ShardCount, ReplicaCount: state.Config.ReplicaCount, RetentionMs: state.Config.RetentionMs,
 		Nodes: make([]*rootdiffv1.Node, 0, len(state.Nodes)), Shards: make([]*rootdiffv1.ShardPlacement, len(state.Shards)),
 	}

@@ -12,6 +12,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -89,7 +90,7 @@ func TestMembershipSurvivesCrashAndOneDamagedCopy(t *testing.T) {
 	d := directory{fs, "/placement"}
 	require.NoError(t, d.create())
 	expected := &peerpb.MembershipFile{NodeId: 3, DiskId: 9, State: newTestState(3, 4)}
-	require.NoError(t, d.writeFiles(expected, membershipFileNames...))
+	require.NoError(t, d.writeFiles(wire.LatestFormatVersion, expected, membershipFileNames...))
 	d.fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	for _, name := range membershipFileNames {
 		actual, err := d.readMembership()
@@ -106,10 +107,10 @@ func TestMembershipSurvivesCrashAndOneDamagedCopy(t *testing.T) {
 }
 
 func TestMachineRefusesUnknownEntryFormat(t *testing.T) {
-	data, err := proto.Marshal(&peerpb.MetadataEntry{FormatVersion: formatVersion + 1})
+	data, err := proto.Marshal(&peerpb.MetadataEntry{FormatVersion: wire.LatestFormatVersion + 1})
 	require.NoError(t, err)
 	err = (&machine{}).Apply([]multiraft.Entry{{Index: 5, Data: data}})
-	require.EqualError(t, err, "metadata entry 5: expected format version 1, actual 2")
+	require.EqualError(t, err, "metadata entry 5: expected format version 1 to 2, actual 3")
 }
 
 func TestSilenceCountsFromStartOfListening(t *testing.T) {

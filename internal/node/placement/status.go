@@ -10,6 +10,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -59,7 +60,7 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 
 func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation, reports nodeReports) *rootdiffv1.GroupStatus {
 	status := &rootdiffv1.GroupStatus{
-		Shard: record.Group, Leader: observed.leaderID, WriteRate: observed.writeRate,
+		Shard: record.Group, Leader: observed.leaderID, WriteRate: observed.writeRate, KeyCount: observed.leader.GetKeyCount(), DiskBytes: observed.leader.GetDiskBytes(),
 		NodeIds: record.Placement.NodeIds, LeavingNodeIds: record.Placement.LeavingNodeIds,
 	}
 	for _, id := range observed.leader.GetCaughtUp() {
@@ -89,7 +90,7 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool) *rootdiffv1.StatusResponse {
 	observations := indexReports(reports)
 	response := &rootdiffv1.StatusResponse{
-		ClusterId: hex.EncodeToString(state.ClusterId), Config: state.Config, TopologyVersion: state.Version,
+		ClusterId: hex.EncodeToString(state.ClusterId), Config: state.Config, TopologyVersion: state.Version, FormatVersion: getFormatVersion(state),
 		Metadata: buildGroupStatus(state.Metadata, observations[multiraft.MetadataGroup], reports),
 	}
 	response.Metadata.Shard = 0
@@ -103,6 +104,9 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 			Id: node.Id, GrpcAddress: node.GrpcAddress, HttpAddress: node.HttpAddress, Zone: node.Zone, State: record.State, IsLive: report != nil,
 			IsMetadataVoter: isHostedOn(state.Metadata, node.Id), IsRelay: slices.Contains(state.RelayNodeIds, node.Id),
 			FreeDiskBytes: report.GetFreeDiskBytes(), TotalDiskBytes: report.GetTotalDiskBytes(), SubscriberCount: report.GetSubscriberCount(),
+		}
+		if report != nil {
+			nodesByID[node.Id].Release, nodesByID[node.Id].SupportedFormatVersion = report.Release, max(report.SupportedFormatVersion, wire.FormatVersion1)
 		}
 		response.Nodes = append(response.Nodes, nodesByID[node.Id])
 		if report.GetIsDiskFull() {
@@ -122,6 +126,8 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 			leader.LeaderCount++
 			leader.WriteRate += status.WriteRate
 		}
+		response.KeyCount += status.KeyCount
+		response.DiskBytes += status.DiskBytes
 		if status.Leader == 0 {
 			response.LeaderlessShardCount++
 			if len(observations[record.Group].stalledReasons) > 0 && slices.ContainsFunc(status.NodeIds, func(id uint32) bool { return reports[id] == nil }) {
@@ -142,6 +148,9 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 	}
 	if len(state.Shards) == 0 {
 		addProblem("%s", describeInitWait(state, reports))
+	}
+	if outdatedIDs := listOutdatedNodes(state, reports); response.FormatVersion < wire.LatestFormatVersion && len(outdatedIDs) > 0 {
+		addProblem("the upgrade to format version %d waits for %d nodes that are down or run an earlier release, such as node %d", wire.LatestFormatVersion, len(outdatedIDs), outdatedIDs[0])
 	}
 	if response.Metadata.Leader == 0 {
 		addProblem("the metadata group has no leader: shards that have a leader keep working, but joins, repairs and changes of settings wait")

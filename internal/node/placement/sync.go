@@ -88,6 +88,9 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	if record.GetState() == nodeRemoved {
 		return nil, newRemovedError(node.Id)
 	}
+	if err := checkFormatSupport(node.GrpcAddress, request.Report.SupportedFormatVersion, getFormatVersion(state)); err != nil {
+		return nil, err
+	}
 	if registered := record.GetNode().GetGrpcAddress(); record != nil && registered != node.GrpcAddress {
 		if err := a.checkSoleClaimant(ctx, node.Id, request.ProcessId, identifyTimeout, registered); err != nil {
 			return nil, err

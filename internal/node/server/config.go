@@ -27,7 +27,9 @@ type Config struct {
 	TLS                              certificate.Files
 	AllowInsecure                    bool
 	AllowedOrigins                   []string
-	Logger                           *slog.Logger
+	// Release is the version of the program.
+	Release string
+	Logger  *slog.Logger
 }
 
 // GetDefaultMarkerDirectory returns a directory that a reboot empties.

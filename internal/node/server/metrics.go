@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // metrics is a node's Prometheus registry. No metric has a label per shard, key or consumer.
@@ -130,6 +132,8 @@ func (n *node) collectCluster(output chan<- prometheus.Metric) {
 	cluster := n.agent.Stats()
 	emitGauge(output, "retention_seconds", float64(n.agent.GetTopology().GetRetentionMs())/1000, "The cluster's retention period.")
 	emitGauge(output, "metadata_sync_age_seconds", cluster.SyncAge.Seconds(), "Time since the metadata leader answered this node.")
+	emitGauge(output, "format_version", int(cluster.FormatVersion), "The format version that the cluster uses.")
+	emitGauge(output, "supported_format_version", wire.LatestFormatVersion, "The highest format version that this node's program supports.")
 	if n.certificates != nil {
 		emitGauge(output, "certificate_expiry_timestamp_seconds", n.certificates.GetExpiry().Unix(), "When this node's certificate or its CA expires.")
 	}

@@ -161,7 +161,7 @@ func (n *node) start(ctx context.Context) (err error) {
 	}
 	n.agent, err = placement.NewAgent(placement.Config{
 		FS: n.fs, Directory: n.getPath(placementDirectory),
-		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone,
+		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone, Release: config.Release,
 		JoinAddresses: config.JoinAddresses, DialOptions: n.dialOptions,
 		GetLoad: n.getLoad, OnFatal: n.fail, Logger: n.logger,
 	})
@@ -294,11 +294,15 @@ func (n *node) getReplicaStatus(shardIndex uint32) (_ doorbell.ReplicaStatus, ho
 func (n *node) getLoad() placement.Load {
 	usage := n.diskUsage.Load()
 	load := placement.Load{
-		WriteCounts: map[uint32]uint64{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
+		WriteCounts: map[uint32]uint64{}, Contents: map[uint32]placement.ShardContents{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
 		IsDiskFull: n.isDiskFull.Load(), SubscriberCount: n.relay.Stats().SubscriberCount,
 	}
 	for shardIndex, replica := range n.shards.ListReplicas() {
 		load.WriteCounts[shardIndex] = replica.GetWriteCount()
+		stats := replica.GetStore().Stats()
+		load.Contents[shardIndex] = placement.ShardContents{
+			KeyCount: uint64(stats.KeyCount), DiskBytes: uint64(stats.DiskBytes), Generation: replica.GetStore().GetCurrentRoot().Generation,
+		}
 	}
 	return load
 }

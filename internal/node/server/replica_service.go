@@ -33,7 +33,7 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 	}
 	return &rootdiffv1.Topology{
 		ClusterId: topology.ClusterId, Version: topology.Version, ShardCount: topology.ShardCount,
-		ReplicaCount: topology.ReplicaCount, RetentionMs: topology.RetentionMs, RelayNodeIds: topology.RelayNodeIds,
+		ReplicaCount: topology.ReplicaCount, RetentionMs: topology.RetentionMs, RelayNodeIds: topology.RelayNodeIds, FormatVersion: topology.FormatVersion,
 	}, nil
 }
 

@@ -34,12 +34,15 @@ type ClusterState struct {
 	// In a full state, node i is at index i-1. Removed nodes remain as tombstones.
 	Nodes []*NodeRecord `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// In a full state, indexed by shard. Empty until the initial nodes have joined.
-	Shards        []*PlacementRecord `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
-	Metadata      *PlacementRecord   `protobuf:"bytes,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	RelayNodeIds  []uint32           `protobuf:"varint,9,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
-	Tokens        *TokenSet          `protobuf:"bytes,10,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards       []*PlacementRecord `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
+	Metadata     *PlacementRecord   `protobuf:"bytes,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	RelayNodeIds []uint32           `protobuf:"varint,9,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
+	Tokens       *TokenSet          `protobuf:"bytes,10,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// The version in use, and the one that the cluster is switching to. 0 means 1.
+	FormatVersion     uint32 `protobuf:"varint,11,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	NextFormatVersion uint32 `protobuf:"varint,12,opt,name=next_format_version,json=nextFormatVersion,proto3" json:"next_format_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -140,6 +143,20 @@ func (x *ClusterState) GetTokens() *TokenSet {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *ClusterState) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *ClusterState) GetNextFormatVersion() uint32 {
+	if x != nil {
+		return x.NextFormatVersion
+	}
+	return 0
 }
 
 type NodeRecord struct {
@@ -822,12 +839,13 @@ func (x *IdentifyResponse) GetRegisteredAddress() string {
 }
 
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	DiskId        uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	ProcessId     uint64                 `protobuf:"varint,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Node                   *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	DiskId                 uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId              uint64                 `protobuf:"varint,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	SupportedFormatVersion uint32                 `protobuf:"varint,4,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -877,6 +895,13 @@ func (x *JoinRequest) GetDiskId() uint64 {
 func (x *JoinRequest) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetSupportedFormatVersion() uint32 {
+	if x != nil {
+		return x.SupportedFormatVersion
 	}
 	return 0
 }
@@ -1522,8 +1547,13 @@ type NodeReport struct {
 	TotalDiskBytes  uint64           `protobuf:"varint,5,opt,name=total_disk_bytes,json=totalDiskBytes,proto3" json:"total_disk_bytes,omitempty"`
 	IsDiskFull      bool             `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	SubscriberCount uint32           `protobuf:"varint,7,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the program.
+	Release string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
+	// The highest format version that the program supports, and the one that its membership file requires. 0 means 1.
+	SupportedFormatVersion uint32 `protobuf:"varint,9,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
+	StoredFormatVersion    uint32 `protobuf:"varint,10,opt,name=stored_format_version,json=storedFormatVersion,proto3" json:"stored_format_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1605,6 +1635,27 @@ func (x *NodeReport) GetSubscriberCount() uint32 {
 	return 0
 }
 
+func (x *NodeReport) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeReport) GetSupportedFormatVersion() uint32 {
+	if x != nil {
+		return x.SupportedFormatVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetStoredFormatVersion() uint32 {
+	if x != nil {
+		return x.StoredFormatVersion
+	}
+	return 0
+}
+
 type ReplicaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1615,9 +1666,13 @@ type ReplicaReport struct {
 	WriteRate          float32 `protobuf:"fixed32,5,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	SustainedWriteRate float32 `protobuf:"fixed32,6,opt,name=sustained_write_rate,json=sustainedWriteRate,proto3" json:"sustained_write_rate,omitempty"`
 	// From the leader only.
-	Voters        []uint32 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []uint32 `protobuf:"varint,8,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	CaughtUp      []uint32 `protobuf:"varint,9,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	Voters    []uint32 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners  []uint32 `protobuf:"varint,8,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	CaughtUp  []uint32 `protobuf:"varint,9,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	KeyCount  uint64   `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	DiskBytes uint64   `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The generation of the latest published root.
+	Generation    uint64 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1715,11 +1770,32 @@ func (x *ReplicaReport) GetCaughtUp() []uint32 {
 	return nil
 }
 
+func (x *ReplicaReport) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xd9\x03\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xb0\x04\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1732,7 +1808,9 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\bmetadata\x18\b \x01(\v2!.rootdiff.peer.v1.PlacementRecordR\bmetadata\x12$\n" +
 	"\x0erelay_node_ids\x18\t \x03(\rR\frelayNodeIds\x122\n" +
 	"\x06tokens\x18\n" +
-	" \x01(\v2\x1a.rootdiff.peer.v1.TokenSetR\x06tokens\"\xde\x01\n" +
+	" \x01(\v2\x1a.rootdiff.peer.v1.TokenSetR\x06tokens\x12%\n" +
+	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12.\n" +
+	"\x13next_format_version\x18\f \x01(\rR\x11nextFormatVersion\"\xde\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
@@ -1784,12 +1862,13 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\x04R\tprocessId\x12\x1f\n" +
 	"\vis_founding\x18\x04 \x01(\bR\n" +
 	"isFounding\x12-\n" +
-	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\"l\n" +
+	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\"\xa6\x01\n" +
 	"\vJoinRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\x04R\tprocessId\"]\n" +
+	"process_id\x18\x03 \x01(\x04R\tprocessId\x128\n" +
+	"\x18supported_format_version\x18\x04 \x01(\rR\x16supportedFormatVersion\"]\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xf8\x02\n" +
@@ -1846,7 +1925,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xb8\x02\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xc0\x03\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -1856,7 +1935,11 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x10total_disk_bytes\x18\x05 \x01(\x04R\x0etotalDiskBytes\x12 \n" +
 	"\fis_disk_full\x18\x06 \x01(\bR\n" +
 	"isDiskFull\x12)\n" +
-	"\x10subscriber_count\x18\a \x01(\rR\x0fsubscriberCount\"\x9f\x02\n" +
+	"\x10subscriber_count\x18\a \x01(\rR\x0fsubscriberCount\x12\x18\n" +
+	"\arelease\x18\b \x01(\tR\arelease\x128\n" +
+	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x122\n" +
+	"\x15stored_format_version\x18\n" +
+	" \x01(\rR\x13storedFormatVersion\"\xfb\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1867,7 +1950,14 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x14sustained_write_rate\x18\x06 \x01(\x02R\x12sustainedWriteRate\x12\x16\n" +
 	"\x06voters\x18\a \x03(\rR\x06voters\x12\x1a\n" +
 	"\blearners\x18\b \x03(\rR\blearners\x12\x1b\n" +
-	"\tcaught_up\x18\t \x03(\rR\bcaughtUp2\xcb\x04\n" +
+	"\tcaught_up\x18\t \x03(\rR\bcaughtUp\x12\x1b\n" +
+	"\tkey_count\x18\n" +
+	" \x01(\x04R\bkeyCount\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\f \x01(\x04R\n" +
+	"generation2\xcb\x04\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +

@@ -86,7 +86,9 @@ func GetBinary(t testing.TB) string {
 // unless config.OnExit is set. A failed test prints the end of each node's log.
 func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	t.Helper()
-	config.Binary = GetBinary(t)
+	if config.Binary == "" {
+		config.Binary = GetBinary(t)
+	}
 	config.Temporary = config.Temporary || config.Directory == ""
 	config.ShardCount = cmp.Or(config.ShardCount, defaultShardCount)
 	config.MaxRSSBytes = cmp.Or(config.MaxRSSBytes, defaultRSSBytes)
