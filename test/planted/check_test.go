@@ -38,7 +38,7 @@ func runCheck(t *testing.T, binary, directory string, duration time.Duration, fa
 
 // TestPromisesHold keeps the history and the logs of a failed run.
 func TestPromisesHold(t *testing.T) {
-	faults := []string{"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump"}
+	faults := []string{"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump", "disk_full"}
 	binary := buildBinary(t, failpoint.SmallLimits)
 	output, _ := exec.CommandContext(t.Context(), binary, "check", "--faults", "power_loss,flood").CombinedOutput()
 	require.Contains(t, string(output), `unknown fault "flood"`, "without --binary the check must find the hooks of its own executable")

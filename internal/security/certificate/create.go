@@ -48,6 +48,26 @@ func GetPaths(directory, name string) (certificatePath, keyPath string) {
 
 // CreateAuthority writes a new CA to directory. It never overwrites a file.
 func CreateAuthority(directory string, lifetime time.Duration) error {
+	return createAuthority(directory, validity{defaultBackdating, lifetime})
+}
+
+// CreateSet writes a CA, a certificate for the node host and one for an administrator. They are valid
+// for period before and after the present.
+func CreateSet(directory, host, administratorName string, period time.Duration) error {
+	both := validity{period, period}
+	if err := createAuthority(directory, both); err != nil {
+		return err
+	}
+	return errors.Join(createLeaf(directory, host, RoleNode, []string{host}, both), createLeaf(directory, administratorName, RoleAdmin, nil, both))
+}
+
+// defaultBackdating allows for clock skew between machines.
+const defaultBackdating = 24 * time.Hour
+
+// validity is relative to the present.
+type validity struct{ backdating, lifetime time.Duration }
+
+func createAuthority(directory string, period validity) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -55,12 +75,16 @@ func CreateAuthority(directory string, lifetime time.Duration) error {
 		Subject:  pkix.Name{CommonName: "rootdiff CA " + rand.Text()[:8]},
 		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
-	return writeCertificate(directory, AuthorityName, template, lifetime, nil)
+	return writeCertificate(directory, AuthorityName, template, period, nil)
 }
 
 // Create writes a certificate for role, signed by the CA in directory. hosts are a node's names and
 // IP addresses. It never overwrites a file.
 func Create(directory, name string, role Role, hosts []string, lifetime time.Duration) error {
+	return createLeaf(directory, name, role, hosts, validity{defaultBackdating, lifetime})
+}
+
+func createLeaf(directory, name string, role Role, hosts []string, period validity) error {
 	authority, err := tls.LoadX509KeyPair(GetPaths(directory, AuthorityName))
 	if err != nil {
 		return fmt.Errorf("load the CA: %w", err)
@@ -80,11 +104,11 @@ func Create(directory, name string, role Role, hosts []string, lifetime time.Dur
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return writeCertificate(directory, name, template, lifetime, &authority)
+	return writeCertificate(directory, name, template, period, &authority)
 }
 
 // writeCertificate signs template with issuer, or with its own new key if issuer is nil.
-func writeCertificate(directory, name string, template *x509.Certificate, lifetime time.Duration, issuer *tls.Certificate) error {
+func writeCertificate(directory, name string, template *x509.Certificate, period validity, issuer *tls.Certificate) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -93,8 +117,7 @@ func writeCertificate(directory, name string, template *x509.Certificate, lifeti
 	if issuer != nil {
 		parent, signer = issuer.Leaf, issuer.PrivateKey
 	}
-	// Backdating allows for clock skew between machines.
-	template.NotBefore, template.NotAfter = time.Now().Add(-24*time.Hour), time.Now().Add(lifetime)
+	template.NotBefore, template.NotAfter = time.Now().Add(-period.backdating), time.Now().Add(period.lifetime)
 	certificateBytes, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type faultyCluster struct {
 	// no other node loses data, so that a majority of each shard's copies stays intact.
 	damagedNode      int
 	everDamagedNodes []int
+	everFullNodes    []int
 	// details describes the current fault.
 	details []string
 	// pausesWrites makes the current fault end with a convergence check.
@@ -74,7 +76,7 @@ func startCluster(ctx context.Context, r *run) (_ *faultyCluster, err error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	c.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: r.Binary, Directory: r.Directory, Temporary: true, Proxies: true,
+		Binary: r.Binary, Directory: r.Directory, Temporary: true, Proxies: true, TLS: true,
 		NodeCount: r.NodeCount, ShardCount: r.ShardCount, ReplicaCount: r.ReplicaCount, Retention: r.Retention,
 		// A small cache makes diffs read segment files.
 		ExtraArguments: []string{"--cache-size=16MiB", "--memory-limit=1GiB"}, Environment: []string{"GOMAXPROCS=4"}, MaxRSSBytes: maxNodeMemoryBytes,
@@ -98,8 +100,11 @@ func (c *faultyCluster) inspectLogs() error {
 		if err != nil {
 			return err
 		}
-		if line := errorLinePattern.Find(text); line != nil && !slices.Contains(c.everDamagedNodes, index) {
-			c.run.recordFailure("node%d, whose files were not damaged, logged %s", index+1, line)
+		lines := slices.DeleteFunc(errorLinePattern.FindAll(text, -1), func(line []byte) bool {
+			return slices.Contains(c.everFullNodes, index) && bytes.Contains(line, []byte("the disk is full"))
+		})
+		if len(lines) > 0 && !slices.Contains(c.everDamagedNodes, index) {
+			c.run.recordFailure("node%d, whose files were not damaged, logged %s", index+1, lines[0])
 		}
 	}
 	return nil
@@ -134,7 +139,7 @@ func (c *faultyCluster) callAdmin(ctx context.Context, call func(context.Context
 	return retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
 		members := c.listMembers()
 		attemptCount++
-		ctx, connection, err := c.run.dialNode(ctx, c.Nodes()[members[attemptCount%len(members)]].ListenAddress)
+		connection, err := c.Nodes()[members[attemptCount%len(members)]].DialListener()
 		if err != nil {
 			return err
 		}

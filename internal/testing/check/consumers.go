@@ -76,7 +76,7 @@ func (r *run) runWatcher(ctx context.Context, index int) {
 	random := r.newRandom("watcher", index)
 	cursors := map[uint32]client.Cursor{}
 	for ctx.Err() == nil {
-		store, err := r.newClient()
+		store, err := r.newRoleClient(roleRead)
 		if err != nil {
 			r.recordFailure("watcher %d: %v", index, err)
 			return
@@ -189,7 +189,7 @@ func (r *run) followUntilError(ctx context.Context, random *rand.Rand, follower 
 		if follower.UsesHTTP {
 			return r.followThroughHTTP(ctx, random, options, handler)
 		}
-		store, err := r.newClient()
+		store, err := r.newRoleClient(roleRead)
 		if err != nil {
 			return err
 		}

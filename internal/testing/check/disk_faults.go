@@ -145,6 +145,30 @@ func (f *injection) damageCatalogs() (err error) {
 	return errors.Join(err, f.startNodes(members...))
 }
 
+// fillDisks leaves some nodes only their reserve of disk space, and half of the time none. A full node may also restart.
+func (f *injection) fillDisks() error {
+	indexes := f.drawNodes(1 + f.random.IntN(len(f.listMembers())))
+	f.everFullNodes = append(f.everFullNodes, indexes...)
+	setSpace := func(space string) (err error) {
+		for _, index := range indexes {
+			err = errors.Join(err, f.setHookValue(index, ".disk-space", space))
+		}
+		return err
+	}
+	space := []string{"reserve", "none"}[f.random.IntN(2)]
+	f.addDetail("free space: %s", space)
+	err := setSpace(space)
+	f.sleepBetween(1500*time.Millisecond, 3*time.Second)
+	f.holdFault()
+	if f.random.IntN(3) == 0 {
+		f.addDetail("then a restart")
+		f.Kill(indexes[0])
+		err = errors.Join(err, f.startNodes(indexes[0]))
+		f.sleepBetween(time.Second, 2*time.Second)
+	}
+	return errors.Join(err, setSpace(""))
+}
+
 func (f *injection) truncateFile(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {

@@ -49,6 +49,7 @@ var faultKinds = []faultKind{
 	{name: "damaged_log", inject: func(f *injection) error { return f.damageFiles("log") }, needsSettling: true},
 	{name: "damaged_catalog", inject: (*injection).damageCatalogs},
 	{name: "slow_sync", inject: (*injection).stallSyncs, needsHooks: true, needsWrites: true},
+	{name: "disk_full", inject: (*injection).fillDisks, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "clock_jump", inject: (*injection).jumpClocks, needsHooks: true},
 	{name: "add_node", inject: (*injection).addNode, needsSettling: true},
 	{name: "drain_node", inject: (*injection).drainNode, needsSettling: true},

@@ -88,9 +88,11 @@ type Write struct {
 	Call, Return time.Duration
 	// ReceiptReadAt is when a read first returned the receipt, if one did.
 	ReceiptReadAt time.Duration `json:",omitzero"`
-	Outcome       Outcome
-	Position      Position `json:",omitzero"`
-	Error         string   `json:",omitzero"`
+	// ReceiptMissedAt is when a read found no receipt, although a later write of the same client was acknowledged.
+	ReceiptMissedAt time.Duration `json:",omitzero"`
+	Outcome         Outcome
+	Position        Position `json:",omitzero"`
+	Error           string   `json:",omitzero"`
 }
 
 func (w *Write) isAcknowledged() bool {

@@ -94,7 +94,10 @@ type run struct {
 	// cluster is nil if the cluster is external.
 	cluster *faultyCluster
 	// clients serve readers and writers. Watchers and followers have their own.
-	clients    []*client.Client
+	clients []*client.Client
+	// writers is parallel to clients. All but the first lack the read right.
+	writers    []*client.Client
+	tokens     [roleCount]string
 	shards     []uint32
 	httpClient *http.Client
 	// topology has the HTTP addresses of an external cluster.
@@ -122,8 +125,7 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 		return nil, err
 	}
 	r := &run{Options: options, startTime: time.Now()}
-	r.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: r.Client.TLS}}
-	defer r.httpClient.CloseIdleConnections()
+	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
 	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount, IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
 	r.logProgress("seed %d", r.Seed)
 	if !r.history.IsExternal {
@@ -131,7 +133,12 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, r.cluster.Stop()) }()
+		if err := r.cluster.createTokens(ctx); err != nil {
+			return nil, err
+		}
 	}
+	r.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: r.Client.TLS}}
+	defer r.httpClient.CloseIdleConnections()
 	if err := r.recordHistory(ctx); err != nil {
 		return nil, err
 	}
@@ -181,13 +188,6 @@ func (r *run) getEndpoints() []string {
 	return r.Client.Endpoints
 }
 
-func (r *run) newClient() (*client.Client, error) {
-	config := r.Client
-	// Every call has the deadline of recordHistory, so Timeout bounds only the flush in Close.
-	config.Endpoints, config.Timeout = r.getEndpoints(), readTimeout
-	return client.New(config)
-}
-
 func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
 }
@@ -209,7 +209,7 @@ func (r *run) recordHistory(parent context.Context) error {
 	var actors sync.WaitGroup
 	stopActors := sync.OnceFunc(func() {
 		cancel()
-		for _, store := range r.clients {
+		for _, store := range slices.Concat(r.clients, r.writers[min(1, len(r.writers)):]) {
 			_ = store.Close() // It fails the pending writes, which stay unknown.
 		}
 		actors.Wait()
@@ -266,6 +266,14 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		}
 		r.clients = append(r.clients, store)
 	}
+	r.writers = append(r.writers, r.clients[0])
+	for _, role := range [clientCount - 1]role{roleWrite, rolePrefixWrite} {
+		store, err := r.newRoleClient(role)
+		if err != nil {
+			return err
+		}
+		r.writers = append(r.writers, store)
+	}
 	ctx, cancel := context.WithTimeout(ctx, 5*readTimeout)
 	defer cancel()
 	topology, err := r.clients[0].GetTopology(ctx)
@@ -275,7 +283,6 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	r.topology.Store(topology)
 	count := min(r.ShardCount, int(topology.ShardCount))
 	r.history.ShardCount, r.history.Retention = count, time.Duration(topology.RetentionMs)*time.Millisecond
-	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
 	r.tags, r.acknowledged, r.delivered = make([]string, count), make([]Position, count), make([][]deliveredRoot, count)
 	for range watcherCount {
 		r.watched = append(r.watched, make([]Position, count))

@@ -161,6 +161,11 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"refused write applied":          func(s *sample) { s.Writes[8].Outcome = OutcomeRefused },
 	},
 	"issue_order": {
+		"applied after a later write": func(s *sample) {
+			for _, write := range s.Writes {
+				write.ReceiptMissedAt = time.Second
+			}
+		},
 		"reordered": func(s *sample) {
 			s.Writes[0].Position, s.Writes[1].Position = s.Writes[1].Position, s.Writes[0].Position
 		},

@@ -116,6 +116,9 @@ func validateIssueOrder(m *model, verdict *Verdict) {
 	for _, s := range m.shards {
 		var previous *Write
 		for _, write := range s.writes {
+			if write.ReceiptMissedAt != 0 && s.hasReceipt(write) {
+				verdict.addViolation("%s was applied after %s, when a later write of its client had been acknowledged", write, write.ReceiptMissedAt)
+			}
 			if !write.IsPipelined || write.Outcome != OutcomeChanged {
 				continue
 			}

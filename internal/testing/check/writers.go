@@ -164,7 +164,7 @@ func (w *pipelinedWriter) buildRequest() (q *request, chainValue Hash) {
 
 func (r *run) runPipelinedWriter(ctx context.Context, shard uint32) {
 	w := &pipelinedWriter{run: r, random: r.newRandom("pipelined writer", int(shard)), shard: shard}
-	store := r.clients[int(shard)%clientCount]
+	store := r.writers[int(shard)%clientCount]
 	slots := make(chan struct{}, maxPipelineDepth)
 	// The callbacks of the writes that Close fails run after it returns, and must end before the validation.
 	defer func() {
@@ -207,8 +207,9 @@ func (r *run) runPipelinedWriter(ctx context.Context, shard uint32) {
 type registerClient struct {
 	*run
 	random *rand.Rand
-	store  *client.Client
-	shard  uint32
+	// store reads, and writer writes. They are one client if that has both rights.
+	store, writer *client.Client
+	shard         uint32
 	// seenValues holds the last value that this client read or wrote, for its conditions.
 	seenValues map[string]Hash
 	// staleReceipts lists the receipts of acknowledged writes, which the next batch deletes.
@@ -272,7 +273,7 @@ func (c *registerClient) send(ctx context.Context, q *request, timeout time.Dura
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	result, err := sendOperations(ctx, c.store, q.operations)
+	result, err := sendOperations(ctx, c.writer, q.operations)
 	c.endWrite(q.Write, result, err)
 	if err == nil {
 		applyWrite(c.seenValues, q.Write)
@@ -284,7 +285,7 @@ func (c *registerClient) send(ctx context.Context, q *request, timeout time.Dura
 func (c *registerClient) writeBatch(ctx context.Context) {
 	q := &request{Write: &Write{Shard: c.shard, Receipt: fmt.Sprintf("%sreceipt/%d%s", c.keyPrefix, c.valueCount.Add(1), c.tags[c.shard])}}
 	for _, index := range c.random.Perm(registerCount)[:1+c.random.IntN(registerCount)] {
-		c.addRandomOperation(q, index, true)
+		c.addRandomOperation(q, index, c.writer == c.store)
 	}
 	q.addOperation(Operation{Key: q.Receipt}, []byte("applied"))
 	for _, key := range c.staleReceipts {
@@ -301,11 +302,16 @@ func (c *registerClient) writeBatch(ctx context.Context) {
 	case OutcomeChanged:
 		c.staleReceipts = []string{q.Receipt}
 	case OutcomeUnknown:
+		later := &request{Write: &Write{Shard: c.shard}}
+		c.addRandomOperation(later, c.random.IntN(registerCount), false)
+		isSuperseded := c.send(ctx, later, writeTimeout) && later.isAcknowledged()
 		// Waiting for the shard bounds the number of unknown writes that can apply between two roots.
 		for wait.Sleep(ctx, pollInterval) {
 			if read, ok := c.readKey(ctx, q.Receipt); ok {
 				if read.Value != (Hash{}) {
 					c.record(func(*History) { q.ReceiptReadAt = read.Return })
+				} else if isSuperseded {
+					c.record(func(*History) { q.ReceiptMissedAt = read.Return })
 				}
 				return
 			}
@@ -314,7 +320,7 @@ func (c *registerClient) writeBatch(ctx context.Context) {
 }
 
 func (r *run) runRegisterClient(ctx context.Context, shard uint32, index int) {
-	c := &registerClient{run: r, random: r.newRandom("register client", int(shard)*clientCount+index), store: r.clients[index], shard: shard, seenValues: map[string]Hash{}}
+	c := &registerClient{run: r, random: r.newRandom("register client", int(shard)*clientCount+index), store: r.clients[index], writer: r.writers[index], shard: shard, seenValues: map[string]Hash{}}
 	for wait.Sleep(ctx, drawDuration(c.random, 0, 200*time.Millisecond)) {
 		// Requests come in bursts, so that those of different clients overlap.
 		for count := c.random.IntN(12); count > 0 && !r.isPaused.Load() && ctx.Err() == nil; count-- {

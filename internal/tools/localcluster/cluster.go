@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +45,8 @@ type Node struct {
 	// MarkerDirectory holds this node's sync marker in a temporary cluster. Deleting it while the
 	// node is down simulates a reboot.
 	MarkerDirectory string `json:"-"`
+
+	administratorTLS *tls.Config // nil for plaintext.
 }
 
 type member struct {
@@ -60,11 +63,12 @@ type Cluster struct {
 	// Network injects network faults. It is nil without Config.Proxies.
 	Network *Network
 
-	config          Config
-	markerDirectory string
-	abortStart      context.CancelFunc
-	stopMonitor     context.CancelFunc
-	monitor         sync.WaitGroup
+	config           Config
+	markerDirectory  string
+	administratorTLS *tls.Config
+	abortStart       context.CancelFunc
+	stopMonitor      context.CancelFunc
+	monitor          sync.WaitGroup
 
 	mutex        sync.Mutex // Guards the fields below; never held while waiting for a process.
 	layout       layout
@@ -106,6 +110,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	if c.config.Temporary {
 		if c.markerDirectory, err = os.MkdirTemp(markerParentDirectory, "rootdiff-markers-"); err != nil {
+			return err
+		}
+	}
+	if c.config.TLS {
+		if err := c.createCertificates(); err != nil {
 			return err
 		}
 	}
@@ -163,6 +172,8 @@ func (c *Cluster) addMember() (index int, err error) {
 		HTTPAddress:   FormatAddress(ports.HTTP),
 		DataDirectory: filepath.Join(c.config.Directory, name),
 		LogPath:       filepath.Join(c.config.Directory, name+".log"),
+
+		administratorTLS: c.administratorTLS,
 	}
 	if len(c.config.Zones) > 0 {
 		node.Zone = c.config.Zones[index%len(c.config.Zones)]
@@ -212,7 +223,7 @@ func (c *Cluster) buildArgv(index int, hasSeeds bool) []string {
 	if c.Network != nil || c.config.PacketFilter {
 		argv = append(argv, "--advertise", node.GRPCAddress, "--dial-from", getSourceAddress(index).String())
 	}
-	return append(argv, c.config.ExtraArguments...)
+	return slices.Concat(argv, c.formatTLSFlags(certificateHost), c.config.ExtraArguments)
 }
 
 func (c *Cluster) startNode(index int) error { return c.startProcess(index, true) }

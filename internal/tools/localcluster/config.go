@@ -57,6 +57,8 @@ type Config struct {
 	// because it needs nft and a process that RunInOwnNetwork started. Turn it on for loads that Proxies
 	// cannot carry. See journal/benchmark-isolation.md.
 	PacketFilter bool
+	// TLS gives a temporary cluster certificates, so that it requires a credential on every request.
+	TLS bool
 	// OnExit, if set, is called when a node exits other than through Kill, Terminate or Stop.
 	OnExit func(index int, err error)
 }

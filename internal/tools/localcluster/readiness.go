@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -22,14 +23,17 @@ const (
 	probeTimeout = 10 * time.Second
 )
 
-var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-
 // Fetch returns the body of a successful GET request for path on the node's HTTP listener.
 func (n Node) Fetch(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTPAddress+path, nil)
+	scheme := "http://"
+	if n.administratorTLS != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+n.HTTPAddress+path, nil)
 	if err != nil {
 		return nil, err
 	}
+	probeClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.administratorTLS}}
 	response, err := probeClient.Do(request)
 	if err != nil {
 		return nil, err
@@ -101,8 +105,13 @@ func (c *Cluster) listActiveNodes() (active []Node, err error) {
 	return active, nil
 }
 
-func (n Node) dialListener() (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+n.ListenAddress, rpc.NewDialOptions()...)
+// DialListener connects as an administrator, past any proxy.
+func (n Node) DialListener() (*grpc.ClientConn, error) {
+	options := rpc.NewDialOptions()
+	if n.administratorTLS != nil {
+		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(n.administratorTLS)))
+	}
+	return grpc.NewClient("passthrough:///"+n.ListenAddress, options...)
 }
 
 // WaitUntilReplicated waits until every replica that the shard map names is current, and on a node
@@ -116,7 +125,7 @@ func (c *Cluster) WaitUntilReplicated(ctx context.Context) error {
 	for _, node := range active {
 		activeIDs[node.ID] = true
 	}
-	connection, err := active[0].dialListener()
+	connection, err := active[0].DialListener()
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (c *Cluster) startNodes(ctx context.Context, firstOrderedIndex int) error {
 
 func (c *Cluster) waitForIdentity(ctx context.Context, node Node) error {
 	return c.pollUntilSuccess(ctx, "the node at "+node.GRPCAddress+" to join", func(ctx context.Context) error {
-		connection, err := node.dialListener()
+		connection, err := node.DialListener()
 		if err != nil {
 			return err
 		}
@@ -78,7 +78,7 @@ func (c *Cluster) initializeCluster(ctx context.Context, startedNodes []Node) er
 	if c.config.RepairGrace != 0 {
 		arguments = append(arguments, "--repair-grace", c.config.RepairGrace.String())
 	}
-	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
+	command := exec.CommandContext(ctx, c.config.Binary, append(arguments, c.formatTLSFlags(administratorName)...)...)
 	command.Env = GetEnvironment()
 	if output, err := command.CombinedOutput(); err != nil {
 		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err())

@@ -40,7 +40,7 @@ func fetchLeaders(ctx context.Context, node Node) ([]uint32, error) {
 
 // loadNodeIDs sets every running node's ID from the topology that source has.
 func (c *Cluster) loadNodeIDs(ctx context.Context, source Node) error {
-	connection, err := source.dialListener()
+	connection, err := source.DialListener()
 	if err != nil {
 		return err
 	}

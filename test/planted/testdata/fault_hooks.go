@@ -26,7 +26,8 @@ const stallPollInterval = 5 * time.Millisecond
 
 // init wraps the filesystem of a node. SIGUSR1 then discards its unsynced writes and creates
 // DATA_DIR.power-lost. SIGUSR2 offsets its wall clock by the seconds in DATA_DIR.clock-offset, and blocks
-// or unblocks its syncs according to the boolean in DATA_DIR.sync-stalled.
+// or unblocks its syncs according to the boolean in DATA_DIR.sync-stalled. DATA_DIR.disk-space may then say
+// "reserve", which reports a full disk, or "none", which also fails every write that needs space.
 func init() {
 	if slices.Equal(os.Args[1:], []string{"has-fault-hooks"}) {
 		os.Exit(0)
@@ -43,6 +44,7 @@ func init() {
 		time.WallOffsetSeconds.Store(seconds)
 	}
 	loadClockOffset()
+	disk.loadSpace()
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
 	go func() {
@@ -51,6 +53,7 @@ func init() {
 				disk.cutPower()
 			}
 			loadClockOffset()
+			disk.loadSpace()
 			text, _ := os.ReadFile(disk.directory + ".sync-stalled")
 			disk.isStalled.Store(string(text) == "true")
 		}
@@ -74,9 +77,10 @@ type dirtyFile struct {
 // not undone.
 type volatileDisk struct {
 	vfs.FS
-	directory string
-	isHanging atomic.Bool
-	isStalled atomic.Bool
+	directory           string
+	isHanging           atomic.Bool
+	isStalled           atomic.Bool
+	isFull, isExhausted atomic.Bool
 
 	mutex    sync.Mutex // Guards the fields below. It is never released after the power loss.
 	files    map[uint64]*dirtyFile
@@ -113,6 +117,30 @@ func (d *volatileDisk) cutPower() {
 	}
 	mustSucceed(os.WriteFile(d.directory+".tmp", fmt.Appendf(nil, "%d writes", lostCount), 0o600))
 	mustSucceed(os.Rename(d.directory+".tmp", d.directory+".power-lost"))
+}
+
+func (d *volatileDisk) loadSpace() {
+	text, _ := os.ReadFile(d.directory + ".disk-space")
+	d.isFull.Store(len(text) > 0)
+	d.isExhausted.Store(string(text) == "none")
+}
+
+func (d *volatileDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := d.FS.GetDiskUsage(path)
+	if d.isFull.Load() {
+		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+	}
+	return usage, err
+}
+
+// needsMissingSpace reports whether a write up to endOffset would extend the file on an exhausted disk.
+func (f *volatileFile) needsMissingSpace(endOffset int64) bool {
+	if !f.disk.isExhausted.Load() {
+		return false
+	}
+	info, err := f.Stat()
+	mustSucceed(err)
+	return endOffset > info.Size()
 }
 
 // awaitPower blocks indefinitely once the disk hangs.
@@ -176,6 +204,9 @@ func (f *volatileFile) Write(data []byte) (int, error) {
 	defer f.disk.mutex.Unlock()
 	offset, err := syscall.Seek(int(f.Fd()), 0, io.SeekCurrent)
 	mustSucceed(err)
+	if f.needsMissingSpace(offset + int64(len(data))) {
+		return 0, syscall.ENOSPC
+	}
 	f.saveUndoRecord(offset, len(data))
 	return f.File.Write(data)
 }
@@ -183,6 +214,9 @@ func (f *volatileFile) Write(data []byte) (int, error) {
 func (f *volatileFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
+	if f.needsMissingSpace(offset + int64(len(data))) {
+		return 0, syscall.ENOSPC
+	}
 	f.saveUndoRecord(offset, len(data))
 	return f.File.WriteAt(data, offset)
 }
