@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -55,7 +56,7 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 				return fmt.Errorf("load cursors: %w", err)
 			}
 		}
-		f := &follower{cluster: cluster, options: &options, handler: handler}
+		f := &follower{cluster: cluster, options: &options, handler: handler, quota: rpc.GetPageQuota(ctx)}
 		err := f.run(ctx, selection, cursors)
 		if errors.Is(err, errStopped) {
 			return nil
@@ -128,6 +129,7 @@ func (f *follower) run(ctx context.Context, selection *diffSelection, cursors ma
 	}
 	f.subscription = f.cluster.hub.subscribe(shards, f.options.OnHeartbeat != nil, f.cancel)
 	defer f.subscription.close()
+	defer f.dropCalls()
 	var goroutines sync.WaitGroup
 	// The deferred calls also run when a handler panics on this goroutine.
 	defer goroutines.Wait()

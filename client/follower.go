@@ -11,6 +11,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -34,7 +35,8 @@ type follower struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	subscription *subscription
-	shardIDs     []uint32 // Sorted.
+	shardIDs     []uint32      // Sorted.
+	quota        rpc.PageQuota // Usually nil.
 
 	// mutex guards the rest, and makes its holder the owner of subscription.
 	mutex  sync.Mutex
@@ -76,6 +78,7 @@ type followedShard struct {
 	isBehind    bool
 	behindSince time.Duration
 	shardStaleness
+	shardQuota
 }
 
 // shardQueue is a FIFO queue that reuses its capacity.
@@ -87,6 +90,8 @@ type shardQueue struct {
 func (q *shardQueue) isEmpty() bool { return q.head == len(q.items) }
 
 func (q *shardQueue) push(shard *followedShard) { q.items = append(q.items, shard) }
+
+func (q *shardQueue) getFirst() *followedShard { return q.items[q.head] }
 
 func (q *shardQueue) pop() *followedShard {
 	shard := q.items[q.head]
@@ -149,6 +154,7 @@ func (f *follower) dropCall(shard *followedShard) {
 	}
 	shard.call, shard.isCallDone = nil, false
 	f.reserveBytes(shard, 0)
+	f.releaseQuota(shard.takeQuota())
 }
 
 // runLater calls action under the mutex after delay, and wakes a worker.
@@ -184,8 +190,12 @@ func (f *follower) requestPages() {
 		return
 	}
 	for !f.waiting.isEmpty() && f.reservedBytes < followBufferBytes && f.callCount < pageLimit {
+		if first := f.waiting.getFirst(); first.needsPage() && !f.reserveQuota(first) {
+			return
+		}
 		shard := f.waiting.pop()
-		if shard.isWaiting = false; !shard.needsPage() {
+		shard.isWaiting = false
+		if !shard.needsPage() {
 			continue
 		}
 		reader := &shard.reader
@@ -216,8 +226,13 @@ func (f *follower) handleCallDone(shard *followedShard, call *readCall) {
 		return
 	}
 	page, _ := call.result.(*rootdiffv1.PageReadResult)
-	f.reserveBytes(shard, len(page.GetChanges()))
-	shard.isCallDone = true
+	if f.settleQuota(shard, page) {
+		f.reserveBytes(shard, len(page.GetChanges()))
+		shard.isCallDone = true
+	} else {
+		f.dropCall(shard)
+		shard.depth = min(shard.depth, shard.callDepth)
+	}
 	f.enqueueShard(shard)
 	wait.Notify(f.subscription.wake)
 }
@@ -305,6 +320,7 @@ func (f *follower) sendNotifications(w *worker) bool {
 
 func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	call, reader := shard.call, &shard.reader
+	defer f.releaseQuota(shard.takeQuota())
 	f.dropCall(shard)
 	if call.err != nil {
 		// Requests that fail carry no bytes, so the window admits more of them.

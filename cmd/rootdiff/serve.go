@@ -40,8 +40,12 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			config.AdoptRuntimeLimit(debug.SetMemoryLimit(-1))
 			if err := config.ChooseMemorySizes(availableBytes, memoryPercent); err != nil {
 				return err
+			}
+			if os.Getenv("GOMEMLIMIT") == "off" {
+				config.Logger.Warn("GOMEMLIMIT is off, but a node always has a limit; set --memory-limit to raise it", "memory_limit", config.MemoryLimitBytes)
 			}
 			debug.SetMemoryLimit(config.MemoryLimitBytes)
 			goheap.SetExpectedHeap(config.EstimateRecoveryHeap())
@@ -63,7 +67,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "gRPC addresses of a few nodes of the cluster")
 	flags.StringVar(&config.MarkerDirectory, "marker-dir", server.GetDefaultMarkerDirectory(), "tmpfs directory for the sync marker, which tells a restart from a restored disk")
 	flags.Var((*bytesize.Size)(&config.CacheBytes), "cache-size", "memory for tree nodes, values and diff pages; 0 means 1 GiB, and at most a third of the limit")
-	flags.Var((*bytesize.Size)(&config.MemoryLimitBytes), "memory-limit", "soft limit on the node's memory; 0 means that --memory-percent sets it")
+	flags.Var((*bytesize.Size)(&config.MemoryLimitBytes), "memory-limit", "soft limit on the node's memory; 0 means that GOMEMLIMIT or else --memory-percent sets it")
 	flags.IntVar(&memoryPercent, "memory-percent", goheap.DefaultMemoryPercent, "default limit as a percentage of the machine's or cgroup's memory; at least the cache size plus 2.5 GiB if that fits")
 	flags.BoolVar(&config.AllowInsecure, "insecure", false, "allow plaintext, unauthenticated listeners beyond loopback")
 	flags.StringSliceVar(&config.AllowedOrigins, "allow-origin", nil, "web origins that may use the HTTP API, such as https://docks.example.com")

@@ -38,14 +38,16 @@ const (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// fixture is a node with one shard of 24 MB, and a healthy client.
+// fixture is a node with 24 MB of records, and a healthy client.
 type fixture struct {
 	node   localcluster.Node
 	client *client.Client
 }
 
-func newFixture(t *testing.T) *fixture {
-	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1, ExtraArguments: []string{"--memory-limit", strconv.Itoa(memoryLimitBytes)}})
+func newFixture(t *testing.T) *fixture { return newShardedFixture(t, 1) }
+
+func newShardedFixture(t *testing.T, shardCount int) *fixture {
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: shardCount, ExtraArguments: []string{"--memory-limit", strconv.Itoa(memoryLimitBytes)}})
 	healthy, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Timeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = healthy.Close() })
@@ -117,19 +119,21 @@ func (f *fixture) sendHTTP(t *testing.T, path string) {
 func (f *fixture) requireSmallDiff(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	roots, err := f.client.ListShards(ctx)
+	shard, err := f.client.Locate(ctx, []byte("healthy"))
+	require.NoError(t, err)
+	roots, err := f.client.ListShards(ctx, shard)
 	require.NoError(t, err)
 	expected := []byte(roots[0].Cursor)
 	_, err = f.client.Put(ctx, []byte("healthy"), expected)
 	require.NoError(t, err)
 	start := time.Now()
-	require.NoError(t, f.client.Diff(ctx, client.DiffOptions{From: roots[0].Cursor}, func(page client.Page) error {
+	require.NoError(t, f.client.Diff(ctx, client.DiffOptions{Shard: shard, From: roots[0].Cursor}, func(page client.Page) error {
 		require.Len(t, page.Changes, 1)
 		require.Equal(t, expected, page.Changes[0].Value)
 		return nil
 	}))
 	clientDuration := time.Since(start)
-	stream, err := rootdiffv1.NewStoreClient(f.dialGRPC(t)).Diff(ctx, &rootdiffv1.DiffRequest{From: string(roots[0].Cursor)})
+	stream, err := rootdiffv1.NewStoreClient(f.dialGRPC(t)).Diff(ctx, &rootdiffv1.DiffRequest{Shard: shard, From: string(roots[0].Cursor)})
 	require.NoError(t, err)
 	response, err := stream.Recv()
 	require.NoError(t, err)

@@ -15,33 +15,31 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 )
 
 // Config configures a Gateway.
 type Config struct {
 	Client *client.Client
-	// SendLimiter is required.
-	SendLimiter *sendlimit.Limiter
-	Logger      *slog.Logger
+	// Budget is required.
+	Budget *admission.Budget
+	Logger *slog.Logger
 }
 
 // Gateway is safe for concurrent use. Its streams end when their requests do, or when its client closes.
 type Gateway struct {
-	client      *client.Client
-	sendLimiter *sendlimit.Limiter
-	logger      *slog.Logger
+	client *client.Client
+	budget *admission.Budget
+	logger *slog.Logger
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
 	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
 	pendingWriteBytes atomic.Int64
-	// scanSlots holds one element per running scan of all shards.
-	scanSlots chan struct{}
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{client: config.Client, sendLimiter: config.SendLimiter, logger: cmp.Or(config.Logger, slog.Default()), scanSlots: make(chan struct{}, maxScanCount)}
+	return &Gateway{client: config.Client, budget: config.Budget, logger: cmp.Or(config.Logger, slog.Default())}
 }
 
 // Register registers rootdiff.v1.Store with a server that has rpc.NewServerOptions.

@@ -6,9 +6,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -52,6 +54,13 @@ func (s storeServer) Batch(ctx context.Context, request *rootdiffv1.BatchRequest
 			return nil, err
 		}
 	}
+	account := s.gateway.budget.OpenAccount(ctx, nil)
+	defer account.Close()
+	// The request is already in memory, so it must not wait.
+	byteCount := proto.Size(request)
+	if err := account.Reserve(ctx, admission.GetPriority(byteCount), byteCount, 0); err != nil {
+		return nil, err
+	}
 	result, err := s.gateway.writeOperations(ctx, operations, request.Options)
 	if err != nil {
 		return nil, convertError(err)
@@ -89,14 +98,16 @@ func parseOperation(index int, message *rootdiffv1.Operation) (client.Operation,
 }
 
 func (s storeServer) Get(ctx context.Context, request *rootdiffv1.GetRequest) (*rootdiffv1.GetResponse, error) {
+	account := s.gateway.budget.OpenAccount(ctx, nil)
+	defer account.Close()
 	if !request.WithProof {
-		record, err := s.gateway.getRecord(ctx, request.Key)
+		record, err := s.gateway.getRecord(ctx, account, request.Key)
 		if err != nil {
 			return nil, convertError(err)
 		}
 		return &rootdiffv1.GetResponse{Value: record.Value, ValueHash: record.ValueHash[:], Found: true}, nil
 	}
-	record, err := s.gateway.getProvenRecord(ctx, request.Key)
+	record, err := s.gateway.getProvenRecord(ctx, account, request.Key)
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -135,10 +146,12 @@ func (s storeServer) Locate(ctx context.Context, request *rootdiffv1.LocateReque
 }
 
 func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStreamingServer[rootdiffv1.ScanResponse]) error {
-	sendMessage := s.newSendFunction(stream, pagePolicy)
+	account := s.gateway.budget.OpenAccount(stream.Context(), nil)
+	defer account.Close()
+	sendMessage := newSendFunction(stream, account, dataPolicy)
 	var response []byte
 	var message rootdiffv1.Record
-	err := s.gateway.scanRecords(stream.Context(), request, func(record client.Record) error {
+	err := s.gateway.scanRecords(stream.Context(), account, request, func(record client.Record) error {
 		message.Key, message.Value = record.Key, record.Value
 		if response = rpc.AppendField(response, scanRecordsField, &message); len(response) < streamChunkBytes {
 			return nil
@@ -154,10 +167,12 @@ func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStr
 }
 
 func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStreamingServer[rootdiffv1.DiffResponse]) error {
-	policy := pagePolicy
+	account := s.gateway.budget.OpenAccount(stream.Context(), nil)
+	defer account.Close()
+	policy := dataPolicy
 	policy.recyclesMessages = true
-	sendMessage := s.newSendFunction(stream, policy)
-	return convertError(s.gateway.readDiff(stream.Context(), request, func(page client.Page) error {
+	sendMessage := newSendFunction(stream, account, policy)
+	return convertError(s.gateway.readDiff(stream.Context(), account, request, func(page client.Page) error {
 		response := &rootdiffv1.DiffResponse{Cursor: string(page.Cursor), Done: page.Done}
 		if page.Done {
 			response.Root = page.Root[:]
@@ -167,11 +182,14 @@ func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStr
 }
 
 func (s storeServer) Watch(request *rootdiffv1.WatchRequest, stream grpc.ServerStreamingServer[rootdiffv1.WatchResponse]) error {
+	account := s.gateway.budget.OpenAccount(stream.Context(), nil)
+	defer account.Close()
 	sink := streamSink{
+		account: account,
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return rpc.AppendMessage(buffer, &rootdiffv1.WatchResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
 		},
-		send: s.newSendFunction(stream, watchPolicy),
+		send: newSendFunction(stream, account, watchPolicy),
 	}
 	return convertError(s.gateway.watchRoots(stream.Context(), request, sink, func(buffer []byte, doorbells []client.Doorbell) []byte {
 		response := &rootdiffv1.WatchResponse{Doorbells: make([]*rootdiffv1.Doorbell, len(doorbells))}
@@ -190,11 +208,14 @@ func (s storeServer) Watch(request *rootdiffv1.WatchRequest, stream grpc.ServerS
 }
 
 func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.ServerStreamingServer[rootdiffv1.FollowResponse]) error {
+	account := s.gateway.budget.OpenAccount(stream.Context(), nil)
+	defer account.Close()
 	sink := streamSink{
+		account: account,
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
 		},
-		send: s.newSendFunction(stream, followPolicy),
+		send: newSendFunction(stream, account, dataPolicy),
 	}
 	return convertError(s.gateway.followChanges(stream.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {
 		message := &rootdiffv1.ChangeBatch{
@@ -212,18 +233,15 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 
 // newSendFunction returns a function that takes ownership of an encoded message and sends it on stream.
 // After a timeout the handler must return, which ends the blocked send.
-func (s storeServer) newSendFunction(stream grpc.ServerStream, policy sendPolicy) func([]byte) error {
-	writes := s.gateway.sendLimiter.NewStream(stream.Context(), nil)
+func newSendFunction(stream grpc.ServerStream, account *admission.Account, policy sendPolicy) func([]byte) error {
 	return func(message []byte) error {
-		writes.BeginWrite(policy.readAheadBytes)
-		defer writes.EndWrite(policy.readAheadBytes)
 		var onSent func()
 		if policy.recyclesMessages {
 			onSent = func() { rpc.RecycleBuffer(message) }
 		}
 		sent := make(chan error, 1)
 		go func() {
-			sent <- stream.SendMsg(writes.TrackMessage(rpc.Raw(message), onSent))
+			sent <- stream.SendMsg(account.TrackMessage(rpc.Raw(message), onSent))
 		}()
 		select {
 		case err := <-sent:

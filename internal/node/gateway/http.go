@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 )
@@ -26,7 +26,7 @@ const (
 type exchange struct {
 	request  *http.Request
 	response http.ResponseWriter
-	writes   *sendlimit.Stream
+	account  *admission.Account
 	query    query
 	// pathArgument is the key or the shard in the path.
 	pathArgument string
@@ -68,7 +68,8 @@ func findRoute(path string) (handlers handlersByMethod, pathArgument string) {
 func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
-	e := &exchange{request: request, response: response, writes: g.sendLimiter.NewStream(request.Context(), nil)}
+	e := &exchange{request: request, response: response, account: g.budget.OpenAccount(request.Context(), nil)}
+	defer e.account.Close()
 	var handlers handlersByMethod
 	handlers, e.pathArgument = findRoute(request.URL.Path)
 	if handlers == nil {
@@ -99,7 +100,7 @@ func (e *exchange) writeBody(status int, contentType string, body []byte) {
 	e.response.Header().Set("Content-Type", contentType)
 	e.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	e.response.WriteHeader(status)
-	_ = e.writeWithTimeout(body, bodyPolicy) // Nothing can be reported to a reader that is gone.
+	_ = e.writeWithTimeout(body, dataPolicy) // Nothing can be reported to a reader that is gone.
 }
 
 // writeError sends err with its status, or as the last item of a stream that has begun.
@@ -126,9 +127,8 @@ func (e *exchange) writeStream(contentType string, data []byte, policy sendPolic
 
 // writeWithTimeout writes and flushes data. After a timeout the connection is unusable.
 func (e *exchange) writeWithTimeout(data []byte, policy sendPolicy) error {
-	heldBytes := cap(data) + policy.readAheadBytes
-	e.writes.BeginWrite(heldBytes)
-	defer e.writes.EndWrite(heldBytes)
+	e.account.BeginTransfer(cap(data))
+	defer e.account.EndTransfer(cap(data))
 	controller := http.NewResponseController(e.response)
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		if err := controller.SetWriteDeadline(time.Now().Add(policy.timeout)); err != nil {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -139,24 +141,55 @@ func (e *exchange) checkBodyHeaders() error {
 	return nil
 }
 
-// readBody returns the request's body, or too_large without buffering more than limitBytes.
+// receiveBody reads up to maxBytes of the body, each after it is reserved in e.account. A body of unknown
+// length reserves in doubling steps.
+func (e *exchange) receiveBody(maxBytes int) (body []byte, err error) {
+	stepBytes := shortReadBytes
+	if e.request.ContentLength >= 0 {
+		stepBytes = int(e.request.ContentLength) + 1 // The extra byte lets a read report the end.
+	}
+	for ; err == nil && len(body) < maxBytes; stepBytes = len(body) {
+		stepBytes = min(stepBytes, maxBytes-len(body))
+		if err := e.account.Reserve(e.request.Context(), admission.GetPriority(len(body)+stepBytes), stepBytes, writeReserveTimeout); err != nil {
+			e.discardBody()
+			return nil, err
+		}
+		body = append(make([]byte, 0, len(body)+stepBytes), body...)
+		isEvicted := e.account.RunUpload(func() {
+			for err == nil && len(body) < cap(body) {
+				var byteCount int
+				byteCount, err = e.request.Body.Read(body[len(body):cap(body)])
+				body = body[:len(body)+byteCount]
+			}
+		}, func() { _ = http.NewResponseController(e.response).SetReadDeadline(time.Unix(1, 0)) })
+		if isEvicted {
+			e.response.Header().Set("Connection", "close")
+			return nil, apierror.New(apierror.Overloaded, "the request body stalled after %d bytes while this node was short of memory", len(body))
+		}
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, newInvalidArgument("request body is incomplete after %d bytes: %v", len(body), err)
+	}
+	return body, nil
+}
+
+// readBody returns the request's body, or too_large without buffering more than limitBytes. The body stays
+// reserved in e.account.
 func (e *exchange) readBody(subject string, limitBytes int) ([]byte, error) {
 	if err := e.checkBodyHeaders(); err != nil {
 		return nil, err
 	}
 	controller := http.NewResponseController(e.response)
 	if size := e.request.ContentLength; size > int64(limitBytes) {
-		if e.request.Header.Get("Expect") == "" {
-			_, _ = e.drainBody()
-		}
+		e.discardBody()
 		return nil, wire.CheckSize(subject+" size in bytes", int(size), limitBytes)
 	}
 	if err := controller.SetReadDeadline(time.Now().Add(bodyReadTimeout)); err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(io.LimitReader(e.request.Body, int64(limitBytes)+1))
+	body, err := e.receiveBody(limitBytes + 1)
 	if err != nil {
-		return nil, newInvalidArgument("request body is incomplete after %d bytes: %v", len(body), err)
+		return nil, err
 	}
 	if len(body) <= limitBytes {
 		return body, controller.SetReadDeadline(time.Time{})
@@ -166,6 +199,13 @@ func (e *exchange) readBody(subject string, limitBytes int) ([]byte, error) {
 		return nil, apierror.New(apierror.TooLarge, "%s size in bytes is at least %d, limit is %d", subject, len(body)+drainedBytes, limitBytes)
 	}
 	return nil, wire.CheckSize(subject+" size in bytes", len(body)+drainedBytes, limitBytes)
+}
+
+// discardBody precedes a refusal. A client that sent Expect has not begun its body.
+func (e *exchange) discardBody() {
+	if e.request.Header.Get("Expect") == "" {
+		_, _ = e.drainBody()
+	}
 }
 
 func (e *exchange) drainBody() (byteCount int, err error) {

@@ -42,7 +42,7 @@ func (g *Gateway) serveGet(e *exchange) error {
 		return err
 	}
 	if withProof {
-		record, err := g.getProvenRecord(e.request.Context(), key)
+		record, err := g.getProvenRecord(e.request.Context(), e.account, key)
 		if err == nil {
 			e.writeJSON(http.StatusOK, jsonform.AppendProvenRecord(nil, key, &record))
 		}
@@ -52,7 +52,7 @@ func (g *Gateway) serveGet(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	record, err := g.getRecord(e.request.Context(), key)
+	record, err := g.getRecord(e.request.Context(), e.account, key)
 	if err != nil {
 		return err
 	}
@@ -64,6 +64,7 @@ func (g *Gateway) serveGet(e *exchange) error {
 		e.response.WriteHeader(http.StatusNotModified)
 		return nil
 	}
+	e.account.Close() // The transfer is charged instead.
 	e.writeBody(http.StatusOK, contentTypeValue, record.Value)
 	return nil
 }

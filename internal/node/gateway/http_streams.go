@@ -28,18 +28,18 @@ func (g *Gateway) serveScan(e *exchange) error {
 	}
 	var lines []byte
 	var recordCount uint64
-	err := g.scanRecords(e.request.Context(), request, func(record client.Record) error {
+	err := g.scanRecords(e.request.Context(), e.account, request, func(record client.Record) error {
 		recordCount++
 		if lines = append(jsonform.AppendRecord(lines, record.Key, record.Value, request.KeysOnly), '\n'); len(lines) < writeChunkBytes {
 			return nil
 		}
 		defer func() { lines = lines[:0] }()
-		return e.writeStream(contentTypeLines, lines, pagePolicy)
+		return e.writeStream(contentTypeLines, lines, dataPolicy)
 	})
 	if err != nil {
 		return err
 	}
-	return e.writeStream(contentTypeLines, append(jsonform.AppendScanEnd(lines, recordCount), '\n'), pagePolicy)
+	return e.writeStream(contentTypeLines, append(jsonform.AppendScanEnd(lines, recordCount), '\n'), dataPolicy)
 }
 
 func (g *Gateway) serveDiff(e *exchange) error {
@@ -52,7 +52,7 @@ func (g *Gateway) serveDiff(e *exchange) error {
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	var lines []byte
-	return g.readDiff(e.request.Context(), request, func(page client.Page) error {
+	return g.readDiff(e.request.Context(), e.account, request, func(page client.Page) error {
 		lines = lines[:0]
 		if failpoint.IsActive("http_drops_events") {
 			page.Changes = page.Changes[:max(len(page.Changes)-1, 0)]
@@ -61,7 +61,7 @@ func (g *Gateway) serveDiff(e *exchange) error {
 			lines = append(jsonform.AppendChange(lines, &page.Changes[index], fields), '\n')
 		}
 		lines = append(jsonform.AppendPageEnd(lines, &page), '\n')
-		return e.writeStream(contentTypeLines, lines, pagePolicy)
+		return e.writeStream(contentTypeLines, lines, dataPolicy)
 	})
 }
 
@@ -74,6 +74,7 @@ func (e *exchange) readForm() error {
 	if err != nil {
 		return err
 	}
+	defer e.account.Release(cap(body)) // The stream reserves what it keeps of the form.
 	form := strings.TrimSpace(string(body))
 	if strings.HasPrefix(form, "{") {
 		return newInvalidArgument("request body is JSON, expected form-encoded parameters such as cursor=A&cursor=B")
@@ -97,6 +98,7 @@ func endEvent(buffer []byte) []byte { return append(buffer, '\n', '\n') }
 
 func (e *exchange) newEventSink(policy sendPolicy) streamSink {
 	return streamSink{
+		account: e.account,
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return endEvent(jsonform.AppendHeartbeat(append(buffer, "event: heartbeat\ndata: "...), staleShards))
 		},
@@ -152,9 +154,7 @@ func (g *Gateway) serveFollow(e *exchange) error {
 	if err := q.finish(); err != nil {
 		return err
 	}
-	shards, err := g.selectShards(e.request.Context(), wire.ShardSelection{
-		Shards: request.Shards, PartitionIndex: request.PartitionIndex, PartitionCount: request.PartitionCount, Prefixes: request.Prefixes,
-	})
+	shards, err := g.selectShards(e.request.Context(), getFollowedShards(request))
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func (g *Gateway) serveFollow(e *exchange) error {
 		return err
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
-	return g.followChanges(e.request.Context(), request, e.newEventSink(followPolicy), func(buffer []byte, batch *client.Batch) []byte {
+	return g.followChanges(e.request.Context(), request, e.newEventSink(dataPolicy), func(buffer []byte, batch *client.Batch) []byte {
 		buffer = ids.appendID(buffer, batch.Shard, batch.Cursor)
 		return endEvent(jsonform.AppendBatch(append(buffer, "data: "...), batch, fields))
 	})

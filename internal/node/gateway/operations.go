@@ -1,29 +1,26 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
-)
-
-const (
-	// maxPendingWriteBytes bounds the requests that wait for space in the client's write buffer, or for their commit.
-	maxPendingWriteBytes = 256 << 20
-	// maxScanCount bounds the scans of all shards, each of which buffers up to 32 MiB while its reader is slow.
-	maxScanCount    = 32
-	scanSlotTimeout = 5 * time.Second
 )
 
 func newInvalidArgument(format string, arguments ...any) error {
 	return apierror.New(apierror.InvalidArgument, format, arguments...)
 }
 
+// writeOperations requires that the caller has reserved the memory of operations.
 func (g *Gateway) writeOperations(ctx context.Context, operations []client.Operation, options *rootdiffv1.WriteOptions) (client.WriteResult, error) {
 	if err := auth.GetPrincipal(ctx).CheckOperations(operations); err != nil {
 		return client.WriteResult{}, err
@@ -33,8 +30,9 @@ func (g *Gateway) writeOperations(ctx context.Context, operations []client.Opera
 		byteCount += int64(len(operations[index].Key) + len(operations[index].Value))
 	}
 	defer g.pendingWriteBytes.Add(-byteCount)
-	if pendingBytes := g.pendingWriteBytes.Add(byteCount); pendingBytes > maxPendingWriteBytes {
-		return client.WriteResult{}, apierror.New(apierror.Overloaded, "this node's unanswered writes would hold %d bytes, limit is %d", pendingBytes, maxPendingWriteBytes)
+	limitBytes := min(maxPendingWriteBytes, g.budget.GetLimitBytes()/4*3)
+	if pendingBytes := g.pendingWriteBytes.Add(byteCount); pendingBytes > limitBytes {
+		return client.WriteResult{}, apierror.New(apierror.Overloaded, "this node's unanswered writes would hold %d bytes, limit is %d", pendingBytes, limitBytes)
 	}
 	writeOptions := []client.WriteOption{client.WithDepth(options.GetDepth())}
 	if key := options.GetIdempotencyKey(); key != "" {
@@ -43,14 +41,22 @@ func (g *Gateway) writeOperations(ctx context.Context, operations []client.Opera
 	return g.client.Batch(ctx, operations, writeOptions...)
 }
 
-func (g *Gateway) getRecord(ctx context.Context, key []byte) (client.Record, error) {
+func (g *Gateway) getRecord(ctx context.Context, account *admission.Account, key []byte) (record client.Record, err error) {
 	if err := auth.GetPrincipal(ctx).CheckKey(auth.Read, key); err != nil {
 		return client.Record{}, err
 	}
-	return g.client.Get(ctx, key)
+	err = readWithinBudget(ctx, account, admission.Interactive, shortReadBytes, readReserveTimeout, func(grow func(int) error) error {
+		read, err := g.client.Get(ctx, key)
+		err = cmp.Or(err, grow(len(read.Value)))
+		if err == nil {
+			record = read
+		}
+		return err
+	})
+	return record, err
 }
 
-func (g *Gateway) getProvenRecord(ctx context.Context, key []byte) (client.ProvenRecord, error) {
+func (g *Gateway) getProvenRecord(ctx context.Context, account *admission.Account, key []byte) (record client.ProvenRecord, err error) {
 	principal := auth.GetPrincipal(ctx)
 	if err := principal.CheckRight(auth.Read); err != nil {
 		return client.ProvenRecord{}, err
@@ -58,22 +64,27 @@ func (g *Gateway) getProvenRecord(ctx context.Context, key []byte) (client.Prove
 	if principal.CheckFilter(auth.Read, nil) != nil {
 		return client.ProvenRecord{}, apierror.New(apierror.PermissionDenied, "a proof reveals adjacent keys, and credential %q is limited to prefixes %q", principal.Name, principal.Prefixes)
 	}
-	return g.client.GetWithProof(ctx, key)
+	err = readWithinBudget(ctx, account, admission.Interactive, shortReadBytes, readReserveTimeout, func(grow func(int) error) error {
+		read, err := g.client.GetWithProof(ctx, key)
+		err = cmp.Or(err, grow(len(read.Value)+len(read.Proof)))
+		if err == nil {
+			record = read
+		}
+		return err
+	})
+	return record, err
 }
 
-func (g *Gateway) scanRecords(ctx context.Context, request *rootdiffv1.ScanRequest, handle func(client.Record) error) error {
+func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, request *rootdiffv1.ScanRequest, handle func(client.Record) error) error {
 	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, [][]byte{request.Prefix}); err != nil {
 		return err
 	}
-	if _, isOneShard := keyspace.LocatePrefix(request.Prefix, 1); !isOneShard {
-		select {
-		case g.scanSlots <- struct{}{}:
-			defer func() { <-g.scanSlots }()
-		case <-time.After(scanSlotTimeout):
-			return apierror.New(apierror.Overloaded, "this node runs its limit of %d scans of all shards, and none became free within %s", maxScanCount, scanSlotTimeout)
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+	byteCount := allShardScanBytes
+	if _, isOneShard := keyspace.LocatePrefix(request.Prefix, 1); isOneShard {
+		byteCount = longDiffBytes
+	}
+	if err := account.Reserve(ctx, admission.Bulk, byteCount, readReserveTimeout); err != nil {
+		return err
 	}
 	options := client.ScanOptions{Prefix: request.Prefix, AfterKey: request.AfterKey, Limit: request.Limit, KeysOnly: request.KeysOnly}
 	for record, err := range g.client.Scan(ctx, options) {
@@ -119,7 +130,7 @@ func authorizeCursor(principal auth.Principal, cursor client.Cursor) error {
 }
 
 // readDiff requires that handle retains no key or value.
-func (g *Gateway) readDiff(ctx context.Context, request *rootdiffv1.DiffRequest, handle func(client.Page) error) error {
+func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, request *rootdiffv1.DiffRequest, handle func(client.Page) error) error {
 	principal := auth.GetPrincipal(ctx)
 	options := client.DiffOptions{
 		Shard: request.Shard, From: client.Cursor(request.From), To: client.Cursor(request.To),
@@ -131,7 +142,19 @@ func (g *Gateway) readDiff(ctx context.Context, request *rootdiffv1.DiffRequest,
 	if err := authorizeCursor(principal, options.From); err != nil {
 		return err
 	}
-	return g.client.Diff(ctx, options, handle)
+	priority := admission.Interactive
+	if options.From == "" {
+		priority = admission.Bulk
+	}
+	return readWithinBudget(ctx, account, priority, shortDiffBytes, admission.NoTimeout, func(grow func(int) error) error {
+		return g.client.Diff(ctx, options, func(page client.Page) error {
+			if err := grow(getDiffBytes(&page)); err != nil {
+				return err
+			}
+			options.From = page.Cursor
+			return handle(page)
+		})
+	})
 }
 
 // indexCursors returns cursors by shard.
@@ -151,7 +174,7 @@ func indexCursors(cursors []string) (map[uint32]client.Cursor, error) {
 }
 
 func (g *Gateway) watchRoots(ctx context.Context, request *rootdiffv1.WatchRequest, sink streamSink, encode func([]byte, []client.Doorbell) []byte) error {
-	if err := authorizeShards(ctx, request.Shards); err != nil {
+	if err := g.reserveStream(ctx, sink.account, wire.ShardSelection{Shards: request.Shards}, proto.Size(request)); err != nil {
 		return err
 	}
 	cursors, err := indexCursors(request.Cursors)
@@ -171,12 +194,16 @@ func (g *Gateway) watchRoots(ctx context.Context, request *rootdiffv1.WatchReque
 	})
 }
 
+func getFollowedShards(request *rootdiffv1.FollowRequest) wire.ShardSelection {
+	return wire.ShardSelection{Shards: request.Shards, PartitionIndex: request.PartitionIndex, PartitionCount: request.PartitionCount, Prefixes: request.Prefixes}
+}
+
 func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowRequest, sink streamSink, encode func([]byte, *client.Batch) []byte) error {
 	principal := auth.GetPrincipal(ctx)
-	if err := authorizeShards(ctx, request.Shards); err != nil {
+	if err := principal.CheckFilter(auth.Read, request.Prefixes); err != nil {
 		return err
 	}
-	if err := principal.CheckFilter(auth.Read, request.Prefixes); err != nil {
+	if err := g.reserveStream(ctx, sink.account, getFollowedShards(request), proto.Size(request)); err != nil {
 		return err
 	}
 	cursors, err := indexCursors(request.Cursors)
@@ -195,7 +222,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			AllowResnapshot: request.AllowResnapshot, ConsumerName: request.ConsumerName, DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}
-		return g.client.Follow(ctx, options, func(ctx context.Context, batch *client.Batch) error {
+		return g.client.Follow(rpc.WithPageQuota(ctx, sink.account), options, func(ctx context.Context, batch *client.Batch) error {
 			if err := outbox.appendData(ctx, func(buffer []byte) []byte { return encode(buffer, batch) }); err != nil {
 				return client.StopFollow(err)
 			}

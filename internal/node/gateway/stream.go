@@ -8,6 +8,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
@@ -26,8 +27,6 @@ const (
 type sendPolicy struct {
 	// A reader that blocks one send for timeout is disconnected.
 	timeout time.Duration
-	// readAheadBytes estimates what the embedded client holds for the response while a send blocks.
-	readAheadBytes int
 	// recyclesMessages is true if the gRPC messages come from rpc.TakeBuffer.
 	recyclesMessages bool
 }
@@ -36,11 +35,8 @@ type sendPolicy struct {
 const dataSendTimeout = 2 * time.Minute
 
 var (
-	bodyPolicy  = sendPolicy{timeout: dataSendTimeout}
+	dataPolicy  = sendPolicy{timeout: dataSendTimeout}
 	watchPolicy = sendPolicy{timeout: doorbell.SlowSubscriberTimeout}
-	// pagePolicy is that of diffs and scans. maxScanCount bounds what scans of all shards hold beyond it.
-	pagePolicy   = sendPolicy{timeout: dataSendTimeout, readAheadBytes: 3 << 20}
-	followPolicy = sendPolicy{timeout: dataSendTimeout, readAheadBytes: 8 << 20}
 )
 
 func newSlowReaderError(timeout time.Duration) error {
@@ -50,6 +46,8 @@ func newSlowReaderError(timeout time.Duration) error {
 // streamSink is the protocol of a Watch or Follow stream. In both protocols the concatenation of
 // encoded messages is a valid message.
 type streamSink struct {
+	// account is charged for the stream's state and its unsent messages.
+	account         *admission.Account
 	appendHeartbeat func(buffer []byte, staleShards []uint32) []byte
 	// send owns its argument.
 	send func([]byte) error
@@ -57,6 +55,7 @@ type streamSink struct {
 
 // outbox passes encoded messages from the client's callbacks to the goroutine that sends them.
 type outbox struct {
+	account           *admission.Account
 	limitBytes        int
 	hasOutput, isFree chan struct{}
 
@@ -79,7 +78,9 @@ func (o *outbox) appendData(ctx context.Context, encode func([]byte) []byte) err
 		}
 		o.mutex.Lock()
 	}
+	chargedBytes := cap(o.data)
 	o.data = encode(o.data)
+	o.account.Charge(cap(o.data) - chargedBytes)
 	o.mutex.Unlock()
 	wait.Notify(o.hasOutput)
 	return nil
@@ -99,6 +100,7 @@ func (o *outbox) setHeartbeat(staleShards []uint32) {
 func (o *outbox) flush(sink streamSink) (byteCount int, err error) {
 	o.mutex.Lock()
 	data := o.data
+	o.account.Release(cap(data)) // sink.send charges the transfer.
 	if o.hasHeartbeat {
 		data = sink.appendHeartbeat(data, o.staleShards)
 	}
@@ -117,7 +119,7 @@ func (g *Gateway) runStream(ctx context.Context, sink streamSink, limitBytes int
 	defer g.streamCount.Add(-1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outbox := &outbox{limitBytes: limitBytes, hasOutput: make(chan struct{}, 1), isFree: make(chan struct{}, 1), heartbeatAt: time.Now()}
+	outbox := &outbox{account: sink.account, limitBytes: limitBytes, hasOutput: make(chan struct{}, 1), isFree: make(chan struct{}, 1), heartbeatAt: time.Now()}
 	produced := make(chan error, 1)
 	go func() { produced <- produce(ctx, outbox) }()
 	for {

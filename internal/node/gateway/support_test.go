@@ -18,8 +18,8 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/gateway"
-	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
@@ -67,10 +67,12 @@ func (s principalStream) Context() context.Context {
 	return auth.WithPrincipal(s.ServerStream.Context(), s.principal)
 }
 
-// newGateway returns a gateway whose limiter knows no connection. test/stalls tests the limit.
+// newGateway returns a gateway whose budget knows no connection, and has room for 32 scans of all shards and a
+// few diffs. test/stalls tests eviction.
 func newGateway(embedded *client.Client) *gateway.Gateway {
-	limiter := sendlimit.NewLimiter(sendlimit.Config{FindConnection: func(_, _ net.Addr) net.Conn { return nil }})
-	return gateway.New(gateway.Config{Client: embedded, SendLimiter: limiter})
+	const limitBytes = (32*32 + 24) << 20 / 7 * 8
+	budget := admission.NewBudget(admission.BudgetConfig{LimitBytes: limitBytes, FindConnection: func(_, _ net.Addr) net.Conn { return nil }})
+	return gateway.New(gateway.Config{Client: embedded, Budget: budget})
 }
 
 func newFixture(t *testing.T, embedded *client.Client, principal auth.Principal) *fixture {

@@ -41,7 +41,7 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 		node: node, principal: auth.GetPrincipal(stream.Context()), shardCount: shardCount,
 		readSlots: make(chan struct{}, maxUnsentReads), done: stream.Context().Done(),
 	}
-	e.outbox = newOutbox(stream, node.sendLimiter.NewStream(stream.Context(), e.getQueuedBytes), e.prepareRelease)
+	e.outbox = newOutbox(stream, node.budget.OpenAccount(stream.Context(), e.getQueuedBytes), e.prepareRelease)
 	e.consumer = node.catchup.OpenConsumer(e.completePage)
 	defer e.consumer.Close()
 	go e.outbox.runSender()

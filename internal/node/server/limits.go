@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
-	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
@@ -39,7 +39,7 @@ func (n *node) trackResponse(ctx context.Context, request any, _ *grpc.UnaryServ
 	if err != nil {
 		return nil, err
 	}
-	return n.sendLimiter.NewStream(ctx, nil).TrackMessage(response, nil), nil
+	return n.budget.OpenAccount(ctx, nil).TrackMessage(response, nil), nil
 }
 
 func limitConnections(listener net.Listener, logger *slog.Logger) *rpc.LimitedListener {
@@ -51,25 +51,25 @@ func limitConnections(listener net.Listener, logger *slog.Logger) *rpc.LimitedLi
 	})
 }
 
-// getMaxStalledBytes returns the limit of what the node holds for clients that do not read.
-func (c *Config) getMaxStalledBytes() int64 { return c.MemoryLimitBytes / 4 }
+// getClientBudgetBytes returns the limit of what the node holds for its clients.
+func (c *Config) getClientBudgetBytes() int64 { return c.MemoryLimitBytes / 4 }
 
 // getMaxUndeliveredBytes returns the size of the unsent pages from which pages become small. It is well
-// below getMaxStalledBytes, so that slow consumers get small pages before any is disconnected.
+// below getClientBudgetBytes, so that slow consumers get small pages before any is disconnected.
 func (c *Config) getMaxUndeliveredBytes() int64 {
-	return min(c.getMaxStalledBytes()/2, catchup.DefaultMaxUndeliveredBytes)
+	return min(c.getClientBudgetBytes()/2, catchup.DefaultMaxUndeliveredBytes)
 }
 
-func (n *node) newSendLimiter(grpcListener, httpListener *rpc.LimitedListener) *sendlimit.Limiter {
-	return sendlimit.NewLimiter(sendlimit.Config{
-		MaxStalledBytes: n.config.getMaxStalledBytes(), Logger: n.logger,
+func (n *node) newBudget(grpcListener, httpListener *rpc.LimitedListener) *admission.Budget {
+	return admission.NewBudget(admission.BudgetConfig{
+		LimitBytes: n.config.getClientBudgetBytes(), Logger: n.logger,
 		FindConnection: func(local, remote net.Addr) net.Conn {
 			return cmp.Or(grpcListener.FindConnection(local, remote), httpListener.FindConnection(local, remote))
 		},
 	})
 }
 
-// addPeer identifies an HTTP connection to the send limiter as gRPC does.
+// addPeer identifies an HTTP connection to the budget as gRPC does.
 func addPeer(ctx context.Context, connection net.Conn) context.Context {
 	return peer.NewContext(ctx, &peer.Peer{Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr()})
 }

@@ -62,8 +62,8 @@ func startListeners(n *node) (_ *listeners, err error) {
 		return nil, err
 	}
 	limitedGRPC, limitedHTTP := limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)
-	grpcListener, httpListener, n.sendLimiter = limitedGRPC, limitedHTTP, n.newSendLimiter(limitedGRPC, limitedHTTP)
-	publicAPI := gateway.New(gateway.Config{Client: l.client, SendLimiter: n.sendLimiter, Logger: n.logger})
+	grpcListener, httpListener, n.budget = limitedGRPC, limitedHTTP, n.newBudget(limitedGRPC, limitedHTTP)
+	publicAPI := gateway.New(gateway.Config{Client: l.client, Budget: n.budget, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
 	}
@@ -77,12 +77,13 @@ func startListeners(n *node) (_ *listeners, err error) {
 	l.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	grpc_health_v1.RegisterHealthServer(l.grpc, l.health)
 	reflection.Register(l.grpc)
-	rootdiffv1.RegisterReplicaServer(l.grpc, &replicaService{node: n})
+	registrar := n.budget.WrapRegistrar(l.grpc)
+	rootdiffv1.RegisterReplicaServer(registrar, &replicaService{node: n})
 	peerpb.RegisterTransportServer(l.grpc, &l.transport)
 	peerpb.RegisterRootFeedServer(l.grpc, &l.feed)
 	peerpb.RegisterDiskSpaceServer(l.grpc, diskSpaceService{node: n})
-	publicAPI.Register(l.grpc)
-	n.agent.Register(l.grpc)
+	publicAPI.Register(registrar)
+	n.agent.Register(registrar)
 
 	l.http = &http.Server{
 		Handler: n.newHTTPHandler(authenticator, publicAPI.Handler()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"math"
 	"path/filepath"
 
 	"github.com/dustin/go-humanize"
@@ -15,6 +16,18 @@ const (
 	// workingMemoryBytes is what a busy node needs beyond its cache, with trees of up to about 1 GiB.
 	workingMemoryBytes = 2560 << 20
 )
+
+// AdoptRuntimeLimit lowers MemoryLimitBytes, or sets it if it is 0, to the limit that the Go runtime took from
+// GOMEMLIMIT. math.MaxInt64 means none.
+func (c *Config) AdoptRuntimeLimit(runtimeLimitBytes int64) {
+	if runtimeLimitBytes == math.MaxInt64 {
+		return
+	}
+	if c.MemoryLimitBytes != 0 && c.MemoryLimitBytes != runtimeLimitBytes {
+		c.Logger.Warn("GOMEMLIMIT and --memory-limit differ; the lower one applies", "GOMEMLIMIT", runtimeLimitBytes, "memory_limit", c.MemoryLimitBytes)
+	}
+	c.MemoryLimitBytes = min(cmp.Or(c.MemoryLimitBytes, runtimeLimitBytes), runtimeLimitBytes)
+}
 
 // ChooseMemorySizes sets CacheBytes and MemoryLimitBytes where they are 0, and validates both.
 // The limit is percent of availableBytes. It is at least the cache plus the working memory, unless

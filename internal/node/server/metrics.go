@@ -108,14 +108,18 @@ func (n *node) collectStorage(output chan<- prometheus.Metric) {
 }
 
 func (n *node) collectConsumers(output chan<- prometheus.Metric) {
-	relay, diffs := n.relay.Stats(), n.catchup.Stats()
+	relay, diffs, budget := n.relay.Stats(), n.catchup.Stats(), n.budget.Stats()
 	emitGauge(output, "subscribers", relay.SubscriberCount, "Watch streams on this relay.")
 	emitGauge(output, "stale_shards", relay.StaleShardCount, "Watched shards without a recent quorum confirmation.")
 	emitGauge(output, "doorbell_tick_seconds", relay.TickInterval.Seconds(), "Interval between doorbell frames.")
 	emitCounter(output, "doorbell_frames", relay.FramesSent, "Doorbell frames sent.")
 	emitCounter(output, "slow_subscriber_disconnects", relay.SlowSubscriberDisconnects, "Subscribers disconnected for not reading.")
-	emitGauge(output, "stalled_response_bytes", n.sendLimiter.GetStalledBytes(), "Memory held for responses that their clients are not reading.")
-	emitCounter(output, "stalled_reader_disconnects", n.sendLimiter.GetDisconnectCount(), "Connections closed to keep that memory within its limit.")
+	emitGauge(output, "client_memory_bytes", budget.UsedBytes, "Memory held for clients.")
+	emitGauge(output, "client_memory_limit_bytes", budget.LimitBytes, "Limit of the memory held for clients.")
+	emitGauge(output, "client_memory_waiting_bytes", budget.WaitingBytes, "Memory for which requests are waiting.")
+	emitCounter(output, "client_memory_refusals", budget.RefusalCount, "Requests refused for lack of that memory.")
+	emitGauge(output, "stalled_response_bytes", budget.StalledBytes, "Memory held for clients that have stopped reading or sending.")
+	emitCounter(output, "stalled_reader_disconnects", budget.EvictionCount, "Connections and uploads ended to free that memory.")
 	emitGauge(output, "diff_queued_requests", diffs.QueuedRequestCount, "Page requests that wait for a worker.")
 	emitGauge(output, "diff_undelivered_bytes", diffs.UndeliveredBytes, "Size of the pages that are computed and not yet sent.")
 	emitCounter(output, "diff_live_pages", diffs.LivePages, "Pages of short, recent diffs.")

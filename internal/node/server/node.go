@@ -20,9 +20,9 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
-	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -70,8 +70,8 @@ type node struct {
 	host      *multiraft.Host
 	relay     *doorbell.Relay
 	catchup   *catchup.Service
-	// sendLimiter bounds the responses that clients do not read.
-	sendLimiter *sendlimit.Limiter
+	// budget bounds the memory held for clients.
+	budget *admission.Budget
 	// reportPool carries the reports of a full disk.
 	reportPool *rpc.Pool
 

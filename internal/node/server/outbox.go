@@ -11,7 +11,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
-	"github.com/fourwinds-freight/rootdiff/internal/node/sendlimit"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
@@ -35,8 +35,8 @@ var (
 // receiving goroutine, which saves a wake-up and stops it from reading while the client does not;
 // later ones are sent by runSender.
 type outbox struct {
-	stream grpc.ServerStream
-	writes *sendlimit.Stream
+	stream  grpc.ServerStream
+	account *admission.Account
 	// prepareRelease returns a function that must not block. It runs once gRPC has written the message,
 	// which may be long after SendMsg has returned.
 	prepareRelease func(*rootdiffv1.Responses) func()
@@ -61,8 +61,8 @@ type queuedMessage struct {
 	byteCount int
 }
 
-func newOutbox(stream grpc.ServerStream, writes *sendlimit.Stream, prepareRelease func(*rootdiffv1.Responses) func()) *outbox {
-	return &outbox{stream: stream, writes: writes, prepareRelease: prepareRelease, wake: make(chan struct{}, 1), drained: make(chan struct{})}
+func newOutbox(stream grpc.ServerStream, account *admission.Account, prepareRelease func(*rootdiffv1.Responses) func()) *outbox {
+	return &outbox{stream: stream, account: account, prepareRelease: prepareRelease, wake: make(chan struct{}, 1), drained: make(chan struct{})}
 }
 
 func (o *outbox) getQueuedBytes() int { return int(o.queuedBytes.Load()) }
@@ -123,7 +123,7 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) (hasSent bool, err error) {
 	}
 	for _, message := range messages {
 		o.queuedBytes.Add(int64(-message.byteCount))
-		tracked := o.writes.TrackMessage(encodeResponses(message.responses), o.prepareRelease(message.responses))
+		tracked := o.account.TrackMessage(encodeResponses(message.responses), o.prepareRelease(message.responses))
 		if err := o.stream.SendMsg(tracked); err != nil {
 			return false, err
 		}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+)
+
+// A Follow inside a node has an rpc.PageQuota, to which it charges each page from before its request until
+// its handler returns. Without one, the functions in this file do nothing. They require follower.mutex.
+
+// shardQuota is the part of a followedShard that accounts for its page.
+type shardQuota struct {
+	// quotaBytes is what the shard's call has reserved.
+	quotaBytes int
+	// discardedPageBytes is the size of the last page if that exceeded the quota, so that its repeat fits.
+	discardedPageBytes int
+}
+
+// reserveQuota reports whether shard may request a page. If not, a worker wakes once it may.
+func (f *follower) reserveQuota(shard *followedShard) bool {
+	if f.quota == nil {
+		return true
+	}
+	byteCount := max(shard.reader.pageBytes, shard.discardedPageBytes)
+	if !f.quota.RequestPage(!shard.needsCurrentRoot && !shard.reader.isMidDiff(), byteCount, f.subscription.wake) {
+		return false
+	}
+	shard.shardQuota = shardQuota{quotaBytes: byteCount}
+	return true
+}
+
+// settleQuota charges the actual size of the page that shard has received, or reports that it must be discarded.
+func (f *follower) settleQuota(shard *followedShard, page *rootdiffv1.PageReadResult) (isKept bool) {
+	if f.quota == nil || page == nil {
+		return true
+	}
+	if excessBytes := len(page.Changes) - shard.quotaBytes; excessBytes <= 0 {
+		f.quota.Release(-excessBytes)
+	} else if !f.quota.GrowPage(excessBytes) {
+		shard.discardedPageBytes = len(page.Changes)
+		return false
+	}
+	shard.quotaBytes = len(page.Changes)
+	if shard.call.buffer == nil {
+		// The page would keep its whole message in memory, which has the pages of other consumers.
+		shard.call.result = proto.CloneOf(page)
+	}
+	return true
+}
+
+// takeQuota makes the caller responsible for releasing what the call of s has reserved.
+func (s *followedShard) takeQuota() (byteCount int) {
+	byteCount, s.quotaBytes = s.quotaBytes, 0
+	return byteCount
+}
+
+func (f *follower) releaseQuota(byteCount int) {
+	if byteCount > 0 {
+		f.quota.Release(byteCount)
+	}
+}
+
+// dropCalls frees the pages of a follower that has ended. Its unanswered requests keep it in memory.
+func (f *follower) dropCalls() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index := range f.shards {
+		f.dropCall(&f.shards[index])
+	}
+}

@@ -1,0 +1,194 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"net"
+	"time"
+
+	"google.golang.org/grpc/peer"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+// Account is what one request or stream holds of a Budget. It is safe for concurrent use.
+type Account struct {
+	budget        *Budget
+	peer          *peer.Peer
+	estimateBytes func() int
+	connection    net.Conn // Used only by the budget's checks.
+
+	// The remaining fields are guarded by Budget.mutex.
+	// reservedBytes includes residentBytes.
+	reservedBytes, residentBytes int
+	isClosed                     bool
+	// request is the last RequestBytes that failed. Once granted, it counts in reservedBytes.
+	request *waiter
+	transferState
+}
+
+// OpenAccount returns the Account of the request with context ctx, which must have a peer.Peer for eviction
+// to apply. estimateBytes, which may be nil, returns what the request holds without having reserved it.
+func (b *Budget) OpenAccount(ctx context.Context, estimateBytes func() int) *Account {
+	client, _ := peer.FromContext(ctx)
+	return &Account{budget: b, peer: client, estimateBytes: estimateBytes}
+}
+
+// Close releases the account's reservations, and makes later ones free of charge. Pending transfers stay charged
+// until they end. It must not overlap with Reserve.
+func (a *Account) Close() {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	a.cancelRequest()
+	a.addReservedBytes(-a.reservedBytes)
+	a.budget.residentBytes -= int64(a.residentBytes)
+	a.residentBytes, a.isClosed = 0, true
+}
+
+// addReservedBytes requires Budget.mutex, as do the other unexported methods.
+func (a *Account) addReservedBytes(deltaBytes int) {
+	if a.isClosed {
+		return
+	}
+	a.reservedBytes += deltaBytes
+	invariants.Assertf(a.reservedBytes >= 0, "an account's reserved bytes are %d", a.reservedBytes)
+	a.budget.addUsedBytes(int64(deltaBytes))
+}
+
+func (a *Account) newWaiter(priority Priority, byteCount int) waiter {
+	return waiter{account: a, priority: priority, byteCount: byteCount, totalBytes: a.reservedBytes - a.residentBytes + a.transferBytes + byteCount, sequence: math.MaxUint64}
+}
+
+func (a *Account) tryReserve(priority Priority, byteCount int) bool {
+	b, candidate := a.budget, a.newWaiter(priority, byteCount)
+	if !a.isClosed && (!b.hasRoom(priority, byteCount) || len(b.waiters) > 0 && b.waiters[0].precedes(&candidate)) {
+		return false
+	}
+	a.addReservedBytes(byteCount)
+	return true
+}
+
+func (a *Account) beginWait(priority Priority, byteCount int, wake chan struct{}) *waiter {
+	w := new(a.newWaiter(priority, byteCount))
+	w.wake = wake
+	a.budget.addWaiter(w)
+	return w
+}
+
+func (a *Account) cancelWait(w *waiter) {
+	if w.heapIndex < 0 {
+		a.addReservedBytes(-w.byteCount)
+		return
+	}
+	a.budget.removeWaiter(w)
+	a.budget.addUsedBytes(0) // The next waiter may fit.
+}
+
+func (a *Account) cancelRequest() {
+	if a.request != nil {
+		a.cancelWait(a.request)
+		a.request = nil
+	}
+}
+
+// TryReserve reserves byteCount bytes if that needs no wait.
+func (a *Account) TryReserve(priority Priority, byteCount int) bool {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	return a.tryReserve(priority, byteCount)
+}
+
+// NoTimeout makes Reserve wait as long as its context lasts.
+const NoTimeout = time.Duration(math.MaxInt64)
+
+// Reserve waits until byteCount bytes are reserved. It fails with overloaded after timeout, or once ctx ends.
+func (a *Account) Reserve(ctx context.Context, priority Priority, byteCount int, timeout time.Duration) error {
+	b := a.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if a.tryReserve(priority, byteCount) {
+		return nil
+	}
+	w := a.beginWait(priority, byteCount, make(chan struct{}, 1))
+	b.mutex.Unlock()
+	select {
+	case <-w.wake:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	b.mutex.Lock()
+	if w.heapIndex < 0 {
+		return nil
+	}
+	a.cancelWait(w)
+	b.stats.RefusalCount++
+	return apierror.New(apierror.Overloaded, "the request needs %d bytes, and this node holds %d for its clients; limit is %d", byteCount, b.stats.UsedBytes, b.getCeilingBytes(priority))
+}
+
+// ReserveResident reserves bytes that an idle stream keeps until Close. No eviction frees those, so it fails
+// with overloaded at once if they would exceed half of the budget.
+func (a *Account) ReserveResident(byteCount int) error {
+	b := a.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if a.isClosed {
+		return nil
+	}
+	if limitBytes := b.config.LimitBytes / 2; b.residentBytes+int64(byteCount) > limitBytes {
+		b.stats.RefusalCount++
+		return apierror.New(apierror.Overloaded, "the stream needs %d bytes, and this node's open streams hold %d; limit is %d", byteCount, b.residentBytes, limitBytes)
+	}
+	a.residentBytes, b.residentBytes = a.residentBytes+byteCount, b.residentBytes+int64(byteCount)
+	a.addReservedBytes(byteCount)
+	return nil
+}
+
+// Charge adds bytes that are already allocated, even beyond the limit. Nothing more is reserved until they fit.
+func (a *Account) Charge(byteCount int) {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	a.addReservedBytes(byteCount)
+}
+
+// Release returns bytes that were reserved or charged.
+func (a *Account) Release(byteCount int) { a.Charge(-byteCount) }
+
+func getPagePriority(isLive bool) Priority {
+	if isLive {
+		return Interactive
+	}
+	return Bulk
+}
+
+// RequestPage implements rpc.PageQuota.
+func (a *Account) RequestPage(isLive bool, byteCount int, wake chan struct{}) bool {
+	priority := getPagePriority(isLive)
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	if w := a.request; w != nil && w.heapIndex < 0 && w.byteCount >= byteCount {
+		a.request = nil
+		a.addReservedBytes(byteCount - w.byteCount)
+		return true
+	} else if w != nil && w.heapIndex >= 0 && w.priority == priority && w.byteCount == byteCount {
+		return false
+	}
+	a.cancelRequest()
+	if a.tryReserve(priority, byteCount) {
+		return true
+	}
+	a.request = a.beginWait(priority, byteCount, wake)
+	return false
+}
+
+// GrowPage implements rpc.PageQuota. A refusal wastes the read, so it passes the waiters, and the usual
+// excess of one small change is Interactive.
+func (a *Account) GrowPage(byteCount int) bool {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	if !a.budget.hasRoom(GetPriority(byteCount), byteCount) {
+		return false
+	}
+	a.addReservedBytes(byteCount)
+	return true
+}

@@ -1,0 +1,27 @@
+package rpc
+
+import "context"
+
+// PageQuota bounds the pages that a Follow of a node's embedded client holds. No method blocks.
+type PageQuota interface {
+	// RequestPage reserves byteCount bytes. If it returns false, wake gets a signal once a repeat succeeds.
+	RequestPage(isLive bool, byteCount int, wake chan struct{}) bool
+	// GrowPage reserves byteCount more bytes for a page that has arrived. If it returns false, the page
+	// must be discarded.
+	GrowPage(byteCount int) bool
+	// Release returns reserved bytes.
+	Release(byteCount int)
+}
+
+type pageQuotaKey struct{}
+
+// WithPageQuota returns a context whose Follow uses quota.
+func WithPageQuota(ctx context.Context, quota PageQuota) context.Context {
+	return context.WithValue(ctx, pageQuotaKey{}, quota)
+}
+
+// GetPageQuota returns the quota of ctx, or nil.
+func GetPageQuota(ctx context.Context) PageQuota {
+	quota, _ := ctx.Value(pageQuotaKey{}).(PageQuota)
+	return quota
+}

@@ -1,0 +1,119 @@
+package stalls
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
+)
+
+// slowClientCount clients would hold three times the node's memory limit.
+const slowClientCount = 3 * memoryLimitBytes / wire.MaxValueBytes
+
+// encodeIncompleteGRPCPut returns what a gRPC client has sent just before the end of a Put of 1 MiB.
+func encodeIncompleteGRPCPut(t *testing.T) []byte {
+	var headers bytes.Buffer
+	encoder := hpack.NewEncoder(&headers)
+	for _, field := range [][2]string{
+		{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", rootdiffv1.Store_Put_FullMethodName}, {"content-type", "application/grpc"},
+	} {
+		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	output := bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(output, nil)
+	require.NoError(t, framer.WriteSettings())
+	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
+	require.NoError(t, framer.WriteData(1, false, binary.BigEndian.AppendUint32([]byte{0}, wire.MaxValueBytes+1)))
+	for range wire.MaxValueBytes >> 14 {
+		require.NoError(t, framer.WriteData(1, false, make([]byte, 1<<14)))
+	}
+	return output.Bytes()
+}
+
+// sendAndStall sends request on count connections, and keeps them open and unread until ctx ends.
+func sendAndStall(ctx context.Context, t *testing.T, address string, request []byte, count int, interval time.Duration) (wait func()) {
+	var clients sync.WaitGroup
+	for range count {
+		connection, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		require.NoError(t, connection.(*net.TCPConn).SetReadBuffer(16<<10))
+		context.AfterFunc(ctx, func() { _ = connection.Close() })
+		clients.Go(func() { _, _ = connection.Write(request) }) // The node may refuse it.
+		time.Sleep(interval)
+	}
+	return clients.Wait
+}
+
+func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
+	almostWholeValue := make([]byte, wire.MaxValueBytes-1)
+	for name, testCase := range map[string]struct {
+		request []byte
+		isGRPC  bool
+	}{
+		"HTTPUpload":        {request: fmt.Appendf(nil, "PUT /v1/kv/slow HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", wire.MaxValueBytes, almostWholeValue)},
+		"ChunkedHTTPUpload": {request: fmt.Appendf(nil, "PUT /v1/kv/slow HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s", wire.MaxValueBytes, almostWholeValue)},
+		"HTTPFollow":        {request: []byte("GET /v1/follow HTTP/1.1\r\nHost: localhost\r\n\r\n")},
+		"GRPCUpload":        {request: encodeIncompleteGRPCPut(t), isGRPC: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newShardedFixture(t, 16)
+			address, interval := f.node.HTTPAddress, time.Duration(0)
+			if testCase.isGRPC {
+				// gRPC buffers a message before the node can see it, so the bound includes 350 ms of arrivals.
+				address, interval = f.node.GRPCAddress, 3*time.Millisecond
+			}
+			ctx, disconnect := context.WithCancel(t.Context())
+			defer sendAndStall(ctx, t, address, testCase.request, slowClientCount, interval)()
+			defer disconnect()
+			var peakBytes int
+			for index := range 30 {
+				if index == 20 {
+					f.requireSmallDiff(t)
+					f.requirePut(t, 100)
+					disconnect()
+				}
+				peakBytes = max(peakBytes, f.readNumber(t, "/metrics", "go_memstats_heap_inuse_bytes"))
+				time.Sleep(100 * time.Millisecond)
+			}
+			t.Logf("the heap reached %d MiB", peakBytes>>20)
+			require.Less(t, peakBytes, memoryLimitBytes*5/4)
+			require.EventuallyWithT(t, func(t *assert.CollectT) {
+				assert.Zero(t, f.readNumber(t, "/metrics", "rootdiff_client_memory_bytes"))
+			}, time.Minute, 50*time.Millisecond)
+			f.requirePut(t, wire.MaxValueBytes)
+		})
+	}
+}
+
+func (f *fixture) requirePut(t *testing.T, valueBytes int) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+f.node.HTTPAddress+"/v1/kv/prompt", bytes.NewReader(make([]byte, valueBytes)))
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
+func TestGOMEMLIMITIsNotExceeded(t *testing.T) {
+	for _, arguments := range [][]string{nil, {"--memory-limit=1GiB"}} {
+		cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1, Environment: []string{"GOMEMLIMIT=300MiB"}, ExtraArguments: arguments})
+		f := &fixture{node: cluster.Nodes()[0]}
+		require.Equal(t, 300<<20, f.readNumber(t, "/metrics", "go_gc_gomemlimit_bytes"))
+		require.Equal(t, 100<<20, f.readNumber(t, "/metrics", "rootdiff_cache_limit_bytes"))
+	}
+}
