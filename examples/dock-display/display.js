@@ -1,7 +1,12 @@
-// Renders one depot's parcels. Keys and values are untrusted, so they reach the DOM as text only.
+// Shows one page of a depot's parcels. Keys and values are untrusted, so they reach the DOM as text only.
 import { followPrefix } from "./follow.js";
+import { ParcelList } from "./parcels.js";
 
-/** @typedef {import("./follow.js").Change} Change */
+/** @typedef {import("./parcels.js").Parcel} Parcel */
+
+const PAGE_INTERVAL_MS = 8000;
+// An unattended display returns to its configured search and to automatic paging after this time.
+const IDLE_TIMEOUT_MS = 60_000;
 
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -10,66 +15,81 @@ const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(i
 const settings = new URLSearchParams(location.hash.slice(1));
 const depot = settings.get("depot") ?? "";
 const nodeURLs = settings.getAll("node").map((url) => url.replace(/\/$/, ""));
+const defaultQuery = settings.get("search") ?? "";
 const prefix = `{${depot}}/parcels/`;
 
-/** @type {Map<string, HTMLTableRowElement>} */
-const rowsByKey = new Map();
+const parcels = new ParcelList();
+const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
+let pageIndex = 0;
+let lastInputTime = -Infinity;
+let isRenderScheduled = false;
+/** @type {Map<Parcel, HTMLTableRowElement>} */
+let shownRows = new Map();
+
+const timeFormat = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
+const dateTimeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+/** @param {Date | undefined} time */
+const formatTime = (time) => (time ? (time.toDateString() === new Date().toDateString() ? timeFormat : dateTimeFormat).format(time) : "");
 
 /**
- * Returns the cells after the parcel ID. A value that is not a JSON object is shown as it is.
- * @param {Change} change
- * @returns {string[]}
+ * @param {Node} node
+ * @param {string} text
  */
-function formatCells({ value = "(binary value)" }) {
-  try {
-    const parcel = JSON.parse(value);
-    if (Object.getPrototypeOf(parcel) === Object.prototype) {
-      const updatedAt = new Date(parcel.updated_at);
-      const time = Number.isNaN(updatedAt.getTime()) ? "" : updatedAt.toLocaleTimeString();
-      return [parcel.status, parcel.dock, parcel.destination, time].map((field) => String(field ?? ""));
-    }
-  } catch {
-    // Use the raw value.
-  }
-  return [value, "", "", ""];
+function setText(node, text) {
+  if (node.textContent !== text) node.textContent = text;
 }
 
 /**
- * @param {Change[]} changes
- * @param {boolean} isSnapshot
+ * @param {Parcel} parcel
+ * @param {boolean} isChanged
  */
-function renderDiff(changes, isSnapshot) {
+function createRow({ id, status, dock, destination }, isChanged) {
+  const row = document.createElement("tr");
+  for (const text of [id, status, dock, destination, ""]) row.insertCell().textContent = text;
+  row.dataset.status = status;
+  row.classList.toggle("changed", isChanged);
+  return row;
+}
+
+function renderPage() {
   const table = getElement("parcels");
-  if (isSnapshot) {
-    rowsByKey.clear();
-    table.replaceChildren();
+  const rowHeight = getElement("columns").getBoundingClientRect().height;
+  const pageSize = Math.max(1, Math.floor((innerHeight - table.getBoundingClientRect().top) / rowHeight));
+  const matches = parcels.findParcels(searchInput.value);
+  const pageCount = Math.max(1, Math.ceil(matches.length / pageSize));
+  pageIndex = ((pageIndex % pageCount) + pageCount) % pageCount;
+
+  const shownIDs = new Set([...shownRows.keys()].map(({ id }) => id));
+  const page = matches.slice(pageIndex * pageSize, (pageIndex + 1) * pageSize);
+  const rows = new Map(page.map((parcel) => [parcel, shownRows.get(parcel) ?? createRow(parcel, shownIDs.has(parcel.id))]));
+  // A row that stays attached keeps its animation.
+  for (const [parcel, row] of shownRows) if (!rows.has(parcel)) row.remove();
+  for (const [index, [parcel, row]] of [...rows].entries()) {
+    setText(row.cells[4], formatTime(parcel.updatedAt));
+    if (!row.isConnected) table.insertBefore(row, table.children[index] ?? null);
   }
-  let hasNewRows = false;
-  for (const change of changes) {
-    const key = change.key ?? `base64:${change.key_base64}`;
-    const previousRow = rowsByKey.get(key);
-    if (change.kind === "delete") {
-      previousRow?.remove();
-      rowsByKey.delete(key);
-      continue;
-    }
-    const row = document.createElement("tr");
-    const cells = formatCells(change);
-    for (const text of [change.key?.slice(prefix.length) ?? key, ...cells]) row.insertCell().textContent = text;
-    row.dataset.status = cells[0];
-    rowsByKey.set(key, row);
-    previousRow?.replaceWith(row);
-    hasNewRows ||= !previousRow;
-  }
-  if (hasNewRows) {
-    /** @type {Element | null} */
-    let nextRow = null;
-    for (const [, row] of [...rowsByKey].sort(([left], [right]) => (left < right ? 1 : -1))) {
-      if (!row.isConnected) table.insertBefore(row, nextRow);
-      nextRow = row;
-    }
-  }
-  getElement("summary").textContent = `${rowsByKey.size} ${rowsByKey.size === 1 ? "parcel" : "parcels"}`;
+  shownRows = rows;
+
+  const total = `${parcels.size.toLocaleString()} ${parcels.size === 1 ? "parcel" : "parcels"}`;
+  setText(getElement("summary"), searchInput.value.trim() ? `${matches.length.toLocaleString()} of ${total}` : total);
+  setText(getElement("page"), `Page ${pageIndex + 1} of ${pageCount}`);
+}
+
+function scheduleRender() {
+  if (isRenderScheduled) return;
+  isRenderScheduled = true;
+  requestAnimationFrame(() => {
+    isRenderScheduled = false;
+    renderPage();
+  });
+}
+
+/** @param {number} index */
+function selectPage(index) {
+  lastInputTime = performance.now();
+  pageIndex = index;
+  renderPage();
 }
 
 /** @type {Date | undefined} */
@@ -77,19 +97,48 @@ let lastLiveTime;
 
 /** @param {string} staleReason */
 function renderStatus(staleReason) {
-  if (!staleReason) lastLiveTime = new Date();
   const banner = getElement("banner");
-  banner.hidden = !staleReason;
-  const text = `Not live${lastLiveTime ? ` since ${lastLiveTime.toLocaleTimeString()}` : ""}: ${staleReason}`;
-  if (staleReason && banner.textContent !== text) banner.textContent = text;
+  if (staleReason) setText(banner, `Not live${lastLiveTime ? ` since ${formatTime(lastLiveTime)}` : ""}: ${staleReason}`);
+  else lastLiveTime = new Date();
+  if (banner.hidden !== !staleReason) {
+    banner.hidden = !staleReason;
+    renderPage();
+  }
 }
 
+searchInput.value = defaultQuery;
+searchInput.addEventListener("input", () => selectPage(0));
+getElement("previous").addEventListener("click", () => selectPage(pageIndex - 1));
+getElement("next").addEventListener("click", () => selectPage(pageIndex + 1));
+addEventListener("keydown", ({ key }) => {
+  if (key === "PageDown" || key === "ArrowDown") selectPage(pageIndex + 1);
+  else if (key === "PageUp" || key === "ArrowUp") selectPage(pageIndex - 1);
+  else if (key.length === 1) searchInput.focus(); // A barcode scanner types without selecting the field.
+  else if (key === "Enter") searchInput.select(); // It ends with Enter, so the next scan replaces this one.
+});
+addEventListener("resize", scheduleRender);
 addEventListener("hashchange", () => location.reload());
+setInterval(() => {
+  if (performance.now() - lastInputTime < IDLE_TIMEOUT_MS) return;
+  searchInput.value = defaultQuery;
+  pageIndex++;
+  scheduleRender();
+}, PAGE_INTERVAL_MS);
+
 if (settings.get("token") && !nodeURLs.every((url) => /^(https:|http:\/\/(localhost|127\.0\.0\.1|\[::1\])(:\d+)?$)/.test(url))) {
   renderStatus("a token needs node=https://HOST:PORT, unless the node is on this machine");
 } else if (/^[^{}]+$/.test(depot) && nodeURLs.length > 0) {
   document.title = getElement("depot").textContent = `${depot} docks`;
-  followPrefix({ nodeURLs, token: settings.get("token") ?? "", prefix, onDiff: renderDiff, onStatus: renderStatus });
+  followPrefix({
+    nodeURLs,
+    token: settings.get("token") ?? "",
+    prefix,
+    onDiff(changes, isSnapshot) {
+      parcels.applyDiff(changes, isSnapshot, prefix.length);
+      scheduleRender();
+    },
+    onStatus: renderStatus,
+  });
 } else {
   renderStatus("the URL must end with #depot=NAME&node=https://HOST:PORT&token=TOKEN");
 }

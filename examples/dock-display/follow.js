@@ -8,7 +8,7 @@
  * @property {string} token Empty for a cluster that needs none.
  * @property {string} prefix Must contain a complete {tag}, so that one shard and one cursor cover it.
  * @property {(changes: Change[], isSnapshot: boolean) => void} onDiff Receives whole diffs only.
- * @property {(staleReason: string) => void} onStatus Receives "" while the copy is current.
+ * @property {(staleReason: string) => void} onStatus Receives "" while the copy is current, and one text throughout an outage.
  */
 
 // Heartbeats come about twice a second.
@@ -16,6 +16,29 @@ const SILENCE_TIMEOUT_MS = 2000;
 const MAX_STALE_HEARTBEAT_COUNT = 4;
 const MIN_BACKOFF_MS = 200;
 const MAX_BACKOFF_MS = 3000;
+// A live stream is often one batch behind. Only a longer lag is reported.
+const MAX_LAG_MS = 1000;
+const OUTAGE_REASON = "waiting for the cluster";
+const SETUP_ERROR_CODES = ["unauthenticated", "permission_denied", "invalid_argument"];
+
+/** An error that a retry does not end, so that somebody must read it. */
+class SetupError extends Error {}
+
+/** @param {{code: string, message: string}} body */
+const createError = ({ code, message }) => new (SETUP_ERROR_CODES.includes(code) ? SetupError : Error)(message);
+
+/**
+ * @param {Response} response
+ * @param {string} nodeURL
+ */
+async function checkResponse(response, nodeURL) {
+  const contentType = response.headers.get("Content-Type") ?? "";
+  if (response.ok && contentType.startsWith("text/event-stream")) return;
+  const body = contentType.startsWith("application/json") ? await response.json() : {};
+  if (body?.code && body.code !== "not_found") throw createError(body);
+  // A proxy in front of a stopped node answers 502 or 503.
+  throw new (response.status >= 500 ? Error : SetupError)(`${nodeURL} is not the HTTP address of a rootdiff node (status ${response.status})`);
+}
 
 /**
  * Yields the server-sent events of body. A truncated last event is discarded.
@@ -46,10 +69,14 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
   /** @type {Change[]} */
   let pendingChanges = [];
   let backoffMs = MIN_BACKOFF_MS;
+  let caughtUpTime = -Infinity;
+  // The first set-up error of an outage stays on display while other nodes are tried.
+  let setupReason = "";
 
   /** @param {Batch} batch */
   function applyBatch(batch) {
-    pendingChanges = batch.snapshot_begin ? batch.changes : pendingChanges.concat(batch.changes);
+    if (batch.snapshot_begin) pendingChanges = [];
+    for (const change of batch.changes) pendingChanges.push(change);
     cursor = batch.cursor;
     if (batch.root) {
       onDiff(pendingChanges, Boolean(batch.snapshot_end));
@@ -66,19 +93,22 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
     const query = new URLSearchParams({ prefix, allow_resnapshot: "true", ...(cursor && { cursor }) });
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
     const response = await fetch(`${nodeURL}/v1/follow?${query}`, { headers, signal, cache: "no-store" });
-    if (!response.ok || !response.body) throw new Error((await response.json()).message);
+    await checkResponse(response, nodeURL);
     let isCaughtUp = false;
     let staleHeartbeatCount = 0;
-    for await (const { type, data } of readEvents(response.body, resetTimeout)) {
-      if (type === "error") throw new Error(data.message);
+    for await (const { type, data } of readEvents(/** @type {ReadableStream<BufferSource>} */ (response.body), resetTimeout)) {
+      if (type === "error") throw createError(data);
       if (type === "heartbeat") staleHeartbeatCount = data.stale_shards.length > 0 ? staleHeartbeatCount + 1 : 0;
       if (type === "message") {
         applyBatch(data);
         isCaughtUp = Boolean(data.caught_up);
         backoffMs = MIN_BACKOFF_MS;
+        setupReason = "";
       }
       if (staleHeartbeatCount > MAX_STALE_HEARTBEAT_COUNT) throw new Error("the shard is unavailable");
-      onStatus(staleHeartbeatCount > 0 ? "the shard is unavailable" : isCaughtUp ? "" : "catching up");
+      if (staleHeartbeatCount > 0) caughtUpTime = -Infinity;
+      else if (isCaughtUp) caughtUpTime = performance.now();
+      onStatus(performance.now() - caughtUpTime < MAX_LAG_MS ? "" : setupReason || OUTAGE_REASON);
     }
     throw new Error("the stream ended");
   }
@@ -93,9 +123,14 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
       timer = setTimeout(() => connection.abort(new Error(`no data for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
     };
     resetTimeout();
-    await readStream(nodeURL, connection.signal, resetTimeout).catch((error) =>
-      onStatus(`${(connection.signal.reason ?? error).message} (${nodeURL}); reconnecting`),
-    );
+    await readStream(nodeURL, connection.signal, resetTimeout).catch((error) => {
+      console.warn(`${(connection.signal.reason ?? error).message} (${nodeURL})`);
+      if (error instanceof SetupError) setupReason ||= error.message;
+      // A browser does not tell a refused connection from an untrusted certificate or a missing --allow-origin.
+      const hint = cursor ? "" : "; if this lasts, check the node addresses, --allow-origin, and that this browser trusts the cluster's CA";
+      caughtUpTime = -Infinity;
+      onStatus(setupReason || OUTAGE_REASON + hint);
+    });
     clearTimeout(timer);
     connection.abort();
     await new Promise((resolve) => setTimeout(resolve, backoffMs * (0.5 + Math.random() / 2)));

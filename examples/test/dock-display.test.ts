@@ -1,14 +1,16 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { createServer, request as createRequest, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
 import { basename, extname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { test, type TestContext } from "node:test";
 import { chromium, type Page } from "playwright-core";
-import { binaryPath, Cluster, repositoryDirectory, startProcess, waitUntil, type ClusterNode, type Operation } from "./cluster.js";
+import { binaryPath, Cluster, drawBasePort, repositoryDirectory, startProcess, waitUntil, type ClusterNode, type Operation } from "./cluster.js";
 
 const PREFIX = "{oslo}/parcels/";
 const CONTENT_TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
@@ -20,11 +22,11 @@ async function startServer(context: TestContext, listener: RequestListener): Pro
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-async function openPage(context: TestContext, url: string): Promise<Page> {
+async function openPage(context: TestContext, url: string, ...browserArguments: string[]): Promise<Page> {
   const executablePath = process.env.CHROMIUM_PATH ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-sync"] });
+  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-sync", ...browserArguments] });
   context.after(() => browser.close());
-  const page = await browser.newPage();
+  const page = await browser.newPage({ viewport: { width: 1920, height: 1080 }, locale: "en-GB" });
   await page.goto(url);
   return page;
 }
@@ -33,18 +35,40 @@ async function saveScreenshot(page: Page, name: string): Promise<void> {
   if (process.env.SCREENSHOT_DIRECTORY) await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`) });
 }
 
+/** Returns the ID and the status in each row of every page, and ends on the page where it began. */
 const readRows = (page: Page) =>
-  page.$$eval("#parcels tr", (rows) => rows.map((row) => [...row.children].slice(0, 2).map((cell) => cell.textContent)));
+  page.evaluate(() => {
+    const pages: (string | null)[][][] = [];
+    // The first click draws any pending change.
+    for (let remainingCount = 1, index = 0; index < remainingCount; index++) {
+      document.getElementById("next")!.click();
+      const [number, count] = document.getElementById("page")!.textContent!.match(/\d+/g)!.map(Number);
+      pages[number - 1] = [...document.querySelectorAll("#parcels tr")].map((row) => [...row.children].slice(0, 2).map((cell) => cell.textContent));
+      remainingCount = count;
+    }
+    return pages.flat();
+  });
+
+/** Returns a list that grows by each text of the banner. */
+const recordBannerTexts = (page: Page) =>
+  page.locator("#banner").evaluateHandle((banner) => {
+    const texts: string[] = [];
+    new MutationObserver(() => texts.push(banner.textContent ?? "")).observe(banner, { childList: true });
+    return texts;
+  });
 
 const waitForBanner = (page: Page, expected: RegExp) => page.locator("#banner:visible", { hasText: expected }).waitFor({ timeout: 60_000 });
 
-/** Starts a cluster and a server for the page, and tracks the rows that the page must show. */
-async function startFixture(context: TestContext, ...devArguments: string[]) {
-  const origin = await startServer(context, async (request, response) => {
+const servePage = (context: TestContext) =>
+  startServer(context, async (request, response) => {
     const name = basename(request.url!) || "index.html";
     const body = await readFile(join(repositoryDirectory, "examples/dock-display", name));
     response.setHeader("Content-Type", CONTENT_TYPES[extname(name)]).end(body);
   });
+
+/** Starts a cluster and a server for the page, and tracks the rows that the page must show. */
+async function startFixture(context: TestContext, ...devArguments: string[]) {
+  const origin = await servePage(context);
   const cluster = await Cluster.start(context, ...devArguments, "--", "--allow-origin", origin);
   const token = cluster.runCommand("token", "create", "display", "--prefix", PREFIX);
   const statusesByID = new Map<string, string>();
@@ -96,7 +120,7 @@ test("values are text, the token is scoped, and the banner reports a lost quorum
 
   const pausedNodes = cluster.liveNodes.slice(1);
   for (const { pid } of pausedNodes) process.kill(pid, "SIGSTOP");
-  await waitForBanner(page, /shard is unavailable/);
+  await waitForBanner(page, /since .*: waiting for the cluster$/);
   await saveScreenshot(page, "stale");
   for (const { pid } of pausedNodes) process.kill(pid, "SIGCONT");
   await writeParcels(0, 3, "sorted");
@@ -156,23 +180,21 @@ test("a node kill in the middle of a diff resumes on another node without a repe
   await waitUntilLive(page);
   const rowsBeforeDiff = listExpectedRows();
 
+  const bannerTexts = await recordBannerTexts(page);
+  const warnings: string[] = [];
+  page.on("console", (message) => warnings.push(message.text()));
   isOffline = true;
-  await waitForBanner(page, /reconnecting/);
+  await waitForBanner(page, /waiting for the cluster/);
   await writeParcels(0, 50);
   for (let index = 50; index < 1050; index += 100) await writeParcels(index, 100, "loaded", 4000);
-  // The next attempt replaces the banner too soon for polling, so every text is recorded.
-  const bannerTexts = await page.locator("#banner").evaluateHandle((banner) => {
-    const texts: string[] = [];
-    new MutationObserver(() => texts.push(banner.textContent ?? "")).observe(banner, { childList: true });
-    return texts;
-  });
+  warnings.length = 0;
   changeCount = 0;
   isOffline = false;
   await waitUntil(() => assert.ok(hasLeftKilledNode));
-  await waitForBanner(page, /reconnecting/);
+  await waitForBanner(page, /waiting for the cluster/);
   const killedNodeURL = proxyURLs[nodes.indexOf(killedNode!)];
-  const reasons = await bannerTexts.jsonValue();
-  assert.ok(reasons.some((text) => text.includes("no data") && text.includes(`(${killedNodeURL})`)), reasons.join("\n"));
+  await waitUntil(() => assert.ok(warnings.some((text) => text.includes("no data") && text.includes(`(${killedNodeURL})`)), warnings.join("\n")));
+  assert.equal((await bannerTexts.jsonValue()).length, 1, "the outage has one message");
   assert.ok(changeCount > 0 && changeCount < 1050, `${changeCount} changes before the kill`);
   assert.deepEqual(await readRows(page), rowsBeforeDiff);
 
@@ -190,7 +212,7 @@ test("a resnapshot removes the parcels that were deleted during an outage", asyn
   await waitUntilLive(page);
   await page.route("**/v1/follow*", (route) => route.abort());
   for (const { pid } of cluster.liveNodes) process.kill(pid, "SIGSTOP");
-  await waitForBanner(page, /reconnecting/);
+  await waitForBanner(page, /waiting for the cluster/);
   for (const { pid } of cluster.liveNodes) process.kill(pid, "SIGCONT");
   const { cursor } = (await cluster.listShards())[shard];
   await writeParcels(0, 5);
@@ -224,4 +246,65 @@ test("demo --keep-running serves a page that survives the kill of its node", asy
   process.kill(Number(/process (\d+)/.exec(nodeLine)![1]), "SIGKILL");
   await waitUntil(() => assert.notEqual(nodeOrigin, killedOrigin));
   await waitForUpdate();
+});
+
+test("20,000 parcels are paged and searchable, and odd values keep to one readable row", async (context) => {
+  const { cluster, formatURL, writeParcels } = await startFixture(context);
+  for (let index = 0; index < 20_000; index += 1000) await writeParcels(index, 1000, "received");
+  const threeDaysAgo = new Date(Date.now() - 3 * 86_400_000);
+  const values = [{ status: "x".repeat(2000) }, { status: { code: 7 }, updated_at: null }, { updated_at: threeDaysAgo }, { updated_at: new Date() }];
+  await cluster.writeBatch(values.map((value, index) => ({ kind: "put", key: `${PREFIX}A${index}`, value: JSON.stringify(value) })));
+  const page = await openPage(context, "about:blank");
+  await page.clock.install();
+  await page.goto(formatURL());
+  await page.locator("#summary", { hasText: "20,004 parcels" }).waitFor();
+  await page.waitForSelector("#banner", { state: "hidden" });
+  await page.locator("#page", { hasText: /Page \d+ of/ }).waitFor();
+  await page.fill("#search", " ");
+  await saveScreenshot(page, "large");
+
+  const rows = await page.$$eval("#parcels tr", (rows) =>
+    rows.map((row) => ({ cells: [...row.children].map((cell) => cell.textContent!), box: row.getBoundingClientRect().toJSON(), fontSize: getComputedStyle(row).fontSize })));
+  assert.ok(rows.length >= 15 && rows.at(-1)!.box.bottom <= 1080, `${rows.length} rows end at ${rows.at(-1)!.box.bottom}`);
+  assert.ok(rows.every(({ box, fontSize }) => Math.abs(box.height - rows[5].box.height) < 1 && parseFloat(fontSize) >= 32));
+  assert.deepEqual(rows[1].cells, ["A1", '{"code":7}', "", "", ""]);
+  assert.match(rows[2].cells[4], new RegExp(`^${threeDaysAgo.getDate()} \\w+ ${threeDaysAgo.getFullYear()}`));
+  assert.match(rows[3].cells[4], /^\d\d:\d\d$/);
+
+  await page.locator("h1").click();
+  await page.keyboard.type("fw019999 RECEIVED");
+  assert.deepEqual(await readRows(page), [["FW019999", "received"]]);
+  await writeParcels(19_999, 1, "loaded");
+  await page.locator("#summary", { hasText: /^0 of 20,004/ }).waitFor();
+
+  await page.clock.fastForward(70_000);
+  await page.locator("#page", { hasText: /Page [2-9] of/ }).waitFor();
+  assert.equal(await page.inputValue("#search"), "");
+});
+
+test("the page works over TLS, and names an untrusted CA and a server that is not a node", async (context) => {
+  const origin = await servePage(context);
+  const directory = await mkdtemp(join(tmpdir(), "rootdiff-display-"));
+  const runCommand = (...commandArguments: string[]) => execFileSync(binaryPath, commandArguments, { cwd: directory, encoding: "utf8", stdio: "pipe" }).trim();
+  for (const command of [["create-ca"], ["create-node", "127.0.0.1"], ["create-admin", "operator"]]) runCommand("cert", ...command);
+  const getFlags = (name: string) => Object.entries({ cacert: "ca.crt", cert: `${name}.crt`, key: `${name}.key` }).map(([flag, file]) => `--${flag}=${join(directory, "certs", file)}`);
+  const port = drawBasePort();
+  startProcess(context, binaryPath, ["serve", "--data-dir", join(directory, "data"), "--marker-dir", directory, "--listen", `127.0.0.1:${port}`, "--allow-origin", origin, ...getFlags("127.0.0.1")]);
+  context.after(() => rm(directory, { recursive: true }));
+  const adminFlags = [...getFlags("operator"), "--endpoints", `127.0.0.1:${port}`, "--timeout", "60s"];
+  runCommand("cluster", "init", "--replicas", "1", "--shards", "1", ...adminFlags);
+  runCommand("put", `${PREFIX}FW1`, '{"status":"loaded"}', ...adminFlags);
+  const url = `${origin}/#depot=oslo&token=${runCommand("token", "create", "display", "--prefix", PREFIX, ...adminFlags)}&node=`;
+
+  const untrustingPage = await openPage(context, `${url}https://127.0.0.1:${port + 1}`);
+  await waitForBanner(untrustingPage, /trusts the cluster's CA/);
+  const otherServer = await startServer(context, (_, response) =>
+    response.writeHead(200, { "Content-Type": "text/html", "Access-Control-Allow-Origin": "*", "Access-Control-Allow-Headers": "authorization" }).end("<html>"));
+  await untrustingPage.goto(url + otherServer);
+  await waitForBanner(untrustingPage, /is not the HTTP address of a rootdiff node/);
+
+  const publicKey = new X509Certificate(await readFile(join(directory, "certs/127.0.0.1.crt"))).publicKey.export({ type: "spki", format: "der" });
+  const page = await openPage(context, `${url}https://127.0.0.1:${port + 1}`, `--ignore-certificate-errors-spki-list=${createHash("sha256").update(publicKey).digest("base64")}`);
+  await page.waitForSelector("#banner", { state: "hidden" });
+  assert.deepEqual(await readRows(page), [["FW1", "loaded"]]);
 });

@@ -1,0 +1,90 @@
+// The page's copy of one depot's parcels. It has no DOM, so its cost does not depend on what is shown.
+
+/** @typedef {import("./follow.js").Change} Change */
+/** @typedef {{id: string, status: string, dock: string, destination: string, updatedAt: Date | undefined, searchText: string}} Parcel */
+
+// More than a cell can show.
+const MAX_FIELD_LENGTH = 200;
+
+/** @param {unknown} field */
+const formatField = (field) => (typeof field === "object" && field !== null ? JSON.stringify(field) : String(field ?? "")).slice(0, MAX_FIELD_LENGTH);
+
+/**
+ * A value that is not a JSON object becomes the status.
+ * @param {string} value
+ * @returns {Record<string, unknown>}
+ */
+function parseFields(value) {
+  try {
+    const fields = JSON.parse(value);
+    if (Object.getPrototypeOf(fields) === Object.prototype) return fields;
+  } catch {
+    // Use the raw value.
+  }
+  return { status: value };
+}
+
+/**
+ * @param {string} id
+ * @param {string} value
+ * @returns {Parcel}
+ */
+function parseParcel(id, value) {
+  const fields = parseFields(value);
+  const [status, dock, destination] = [fields.status, fields.dock, fields.destination].map(formatField);
+  const time = typeof fields.updated_at === "string" || typeof fields.updated_at === "number" ? new Date(fields.updated_at) : undefined;
+  const updatedAt = time && !Number.isNaN(time.getTime()) ? time : undefined;
+  return { id: formatField(id), status, dock, destination, updatedAt, searchText: [id, status, dock, destination].join("\n").toLowerCase() };
+}
+
+export class ParcelList {
+  /** @type {Map<string, Parcel>} */
+  #parcelsByID = new Map();
+  /** @type {string[]} Sorted, unless #needsSort. It may hold deleted and repeated IDs until then. */
+  #ids = [];
+  #needsSort = false;
+
+  get size() {
+    return this.#parcelsByID.size;
+  }
+
+  /**
+   * @param {Change[]} changes
+   * @param {boolean} isSnapshot
+   * @param {number} prefixLength
+   */
+  applyDiff(changes, isSnapshot, prefixLength) {
+    if (isSnapshot) {
+      this.#parcelsByID.clear();
+      this.#ids = [];
+    }
+    for (const { kind, key, key_base64, value = "(binary value)" } of changes) {
+      const id = key?.slice(prefixLength) ?? `base64:${key_base64}`;
+      if (kind === "delete") {
+        this.#parcelsByID.delete(id);
+      } else {
+        if (!this.#parcelsByID.has(id)) this.#ids.push(id);
+        this.#parcelsByID.set(id, parseParcel(id, value));
+      }
+      this.#needsSort ||= kind !== "update";
+    }
+    // A hidden tab draws no frames, so it never searches.
+    if (this.#ids.length > 2 * this.size) this.#sortIDs();
+  }
+
+  #sortIDs() {
+    this.#ids = this.#ids.sort().filter((id, index, ids) => id !== ids[index - 1] && this.#parcelsByID.has(id));
+    this.#needsSort = false;
+  }
+
+  /**
+   * Returns the parcels that contain every word of query, in order of ID.
+   * @param {string} query
+   */
+  findParcels(query) {
+    if (this.#needsSort) this.#sortIDs();
+    const words = query.toLowerCase().split(/\s+/).filter(Boolean);
+    const parcels = this.#ids.map((id) => /** @type {Parcel} */ (this.#parcelsByID.get(id)));
+    return words.length === 0 ? parcels : parcels.filter(({ searchText }) => words.every((word) => searchText.includes(word)));
+  }
+}
