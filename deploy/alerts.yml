@@ -27,9 +27,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} shards lack a replica."}
       - alert: RootdiffReplicaDamaged
-        expr: increase(rootdiff_damaged_replicas_total[1h]) + increase(rootdiff_diverged_replicas_total[1h]) > 0
+        expr: increase(rootdiff_damaged_stores_total[1h]) + increase(rootdiff_damaged_replicas_total[1h]) + increase(rootdiff_diverged_replicas_total[1h]) > 0
         labels: {severity: ticket}
-        annotations: {summary: "A replica was discarded and rebuilt. Check the node's disk and memory."}
+        annotations: {summary: "A replica was damaged, and is repaired or rebuilt. Check the node's disk and memory."}
+      - alert: RootdiffRepairStuck
+        expr: rootdiff_incomplete_replicas > 0
+        for: 1h
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} replicas have had damaged or missing history for an hour. Run rootdiff status."}
+      - alert: RootdiffScrubLate
+        expr: rootdiff_scrub_age_seconds > 1.1 * rootdiff_scrub_period_seconds
+        labels: {severity: ticket}
+        annotations: {summary: "The scrub does not finish within its period, so damage can go unnoticed. See the node's log."}
       - alert: RootdiffConsumerLagging
         expr: rootdiff_cluster_max_online_consumer_lag_seconds > 300
         for: 5m

@@ -10,6 +10,10 @@ tests:
       - {series: rootdiff_metadata_sync_age_seconds, values: 1x9 90x120}
       - {series: rootdiff_cluster_under_replicated_shards, values: 0x9 2x120}
       - {series: rootdiff_damaged_replicas_total, values: 0x99 1x30}
+      - {series: rootdiff_damaged_stores_total, values: 0x130}
+      - {series: rootdiff_incomplete_replicas, values: 0x9 2x120}
+      - {series: rootdiff_scrub_age_seconds, values: 0+60x130}
+      - {series: rootdiff_scrub_period_seconds, values: 3600x130}
       - {series: rootdiff_diverged_replicas_total, values: 0x130}
       - {series: rootdiff_cluster_max_consumer_lag_seconds, values: 0x9 70000x120}
       - {series: rootdiff_cluster_max_online_consumer_lag_seconds, values: 0x9 400x120}
@@ -54,7 +58,19 @@ tests:
         eval_time: 2h
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "A replica was discarded and rebuilt. Check the node's disk and memory."}
+            exp_annotations: {summary: "A replica was damaged, and is repaired or rebuilt. Check the node's disk and memory."}
+      - {alertname: RootdiffRepairStuck, eval_time: 9m}
+      - alertname: RootdiffRepairStuck
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "2 replicas have had damaged or missing history for an hour. Run rootdiff status."}
+      - {alertname: RootdiffScrubLate, eval_time: 9m}
+      - alertname: RootdiffScrubLate
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The scrub does not finish within its period, so damage can go unnoticed. See the node's log."}
       - {alertname: RootdiffConsumerLagging, eval_time: 9m}
       - alertname: RootdiffConsumerLagging
         eval_time: 2h

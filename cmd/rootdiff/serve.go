@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -69,6 +70,9 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 	flags.Var((*bytesize.Size)(&config.CacheBytes), "cache-size", "memory for tree nodes, values and diff pages; 0 means 1 GiB, and at most a third of the limit")
 	flags.Var((*bytesize.Size)(&config.MemoryLimitBytes), "memory-limit", "soft limit on the node's memory; 0 means that GOMEMLIMIT or else --memory-percent sets it")
 	flags.IntVar(&memoryPercent, "memory-percent", goheap.DefaultMemoryPercent, "default limit as a percentage of the machine's or cgroup's memory; at least the cache size plus 2.5 GiB if that fits")
+	flags.DurationVar(&config.ScrubPeriod, "scrub-period", 12*time.Hour, "time within which every stored byte is read and verified")
+	config.RepairBytesPerSecond = 512 << 20
+	flags.Var((*bytesize.Size)(&config.RepairBytesPerSecond), "repair-rate", "bytes per second that the node reads to complete the history of its replicas")
 	flags.BoolVar(&config.AllowInsecure, "insecure", false, "allow plaintext, unauthenticated listeners beyond loopback")
 	flags.StringSliceVar(&config.AllowedOrigins, "allow-origin", nil, "web origins that may use the HTTP API, such as https://docks.example.com")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")

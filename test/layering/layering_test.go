@@ -26,7 +26,7 @@ var nodeLayers = [][]string{
 	{"internal/node/gateway"},
 	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
 	{"internal/replication/shard"},
-	{"internal/replication/multiraft"},
+	{"internal/replication/historysync", "internal/replication/multiraft"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
 	{"internal/storage/segment"},
 	{"internal/security/certificate", "internal/base/fsync", "internal/node/goheap", "internal/protocol/jsonform", "internal/node/pacing", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission"},

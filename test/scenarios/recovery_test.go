@@ -177,7 +177,8 @@ func TestScenarioPowerLossAndDamage(t *testing.T) {
 		eraseNode(c, followers[0])
 		c.PutKeys("later/", 100, 64)
 		c.VerifyReplicas()
-		assert.EqualValues(t, 1, c.ReadMetric(damaged, "rootdiff_damaged_replicas_total"))
+		// Damage that the restart reads has the replica rebuilt, and other damage has it repaired.
+		assert.EqualValues(t, 1, max(c.ReadMetric(damaged, "rootdiff_damaged_replicas_total"), c.ReadMetric(damaged, "rootdiff_damaged_stores_total")))
 	})
 	t.Run("damaged_log_cannot_elect", func(t *testing.T) {
 		verifyStaleVoter(t, func(c *Cluster, directory string) func() {

@@ -88,6 +88,7 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 			Group: group.GetID(), Term: status.Term, IsLeader: status.IsLeader, StalledReason: status.StalledReason,
 			WriteRate: float32(rate.rate), SustainedWriteRate: float32(rate.getSustainedRate()),
 		}
+		replica.HistoryProblem = status.HistoryProblem
 		if status.IsLeader {
 			members := group.GetMembers()
 			replica.Voters, replica.Learners, replica.CaughtUp = members.Voters, members.Learners, members.CaughtUp
@@ -136,6 +137,7 @@ type groupObservation struct {
 	leaderStateVersion            uint64
 	writeRate, sustainedWriteRate float64
 	stalledReasons                map[uint32]string // By node ID.
+	historyProblems               map[uint32]string // By node ID.
 }
 
 func indexReports(reports nodeReports) map[multiraft.GroupID]groupObservation {
@@ -154,6 +156,12 @@ func indexReports(reports nodeReports) map[multiraft.GroupID]groupObservation {
 					observed.stalledReasons = map[uint32]string{}
 				}
 				observed.stalledReasons[id] = replica.StalledReason
+			}
+			if replica.HistoryProblem != "" {
+				if observed.historyProblems == nil {
+					observed.historyProblems = map[uint32]string{}
+				}
+				observed.historyProblems[id] = replica.HistoryProblem
 			}
 			observations[replica.Group] = observed
 		}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -70,11 +71,11 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 	}
 	if observed.leader == nil {
 		status.Problems = []string{"no leader"}
-	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) {
+	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) && len(observed.historyProblems) == 0 {
 		return status
 	}
 	for _, id := range listHosts(record) {
-		switch reason := observed.stalledReasons[id]; {
+		switch reason := cmp.Or(observed.stalledReasons[id], observed.historyProblems[id]); {
 		case reports[id] == nil:
 			status.Problems = append(status.Problems, fmt.Sprintf("node %d is down", id))
 		case reason != "":
@@ -221,7 +222,7 @@ func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdi
 	return &rootdiffv1.SafeToStopResponse{IsSafe: len(reasons) == 0, Reasons: reasons}, nil
 }
 
-// findStopReasons returns a reason for each group that would lack a quorum of current voters without
+// findStopReasons returns a reason for each group that would lack a quorum of current, intact voters without
 // stopping, in its present configuration or in the one that it is moving to.
 func findStopReasons(groups []*peerpb.PlacementRecord, reports nodeReports, stopping []uint32) (reasons []string) {
 	observations := indexReports(reports)
@@ -238,6 +239,11 @@ func findStopReasons(groups []*peerpb.PlacementRecord, reports nodeReports, stop
 			})
 			if quorum := len(voters)/2 + 1; len(remaining) < quorum {
 				reasons = append(reasons, fmt.Sprintf("%s needs %d current voters of nodes %v and would have %d", nameGroup(record.Group), quorum, voters, len(remaining)))
+				break
+			}
+			incomplete := slices.DeleteFunc(slices.Clone(remaining), func(id uint32) bool { return observations[record.Group].historyProblems[id] == "" })
+			if len(remaining)-len(incomplete) < len(voters)/2+1 {
+				reasons = append(reasons, fmt.Sprintf("%s has damaged or incomplete history on nodes %v", nameGroup(record.Group), incomplete))
 				break
 			}
 		}

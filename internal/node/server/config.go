@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -24,6 +25,8 @@ type Config struct {
 	Zone                             string
 	JoinAddresses                    []string
 	CacheBytes, MemoryLimitBytes     int64
+	ScrubPeriod                      time.Duration
+	RepairBytesPerSecond             int64
 	TLS                              certificate.Files
 	AllowInsecure                    bool
 	AllowedOrigins                   []string
@@ -49,6 +52,9 @@ func newConfigError(format string, arguments ...any) error {
 func (c *Config) validate() error {
 	if c.DataDirectory == "" {
 		return newConfigError("--data-dir is required")
+	}
+	if c.ScrubPeriod < time.Second || c.RepairBytesPerSecond <= 0 {
+		return newConfigError("expected a --scrub-period of at least 1s and a positive --repair-rate, actual %s and %d", c.ScrubPeriod, c.RepairBytesPerSecond)
 	}
 	dataPath, _ := filepath.Abs(c.DataDirectory)
 	markerPath, _ := filepath.Abs(c.MarkerDirectory)

@@ -84,6 +84,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	peerpb.RegisterDiskSpaceServer(l.grpc, diskSpaceService{node: n})
 	publicAPI.Register(registrar)
 	n.agent.Register(registrar)
+	peerpb.RegisterHistoryServer(l.grpc, historyService{node: n})
 
 	l.http = &http.Server{
 		Handler: n.newHTTPHandler(authenticator, publicAPI.Handler()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,

@@ -221,6 +221,7 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	historyConfig := n.config.getHistoryConfig()
 	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
+	historyConfig.ScrubPeriod = n.config.ScrubPeriod
 	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
 	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
@@ -253,6 +254,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 		DialOptions: n.dialOptions, Dial: rpc.NewDialer(n.config.SourceAddress), Logger: n.logger,
 	})
 	n.addCleanup(n.transport.Close)
+	defer n.addCleanup(n.startRepairs())
 	n.host, err = multiraft.NewHost(multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
 		Governor: &n.governor, Logger: n.logger, OnFatal: n.fail, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,

@@ -1672,9 +1672,11 @@ type ReplicaReport struct {
 	KeyCount  uint64   `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	DiskBytes uint64   `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The generation of the latest published root.
-	Generation    uint64 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Why a replica that may be serving lacks a readable copy of all retained history.
+	HistoryProblem string `protobuf:"bytes,15,opt,name=history_problem,json=historyProblem,proto3" json:"history_problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1789,6 +1791,13 @@ func (x *ReplicaReport) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetHistoryProblem() string {
+	if x != nil {
+		return x.HistoryProblem
+	}
+	return ""
 }
 
 var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
@@ -1939,7 +1948,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\arelease\x18\b \x01(\tR\arelease\x128\n" +
 	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x122\n" +
 	"\x15stored_format_version\x18\n" +
-	" \x01(\rR\x13storedFormatVersion\"\xfb\x02\n" +
+	" \x01(\rR\x13storedFormatVersion\"\xa4\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1957,7 +1966,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"disk_bytes\x18\v \x01(\x04R\tdiskBytes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\f \x01(\x04R\n" +
-	"generation2\xcb\x04\n" +
+	"generation\x12'\n" +
+	"\x0fhistory_problem\x18\x0f \x01(\tR\x0ehistoryProblem2\xcb\x04\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +

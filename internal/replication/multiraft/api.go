@@ -131,6 +131,10 @@ type Status struct {
 	// StalledReason says why a replica is not serving, and whom it waits for.
 	StalledReason string
 	AppliedIndex  uint64
+	// HistoryProblem is the argument of the latest Group.SetHistoryProblem.
+	HistoryProblem string
+	// IsRepairable is true if the machine is closed for damage, and what remains readable of its state is right.
+	IsRepairable bool
 }
 
 // Members is a group's configuration as one replica knows it. A node appears in

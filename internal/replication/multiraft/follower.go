@@ -124,5 +124,8 @@ func (r *replica) getFlags() replicaFlags {
 	if r.worker.avoidsLeadership() {
 		flags |= flagAvoidsLeadership
 	}
+	if r.group.getHistoryProblem() != "" {
+		flags |= flagIncompleteHistory
+	}
 	return flags
 }

@@ -23,8 +23,9 @@ type Group struct {
 	confirmedAt   atomic.Int64
 	appliedIndex  atomic.Uint64
 	// isWoken is true from Wake until just before the next TakeProposal.
-	isWoken   atomic.Bool
-	isDamaged atomic.Bool
+	isWoken        atomic.Bool
+	isDamaged      atomic.Bool
+	historyProblem atomic.Pointer[string]
 
 	readMutex    sync.Mutex // Guards the fields below. Never held during a callback.
 	waitingReads []func(error)
@@ -79,7 +80,7 @@ func (g *Group) GetStatus() Status {
 	if confirmedAt := g.confirmedAt.Load(); confirmedAt != 0 {
 		status.ConfirmedAt = g.worker.host.convertTimestamp(timestamp(confirmedAt))
 	}
-	status.AppliedIndex = g.appliedIndex.Load()
+	status.AppliedIndex, status.HistoryProblem = g.appliedIndex.Load(), g.getHistoryProblem()
 	if status.Serving && g.isDamaged.Load() {
 		status.Serving, status.IsLeader, status.StalledReason = false, false, ErrDamaged.Error()
 	}
@@ -108,7 +109,7 @@ func (r *replica) publishStatus() {
 	r.isServing = reason == ""
 	r.group.status.Store(&Status{
 		IsLeader: r.leadership != nil && r.isServing, Leader: r.leader.GetNodeID(), Term: r.term,
-		Serving: r.isServing, StalledReason: reason,
+		Serving: r.isServing, StalledReason: reason, IsRepairable: r.machineState == machineDamaged && !r.isDiverged && !r.isClosed,
 	})
 }
 

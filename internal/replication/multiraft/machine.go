@@ -116,6 +116,7 @@ func (r *replica) openMachine(onFinished func()) {
 	}
 	if r.damage != nil {
 		r.machineState = machineDamaged
+		r.publishStatus()
 		r.startNodeIfPossible()
 		onFinished()
 		return

@@ -77,6 +77,8 @@ const (
 	flagRestoring
 	// flagAvoidsLeadership: the node is draining, or its disk is slow.
 	flagAvoidsLeadership
+	// flagIncompleteHistory: the machine serves, but has a history problem.
+	flagIncompleteHistory
 )
 
 type heartbeatReply struct {

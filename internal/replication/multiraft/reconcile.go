@@ -24,7 +24,7 @@ func (r *replica) reconcile() {
 		}
 		return
 	}
-	if (!r.hasOpenMachine() || w.isDraining() || w.isDiskStalled()) && r.yieldLeadership() {
+	if (!r.hasOpenMachine() || w.isDraining() || w.isDiskStalled()) && r.yieldLeadership() || r.yieldToCompleteVoter() {
 		return
 	}
 	if !r.canChangeConfiguration() {
@@ -71,7 +71,8 @@ func (r *replica) repairMembers(desired []NodeID) bool {
 			}
 		} else {
 			// A damaged voter still stores entries, so it stays until it is next to be rebuilt.
-			shouldRemove = (p.isAbsent || isDamaged && isDesired && hasSpareVoter && !isBuilding) && r.hasQuorumWithout(p)
+			shouldRemove = (p.isAbsent || isDamaged && isDesired && hasSpareVoter && !isBuilding && r.hasCompleteVoterWithout(p)) &&
+				r.hasQuorumWithout(p)
 		}
 		if shouldRemove {
 			r.proposeChange(pb.ConfChangeRemoveNode, p.id)
@@ -130,12 +131,14 @@ func (r *replica) removeExtraVoter(desired []NodeID) bool {
 	for _, p := range r.leadership.peers {
 		isDownOrDamaged := r.worker.tickCount-p.replyTick > stableTicks || p.reply.flags&flagDamaged != 0
 		if r.configuration.isVoter(p.id) && !slices.Contains(desired, p.id.GetNodeID()) &&
-			(isComplete || isDownOrDamaged) && r.hasQuorumWithout(p) {
+			(isComplete || isDownOrDamaged) && r.hasQuorumWithout(p) && r.hasCompleteVoterWithout(p) {
 			r.proposeChange(pb.ConfChangeRemoveNode, p.id)
 			return true
 		}
 	}
-	return isComplete && !slices.Contains(desired, r.id.GetNodeID()) &&
+	// An incomplete successor would yield again.
+	hasCompleteSuccessor := slices.ContainsFunc(r.leadership.peers, func(p *peer) bool { return r.canTakeOver(p) && p.hasCompleteHistory() })
+	return isComplete && hasCompleteSuccessor && !slices.Contains(desired, r.id.GetNodeID()) &&
 		r.worker.tickCount >= r.leadership.transferRetryTick && r.yieldLeadership()
 }
 

@@ -79,7 +79,7 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFinish)
 		return
 	}
-	if !r.hasOpenMachine() || !r.isPeerLive(p) || p.reply.flags&flagRestoring != 0 ||
+	if !r.hasOpenMachine() || !r.hasCompleteHistory() || !r.isPeerLive(p) || p.reply.flags&flagRestoring != 0 ||
 		w.tickCount < p.snapshotRetryTick || !acquireSlot(&host.sendingSnapshots, maxSendingSnapshots) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return

@@ -63,7 +63,7 @@ func (r *replica) canTakeOver(p *peer) bool {
 func (r *replica) transferToPreferred(desired []NodeID) {
 	l, tick := r.leadership, r.worker.tickCount
 	p := r.findPeer(r.configuration.findReplica(desired[0]))
-	if r.canTakeOver(p) && tick-p.caughtUpTick >= stableTicks && tick >= l.transferRetryTick && r.pinnedIndex == 0 {
+	if r.canTakeOver(p) && p.hasCompleteHistory() && tick-p.caughtUpTick >= stableTicks && tick >= l.transferRetryTick && r.pinnedIndex == 0 {
 		r.transferLeadership(p.id)
 	}
 }
@@ -74,8 +74,13 @@ func (r *replica) yieldLeadership() bool {
 	if r.leadership.transferTarget != 0 {
 		return true
 	}
+	return r.transferToFirst((*peer).hasCompleteHistory) || r.transferToFirst(func(*peer) bool { return true })
+}
+
+// transferToFirst starts a transfer to the most preferred voter that can take over and is eligible.
+func (r *replica) transferToFirst(isEligible func(*peer) bool) bool {
 	for _, id := range r.listVotersByPreference() {
-		if r.canTakeOver(r.findPeer(id)) {
+		if p := r.findPeer(id); r.canTakeOver(p) && isEligible(p) {
 			r.transferLeadership(id)
 			return true
 		}

@@ -276,7 +276,7 @@ func (r *Replica) startFlush() {
 			deleteGarbage()
 			r.durableIndex.Store(index)
 		case errors.Is(err, history.ErrCorrupt):
-			r.ReportReadError(err)
+			r.group.ReportDamage(classifyError(r.shard, err))
 		case !errors.Is(err, history.ErrClosed):
 			r.manager.config.OnFatal(fmt.Errorf("shard %d: flush at index %d: %w", r.shard, index, err))
 		}

@@ -14,10 +14,12 @@ import (
 
 // A replica's directory is replaced and deleted by renames, so a crash leaves the old state or the
 // new one. A directory with temporarySuffix is garbage; one with restoredSuffix is a complete
-// snapshot that supersedes the directory without the suffix.
+// snapshot that supersedes the directory without the suffix. One with repairSuffix is a replacement
+// under construction, and records that the directory without the suffix is damaged.
 const (
 	temporarySuffix = ".tmp"
 	restoredSuffix  = ".restored"
+	repairSuffix    = ".repair"
 )
 
 func (m *Manager) getPath(shard uint32, suffix string) string {
@@ -55,8 +57,34 @@ func (m *Manager) installSnapshot(livePath string) error {
 	return m.renameDurably(livePath+restoredSuffix, livePath)
 }
 
+func (m *Manager) hasDirectory(shard uint32, suffix string) bool {
+	_, err := m.config.FS.Stat(m.getPath(shard, suffix))
+	return err == nil
+}
+
+// installDirectory makes a complete directory the replica's.
+func (m *Manager) installDirectory(shard uint32, suffix string) error {
+	if err := m.renameDurably(m.getPath(shard, suffix), m.getPath(shard, restoredSuffix)); err != nil {
+		return err
+	}
+	return m.installSnapshot(m.getPath(shard, ""))
+}
+
+// removeDirectory deletes a directory atomically, if it exists.
+func (m *Manager) removeDirectory(shard uint32, suffix string) error {
+	garbagePath := m.getPath(shard, suffix+temporarySuffix)
+	if err := m.config.FS.RemoveAll(garbagePath); err != nil {
+		return err
+	}
+	if err := m.renameDurably(m.getPath(shard, suffix), garbagePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return m.config.FS.RemoveAll(garbagePath)
+}
+
 // Restore implements multiraft.MachineFactory.
 func (m *Manager) Restore(shard multiraft.GroupID, snapshot io.Reader) error {
+	m.getSlot(shard).detach()
 	temporaryPath := m.getPath(shard, temporarySuffix)
 	err := m.config.History.Import(temporaryPath, snapshot)
 	if err == nil {
@@ -65,28 +93,25 @@ func (m *Manager) Restore(shard multiraft.GroupID, snapshot io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("shard %d: import snapshot: %w", shard, errors.Join(err, m.config.FS.RemoveAll(temporaryPath)))
 	}
-	if err := m.renameDurably(temporaryPath, m.getPath(shard, restoredSuffix)); err != nil {
+	if err := m.installDirectory(shard, temporarySuffix); err != nil {
 		return classifyError(shard, err)
 	}
-	return classifyError(shard, m.installSnapshot(m.getPath(shard, "")))
+	return classifyError(shard, m.removeDirectory(shard, repairSuffix))
 }
 
 // Destroy implements multiraft.MachineFactory.
 func (m *Manager) Destroy(shard multiraft.GroupID) error {
+	m.getSlot(shard).detach()
 	if store, _ := m.claimPreloadedStore(shard); store != nil {
 		if err := store.Close(); err != nil {
 			return classifyError(shard, err)
 		}
 	}
-	temporaryPath := m.getPath(shard, temporarySuffix)
 	// A failed Restore can leave a snapshot that would block the next one, or supersede it at a restart.
-	for _, suffix := range []string{restoredSuffix, ""} {
-		if err := m.config.FS.RemoveAll(temporaryPath); err != nil {
-			return classifyError(shard, err)
-		}
-		if err := m.renameDurably(m.getPath(shard, suffix), temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, suffix := range []string{restoredSuffix, repairSuffix, ""} {
+		if err := m.removeDirectory(shard, suffix); err != nil {
 			return classifyError(shard, err)
 		}
 	}
-	return classifyError(shard, m.config.FS.RemoveAll(temporaryPath))
+	return nil
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,7 @@ type Manager struct {
 	pendingBytes atomic.Int64
 	// preloads maps a shard to its unclaimed *preload.
 	preloads sync.Map
+	repairs  repairs
 }
 
 // NewManager prepares config.Directory.
@@ -60,10 +62,14 @@ func NewManager(config Config) (*Manager, error) {
 
 // Open implements multiraft.MachineFactory.
 func (m *Manager) Open(group *multiraft.Group) (multiraft.StateMachine, error) {
+	slot := m.getSlot(group.GetID())
+	slot.setState(group, true)
 	replica, err := m.openReplica(group.GetID(), group)
 	if err != nil {
+		slot.markUnused()
 		return nil, classifyError(group.GetID(), err)
 	}
+	group.SetHistoryProblem(replica.getHistoryProblem())
 	return replica, nil
 }
 
@@ -82,6 +88,9 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
+	}
+	if m.hasDirectory(shard, repairSuffix) {
+		store.RecordDamage(fmt.Errorf("%w: found before the last start", history.ErrCorrupt))
 	}
 	store.SetHorizon(replica.horizonMs)
 	replica.flushedIndex = replica.appliedIndex

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 
@@ -30,6 +30,8 @@ type Replica struct {
 	digests      digestRing
 	durableIndex atomic.Uint64
 	writeCount   atomic.Uint64
+	// durableIndexLimit is set by pinDurableState.
+	durableIndexLimit atomic.Pointer[uint64]
 	// appliedVersion is a copy of the state's version.
 	appliedVersion atomic.Uint32
 }
@@ -43,29 +45,42 @@ func (r *Replica) GetStatus() multiraft.Status { return r.group.GetStatus() }
 // GetWriteCount returns the number of transactions that the replica has applied since it opened.
 func (r *Replica) GetWriteCount() uint64 { return r.writeCount.Load() }
 
-// ReportReadError has the replica rebuilt if err shows that its files are damaged.
-func (r *Replica) ReportReadError(err error) {
-	if errors.Is(err, history.ErrCorrupt) {
-		r.group.ReportDamage(classifyError(r.shard, err))
-	}
-}
+// ReportReadError has the replica repaired if err shows that its files are damaged. It goes on serving what it can read.
+func (r *Replica) ReportReadError(err error) { r.store.RecordDamage(err) }
 
 // GetDurableIndex implements multiraft.StateMachine.
-func (r *Replica) GetDurableIndex() uint64 { return r.durableIndex.Load() }
+func (r *Replica) GetDurableIndex() uint64 {
+	// In this order, no result exceeds the index of a flush that is read after pinDurableState.
+	index := r.durableIndex.Load()
+	if limit := r.durableIndexLimit.Load(); limit != nil {
+		return min(index, *limit)
+	}
+	return index
+}
+
+// pinDurableState keeps the log entries and the idempotency keys that a restart from the last flush would need.
+func (r *Replica) pinDurableState() (release func()) {
+	r.durableIndexLimit.Store(new(r.durableIndex.Load()))
+	releaseKeys := r.keys.Pin()
+	return func() {
+		releaseKeys()
+		r.durableIndexLimit.Store(nil)
+	}
+}
 
 // WriteSnapshot implements multiraft.StateMachine.
 func (r *Replica) WriteSnapshot(output io.Writer) (index uint64, err error) {
 	defer r.keys.Pin()()
 	data, err := r.store.Export(output)
-	var exported state
-	if err == nil {
-		exported, err = decodeState(data)
+	if err != nil {
+		r.ReportReadError(err)
+		return 0, fmt.Errorf("shard %d: %w", r.shard, err)
 	}
+	exported, err := decodeState(data)
 	if err == nil {
 		err = r.keys.Export(output, exported.keys)
 	}
 	if err != nil {
-		r.ReportReadError(err)
 		return 0, classifyError(r.shard, err)
 	}
 	return exported.appliedIndex, nil
@@ -76,5 +91,6 @@ func (r *Replica) Close() error {
 	r.manager.replicas[r.shard].CompareAndSwap(r, nil)
 	r.manager.config.Publisher.Clear(r.shard)
 	r.keys.Close()
+	defer r.manager.getSlot(r.shard).markUnused()
 	return classifyError(r.shard, r.store.Close())
 }

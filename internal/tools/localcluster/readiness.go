@@ -140,7 +140,7 @@ func (c *Cluster) WaitUntilReplicated(ctx context.Context) error {
 		}
 		for _, shard := range status.Shards {
 			for _, id := range shard.NodeIds {
-				if !activeIDs[id] || !slices.Contains(shard.CaughtUpNodeIds, id) {
+				if !activeIDs[id] || !slices.Contains(shard.CaughtUpNodeIds, id) || len(shard.Problems) > 0 {
 					return fmt.Errorf("shard %d has no current replica on node %d: %v", shard.Shard, id, shard.Problems)
 				}
 			}

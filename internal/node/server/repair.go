@@ -1,0 +1,59 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
+)
+
+// historyService implements the History service.
+type historyService struct {
+	peerpb.UnimplementedHistoryServer
+	node *node
+}
+
+func (s historyService) Read(stream peerpb.History_ReadServer) error {
+	if err := rpc.CheckClusterID(stream.Context(), s.node.identity.ClusterID[:]); err != nil {
+		return err
+	}
+	return historysync.Serve(stream, s.node.shards.OpenSource)
+}
+
+// startRepairs must precede the first opening of a replica. The caller must call stop before it closes the host.
+func (n *node) startRepairs() (stop func()) {
+	var receivedBytes atomic.Uint64
+	peers := &historysync.Peers{
+		ClusterID: n.identity.ClusterID[:], Pool: rpc.NewPool(n.dialOptions...), ResolveAddress: n.agent.ResolveAddress,
+		ObserveBytes: func(byteCount int) { receivedBytes.Add(uint64(byteCount)) },
+	}
+	n.addCleanup(peers.Pool.Close)
+	n.metrics.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		n.collectRepairs(output)
+		emitCounter(output, "history_received_bytes", receivedBytes.Load(), "Bytes of state and history fetched from other replicas.")
+	}))
+	return n.shards.StartRepairs(shard.RepairConfig{
+		NodeID: n.identity.NodeID, NewPeerSource: peers.NewSource, BytesPerSecond: n.config.RepairBytesPerSecond,
+		IsDiskLow: n.isDiskLow, Logger: n.logger,
+	})
+}
+
+func (n *node) collectRepairs(output chan<- prometheus.Metric) {
+	stores, incompleteCount := n.history.Stats(), 0
+	for _, replica := range n.shards.ListReplicas() {
+		if replica.GetStatus().HistoryProblem != "" {
+			incompleteCount++
+		}
+	}
+	emitGauge(output, "incomplete_replicas", incompleteCount, "Replicas that serve while a part of their history is damaged or absent.")
+	emitCounter(output, "damaged_stores", stores.DamageCount, "Replicas in whose files a read or the scrub found damage.")
+	emitCounter(output, "repaired_replicas", n.shards.GetRepairCount(), "Replicas whose history was completed from the other replicas.")
+	emitCounter(output, "scrubbed_bytes", stores.ScrubbedBytes, "Bytes that the scrub has verified.")
+	emitGauge(output, "scrub_age_seconds", time.Since(stores.ScrubbedAsOf).Seconds(), "Time since the start of the last complete pass of the scrub.")
+	emitGauge(output, "scrub_period_seconds", n.config.ScrubPeriod.Seconds(), "The value of --scrub-period.")
+}

@@ -1,0 +1,233 @@
+package historysync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+// Versions arrive in key order and are replayed in root order, so those of a span of roots are held in memory.
+// Each span is sized for spanBytes by the density of the previous one, and is shortened if it reaches twice that.
+var spanBytes = failpoint.SelectLimit(32<<20, 32<<10)
+
+const (
+	initialSpanRoots = 256
+	maxSpanGrowth    = 8
+	// versionOverheadBytes is the memory of a version apart from its encoding.
+	versionOverheadBytes = 64
+)
+
+// ErrUnreadable is wrapped by the error of a query that no source could answer.
+var ErrUnreadable = errors.New("no replica can read this part of the history")
+
+// Fetcher reads each page from the first source that can read it. One goroutine at a time may use it.
+type Fetcher struct {
+	// Local may be nil. It goes first, so only what it cannot read travels.
+	Local *LocalSource
+	// Peers take turns, which spreads the load. An unreachable one is asked only if the others fail.
+	Peers []Source
+	// Pace is called with the size of each page before the next is read. It may be nil.
+	Pace func(ctx context.Context, byteCount int) error
+
+	unreachablePeers []Source
+}
+
+// Close closes the peers' sources.
+func (f *Fetcher) Close() {
+	for _, source := range slices.Concat(f.Peers, f.unreachablePeers) {
+		source.Close()
+	}
+}
+
+func (f *Fetcher) listSources() []Source {
+	if len(f.Peers) > 1 {
+		f.Peers = slices.Concat(f.Peers[1:], f.Peers[:1])
+	}
+	sources := slices.Concat(f.Peers, f.unreachablePeers)
+	if f.Local != nil {
+		sources = slices.Insert(sources, 0, Source(f.Local))
+	}
+	return sources
+}
+
+// querySource returns the only answer to query.
+func (f *Fetcher) querySource(ctx context.Context, source Source, query *peerpb.HistoryQuery) (answer *peerpb.HistoryAnswer, err error) {
+	err = source.Query(ctx, query, func(received *peerpb.HistoryAnswer) error {
+		answer = received
+		return nil
+	})
+	if index := slices.Index(f.Peers, source); err != nil && index >= 0 {
+		f.Peers, f.unreachablePeers = slices.Delete(f.Peers, index, index+1), append(f.unreachablePeers, source)
+	}
+	if err == nil && answer.Error != "" {
+		err = errors.New(answer.Error)
+	}
+	return answer, err
+}
+
+// fetchPage returns the first answer that has no error and that check, unless it is nil, accepts.
+func (f *Fetcher) fetchPage(ctx context.Context, query *peerpb.HistoryQuery, check func(*peerpb.HistoryAnswer) error) (*peerpb.HistoryAnswer, error) {
+	errs := []error{ErrUnreadable}
+	for _, source := range f.listSources() {
+		answer, err := f.querySource(ctx, source, query)
+		if err == nil && check != nil {
+			err = check(answer)
+		}
+		if err == nil {
+			return answer, f.paceBytes(ctx, len(answer.Data))
+		}
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (f *Fetcher) paceBytes(ctx context.Context, byteCount int) error {
+	if f.Pace == nil {
+		return nil
+	}
+	return f.Pace(ctx, byteCount)
+}
+
+// FindFirstRoot returns the latest root before which, by any source's word, all roots have expired. Expiry is
+// replicated and final, so the word of one suffices.
+func (f *Fetcher) FindFirstRoot(ctx context.Context) (first wire.Root, err error) {
+	errs, found := []error{ErrUnreadable}, false
+	for _, source := range f.listSources() {
+		answer, err := f.querySource(ctx, source, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_FIRST_ROOT})
+		var roots []history.RootRecord
+		if err == nil {
+			roots, err = decodeRoots(answer.Data)
+		}
+		if err == nil && len(roots) == 1 && (!found || roots[0].Compare(first.Position) > 0) {
+			first, found = roots[0].Root, true
+		}
+		errs = append(errs, err)
+	}
+	if !found {
+		return first, errors.Join(errs...)
+	}
+	return first, nil
+}
+
+// fetchRoots returns from and at least one of its successors, none of them past target.
+func (f *Fetcher) fetchRoots(ctx context.Context, from, target wire.Root) (roots []history.RootRecord, err error) {
+	_, err = f.fetchPage(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_ROOTS, From: from.ToProto()}, func(answer *peerpb.HistoryAnswer) (err error) {
+		roots, err = decodeRoots(answer.Data)
+		roots = roots[:sort.Search(len(roots), func(index int) bool { return roots[index].Compare(target.Position) > 0 })]
+		if err == nil && len(roots) < 2 {
+			err = fmt.Errorf("the replica lists no root after %s and up to %s", from.Position, target.Position)
+		}
+		return err
+	})
+	return roots, err
+}
+
+// span is a sequence of change sets: changes[i] leads from roots[i] to roots[i+1].
+type span struct {
+	roots     []history.RootRecord
+	changes   []changeSet
+	byteCount int
+}
+
+type changeSet struct {
+	writes []history.Write
+	depths []uint8
+}
+
+func (s *span) halve() {
+	count := len(s.changes) / 2
+	clear(s.changes[count:])
+	s.roots, s.changes, s.byteCount = s.roots[:count+1], s.changes[:count], s.byteCount/2
+}
+
+// addVersions distributes a page to the change sets, and moves query past it.
+func (s *span) addVersions(data []byte, query *peerpb.HistoryQuery) error {
+	s.byteCount += len(data)
+	decoder := wire.NewDecoder(data)
+	for decoder.Len() > 0 {
+		version := readVersion(&decoder)
+		index := sort.Search(len(s.changes), func(index int) bool { return s.roots[index+1].Generation >= version.Generation })
+		if index == len(s.changes) {
+			return fmt.Errorf("expected a version up to generation %d, actual %d", s.roots[index].Generation, version.Generation)
+		}
+		set := &s.changes[index]
+		set.writes = append(set.writes, history.Write{Key: version.Key, Value: version.Value, IsDelete: version.IsDelete})
+		set.depths, s.byteCount = append(set.depths, version.Depth), s.byteCount+versionOverheadBytes
+		query.AfterKey, query.AfterGeneration = version.Key, version.Generation
+	}
+	return decoder.Err()
+}
+
+// fetchSpan returns the change sets between the first roots, at least one. It also shortens a span that no source can
+// continue, because each source may need a damaged block only for a different part of it.
+func (f *Fetcher) fetchSpan(ctx context.Context, roots []history.RootRecord) (*span, error) {
+	result := &span{roots: roots, changes: make([]changeSet, len(roots)-1)}
+	query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_VERSIONS, From: roots[0].ToProto()}
+	for {
+		query.To = result.roots[len(result.changes)].ToProto()
+		answer, err := f.fetchPage(ctx, query, nil)
+		if errors.Is(err, ErrUnreadable) && len(result.changes) > 1 {
+			result.halve()
+			continue
+		}
+		if err == nil {
+			err = result.addVersions(answer.Data, query)
+		}
+		if err != nil || answer.IsDone {
+			return result, err
+		}
+		if result.byteCount > 2*spanBytes && len(result.changes) > 1 {
+			result.halve()
+		}
+	}
+}
+
+// fetchSpans passes on the change sets from one root to another, in order.
+func (f *Fetcher) fetchSpans(ctx context.Context, from, target wire.Root, emit func(*span) error) error {
+	var roots []history.RootRecord
+	for spanRoots := initialSpanRoots; from != target; {
+		var err error
+		if len(roots) < 2 {
+			roots, err = f.fetchRoots(ctx, from, target)
+			if err != nil {
+				return fmt.Errorf("roots after %s: %w", from.Position, err)
+			}
+		}
+		next, err := f.fetchSpan(ctx, roots[:min(len(roots), spanRoots+1)])
+		if err != nil {
+			return fmt.Errorf("versions after %s: %w", from.Position, err)
+		}
+		count := len(next.changes)
+		roots, from = roots[count:], roots[count].Root
+		spanRoots = min(max(count*spanBytes/max(next.byteCount, 1), 1), spanRoots*maxSpanGrowth, rootsPerPage)
+		if err := emit(next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchRecords passes on the records at root, in pages of packed changes.
+func (f *Fetcher) fetchRecords(ctx context.Context, root wire.Root, emit func([]byte) error) error {
+	query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_RECORDS, To: root.ToProto()}
+	for {
+		answer, err := f.fetchPage(ctx, query, nil)
+		if err != nil {
+			return fmt.Errorf("records at %s: %w", root.Position, err)
+		}
+		if err := emit(answer.Data); err != nil || answer.IsDone {
+			return err
+		}
+		query.AfterKey = answer.LastKey
+	}
+}

@@ -1,0 +1,146 @@
+package historysync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
+
+// answerTimeout is the silence after which a peer counts as unreachable.
+const answerTimeout = 10 * time.Second
+
+// isCompressed reports whether the data of the answers travels compressed. Files are compressed already.
+func isCompressed(query *peerpb.HistoryQuery) bool {
+	return query.Kind != peerpb.HistoryQuery_KIND_FILE_CONTENTS
+}
+
+// Serve implements the History service. The store stays frozen until the stream ends.
+func Serve(stream peerpb.History_ReadServer, openSource func(shard uint32) (*LocalSource, error)) error {
+	query, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	source, err := openSource(query.Shard)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	for err == nil {
+		err = source.Query(stream.Context(), query, func(answer *peerpb.HistoryAnswer) error {
+			if isCompressed(query) {
+				answer.Data = getEncoder().EncodeAll(answer.Data, nil)
+			}
+			return stream.Send(answer)
+		})
+		if err == nil {
+			query, err = stream.Recv()
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// Peers creates the sources of other nodes.
+type Peers struct {
+	ClusterID []byte
+	Pool      *rpc.Pool
+	// ResolveAddress returns a node's gRPC address.
+	ResolveAddress func(nodeID uint32) (address string, found bool)
+	// ObserveBytes receives the size of each answer.
+	ObserveBytes func(byteCount int)
+}
+
+// NewSource returns the Source of a node's replica. It connects at its first query, and again after a failure.
+func (p *Peers) NewSource(nodeID, shard uint32) Source {
+	return &remoteSource{peers: p, nodeID: nodeID, shard: shard}
+}
+
+type remoteSource struct {
+	peers         *Peers
+	nodeID, shard uint32
+
+	// These are set while cancelStream is.
+	cancelStream context.CancelFunc
+	stream       peerpb.History_ReadClient
+	address      string
+	connection   *grpc.ClientConn
+}
+
+func (s *remoteSource) Close() {
+	if s.cancelStream != nil {
+		s.cancelStream()
+		s.cancelStream, s.stream = nil, nil
+	}
+}
+
+func (s *remoteSource) Query(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error {
+	err := s.exchangeMessages(ctx, query, receive)
+	if err != nil {
+		s.Close()
+		return fmt.Errorf("node %d: %w", s.nodeID, err)
+	}
+	return nil
+}
+
+func (s *remoteSource) connect() (streamContext context.Context, err error) {
+	var found bool
+	s.address, found = s.peers.ResolveAddress(s.nodeID)
+	if !found {
+		return nil, errors.New("its address is unknown")
+	}
+	s.connection, err = s.peers.Pool.Get(s.address)
+	streamContext, s.cancelStream = context.WithCancel(rpc.WithClusterID(context.Background(), s.peers.ClusterID))
+	return streamContext, err
+}
+
+func (s *remoteSource) exchangeMessages(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) (err error) {
+	var streamContext context.Context
+	if s.stream == nil {
+		streamContext, err = s.connect()
+		if err != nil {
+			return err
+		}
+	}
+	cancelStream, address, connection := s.cancelStream, s.address, s.connection
+	defer context.AfterFunc(ctx, cancelStream)()
+	timer := time.AfterFunc(answerTimeout, func() {
+		cancelStream()
+		s.peers.Pool.Reset(address, connection)
+	})
+	defer timer.Stop()
+	if s.stream == nil {
+		s.stream, err = peerpb.NewHistoryClient(connection).Read(streamContext)
+		if err != nil {
+			return err
+		}
+	}
+	query.Shard = s.shard
+	_ = s.stream.Send(query) // Recv returns the cause of a failure.
+	for {
+		answer, err := s.stream.Recv()
+		if err != nil {
+			return err
+		}
+		timer.Stop()
+		s.peers.ObserveBytes(len(answer.Data))
+		if isCompressed(query) {
+			answer.Data, err = getDecoder().DecodeAll(answer.Data, nil)
+		}
+		if err == nil {
+			err = receive(answer)
+		}
+		if err != nil || !answer.HasContinuation {
+			return err
+		}
+		timer.Reset(answerTimeout)
+	}
+}

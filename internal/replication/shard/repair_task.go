@@ -1,0 +1,249 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+const (
+	// A repair replays up to the replica's latest flush, in rounds, since flushes continue. The log is not truncated
+	// during the last round, so that follows a round of at most maxShortRound.
+	maxShortRound = 2 * time.Second
+	// stepTimeout bounds the wait for a flush, and that for a transfer of leadership.
+	stepTimeout      = 5 * time.Second
+	stepPollInterval = 10 * time.Millisecond
+)
+
+// repairTask builds the directory with repairSuffix, and installs it. Each attempt continues the previous one.
+type repairTask struct {
+	manager *Manager
+	shard   uint32
+	group   *multiraft.Group
+
+	builder *historysync.Builder // nil between attempts
+}
+
+func (t *repairTask) getPath() string { return t.manager.getPath(t.shard, repairSuffix) }
+
+// resetDirectory discards the progress. The empty directory remains as the record of the damage.
+func (t *repairTask) resetDirectory() error {
+	filesystem := t.manager.config.FS
+	if err := t.manager.removeDirectory(t.shard, repairSuffix); err != nil {
+		return err
+	}
+	return fsync.CreateDirectory(filesystem, t.getPath())
+}
+
+func (t *repairTask) closeBuilder() (err error) {
+	if t.builder != nil {
+		err = t.builder.Close()
+	}
+	t.builder = nil
+	return err
+}
+
+// run makes one attempt.
+func (t *repairTask) run(ctx context.Context, permits chan struct{}) (err error) {
+	if err := t.confirmDamage(ctx); err != nil {
+		return err
+	}
+	if err := fsync.CreateDirectory(t.manager.config.FS, t.getPath()); err != nil {
+		return err
+	}
+	select {
+	case permits <- struct{}{}:
+		defer func() { <-permits }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { err = errors.Join(err, t.closeBuilder()) }()
+	t.waitForFlush(ctx)
+	for isLast := false; ; {
+		startedAt := time.Now()
+		if err := t.runRound(ctx, isLast); err != nil || isLast {
+			return err
+		}
+		isLast = time.Since(startedAt) <= maxShortRound
+	}
+}
+
+// confirmDamage fails if the machine has closed although the store's files are intact. Only a rebuild helps then.
+func (t *repairTask) confirmDamage(ctx context.Context) error {
+	if t.manager.GetReplica(t.shard) != nil || t.manager.hasDirectory(t.shard, repairSuffix) {
+		return nil
+	}
+	source, err := t.manager.OpenSource(t.shard)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	for _, file := range source.ListFiles() {
+		if err := source.CopyFile(io.Discard, file); errors.Is(err, history.ErrCorrupt) {
+			return nil
+		} else if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return errors.New("no file of the history is damaged, so the replica needs a rebuild")
+}
+
+// waitForFlush makes the last flush recent, since the other replicas may no longer have the root of an old one.
+func (t *repairTask) waitForFlush(ctx context.Context) {
+	replica, index := t.manager.GetReplica(t.shard), t.group.GetStatus().AppliedIndex
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	t.group.RequestFlush()
+	for replica != nil && replica.durableIndex.Load() < index && ctx.Err() == nil {
+		wait.Sleep(ctx, stepPollInterval)
+	}
+}
+
+// runRound replays up to the replica's last flush. The last round also installs the result.
+func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
+	replica := t.manager.GetReplica(t.shard)
+	if replica != nil && isLast {
+		defer replica.pinDurableState()()
+	}
+	source, err := t.manager.OpenSource(t.shard)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if t.manager.GetReplica(t.shard) != replica {
+		return multiraft.ErrBusy
+	}
+	target, state, err := source.ReadDurableState()
+	if err != nil {
+		// Only this replica has that state, so a rebuild must replace it.
+		if errors.Is(err, history.ErrCorrupt) {
+			t.group.ReportDamage(classifyError(t.shard, err))
+		}
+		return err
+	}
+	fetcher := t.manager.newFetcher(t.group)
+	defer fetcher.Close()
+	fetcher.Local, fetcher.Pace = source, t.manager.paceRepair
+	if t.builder == nil {
+		if err := t.openBuilder(ctx, fetcher, target); err != nil {
+			return err
+		}
+	}
+	if err := t.builder.Advance(ctx, fetcher, target); err != nil || !isLast {
+		return err
+	}
+	if err := errors.Join(t.builder.Finish(state), t.closeBuilder()); err != nil {
+		return err
+	}
+	return t.installDirectory(ctx)
+}
+
+// openBuilder continues the previous attempt if that has reached a retained root, and else starts at the oldest.
+func (t *repairTask) openBuilder(ctx context.Context, fetcher *historysync.Fetcher, target wire.Root) (err error) {
+	first, err := fetcher.FindFirstRoot(ctx)
+	if err != nil {
+		return err
+	}
+	if first.Compare(target.Position) > 0 {
+		first = target
+	}
+	t.builder, err = historysync.OpenBuilder(t.manager.config.History, t.getPath())
+	if err != nil {
+		return err
+	}
+	if root, found := t.builder.GetRoot(); found && root.Compare(first.Position) >= 0 && root.Compare(target.Position) <= 0 {
+		return nil
+	}
+	if err := errors.Join(t.closeBuilder(), t.resetDirectory()); err != nil {
+		return err
+	}
+	t.builder, err = historysync.OpenBuilder(t.manager.config.History, t.getPath())
+	if err != nil {
+		return err
+	}
+	return t.builder.Seed(ctx, fetcher, first)
+}
+
+// installDirectory waits for a leader to hand over first.
+func (t *repairTask) installDirectory(ctx context.Context) error {
+	m, slot := t.manager, t.manager.getSlot(t.shard)
+	replace := func() error {
+		// After the end of ctx the directory may have been deleted, or belong to another task.
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		slot.setState(t.group, true)
+		defer slot.markUnused()
+		if err := linkSubdirectories(m.config.FS, m.getPath(t.shard, ""), t.getPath()); err != nil {
+			return err
+		}
+		if err := m.installDirectory(t.shard, repairSuffix); err != nil {
+			// The live directory may be incomplete until the next start finishes the installation.
+			m.config.OnFatal(fmt.Errorf("shard %d: install the repaired directory: %w", t.shard, err))
+			<-ctx.Done()
+			return err
+		}
+		return nil
+	}
+	for deadline := time.Now().Add(stepTimeout); ; wait.Sleep(ctx, stepPollInterval) {
+		result := make(chan error, 1)
+		t.group.ReplaceState(replace, func(err error) { result <- err })
+		select {
+		case err := <-result:
+			if !errors.Is(err, multiraft.ErrBusy) || time.Now().After(deadline) {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// linkSubdirectories gives destination the files that the shard keeps beside its history. They are immutable.
+func linkSubdirectories(filesystem vfs.FS, source, destination string) error {
+	names, err := filesystem.List(source)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		from, to := filesystem.PathJoin(source, name), filesystem.PathJoin(destination, name)
+		if info, err := filesystem.Stat(from); err != nil || !info.IsDir() {
+			continue
+		}
+		fileNames, err := filesystem.List(from)
+		if err == nil {
+			err = filesystem.RemoveAll(to)
+		}
+		if err == nil {
+			err = linkFiles(filesystem, from, to, fileNames)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// linkFiles durably creates destination with links to files of source.
+func linkFiles(filesystem vfs.FS, source, destination string, names []string) error {
+	if err := fsync.CreateDirectory(filesystem, destination); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := vfs.LinkOrCopy(filesystem, filesystem.PathJoin(source, name), filesystem.PathJoin(destination, name)); err != nil {
+			return err
+		}
+	}
+	return fsync.SyncDirectory(filesystem, destination)
+}
