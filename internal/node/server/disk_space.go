@@ -32,7 +32,7 @@ func getReserveBytes(usage *vfs.DiskUsage) uint64 { return min(usage.TotalBytes/
 // entries that only other replicas need before writes are refused.
 func (n *node) isDiskLow() bool {
 	usage := n.diskUsage.Load()
-	return usage.AvailBytes < 2*getReserveBytes(usage)
+	return usage != nil && usage.AvailBytes < 2*getReserveBytes(usage)
 }
 
 // fullDisks records which of this node and its shard peers are short of space. A shard refuses writes

@@ -104,7 +104,8 @@ func (n *node) collectStorage(output chan<- prometheus.Metric) {
 	emitCounter(output, "history_read_bytes", stores.BytesRead, "Bytes read from segment files.")
 	emitCounter(output, "history_flushes", stores.FlushCount, "Flushes of a shard's history.")
 	emitCounter(output, "history_checkpoints", stores.CheckpointCount, "Checkpoints of a shard's tree.")
-	emitCounter(output, "history_compactions", stores.CompactionCount, "Compactions of expired segments.")
+	emitCounter(output, "history_compactions", stores.CompactionCount, "Compactions of merged or expired segments.")
+	emitCounter(output, "history_merges", stores.MergeCount, "Merges of history into key-sorted runs, and expiries of runs.")
 }
 
 func (n *node) collectConsumers(output chan<- prometheus.Metric) {

@@ -221,7 +221,8 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	historyConfig := n.config.getHistoryConfig()
 	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
-	historyConfig.ScrubPeriod = n.config.ScrubPeriod
+	historyConfig.ScrubPeriod, historyConfig.IsDiskLow = n.config.ScrubPeriod, n.isDiskLow
+	historyConfig.GetFormatVersion = func() uint32 { return n.agent.GetTopology().GetFormatVersion() }
 	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
 	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }

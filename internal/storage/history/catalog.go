@@ -81,7 +81,7 @@ func (s *Store) verifyFooters(files []*segmentFile) {
 // anew if most records describe deleted files. Only the running flush may call it.
 func (s *Store) updateCatalog() {
 	current, end := s.view.Load(), s.catalogEnd
-	if end.recordCount > 2*len(current.getRetainedFiles()) {
+	if end.recordCount > 2*(len(current.files)-current.findFileIndex(current.baseNumber+1)) {
 		end = catalogEnd{}
 	}
 	files := current.files[current.findFileIndex(max(end.lastNumber, current.baseNumber)+1):]

@@ -25,10 +25,12 @@ type valueRef struct {
 	// fingerprint is two bytes of the value's hash. Values with equal sizes and fingerprints at
 	// different locators are compared byte by byte.
 	fingerprint uint16
+	// runNumber is 0 if locator is an address in a segment. Otherwise it is 1 + an index of view.runs.
+	runNumber uint16
 }
 
 func makeValueRef(value tree.Value) valueRef {
-	return valueRef{value.Locator, value.Size, binary.LittleEndian.Uint16(value.Hash[:])}
+	return valueRef{value.Locator, value.Size, binary.LittleEndian.Uint16(value.Hash[:]), 0}
 }
 
 func (r valueRef) isPresent() bool { return r.locator != 0 }
@@ -98,27 +100,31 @@ func (m *merger) next(keys *[]byte) (change, error) {
 	*keys = append(*keys, merged.key...)
 	merged.key = (*keys)[start:]
 	for {
-		index := m.heap[0]
-		if head := &m.heads[index]; merged.isPlaceholder {
+		if head := &m.heads[m.heap[0]]; merged.isPlaceholder {
 			merged.transition, merged.isPlaceholder = head.transition, head.isPlaceholder
 		} else if !head.isPlaceholder {
 			merged.after, merged.depth = head.after, head.depth
 		}
-		m.entriesRead++
-		found, err := m.sources[index].next(&m.heads[index])
-		if err != nil {
+		if hasSameKey, err := m.advanceFirstSource(merged.key); !hasSameKey {
 			return merged, err
 		}
-		if !found {
-			m.heap[0] = m.heap[len(m.heap)-1]
-			if m.heap = m.heap[:len(m.heap)-1]; len(m.heap) == 0 {
-				return merged, nil
-			}
-		}
-		if m.siftDown(0); !bytes.Equal(m.heads[m.heap[0]].key, merged.key) {
-			return merged, nil
-		}
 	}
+}
+
+// advanceFirstSource replaces the smallest head, and reports whether the next smallest has key too.
+func (m *merger) advanceFirstSource(key []byte) (hasSameKey bool, err error) {
+	index := m.heap[0]
+	m.entriesRead++
+	found, err := m.sources[index].next(&m.heads[index])
+	if err != nil {
+		return false, err
+	}
+	if !found {
+		m.heap[0] = m.heap[len(m.heap)-1]
+		m.heap = m.heap[:len(m.heap)-1]
+	}
+	m.siftDown(0)
+	return len(m.heap) > 0 && bytes.Equal(m.heads[m.heap[0]].key, key), nil
 }
 
 func (m *merger) isBefore(a, b int32) bool {

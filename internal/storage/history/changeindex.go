@@ -43,7 +43,7 @@ func decodeValueRef(decoder *wire.Decoder, number uint32) valueRef {
 		decoder.Fail()
 		return valueRef{}
 	}
-	return valueRef{makeLocator(number+1-uint32(distance), int(offset)), uint32(size), binary.LittleEndian.Uint16(fingerprint)}
+	return valueRef{makeLocator(number+1-uint32(distance), int(offset)), uint32(size), binary.LittleEndian.Uint16(fingerprint), 0}
 }
 
 func appendVersion(buffer []byte, v *version, number uint32) []byte {
@@ -60,10 +60,7 @@ func encodeChangeIndex(groups *keyGroups, number uint32, writeGroup func([]byte)
 	order := groups.keys.sortIndexes()
 	for position, index := range order {
 		key, group := groups.keys.getKey(index), &groups.groups[index]
-		sharedLength := 0
-		for sharedLength < min(len(key), len(previousKey)) && key[sharedLength] == previousKey[sharedLength] {
-			sharedLength++
-		}
+		sharedLength := countSharedBytes(key, previousKey)
 		earlierVersions = earlierVersions[:0]
 		for versionIndex := group.first; versionIndex != group.last; versionIndex = groups.versions[versionIndex].next {
 			earlierVersions = appendVersion(earlierVersions, &groups.versions[versionIndex], number)

@@ -2,107 +2,69 @@ package history
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
-	"sync/atomic"
-	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-const (
-	// nodeBytesPerKey estimates a stored tree's size beyond its keys.
-	nodeBytesPerKey      = 48
-	compactionRetryDelay = 5 * time.Second
-)
+// Compaction rewrites the segment files up to a checkpoint, the new base, with only the records that its
+// tree reaches. Without runs these are nodes and values, and the base is the last expired checkpoint.
+// With runs they are nodes alone, and the base is the last merged checkpoint.
 
-type compactionState struct {
-	isRunning atomic.Bool
+// nodeBytesPerKey estimates a stored tree's size beyond its keys.
+const nodeBytesPerKey = 48
 
-	// The fields below belong to the running compaction, or else to the maintenance goroutine.
-
-	// examinedNumber is the last base that was compacted or found to free too little.
-	examinedNumber uint32
-	retryAt        time.Time
-}
-
-// scheduleCompaction starts background work if another checkpoint interval has expired, or if an
-// export has delayed the deletion of files.
-func (s *Store) scheduleCompaction(now time.Time) {
-	state := &s.compaction
-	if state.isRunning.Load() || now.Before(state.retryAt) {
-		return
-	}
-	s.viewMutex.Lock()
-	hasObsoleteFiles := len(s.obsoleteFiles) > 0
-	s.viewMutex.Unlock()
-	if !hasObsoleteFiles && s.findNewBase(s.view.Load()) == nil {
-		return
-	}
-	state.isRunning.Store(true)
-	s.background.Go(func() {
-		defer state.isRunning.Store(false)
-		select {
-		case s.environment.compactionSlots <- struct{}{}:
-			defer func() { <-s.environment.compactionSlots }()
-		case <-s.closed:
-			return
-		}
-		if err := s.compact(); err != nil && !s.isClosed.Load() {
-			s.environment.config.Logger.Warn("compaction failed", "directory", s.directory, "error", err)
-			state.retryAt = time.Now().Add(compactionRetryDelay)
-		}
-	})
-}
-
-// findNewBase returns the last durable checkpoint before which every root has expired, or nil if
-// that checkpoint has been examined already.
-func (s *Store) findNewBase(current *view) *segmentFile {
-	files := current.files[current.findFileIndex(max(current.baseNumber, s.compaction.examinedNumber)+1):]
+// findDueBase returns the checkpoint up to which a compaction is due, or nil.
+func (s *Store) findDueBase(current *view) *segmentFile {
+	limits, mergedNumber := &s.environment.policy, current.getMergedNumber()
 	horizonMs, holds := s.getRetention()
-	expiredCount := sort.Search(len(files), func(index int) bool {
-		return files[index].End.ClockMs >= horizonMs || holds.startsBefore(files[index].End.Root.Generation)
-	})
-	for _, file := range slices.Backward(files[:expiredCount]) {
-		if file.End.IsCheckpoint {
-			return file
+	files := current.files[:sort.Search(len(current.files), func(index int) bool {
+		end := &current.files[index].End
+		if mergedNumber > 0 {
+			return end.Number > mergedNumber
 		}
+		return end.ClockMs >= horizonMs || holds.startsBefore(end.Root.Generation)
+	})]
+	for len(files) > 0 && !files[len(files)-1].End.IsCheckpoint {
+		files = files[:len(files)-1]
 	}
-	return nil
-}
-
-// compact moves the base forward and rewrites the files up to it, once about half of their
-// contents is garbage.
-func (s *Store) compact() error {
-	current := s.view.Load()
-	if base := s.findNewBase(current); base != nil {
-		err := s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1])
-		if err != nil {
-			s.RecordDamage(err)
-			return errors.Join(err, s.deleteObsoleteFiles())
-		}
-		s.compaction.examinedNumber = base.End.Number
+	if len(files) == 0 || files[len(files)-1].End.Number <= max(current.baseNumber, s.maintenance.compactedNumber.Load()) {
+		return nil
 	}
-	return s.deleteObsoleteFiles()
-}
-
-// compactFiles takes all files up to the new base.
-func (s *Store) compactFiles(files []*segmentFile) error {
-	limits, base := &s.environment.policy, files[len(files)-1]
 	var payloadBytes uint64
 	for _, file := range files {
 		// Counting a block per file keeps many small files from accumulating.
 		payloadBytes += file.PayloadBytes + segment.BlockBytes
 	}
-	if liveBytes := base.End.LiveBytes + nodeBytesPerKey*base.End.KeyCount; payloadBytes < 2*liveBytes+limits.minGarbageBytes {
+	base, isDiskLow := files[len(files)-1], s.environment.config.IsDiskLow()
+	liveBytes := nodeBytesPerKey * base.End.KeyCount
+	switch {
+	case mergedNumber == 0:
+		liveBytes += base.End.LiveBytes
+	case len(files)-current.findFileIndex(current.baseNumber+1) >= limits.maxMergedFiles:
+		return base
+	case base.End.ClockMs >= horizonMs && !isDiskLow:
+		// The nodes are the same for any amount of garbage, so fewer compactions cost less.
+		liveBytes *= limits.nodeGarbageRatio / 2
+	}
+	if !isGarbageDue(payloadBytes, liveBytes, isDiskLow, limits) {
 		return nil
+	}
+	return base
+}
+
+// compactFiles takes all files up to the new base.
+func (s *Store) compactFiles(files []*segmentFile) error {
+	base, maxWindowBytes := files[len(files)-1], s.environment.policy.compactionWindowBytes
+	if s.view.Load().getMergedNumber() > 0 {
+		maxWindowBytes *= nodeWindowFactor
 	}
 	for len(files) > 0 {
 		count, windowBytes := 0, uint64(0)
-		for ; count < len(files) && windowBytes < limits.compactionWindowBytes; count++ {
+		for ; count < len(files) && windowBytes < maxWindowBytes; count++ {
 			windowBytes += files[count].PayloadBytes
 		}
 		if err := s.compactWindow(files[:count], base); err != nil {
@@ -110,9 +72,13 @@ func (s *Store) compactFiles(files []*segmentFile) error {
 		}
 		files = files[count:]
 	}
+	s.maintenance.compactedNumber.Store(base.End.Number)
 	s.environment.compactionCount.Add(1)
 	return nil
 }
+
+// nodeWindowFactor enlarges the windows that list no values. A leaf stands for that many of them.
+const nodeWindowFactor = 16
 
 // liveRecord is a value, a node or a state that compaction must keep.
 type liveRecord struct {
@@ -187,14 +153,15 @@ func (c *liveRecordCollector) ReadRecord(locator tree.Locator) ([]byte, error) {
 func collectLiveRecords(r *reader, base *segmentFile, firstNumber, lastNumber uint32) ([]liveRecord, error) {
 	collector := liveRecordCollector{reader: r, start: makeLocator(firstNumber, 0), end: makeLocator(lastNumber+1, 0)}
 	collector.add(makeLocator(base.End.Number, int(base.State.Offset)), base.State.Length)
-	err := tree.Walk(&collector, base.End.getTreeRef(), tree.Visitor{
-		// A node is stored after everything that it refers to.
-		Node: func(ref tree.Ref) (descend bool, err error) { return ref.Locator >= collector.start, nil },
-		Value: func(_ []byte, value tree.Value) error {
+	// A node is stored after everything that it refers to.
+	visitor := tree.Visitor{Node: func(ref tree.Ref) (descend bool, err error) { return ref.Locator >= collector.start, nil }}
+	if len(r.view.runs) == 0 {
+		visitor.Value = func(_ []byte, value tree.Value) error {
 			collector.add(value.Locator, value.Size)
 			return nil
-		},
-	})
+		}
+	}
+	err := tree.Walk(&collector, base.End.getTreeRef(), visitor)
 	slices.SortFunc(collector.records, func(a, b liveRecord) int { return cmp.Compare(a.locator, b.locator) })
 	// Several deltas may have the same base.
 	return slices.Compact(collector.records), classifyTreeError(err)
@@ -204,7 +171,7 @@ func collectLiveRecords(r *reader, base *segmentFile, firstNumber, lastNumber ui
 // base, so the history before the base ends atomically with the first loss of a record.
 func (s *Store) replaceFiles(r *reader, inputs []*segmentFile, records []liveRecord, baseNumber uint32) error {
 	last := inputs[len(inputs)-1]
-	description := metadata{FirstNumber: inputs[0].FirstNumber, BaseNumber: baseNumber, End: last.End}
+	description := metadata{Version: r.view.getFormatVersion(), FirstNumber: inputs[0].FirstNumber, BaseNumber: baseNumber, End: last.End}
 	for _, input := range inputs {
 		description.Generation = max(description.Generation, input.Generation+1)
 	}
@@ -231,18 +198,9 @@ func (s *Store) replaceFiles(r *reader, inputs []*segmentFile, records []liveRec
 		next.baseNumber = baseNumber
 		next.compactionCount++
 		next.dropMemtables(baseNumber)
-		s.obsoleteFiles = append(s.obsoleteFiles, inputs...)
+		for _, input := range inputs {
+			s.obsoleteFiles = append(s.obsoleteFiles, input.File)
+		}
 	})
 	return s.deleteObsoleteFiles()
-}
-
-// deleteObsoleteFiles does nothing while an export may be reading them.
-func (s *Store) deleteObsoleteFiles() error {
-	var files []*segmentFile
-	s.viewMutex.Lock()
-	if s.exportCount == 0 {
-		files, s.obsoleteFiles = s.obsoleteFiles, nil
-	}
-	s.viewMutex.Unlock()
-	return s.deleteFiles(files)
 }

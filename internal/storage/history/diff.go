@@ -64,7 +64,7 @@ func (s *Store) ReadDiffPage(request DiffRequest) (page DiffPage, err error) {
 	}
 	request.MaxBytes, request.MaxChanges = cmp.Or(request.MaxBytes, defaultPageBytes), cmp.Or(request.MaxChanges, math.MaxInt)
 	err = s.read(func(r *reader) (err error) {
-		page, err = buildPage(r, request, true)
+		page, err = buildPage(r, request)
 		return err
 	})
 	if err != nil {
@@ -90,9 +90,6 @@ type pageBuilder struct {
 	plan    plan
 	values  valueBatch
 
-	maySplit  bool
-	splitKeys [][]byte // the end keys of the parts that follow the sample
-
 	changes        []change
 	keys           []byte // backs the keys of changes, and lastKey
 	bounds         []byte // backs the key ranges
@@ -107,43 +104,29 @@ func (b *pageBuilder) release() {
 	b.plan.reset()
 	b.values.reset()
 	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount = nil, DiffRequest{}, nil, 0, 0
-	b.splitKeys = nil
 	b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
 	pageBuilderPool.Put(b)
 }
 
-// buildPage builds a page, or a part of one.
-func buildPage(r *reader, request DiffRequest, maySplit bool) (page DiffPage, err error) {
+func buildPage(r *reader, request DiffRequest) (page DiffPage, err error) {
 	b := pageBuilderPool.Get().(*pageBuilder)
 	defer b.release()
 	b.reader, b.request, b.lastKey = r, request, request.AfterKey
-	fromSupersededMs, err := b.addSources()
+	page.FromSupersededClockMs, err = b.addSources()
 	if err != nil {
 		return page, err
 	}
-	b.maySplit = maySplit && !b.plan.trees.to.IsEmpty()
 	done, err := b.selectChanges()
 	if err != nil {
 		return page, err
 	}
-	if len(b.splitKeys) > 0 {
-		b.request.Allocate = nil
-		page, err = b.buildInParts()
-	} else {
-		page, err = b.finishPage(done)
-	}
-	page.FromSupersededClockMs = fromSupersededMs
-	return page, err
-}
-
-// finishPage returns the selected changes.
-func (b *pageBuilder) finishPage(done bool) (page DiffPage, err error) {
-	if page.Changes, err = b.encodeChanges(); err != nil {
+	page.Changes, err = b.encodeChanges()
+	if err != nil {
 		return page, err
 	}
 	page.ChangeCount, page.LastKey, page.Done = len(b.changes), bytes.Clone(b.lastKey), done
 	page.NodesRead, page.ChangeEntriesRead = b.plan.getNodesRead(), b.plan.entriesRead
-	page.BytesRead = b.reader.blocks.BytesRead + b.values.bytesRead
+	page.BytesRead = b.reader.blocks.BytesRead + b.reader.runBytesRead + b.values.bytesRead
 	return page, nil
 }
 
@@ -153,7 +136,7 @@ func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 		return 0, err
 	}
 	if b.request.From == nil {
-		return 0, b.plan.addSnapshot(b.reader, to.point)
+		return 0, b.plan.addSnapshot(b.reader, to)
 	}
 	from, err := b.reader.locateRoot(*b.request.From)
 	switch {
@@ -164,7 +147,7 @@ func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 	case from.root.Hash == to.root.Hash:
 		return from.supersededMs, nil
 	}
-	return from.supersededMs, b.plan.addDiff(b.reader, from.point, to.point)
+	return from.supersededMs, b.plan.addDiff(b.reader, from, to)
 }
 
 // makeKeyRange returns the keys that have prefix, follow AfterKey and do not follow EndKey.
@@ -223,16 +206,11 @@ func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
 	if b.unchangedCount >= maxUnchangedKeys {
 		return true, nil
 	}
-	if b.maySplit {
-		if err := b.planParts(); err != nil || len(b.splitKeys) > 0 {
-			return true, err
-		}
-	}
 	next, err := b.plan.next(&b.keys)
 	if err != nil {
 		return false, err
 	}
-	isEqual, err := b.compareValues(next.before, next.after)
+	isEqual, err := b.compareValues(next.key, next.before, next.after)
 	if err != nil {
 		return false, err
 	}
@@ -257,7 +235,7 @@ func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
 }
 
 // compareValues is exact: it reads both values if nothing else tells them apart.
-func (b *pageBuilder) compareValues(first, second valueRef) (isEqual bool, err error) {
+func (b *pageBuilder) compareValues(key []byte, first, second valueRef) (isEqual bool, err error) {
 	if first == second {
 		return true, nil
 	}
@@ -265,8 +243,8 @@ func (b *pageBuilder) compareValues(first, second valueRef) (isEqual bool, err e
 		return false, nil
 	}
 	defer b.values.clearValues()
-	b.values.add(b.reader, first)
-	b.values.add(b.reader, second)
+	b.values.add(b.reader, key, first)
+	b.values.add(b.reader, key, second)
 	data, err := b.values.read(b.reader)
 	return err == nil && bytes.Equal(data[:first.size], data[first.size:]), err
 }
@@ -291,8 +269,8 @@ func (b *pageBuilder) encodeChanges() ([]byte, error) {
 			kind = wire.ChangeDelete
 		}
 		values.data = wire.AppendChangeHeader(values.data, kind, selected.depth, selected.key)
-		values.addWithLength(b.reader, selected.after)
-		values.addWithLength(b.reader, selected.before)
+		values.addWithLength(b.reader, selected.key, selected.after)
+		values.addWithLength(b.reader, selected.key, selected.before)
 	}
 	return values.read(b.reader)
 }

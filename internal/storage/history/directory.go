@@ -19,45 +19,102 @@ const writebackBytes = 256 << 10
 
 const (
 	segmentSuffix   = ".segment"
+	runSuffix       = ".run"
 	temporarySuffix = ".tmp"
 )
 
-// createFile durably adds a file to the store's directory. write supplies the contents and completes
-// description. The file gets its final name only after its fsync, so a file with such a name is
-// complete or damaged, never torn.
-func (s *Store) createFile(description metadata, write func(*segment.Writer, *metadata) error) (*segmentFile, error) {
+// pendingFile is a file that is being written. It gets its final name only after its fsync, so a file
+// with such a name is complete or damaged, never torn.
+type pendingFile struct {
+	store  *Store
+	path   string
+	writer *segment.Writer
+}
+
+func (s *Store) createPendingFile(name string) (*pendingFile, error) {
 	filesystem := s.environment.config.FS
-	description.Version = formatVersion
-	path := filesystem.PathJoin(s.directory, description.getFileName())
+	path := filesystem.PathJoin(s.directory, name)
 	handle, err := filesystem.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	writer := segment.NewWriter(vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}))
-	writeErr := write(writer, &description)
-	encoded := description.encode()
-	fileBytes, err := writer.Finish(encoded)
-	if err = cmp.Or(writeErr, err); err == nil {
-		err = filesystem.Rename(path+temporarySuffix, path)
+	return &pendingFile{s, path, segment.NewWriter(vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}))}, nil
+}
+
+func (f *pendingFile) discard() error {
+	return errors.Join(f.writer.Abandon(), f.store.environment.config.FS.Remove(f.path+temporarySuffix))
+}
+
+// commit durably adds the file to the store's directory, or removes it.
+func (f *pendingFile) commit(encodedMetadata []byte) (file *segment.File, fileBytes int64, err error) {
+	environment, filesystem := f.store.environment, f.store.environment.config.FS
+	fileBytes, err = f.writer.Finish(encodedMetadata)
+	if err == nil {
+		err = filesystem.Rename(f.path+temporarySuffix, f.path)
 	}
 	if err != nil {
-		return nil, errors.Join(err, filesystem.Remove(path+temporarySuffix))
+		return nil, 0, errors.Join(err, filesystem.Remove(f.path+temporarySuffix))
 	}
-	if err := fsync.SyncDirectory(filesystem, s.directory); err != nil {
+	if err := fsync.SyncDirectory(filesystem, f.store.directory); err != nil {
 		// A later compaction may group its inputs differently, and must not overlap this file.
-		return nil, errors.Join(err, filesystem.Remove(path))
+		return nil, 0, errors.Join(err, filesystem.Remove(f.path))
 	}
-	s.environment.bytesWritten.Add(uint64(fileBytes))
-	return &segmentFile{s.environment.files.NewFile(path, encoded), description, fileBytes}, nil
+	environment.bytesWritten.Add(uint64(fileBytes))
+	return environment.files.NewFile(f.path, encodedMetadata), fileBytes, nil
+}
+
+// createFile durably adds a segment file. write supplies the contents and completes description.
+func (s *Store) createFile(description metadata, write func(*segment.Writer, *metadata) error) (*segmentFile, error) {
+	output, err := s.createPendingFile(description.getFileName())
+	if err != nil {
+		return nil, err
+	}
+	if err := write(output.writer, &description); err != nil {
+		return nil, errors.Join(err, output.discard())
+	}
+	file, fileBytes, err := output.commit(description.encode())
+	if err != nil {
+		return nil, err
+	}
+	return &segmentFile{file, description, fileBytes}, nil
 }
 
 // deleteFiles needs no fsync: a file that reappears after a crash is deleted again by Open.
-func (s *Store) deleteFiles(files []*segmentFile) (err error) {
+func (s *Store) deleteFiles(files []*segment.File) (err error) {
 	for _, file := range files {
 		file.Close()
 		err = errors.Join(err, s.environment.config.FS.Remove(file.GetPath()))
 	}
 	return err
+}
+
+func (e *Environment) readRunFile(path string) (*runFile, error) {
+	encoded, fileBytes, err := segment.ReadMetadata(e.config.FS, path)
+	if err != nil {
+		return nil, err
+	}
+	description, err := decodeRunMetadata(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return &runFile{e.files.NewFile(path, encoded), description, fileBytes}, nil
+}
+
+// readFileName returns the name that belongs to the metadata of the file at path.
+func (e *Environment) readFileName(path string) (string, error) {
+	encoded, _, err := segment.ReadMetadata(e.config.FS, path)
+	if err != nil {
+		return "", err
+	}
+	if len(encoded) == runMetadataBytes {
+		description, err := decodeRunMetadata(encoded)
+		if err != nil {
+			return "", err
+		}
+		return description.getFileName(), nil
+	}
+	description, err := decodeMetadata(encoded)
+	return description.getFileName(), err
 }
 
 func (e *Environment) readSegmentFile(path string) (*segmentFile, error) {
@@ -80,18 +137,25 @@ func (e *Environment) loadDirectory(directory string, knownFiles map[string]*seg
 	if err != nil {
 		return nil, err
 	}
-	var paths, obsoletePaths []string
+	var paths, runPaths, obsoletePaths []string
 	for _, name := range names {
-		path := filesystem.PathJoin(directory, name)
-		if strings.HasSuffix(name, segmentSuffix+temporarySuffix) {
+		switch path := filesystem.PathJoin(directory, name); {
+		case strings.HasSuffix(name, segmentSuffix+temporarySuffix), strings.HasSuffix(name, runSuffix+temporarySuffix):
 			obsoletePaths = append(obsoletePaths, path)
-		} else if strings.HasSuffix(name, segmentSuffix) {
+		case strings.HasSuffix(name, segmentSuffix):
 			paths = append(paths, path)
+		case strings.HasSuffix(name, runSuffix):
+			runPaths = append(runPaths, path)
 		}
 	}
-	files, errs := make([]*segmentFile, len(paths)), make([]error, len(paths))
-	e.runInParallel(len(paths), func(index int) {
-		if files[index] = knownFiles[paths[index]]; files[index] == nil {
+	files, runs, errs := make([]*segmentFile, len(paths)), make([]*runFile, len(runPaths)), make([]error, len(paths)+len(runPaths))
+	e.runInParallel(len(errs), func(index int) {
+		if runIndex := index - len(paths); runIndex >= 0 {
+			runs[runIndex], errs[index] = e.readRunFile(runPaths[runIndex])
+			return
+		}
+		files[index] = knownFiles[paths[index]]
+		if files[index] == nil {
 			files[index], errs[index] = e.readSegmentFile(paths[index])
 		}
 	})
@@ -101,6 +165,14 @@ func (e *Environment) loadDirectory(directory string, knownFiles map[string]*seg
 	loaded, replacedFiles, err := assembleView(files)
 	if err != nil {
 		return nil, err
+	}
+	if err := loaded.assembleRuns(runs); err != nil {
+		return nil, err
+	}
+	for _, run := range runs {
+		if !slices.Contains(loaded.runs, run) {
+			obsoletePaths = append(obsoletePaths, run.GetPath())
+		}
 	}
 	// The previous process may have ended between a rename and its fsync.
 	if len(files) > 0 {
@@ -143,4 +215,33 @@ func assembleView(files []*segmentFile) (assembled *view, replacedFiles []*segme
 		}
 	}
 	return assembled, replacedFiles, nil
+}
+
+// assembleRuns selects the newest base, and undo and forward runs that cover the segments before and
+// after its end once. A base merge takes effect with its base, so an undo run beyond that is unused.
+func (v *view) assembleRuns(runs []*runFile) error {
+	var baseEnd, coveredNumber uint32
+	for _, run := range runs {
+		if run.Kind == baseRun {
+			baseEnd = max(baseEnd, run.End.Number)
+		}
+	}
+	slices.SortFunc(runs, func(a, b *runFile) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.FirstNumber, b.FirstNumber), cmp.Compare(b.End.Number, a.End.Number), cmp.Compare(b.Generation, a.Generation))
+	})
+	for _, run := range runs {
+		switch {
+		case run.Kind == baseRun && run.End.Number < baseEnd, run.Kind == undoRun && run.End.Number > baseEnd:
+		case run.Kind != baseRun && run.End.Number <= coveredNumber:
+		case run.Kind == baseRun && coveredNumber == baseEnd, run.Kind != baseRun && run.FirstNumber == coveredNumber+1:
+			v.runs, coveredNumber = append(v.runs, run), run.End.Number
+		default:
+			return fmt.Errorf("%w: the run of segment %d is missing before %s", ErrCorrupt, coveredNumber+1, run.GetPath())
+		}
+	}
+	needsRuns := len(v.runs) > 0 || slices.ContainsFunc(v.files, func(file *segmentFile) bool { return file.Version == runFormatVersion })
+	if needsRuns && (coveredNumber < v.baseNumber || coveredNumber > v.getDurableNumber()) {
+		return fmt.Errorf("%w: expected the runs to end at a segment from %d to %d, actual %d", ErrCorrupt, v.baseNumber, v.getDurableNumber(), coveredNumber)
+	}
+	return nil
 }

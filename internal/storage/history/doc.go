@@ -5,9 +5,12 @@
 // active memtable. Flush seals the memtable, and a background goroutine writes it as one immutable,
 // numbered segment file. Some flushes are checkpoints: they also store the tree's dirty nodes.
 //
-// A diff is a merge of sorted sources. With C1 the first checkpoint at or after A, and C2 the last
-// at or before B, the sources of diff(A, B) are the change sets from A to C1, the tree diff of C1
-// and C2, and the change sets from C2 to B.
+// Background merges turn segments into runs, which hold values and versions in key order (run.go). Merged
+// segments then only store tree nodes. A store of format 1 has no runs.
+//
+// A diff is a merge of sorted sources: the runs between its roots, and then the unmerged segments. With C1
+// the first checkpoint among those and C2 the last, their sources are the change sets up to C1, the tree
+// diff of C1 and C2, and the change sets from C2 on.
 //
 // # Invariants
 //
@@ -16,6 +19,9 @@
 //   - The segment files cover the numbers from 1 to the last durable flush without gaps.
 //   - The base is the oldest retained checkpoint. Later segments refer to a record at or before the
 //     base only if the base's tree reaches that record, so compaction may drop all others.
+//   - The runs cover the segments from 1 to the merged number without gaps, and store each value once.
+//     If there are any, the base is at or before the merged number.
+//   - The base run ends at or before the last durable checkpoint, from which a restart replays.
 //
 // # Concurrency
 //

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"maps"
@@ -22,10 +23,12 @@ import (
 const (
 	defaultMemoryBytes  = 1792 << 20
 	defaultMaxOpenFiles = 8192
-	maxBlockTableBytes  = 64 << 20
+	// The block tables of a day of runs take about 1% of the memory of their tree.
+	minBlockTableBytes, treeBytesPerBlockTableByte = 64 << 20, 64
 
-	maxConcurrentFlushes     = 8
-	maxConcurrentCompactions = 2
+	maxConcurrentFlushes = 8
+	// Merges take about a third of the storage CPU of the writes.
+	minConcurrentCompactions, processorsPerCompaction = 2, 4
 	// footersPerMaintenanceInterval bounds the disk reads of verifyFooters, over all stores.
 	footersPerMaintenanceInterval = 100
 )
@@ -48,6 +51,13 @@ type Config struct {
 	// JitterSeed determines the random factors of the flush thresholds. Nodes use different seeds, so
 	// that the replicas of a shard do not flush together.
 	JitterSeed uint64
+	// GetFormatVersion returns the cluster's format version. A store writes its first run once that is at
+	// least 2, after which an older build cannot open it. Default: the latest.
+	GetFormatVersion func() uint32
+	// IsDiskLow makes expiry free smaller amounts of garbage. Default: false.
+	IsDiskLow func() bool
+	// Yield is called by merges after every few milliseconds of work, and may delay them. Default: no delay.
+	Yield func(ctx context.Context, worked time.Duration)
 	// Logger receives background failures. Default: discard.
 	Logger *slog.Logger
 }
@@ -68,6 +78,8 @@ type Environment struct {
 	storeCount, treeBytes, unflushedBytes        atomic.Int64
 	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
 	flushCount, checkpointCount, compactionCount atomic.Uint64
+	mergeCount                                   atomic.Uint64
+	reservedDiskBytes                            atomic.Int64 // for the outputs of running merges
 	scrubbedBytes, damageCount                   atomic.Uint64
 	scrubbedAsOf                                 atomic.Pointer[time.Time]
 
@@ -76,20 +88,22 @@ type Environment struct {
 	lastStoreID uint64
 }
 
-// cacheKey names a stored record, or a merged block by its segment, first ordinal and size.
+// cacheKey names a stored record, the fences of a run, or a merged block by its segment, first ordinal and size.
 // A storeID is never reused, so a closed store's entries are unreachable. They stay, within the
 // cache's budget, until they are evicted.
 type cacheKey struct {
 	storeID        uint64
 	locator        tree.Locator
 	mergedSetCount int
+	run            *runFile
 }
 
-// cacheEntry holds one of a tree node, a section of a segment's index, and a merged block.
+// cacheEntry holds one of a tree node, a section of a segment's index, a merged block and the fences of a run.
 type cacheEntry struct {
 	node    *tree.Node
 	section []byte
 	merged  *changeList
+	fences  *fenceList
 }
 
 func weighCacheEntry(_ cacheKey, entry cacheEntry) uint32 {
@@ -97,6 +111,8 @@ func weighCacheEntry(_ cacheKey, entry cacheEntry) uint32 {
 	switch {
 	case entry.node != nil:
 		return uint32(entry.node.MemorySize() + overheadBytes)
+	case entry.fences != nil:
+		return uint32(len(entry.fences.encoded) + 4*len(entry.fences.offsets) + overheadBytes)
 	case entry.merged != nil:
 		return uint32(entry.merged.getMemoryBytes() + overheadBytes)
 	}
@@ -107,9 +123,9 @@ func weighCacheEntry(_ cacheKey, entry cacheEntry) uint32 {
 type EnvironmentStats struct {
 	StoreCount, OpenFileCount int
 	// MemoryBytes is the size of the live trees and of the memtables that are not yet durable.
-	CacheBytes, MemoryBytes                         int64
-	CacheHits, CacheMisses, BytesWritten, BytesRead uint64
-	FlushCount, CheckpointCount, CompactionCount    uint64
+	CacheBytes, MemoryBytes                                  int64
+	CacheHits, CacheMisses, BytesWritten, BytesRead          uint64
+	FlushCount, CheckpointCount, CompactionCount, MergeCount uint64
 	// DamageCount counts the stores in which damage was found.
 	ScrubbedBytes, DamageCount uint64
 	// ScrubbedAsOf is the start of the last complete pass of the scrub, or else of the Environment.
@@ -128,18 +144,24 @@ func newEnvironment(config Config, limits policy) *Environment {
 	config.TreeBytes = failpoint.SelectLimit(config.TreeBytes, 16<<10<<(config.JitterSeed%8))
 	config.UnflushedBytes = cmp.Or(config.UnflushedBytes, config.MemoryBytes/4)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.GetFormatVersion == nil {
+		config.GetFormatVersion = func() uint32 { return runFormatVersion }
+	}
+	if config.IsDiskLow == nil {
+		config.IsDiskLow = func() bool { return false }
+	}
 	environment := &Environment{
 		config: config,
 		policy: limits,
-		files:  segment.NewFileCache(config.FS, cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles), maxBlockTableBytes),
+		files:  segment.NewFileCache(config.FS, cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles), max(minBlockTableBytes, config.TreeBytes/treeBytesPerBlockTableByte)),
 		cache: otter.Must(&otter.Options[cacheKey, cacheEntry]{
 			MaximumWeight: uint64(config.CacheBytes),
 			Weigher:       weighCacheEntry,
 		}),
 		flushPacer:      flushPacer{startSlot: make(chan struct{}, 1)},
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
-		compactionSlots: make(chan struct{}, maxConcurrentCompactions),
-		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), partsPerPage)),
+		compactionSlots: make(chan struct{}, max(minConcurrentCompactions, runtime.GOMAXPROCS(0)/processorsPerCompaction)),
+		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), maxReadGoroutines)),
 		footerTicker:    time.NewTicker(limits.maintenanceInterval / footersPerMaintenanceInterval),
 		stop:            make(chan struct{}),
 		stores:          map[*Store]struct{}{},
@@ -163,7 +185,7 @@ func (e *Environment) runMaintenance() {
 			e.mutex.Lock()
 			for store := range e.stores {
 				store.releaseDurableMemtable(now)
-				store.scheduleCompaction(now)
+				store.scheduleMaintenance(now)
 				store.shrinkTree()
 			}
 			e.mutex.Unlock()
@@ -205,7 +227,7 @@ func (e *Environment) Stats() EnvironmentStats {
 		CacheBytes: int64(e.cache.WeightedSize()), MemoryBytes: e.treeBytes.Load() + e.unflushedBytes.Load(),
 		CacheHits: e.cacheHits.Load(), CacheMisses: e.cacheMisses.Load(), BytesWritten: e.bytesWritten.Load(), BytesRead: bytesRead,
 		FlushCount: e.flushCount.Load(), CheckpointCount: e.checkpointCount.Load(), CompactionCount: e.compactionCount.Load(),
-		ScrubbedBytes: e.scrubbedBytes.Load(), DamageCount: e.damageCount.Load(), ScrubbedAsOf: *e.scrubbedAsOf.Load(),
+		MergeCount: e.mergeCount.Load(), ScrubbedBytes: e.scrubbedBytes.Load(), DamageCount: e.damageCount.Load(), ScrubbedAsOf: *e.scrubbedAsOf.Load(),
 	}
 }
 

@@ -64,8 +64,10 @@ func (h *harness) writeBatch(count int) {
 func TestTreeBeyondBudgetWritesLittleMore(t *testing.T) {
 	t.Parallel()
 	const keyCount = 20_000
+	limits := defaultPolicy
+	limits.maintenanceInterval = time.Hour
 	countWrittenBytes := func(treeBytes int64) uint64 {
-		environment := newTestEnvironment(t, Config{FS: vfs.NewMem(), TreeBytes: treeBytes, UnflushedBytes: 256 << 10}, defaultPolicy)
+		environment := newTestEnvironment(t, Config{FS: vfs.NewMem(), TreeBytes: treeBytes, UnflushedBytes: 256 << 10}, limits)
 		w := newWorkload(t, environment, testDirectory, keyCount)
 		writePhase([]*workload{w}, "load")
 		writePhase([]*workload{w}, "uniform")

@@ -91,7 +91,7 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 	defer func() { <-environment.flushSlots }()
 	for number := s.view.Load().getDurableNumber() + 1; number <= lastNumber; number++ {
 		table := s.view.Load().getMemtable(number)
-		file, err := s.createFile(metadata{FirstNumber: number, End: table.boundary}, table.writeSegment)
+		file, err := s.createFile(metadata{Version: formatVersion, FirstNumber: number, End: table.boundary}, table.writeSegment)
 		if err != nil {
 			return fmt.Errorf("flush segment %d: %w", number, err)
 		}

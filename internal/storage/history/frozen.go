@@ -52,7 +52,7 @@ func (e *Environment) OpenFrozen(directory string) (*Frozen, error) {
 // Close releases the files. It must be called once, after the other calls have returned.
 func (f *Frozen) Close() {
 	if f.origin == nil {
-		for _, file := range f.store.view.Load().files {
+		for _, file := range f.store.view.Load().listFiles() {
 			file.Close()
 		}
 		return
@@ -102,7 +102,7 @@ type FileInfo struct {
 
 // ListFiles returns the files of the last durable Flush. A directory with exactly these files is a copy of the store.
 func (f *Frozen) ListFiles() (files []FileInfo) {
-	for _, file := range f.store.view.Load().files {
+	for _, file := range f.store.view.Load().listFiles() {
 		files = append(files, FileInfo{f.store.environment.config.FS.PathBase(file.GetPath()), file.fileBytes})
 	}
 	return files
@@ -124,15 +124,39 @@ type RootRecord struct {
 }
 
 // ListRoots returns up to maxCount consecutive roots: from the one at position on, or from the oldest if that is
-// later. With an error it returns the roots that precede the unreadable ones.
+// later. Expiry leaves a gap after held roots. With an error it returns the roots that precede the unreadable ones.
 func (f *Frozen) ListRoots(position wire.Position, maxCount int) (roots []RootRecord, err error) {
 	err = f.read(func(r *reader) error {
 		start, found, err := r.findPosition(position)
 		if err != nil {
 			return err
 		}
+		addRoot := func(root wire.Root, supersededMs uint64) {
+			isExpired := f.origin != nil && (&reader{store: f.origin}).checkHorizon(locatedRoot{root: root, supersededMs: supersededMs}) != nil
+			roots = append(roots, RootRecord{root, supersededMs, isExpired})
+		}
 		if !found {
-			start.point = point{number: r.view.baseNumber + 1}
+			start = locatedRoot{root: wire.Root{Position: position}}
+		}
+		for index := r.view.findRunIndex(start.root.Generation); start.number == 0 && index < len(r.view.runs); index++ {
+			run := r.getRunReader(index)
+			first, err := run.countRootsUpTo(start.root.Position)
+			if found && first > 0 {
+				first--
+			}
+			for ordinal := first; err == nil && ordinal < int(run.file.RootCount) && len(roots) < maxCount; ordinal++ {
+				var record RootRecord
+				record.Root, record.SupersededMs, err = run.readRoot(ordinal)
+				if err == nil {
+					addRoot(record.Root, record.SupersededMs)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if start.number == 0 {
+			start.point = point{number: r.view.getFirstRetainedNumber()}
 		}
 		for next := start.point; next.number <= r.view.active.Number && len(roots) < maxCount; next = (point{number: next.number + 1}) {
 			table, err := r.readRootTable(next.number)
@@ -140,9 +164,7 @@ func (f *Frozen) ListRoots(position wire.Position, maxCount int) (roots []RootRe
 				return err
 			}
 			for ordinal := next.ordinal; ordinal < len(table)/rootRecordBytes && len(roots) < maxCount; ordinal++ {
-				root, supersededMs := table.getRoot(ordinal)
-				isExpired := f.origin != nil && (&reader{store: f.origin}).checkHorizon(locatedRoot{root: root, supersededMs: supersededMs}) != nil
-				roots = append(roots, RootRecord{root, supersededMs, isExpired})
+				addRoot(table.getRoot(ordinal))
 			}
 		}
 		if len(roots) < maxCount {

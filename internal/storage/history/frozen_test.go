@@ -120,6 +120,7 @@ func TestScrubFindsDamageWithinItsPeriod(t *testing.T) {
 			var hook operationHook
 			h := newHarness(t, 1, Config{FS: hook.wrap(memory), ScrubPeriod: period}, smallPolicy)
 			h.writeSegments(12)
+			require.NoError(t, h.store.compact()) // No later merge replaces the damaged file.
 			time.Sleep(period)
 			require.NoError(t, h.store.GetDamage())
 			require.WithinDuration(t, time.Now(), h.environment.Stats().ScrubbedAsOf, period/2)
@@ -131,7 +132,12 @@ func TestScrubFindsDamageWithinItsPeriod(t *testing.T) {
 			case "flipped bit":
 				data, err := memory.UnsafeGetFileDataBuffer(path)
 				require.NoError(t, err)
-				data[len(data)/2] ^= 1
+				// The scrub reads concurrently, so the write takes the file's lock.
+				handle, err := memory.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				_, err = handle.WriteAt([]byte{data[len(data)/2] ^ 1}, int64(len(data)/2))
+				require.NoError(t, err)
+				require.NoError(t, handle.Close())
 			case "deleted file":
 				require.NoError(t, memory.Remove(path))
 			default:

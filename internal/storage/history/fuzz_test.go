@@ -13,7 +13,7 @@ import (
 )
 
 func TestUnknownVersionIsRefused(t *testing.T) {
-	description := metadata{Version: formatVersion + 1, FirstNumber: 1, End: boundary{Number: 1}}
+	description := metadata{Version: runFormatVersion + 1, FirstNumber: 1, End: boundary{Number: 1}}
 	_, err := decodeMetadata(description.encode())
 	require.ErrorIs(t, err, ErrUnsupportedVersion)
 	require.NotErrorIs(t, err, ErrCorrupt)

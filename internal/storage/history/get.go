@@ -100,7 +100,7 @@ func (s *Store) Get(key []byte) (value []byte, valueHash tree.Hash, found bool, 
 			return err
 		})
 		if valueHash = latest.Hash; err == nil && found && write == nil {
-			value, err = r.readValue(latest)
+			value, err = r.readValue(key, latest)
 		}
 		return err
 	})
@@ -121,7 +121,7 @@ func (s *Store) GetWithProof(key []byte) (root wire.Root, value []byte, found bo
 			return err
 		})
 		if root = r.view.active.Root; err == nil && found {
-			value, err = r.readValue(published)
+			value, err = r.readValue(key, published)
 		}
 		return err
 	})

@@ -36,12 +36,22 @@ func (l holdList) startsBefore(generation uint64) bool {
 	return slices.ContainsFunc(l, func(hold Hold) bool { return hold.FromGeneration < generation })
 }
 
-// GetHeldBytes returns the approximate disk space that expiry would free without the holds, or 0 if
-// hold covers no expired root. Holds share that space.
+func (l holdList) selectStartingBefore(generation uint64) holdList {
+	return slices.DeleteFunc(slices.Clone(l), func(hold Hold) bool { return hold.FromGeneration >= generation })
+}
+
+// GetHeldBytes returns the size of the expired files that hold may need. Holds share those files. Until
+// the expiry of a file has run, it also has the versions of other roots.
 func (s *Store) GetHeldBytes(hold Hold) (byteCount int64) {
-	horizonMs := s.horizonMs.Load()
-	for _, file := range s.view.Load().getRetainedFiles() {
-		if file.End.ClockMs < horizonMs && file.End.Root.Generation > hold.FromGeneration {
+	horizonMs, current := s.horizonMs.Load(), s.view.Load()
+	isHeld := func(end *boundary) bool { return end.ClockMs < horizonMs && end.Root.Generation > hold.FromGeneration }
+	for _, run := range current.runs {
+		if run.RootCount > 0 && isHeld(&run.End) {
+			byteCount += run.fileBytes
+		}
+	}
+	for _, file := range current.getRetainedFiles() {
+		if isHeld(&file.End) {
 			byteCount += file.fileBytes
 		}
 	}

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// formatVersion covers the metadata, the sections that it names, and the export stream.
+	// formatVersion covers a segment's metadata, the sections that it names, and the export stream.
 	formatVersion = 1
+	// runFormatVersion is that of runs, and of the compacted segments and exports that depend on runs.
+	runFormatVersion = 2
 
 	rootRecordBytes = 3*8 + tree.HashSize
 	hashPrefixBytes = 4
@@ -52,22 +54,32 @@ type metadata struct {
 	State, Changes, Fences, Roots, HashPrefixes extent
 }
 
-func (m *metadata) encode() []byte {
-	encoded, err := binary.Append(nil, binary.LittleEndian, m)
+func (m *metadata) encode() []byte { return encodeFixedMetadata(m) }
+
+func encodeFixedMetadata(description any) []byte {
+	encoded, err := binary.Append(nil, binary.LittleEndian, description)
 	if err != nil {
-		panic(err) // metadata has a fixed size
+		panic(err) // description has a fixed size
 	}
 	return encoded
 }
 
-func decodeMetadata(encoded []byte) (m metadata, err error) {
+// decodeFixedMetadata fills a struct whose first field is the version.
+func decodeFixedMetadata(encoded []byte, description any) error {
 	if len(encoded) >= 4 {
-		if version := binary.LittleEndian.Uint32(encoded); version != formatVersion {
-			return m, fmt.Errorf("%w: expected history version %d, actual %d", ErrUnsupportedVersion, formatVersion, version)
+		if version := binary.LittleEndian.Uint32(encoded); version != formatVersion && version != runFormatVersion {
+			return fmt.Errorf("%w: expected a history version up to %d, actual %d", ErrUnsupportedVersion, runFormatVersion, version)
 		}
 	}
-	if size, err := binary.Decode(encoded, binary.LittleEndian, &m); err != nil || size != len(encoded) {
-		return m, fmt.Errorf("%w: metadata: expected %d bytes, actual %d", ErrCorrupt, binary.Size(m), len(encoded))
+	if size, err := binary.Decode(encoded, binary.LittleEndian, description); err != nil || size != len(encoded) {
+		return fmt.Errorf("%w: metadata: expected %d bytes, actual %d", ErrCorrupt, binary.Size(description), len(encoded))
+	}
+	return nil
+}
+
+func decodeMetadata(encoded []byte) (m metadata, err error) {
+	if err := decodeFixedMetadata(encoded, &m); err != nil {
+		return m, err
 	}
 	if m.FirstNumber == 0 || m.FirstNumber > m.End.Number || m.Roots.Length%rootRecordBytes != 0 ||
 		int(m.HashPrefixes.Length) != m.getRootCount()*hashPrefixBytes {

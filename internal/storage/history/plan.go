@@ -29,14 +29,70 @@ func (p *plan) getNodesRead() int {
 	return p.trees.diff.NodesRead()
 }
 
-// addSnapshot adds the sources of the diff from the empty tree to a point.
-func (p *plan) addSnapshot(r *reader, to point) error {
-	return p.addFromTree(r, tree.Ref{}, r.view.findCheckpointBefore(to.number), to)
+// addSnapshot adds the sources of the diff from the empty tree to a root.
+func (p *plan) addSnapshot(r *reader, to locatedRoot) error {
+	runs, baseIndex := r.view.runs, r.view.getBaseIndex()
+	if len(runs) == 0 {
+		return p.addFromTree(r, tree.Ref{}, r.view.findCheckpointBefore(to.number), to.point)
+	}
+	var base locatedRoot
+	if baseIndex >= 0 {
+		base.root = runs[baseIndex].End.Root
+		if err := p.addRun(r, baseIndex, runSource{}); err != nil {
+			return err
+		}
+	}
+	// An older root is the base with the later changes undone, newest first.
+	for index := baseIndex - 1; index >= r.view.findRunIndex(to.root.Generation); index-- {
+		if err := p.addRun(r, index, runSource{from: to.root.Generation, to: math.MaxUint64, isReversed: true}); err != nil {
+			return err
+		}
+	}
+	return p.addDiff(r, base, to)
 }
 
-// addDiff adds the sources of the diff between two points. Whatever lies between two checkpoints is
-// compared as trees, so only the two edges read change sets.
-func (p *plan) addDiff(r *reader, from, to point) error {
+// addDiff adds the sources of the diff between two roots.
+func (p *plan) addDiff(r *reader, from, to locatedRoot) error {
+	start, err := p.addRuns(r, from, to, false)
+	if err != nil || to.number < start.number {
+		return err
+	}
+	return p.addSegments(r, start, to.point)
+}
+
+// addRuns adds the part of a diff that lies in runs, and returns the point at which the rest starts.
+func (p *plan) addRuns(r *reader, from, to locatedRoot, keepsTransientKeys bool) (rest point, err error) {
+	current := r.view
+	if from.number > current.getMergedNumber() {
+		return from.point, nil
+	}
+	source := runSource{from: from.root.Generation, to: to.root.Generation, keepsTransientKeys: keepsTransientKeys}
+	first, last, baseIndex := current.findRunIndex(source.from), current.findRunIndex(source.to), current.getBaseIndex()
+	for index := first; index < len(current.runs) && source.from < source.to && err == nil; index++ {
+		if index == baseIndex || current.runs[index].StartGeneration >= source.to {
+			continue
+		}
+		// A run strictly between first and last that has the key supplies its state, so no search visits it.
+		if index < baseIndex {
+			source.searchRunNumber = uint16(max(index+1, min(last, baseIndex)) + 1)
+		} else {
+			source.searchRunNumber = uint16(min(index-1, max(first, baseIndex)) + 1)
+		}
+		err = p.addRun(r, index, source)
+	}
+	return point{number: current.getMergedNumber() + 1}, err
+}
+
+func (p *plan) addRun(r *reader, index int, source runSource) error {
+	source.run, source.runNumber, source.skipCount = r.getRunReader(index), uint16(index+1), &p.entriesRead
+	source.run.scan.groupIndex, source.run.scan.isValid = -1, false
+	p.sources = append(p.sources, &source)
+	return r.loadFences(source.run)
+}
+
+// addSegments adds the sources of the diff between two points after the runs. Whatever lies between two
+// checkpoints is compared as trees, so only the two edges read change sets.
+func (p *plan) addSegments(r *reader, from, to point) error {
 	first := r.view.findCheckpointAfter(from, to.number)
 	if first == nil {
 		return p.addChangeSets(r, from, to)
@@ -79,15 +135,20 @@ func (p *plan) addChangeSets(r *reader, from, to point) error {
 			}
 			continue
 		}
-		file := r.view.files[r.view.findFileIndex(number)]
-		fences, err := r.readSection(file, file.Fences)
+		source, err := p.makeIndexSource(r, number, start, end)
 		if err != nil {
 			return err
 		}
-		p.sources = append(p.sources, &indexSource{
-			readRecord: r.readRecord, number: number, start: uint32(start), end: uint32(end),
-			fences: wire.NewDecoder(fences), unread: file.Changes, skipCount: &p.entriesRead,
-		})
+		p.sources = append(p.sources, source)
 	}
 	return nil
+}
+
+func (p *plan) makeIndexSource(r *reader, number uint32, start, end int) (*indexSource, error) {
+	file := r.view.files[r.view.findFileIndex(number)]
+	fences, err := r.readSection(file, file.Fences)
+	return &indexSource{
+		readRecord: r.readRecord, number: number, start: uint32(start), end: uint32(end),
+		fences: wire.NewDecoder(fences), unread: file.Changes, skipCount: &p.entriesRead,
+	}, err
 }

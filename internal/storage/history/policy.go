@@ -6,8 +6,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
 
-// policy holds the thresholds of flushes, checkpoints and compaction. They affect cost, never
-// results. journal/history-storage.md has the measurements behind them.
+// policy holds the thresholds of flushes, checkpoints, merges and compaction. They affect cost, never results.
 type policy struct {
 	// A memtable is flushed when it reaches one of these, scaled by a random factor in [0.5, 1).
 	maxMemtableBytes int64
@@ -32,8 +31,15 @@ type policy struct {
 	// catalogBatchFiles is the number of files that the catalog gains at once.
 	catalogBatchFiles int
 
-	// minSampleChanges is the smallest sample for which a page is built in parts.
-	minSampleChanges int
+	// A forward run takes the oldest segments once they reach one of these.
+	segmentBatchFiles     int
+	segmentBatchBytes     uint64
+	forwardTier, undoTier tierPolicy
+	// minBaseMergeBytes keeps a small base from producing many small undo runs.
+	minBaseMergeBytes uint64
+	// Merged segments are compacted at maxMergedFiles files, or at nodeGarbageRatio times the size of the tree.
+	maxMergedFiles   int
+	nodeGarbageRatio uint64
 
 	// maintenanceInterval is the period of the checks for compactions and for memtables to release.
 	maintenanceInterval time.Duration
@@ -48,6 +54,9 @@ type policy struct {
 	compactionWindowBytes uint64
 }
 
+// tierPolicy merges the oldest inputCount runs of a level once it has maxRunCount.
+type tierPolicy struct{ maxRunCount, inputCount int }
+
 var defaultPolicy = policy{
 	maxMemtableBytes:        24 << 20,
 	maxMemtableRoots:        failpoint.SelectLimit(8192, 24),
@@ -60,7 +69,13 @@ var defaultPolicy = policy{
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
 	catalogBatchFiles:       8,
-	minSampleChanges:        64,
+	segmentBatchFiles:       failpoint.SelectLimit(8, 2),
+	segmentBatchBytes:       16 << 20,
+	forwardTier:             failpoint.SelectLimit(tierPolicy{10, 8}, tierPolicy{3, 2}),
+	undoTier:                failpoint.SelectLimit(tierPolicy{16, 6}, tierPolicy{3, 2}),
+	minBaseMergeBytes:       failpoint.SelectLimit[uint64](32<<20, 16<<10),
+	maxMergedFiles:          failpoint.SelectLimit(192, 8),
+	nodeGarbageRatio:        8,
 	maintenanceInterval:     time.Second,
 	durableMemtableLifetime: failpoint.SelectLimit(1500*time.Millisecond, 100*time.Millisecond),
 	minGarbageBytes:         64 << 10,

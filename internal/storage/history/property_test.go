@@ -2,10 +2,12 @@ package history
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,32 +16,43 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
+var propertySeedCount = flag.Int("property.seeds", 9, "number of seeds of TestEveryDiffEqualsModel")
+
 // TestEveryDiffEqualsModel runs random histories with flushes, checkpoints, crashes, expiry,
-// compaction and transfers, and compares every read with a brute-force model.
+// merges, holds, compaction and transfers, and compares every read with a brute-force model. A third of
+// the stores start in format 2, a third migrate to it, and a third stay in format 1.
 func TestEveryDiffEqualsModel(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(*propertySeedCount) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			config := Config{FS: vfs.NewCrashableMem(), JitterSeed: seed << 32}
 			if seed%2 == 1 {
 				// Evictions write internal nodes at the first budget, and keep pending deltas at the last.
-				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, []int64{2 << 10, 8 << 10, 20 << 10}[seed/2], 2
+				config.CacheBytes, config.TreeBytes, config.MaxOpenFiles = 16<<10, []int64{2 << 10, 8 << 10, 20 << 10}[seed/2%3], 2
 			}
 			limits := smallPolicy
 			if seed%3 == 2 {
 				limits.checkpointStepBytes = 1 << 10
 			}
+			var version atomic.Uint32
+			config.GetFormatVersion = version.Load
+			migrationStep := []int{0, 250, 500}[seed/3%3]
 			h := newHarness(t, seed, config, limits)
-			var compactionCount uint64
-			for range 500 {
-				previousCount, environment := h.environment.Stats().CompactionCount, h.environment
+			var compactionCount, mergeCount uint64
+			for step := range 500 {
+				if step == migrationStep {
+					version.Store(runFormatVersion)
+				}
+				previous, environment := h.environment.Stats(), h.environment
 				h.runRandomStep()
-				compactionCount += environment.Stats().CompactionCount - previousCount
+				compactionCount += environment.Stats().CompactionCount - previous.CompactionCount
+				mergeCount += environment.Stats().MergeCount - previous.MergeCount
 				h.checkRandomReads()
 			}
 			h.checkRetainedRoots()
 			require.NotZero(t, compactionCount)
+			require.Equal(t, migrationStep < 500, mergeCount > 0)
 		})
 	}
 }
@@ -54,8 +67,10 @@ func (h *harness) runRandomStep() {
 		}
 	case choice < 61:
 		h.revertTo(h.roots[h.random.IntN(len(h.roots))])
-	case choice < 80:
+	case choice < 78:
 		h.flush()
+	case choice < 80:
+		h.changeHolds()
 	case choice < 85:
 		releaseMemtables(h.store)
 	case choice < 94:
@@ -65,6 +80,17 @@ func (h *harness) runRandomStep() {
 		h.crashDuringBackgroundWork()
 	default:
 		h.transfer()
+	}
+}
+
+// changeHolds releases the oldest hold, or holds some of the last durable roots.
+func (h *harness) changeHolds() {
+	firstIndex := max(0, h.durableCount-1-h.random.IntN(4))
+	if len(h.holds) > h.random.IntN(3) {
+		h.holds = h.holds[1:]
+		h.store.SetHolds(h.holds)
+	} else if h.store.environment.config.GetFormatVersion() == runFormatVersion && firstIndex < len(h.roots)-1 && h.roots[firstIndex+1].clockMs >= h.horizonMs {
+		h.holdRoots(firstIndex, firstIndex+h.random.IntN(h.durableCount-firstIndex))
 	}
 }
 
@@ -135,8 +161,13 @@ func (h *harness) checkGet(key string) {
 func (h *harness) checkRandomReads() {
 	h.checkGet(h.drawKey())
 	// The range includes two expired roots, if there are any.
-	oldestIndex := max(0, sort.Search(len(h.roots), h.isRetained)-2)
+	oldestIndex := max(0, sort.Search(len(h.roots)-1, func(index int) bool { return h.roots[index+1].clockMs >= h.horizonMs })-2)
 	fromIndex := oldestIndex + h.random.IntN(len(h.roots)-oldestIndex)
+	if len(h.holds) > 0 && h.random.IntN(4) == 0 {
+		hold := h.holds[h.random.IntN(len(h.holds))]
+		fromIndex = slices.IndexFunc(h.roots, func(root modelRoot) bool { return root.Generation >= hold.FromGeneration })
+		fromIndex = min(fromIndex+h.random.IntN(3), len(h.roots)-1)
+	}
 	toIndex := min(fromIndex+h.random.IntN(2*(len(h.roots)-fromIndex)), len(h.roots)-1)
 	if h.random.IntN(6) == 0 {
 		h.checkDiff(-1, toIndex, drawRequest(h.random))
@@ -145,17 +176,17 @@ func (h *harness) checkRandomReads() {
 	}
 
 	latestIndex := toIndex
-	for h.roots[latestIndex].Hash != h.roots[fromIndex].Hash {
+	for latestIndex >= 0 && (h.roots[latestIndex].Hash != h.roots[fromIndex].Hash || !h.isRetained(latestIndex)) {
 		latestIndex--
 	}
 	root, err := h.store.FindRoot(h.roots[fromIndex].Hash, h.roots[toIndex].Position)
-	if h.isRetained(latestIndex) {
+	if latestIndex >= 0 {
 		require.NoError(h.t, err)
 		require.Equal(h.t, h.roots[latestIndex].Root, root)
 	} else {
 		require.ErrorIs(h.t, err, ErrRootNotRetained)
 	}
-	require.Equal(h.t, len(h.roots) > 1 && h.isRetained(len(h.roots)-2), h.store.HasSupersededRoots())
+	require.Equal(h.t, len(h.roots) > 1 && h.getLatest().clockMs >= h.horizonMs, h.store.HasSupersededRoots())
 	require.EqualValues(h.t, len(h.contents), h.store.Stats().KeyCount)
 }
 

@@ -28,6 +28,9 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 		}
 		return active.Root, 0, nil
 	}
+	if position.Generation <= active.Root.Generation && !failpoint.IsActive("generation_reset") {
+		return root, 0, fmt.Errorf("publish: expected a generation after %d, actual %d", active.Root.Generation, position.Generation)
+	}
 	if s.staging == nil {
 		s.staging = stagingPool.Get().(*stagingArea)
 	}

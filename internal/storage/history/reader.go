@@ -22,6 +22,10 @@ type reader struct {
 	view   *view
 	blocks segment.Reader
 	buffer []byte
+
+	runs         []*runReader // by index in view.runs
+	hasUsedRuns  bool
+	runBytesRead int
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -35,6 +39,14 @@ func (s *Store) acquireReader(current *view) *reader {
 func (r *reader) release() {
 	r.store, r.view = nil, nil
 	r.blocks.Reset()
+	if r.hasUsedRuns {
+		for _, run := range r.runs {
+			if run.file != nil {
+				run.selectFile(nil, nil)
+			}
+		}
+	}
+	r.hasUsedRuns, r.runBytesRead = false, 0
 	readerPool.Put(r)
 }
 
@@ -87,9 +99,9 @@ func (r *reader) readTemporary(locator tree.Locator, size int) ([]byte, error) {
 }
 
 // readValue returns a copy of a value after verifying its hash.
-func (r *reader) readValue(value tree.Value) ([]byte, error) {
+func (r *reader) readValue(key []byte, value tree.Value) ([]byte, error) {
 	data := make([]byte, value.Size)
-	if err := r.readRecord(value.Locator, data); err != nil {
+	if err := r.readStoredValue(key, makeValueRef(value), data); err != nil {
 		return nil, err
 	}
 	if actual := tree.HashValue(data); actual != value.Hash {

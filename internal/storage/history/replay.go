@@ -36,8 +36,14 @@ func (b *replayBatch) readEdits(r *reader, tail *plan) error {
 		if err != nil {
 			return err
 		}
-		b.values.add(r, next.after)
+		if next.isPlaceholder {
+			continue
+		}
+		b.values.add(r, next.key, next.after)
 		value := tree.Value{Locator: next.after.locator, Size: next.after.size, Depth: next.depth}
+		if next.after.runNumber != 0 {
+			value.Locator = makeLocator(r.view.runs[next.after.runNumber-1].End.Number, 0) | mergedOffset
+		}
 		b.edits = append(b.edits, tree.Edit{Key: next.key, Value: value, Delete: !next.after.isPresent()})
 	}
 	data, err := b.values.read(r)
@@ -67,7 +73,12 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 	}
 
 	var tail plan
-	if err := tail.addChangeSets(r, point{number: checkpoint.Number + 1}, point{number: s.active.Number}); err != nil {
+	from, to := locateBoundary(checkpoint), locatedRoot{point: point{number: s.active.Number}, root: s.active.Root}
+	start, err := tail.addRuns(r, from, to, false)
+	if err != nil {
+		return err
+	}
+	if err := tail.addChangeSets(r, start, to.point); err != nil {
 		return err
 	}
 	if err := tail.seek(tree.Range{}); err != nil {

@@ -18,6 +18,11 @@ type locatedRoot struct {
 	isCurrent    bool
 }
 
+// locateBoundary returns the root at the end of a segment, whether it has expired or not.
+func locateBoundary(end *boundary) locatedRoot {
+	return locatedRoot{point: point{number: end.Number + 1}, root: end.Root}
+}
+
 // locateRoot checks the position, hash and age of root.
 func (r *reader) locateRoot(root wire.Root) (locatedRoot, error) {
 	located, found, err := r.findPosition(root.Position)
@@ -51,6 +56,9 @@ func (r *reader) findPosition(position wire.Position) (located locatedRoot, foun
 			return locatedRoot{point: point{table.Number, ordinal}, root: set.from, supersededMs: set.supersededMs}, true, nil
 		}
 	}
+	if runs := r.view.runs; len(runs) > 0 && position.Compare(runs[len(runs)-1].End.Root.Position) < 0 {
+		return r.findPositionInRuns(position)
+	}
 	files := r.view.getRetainedFiles()
 	index := sort.Search(len(files), func(index int) bool { return files[index].End.Root.Compare(position) > 0 })
 	if index == len(files) {
@@ -73,21 +81,61 @@ func (r *reader) findPosition(position wire.Position) (located locatedRoot, foun
 	return located, true, nil
 }
 
+func (r *reader) findPositionInRuns(position wire.Position) (located locatedRoot, found bool, err error) {
+	runs := r.view.runs
+	run := r.getRunReader(sort.Search(len(runs), func(index int) bool { return runs[index].End.Root.Compare(position) > 0 }))
+	count, err := run.countRootsUpTo(position)
+	if count == 0 || err != nil {
+		return located, false, err
+	}
+	located.root, located.supersededMs, err = run.readRoot(count - 1)
+	return located, err == nil, err
+}
+
+// findHashInRuns returns the latest root with hash at or before limit.
+func (r *reader) findHashInRuns(hash tree.Hash, limit wire.Position) (located locatedRoot, found bool, err error) {
+	for index, file := range slices.Backward(r.view.runs) {
+		if file.RootCount == 0 || file.StartGeneration > limit.Generation {
+			continue
+		}
+		run, prefixesPerBlock := r.getRunReader(index), file.Kind.getStreamFormat(hashPrefixStream).BlockBytes/hashPrefixBytes
+		count, err := run.countRootsUpTo(limit)
+		for ordinal := count - 1; ordinal >= 0 && err == nil; ordinal-- {
+			var block []byte
+			block, err = run.streams[hashPrefixStream].ReadBlock(uint64(ordinal / prefixesPerBlock))
+			if bytes.HasPrefix(block[min(ordinal%prefixesPerBlock*hashPrefixBytes, len(block)):], hash[:hashPrefixBytes]) {
+				located.root, located.supersededMs, err = run.readRoot(ordinal)
+				if err == nil && located.root.Hash == hash {
+					return located, true, nil
+				}
+			}
+		}
+		if err != nil {
+			return located, false, err
+		}
+	}
+	return located, false, nil
+}
+
 // FindRoot returns the latest occurrence of hash at or before a position, or ErrRootNotRetained.
 func (s *Store) FindRoot(hash tree.Hash, atOrBefore wire.Position) (root wire.Root, err error) {
 	err = s.read(func(r *reader) error {
-		located, found, err := r.findPosition(atOrBefore)
-		if found && located.root.Hash != hash {
-			located, found, err = r.findHashBefore(hash, located.point)
+		// An expired occurrence may follow a held one.
+		for limit := atOrBefore; ; limit = root.Position {
+			located, found, err := r.findLatestHash(hash, limit)
+			if err != nil {
+				return err
+			}
+			if !found {
+				return fmt.Errorf("%w: %s is unknown or expired at or before position %s", ErrRootNotRetained, hash, atOrBefore)
+			}
+			root = located.root
+			err = r.checkHorizon(located)
+			if _, holds := s.getRetention(); err == nil || !holds.startsBefore(root.Generation) {
+				return err
+			}
+			root.Generation--
 		}
-		if err != nil {
-			return err
-		}
-		if !found {
-			return fmt.Errorf("%w: %s is unknown or expired at or before position %s", ErrRootNotRetained, hash, atOrBefore)
-		}
-		root = located.root
-		return r.checkHorizon(located)
 	})
 	if err != nil {
 		return wire.Root{}, err
@@ -95,10 +143,21 @@ func (s *Store) FindRoot(hash tree.Hash, atOrBefore wire.Position) (root wire.Ro
 	return root, nil
 }
 
-// findHashBefore searches backward from limit. In files it scans the hash prefixes, and reads the
+func (r *reader) findLatestHash(hash tree.Hash, limit wire.Position) (located locatedRoot, found bool, err error) {
+	located, found, err = r.findPosition(limit)
+	if found && located.root.Hash != hash {
+		located, found, err = r.findHashBefore(hash, located.point)
+	}
+	if found || err != nil {
+		return located, found, err
+	}
+	return r.findHashInRuns(hash, limit)
+}
+
+// findHashBefore searches the unmerged segments backward from limit. In files it scans the hash prefixes, and reads the
 // root table only for a match.
 func (r *reader) findHashBefore(hash tree.Hash, limit point) (located locatedRoot, found bool, err error) {
-	for number := limit.number; number > r.view.baseNumber; number-- {
+	for number := limit.number; number >= r.view.getFirstRetainedNumber(); number-- {
 		if table := r.view.getMemtable(number); table != nil {
 			for ordinal, set := range slices.Backward(table.sets) {
 				if set.from.Hash == hash && (number < limit.number || ordinal < limit.ordinal) {

@@ -26,7 +26,7 @@ func (s *Store) SplitDiff(request DiffRequest, rangeBytes, maxCount int) (endKey
 	err = s.read(func(r *reader) error {
 		b := pageBuilderPool.Get().(*pageBuilder)
 		defer b.release()
-		b.reader, b.request, b.lastKey, b.maySplit, endKeys = r, request, request.AfterKey, false, nil
+		b.reader, b.request, b.lastKey, endKeys = r, request, request.AfterKey, nil
 		if _, err := b.addSources(); err != nil {
 			return err
 		}

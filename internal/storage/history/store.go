@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -43,24 +44,27 @@ type Store struct {
 	viewMutex     sync.Mutex
 	lastDurableAt time.Time
 	exportCount   int
-	obsoleteFiles []*segmentFile // replaced by compaction, and deleted when no export runs
+	obsoleteFiles []*segment.File // replaced by a merge or compaction, and deleted when no export runs
 
-	catalogEnd catalogEnd // belongs to the running flush
-	compaction compactionState
-	background sync.WaitGroup
+	catalogEnd  catalogEnd // belongs to the running flush
+	maintenance maintenanceState
+	background  sync.WaitGroup
 }
 
 // Stats describes one Store.
 type Stats struct {
 	// MemoryBytes is the size of the memtables.
 	DiskBytes, MemoryBytes, KeyCount int64
-	SegmentCount                     int
+	SegmentCount, RunCount           int
 }
 
 // Stats returns the current figures.
 func (s *Store) Stats() Stats {
 	current := s.view.Load()
-	stats := Stats{MemoryBytes: current.active.getMemoryBytes(), KeyCount: int64(current.active.KeyCount), SegmentCount: len(current.files)}
+	stats := Stats{MemoryBytes: current.active.getMemoryBytes(), KeyCount: int64(current.active.KeyCount), SegmentCount: len(current.files), RunCount: len(current.runs)}
+	for _, run := range current.runs {
+		stats.DiskBytes += run.fileBytes
+	}
 	for _, file := range current.files {
 		stats.DiskBytes += file.fileBytes
 	}
@@ -120,7 +124,7 @@ func (s *Store) Close() error {
 			s.environment.unflushedBytes.Add(-table.getMemoryBytes())
 		}
 	}
-	for _, file := range last.files {
+	for _, file := range last.listFiles() {
 		file.Close()
 	}
 	// The directory may be replaced after Close, so an export that ends later must delete nothing.

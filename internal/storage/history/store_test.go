@@ -54,7 +54,7 @@ func TestPublishReportsDepths(t *testing.T) {
 	_, _, err = h.store.Publish(from.Position, 0)
 	require.ErrorContains(t, err, "expected a position after")
 	require.ErrorContains(t, <-h.startFlush(), "expected no unpublished writes")
-	root, minimumDepth, err := h.store.Publish(wire.Position{Epoch: 9}, 100)
+	root, minimumDepth, err := h.store.Publish(wire.Position{Epoch: 9, Generation: 9}, 100)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, minimumDepth)
 
@@ -105,11 +105,11 @@ func TestPageOfRevertedKeysIsBounded(t *testing.T) {
 }
 
 // TestLongDiffWorkFollowsChangedKeys changes the same 200 keys in shards of different sizes, with
-// different numbers of writes.
+// different numbers of writes, none of them merged.
 func TestLongDiffWorkFollowsChangedKeys(t *testing.T) {
 	t.Parallel()
 	limits := defaultPolicy
-	limits.maxMemtableRoots, limits.maxIntervalSegments = 1<<20, 2
+	limits.maxMemtableRoots, limits.maxIntervalSegments, limits.maintenanceInterval = 1<<20, 2, time.Hour
 	measure := func(keyCount, segmentCount int) DiffPage {
 		w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, keyCount)
 		w.loadKeys()
@@ -190,8 +190,8 @@ func TestDiffBetweenCheckpointsReadsNoChangeSets(t *testing.T) {
 	require.Equal(t, total.ChangeCount, total.ChangeEntriesRead, "each change must come from the tree diff alone")
 }
 
-// The values vary in size by region, so some predictions overshoot and others fall short.
-func TestPagesBuiltInPartsAreExact(t *testing.T) {
+// The values vary in size by region.
+func TestLargePagesAreExact(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1, Config{FS: vfs.NewMem()}, smallPolicy)
 	h.keyCount = 6000
@@ -310,7 +310,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 	require.NoError(t, w.store.compact())
 	names, err := w.store.environment.config.FS.List(testDirectory)
 	require.NoError(t, err)
-	require.Len(t, names, 2)
+	require.Len(t, names, 4, "a segment, an empty undo run, an empty base run and the catalog")
 	require.Contains(t, names, catalogFileName)
 	require.Less(t, w.store.Stats().DiskBytes, int64(1000))
 }

@@ -29,7 +29,9 @@ var smallPolicy = func() policy {
 	small := defaultPolicy
 	small.maxIntervalSegments, small.checkpointRatio = 3, 20
 	small.minGarbageBytes, small.compactedFileBytes, small.compactionWindowBytes = 1<<10, 8<<10, 64<<10
-	small.minSampleChanges, small.maintenanceInterval = 1, time.Hour
+	small.maintenanceInterval = time.Hour
+	small.segmentBatchFiles, small.minBaseMergeBytes, small.maxMergedFiles = 2, 32<<10, 8
+	small.forwardTier, small.undoTier = tierPolicy{3, 2}, tierPolicy{3, 2}
 	small.catalogBatchFiles = 4
 	return small
 }()
@@ -55,6 +57,7 @@ type harness struct {
 	roots        []modelRoot
 	durableCount int // the roots that the last successful flush covers
 	horizonMs    uint64
+	holds        []Hold
 }
 
 func newHarness(t testing.TB, seed uint64, config Config, limits policy) *harness {
@@ -89,6 +92,7 @@ func (h *harness) restart(filesystem vfs.FS) {
 	h.contents = map[string]string{}
 	maps.Copy(h.contents, h.getLatest().contents)
 	require.Equal(h.t, h.getLatest().Root, h.store.GetCurrentRoot())
+	h.store.SetHolds(h.holds)
 	h.store.SetHorizon(h.horizonMs)
 }
 
@@ -181,7 +185,14 @@ func (h *harness) expireBefore(index int) {
 }
 
 func (h *harness) isRetained(index int) bool {
-	return index == len(h.roots)-1 || h.roots[index+1].clockMs >= h.horizonMs
+	return index == len(h.roots)-1 || h.roots[index+1].clockMs >= h.horizonMs ||
+		holdList(h.holds).containsRoot(h.roots[index].Generation, h.roots[index+1].clockMs)
+}
+
+// holdRoots adds a hold for the roots from firstIndex to lastIndex, which must be retained.
+func (h *harness) holdRoots(firstIndex, lastIndex int) {
+	h.holds = append(h.holds, Hold{FromGeneration: h.roots[firstIndex].Generation, ToGeneration: h.roots[lastIndex].Generation})
+	h.store.SetHolds(h.holds)
 }
 
 func releaseMemtables(store *Store) {

@@ -41,10 +41,11 @@ func (s *Store) Export(w io.Writer) (state []byte, err error) {
 	if state, err = r.readState(); err != nil {
 		return nil, err
 	}
-	if err := binary.Write(w, binary.LittleEndian, exportHeader{exportMagic, formatVersion, uint32(len(r.view.files))}); err != nil {
+	files := r.view.listFiles()
+	if err := binary.Write(w, binary.LittleEndian, exportHeader{exportMagic, r.view.getFormatVersion(), uint32(len(files))}); err != nil {
 		return nil, err
 	}
-	for _, file := range r.view.files {
+	for _, file := range files {
 		if err := binary.Write(w, binary.LittleEndian, file.fileBytes); err != nil {
 			return nil, err
 		}
@@ -86,8 +87,8 @@ func (e *Environment) importFiles(directory string, r io.Reader) error {
 	if header.Magic != exportMagic {
 		return fmt.Errorf("%w: expected magic %#x, actual %#x", ErrCorrupt, exportMagic, header.Magic)
 	}
-	if header.Version != formatVersion {
-		return fmt.Errorf("%w: expected export version %d, actual %d", ErrUnsupportedVersion, formatVersion, header.Version)
+	if header.Version != formatVersion && header.Version != runFormatVersion {
+		return fmt.Errorf("%w: expected an export version up to %d, actual %d", ErrUnsupportedVersion, runFormatVersion, header.Version)
 	}
 	for {
 		var fileBytes int64
@@ -102,8 +103,8 @@ func (e *Environment) importFiles(directory string, r io.Reader) error {
 		}
 	}
 	loaded, err := e.loadDirectory(directory, nil)
-	if err == nil && len(loaded.files) != int(header.FileCount) {
-		err = fmt.Errorf("%w: expected %d files, actual %d", ErrCorrupt, header.FileCount, len(loaded.files))
+	if err == nil && len(loaded.listFiles()) != int(header.FileCount) {
+		err = fmt.Errorf("%w: expected %d files, actual %d", ErrCorrupt, header.FileCount, len(loaded.listFiles()))
 	}
 	return err
 }
@@ -130,9 +131,9 @@ func (e *Environment) importFile(directory string, r io.Reader, fileBytes int64)
 	if err := segment.CopyVerified(io.Discard, filesystem, path, fileBytes); err != nil {
 		return err
 	}
-	file, err := e.readSegmentFile(path)
+	name, err := e.readFileName(path)
 	if err != nil {
 		return err
 	}
-	return filesystem.Rename(path, filesystem.PathJoin(directory, file.getFileName()))
+	return filesystem.Rename(path, filesystem.PathJoin(directory, name))
 }

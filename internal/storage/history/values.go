@@ -14,12 +14,13 @@ const (
 	maxReadGoroutines    = 8
 )
 
-// valueBatch concatenates values. It reads those in files in locator order, so that each block is
-// read once.
+// valueBatch concatenates values. It reads those in segment files in locator order, so that each block
+// is read once. It reads those in runs at once, so the keys should ascend.
 type valueBatch struct {
 	data      []byte
 	fileReads []valueRead
-	bytesRead int // by additional readers
+	bytesRead int   // by additional readers
+	err       error // the first failure to read from a run
 }
 
 type valueRead struct {
@@ -27,7 +28,7 @@ type valueRead struct {
 	offset, size int // in data
 }
 
-func (b *valueBatch) clearValues() { b.data, b.fileReads = b.data[:0], b.fileReads[:0] }
+func (b *valueBatch) clearValues() { b.data, b.fileReads, b.err = b.data[:0], b.fileReads[:0], nil }
 
 func (b *valueBatch) reset() {
 	b.clearValues()
@@ -35,24 +36,29 @@ func (b *valueBatch) reset() {
 }
 
 // addWithLength adds value as wire.AppendBytes would.
-func (b *valueBatch) addWithLength(r *reader, value valueRef) {
+func (b *valueBatch) addWithLength(r *reader, key []byte, value valueRef) {
 	b.data = binary.AppendUvarint(b.data, uint64(value.size))
-	b.add(r, value)
+	b.add(r, key, value)
 }
 
-func (b *valueBatch) add(r *reader, value valueRef) {
+func (b *valueBatch) add(r *reader, key []byte, value valueRef) {
 	offset, size := len(b.data), int(value.size)
-	if size == 0 {
+	if size == 0 || b.err != nil {
 		return
 	}
 	b.data = slices.Grow(b.data, size)[:offset+size]
-	if !r.copyFromMemory(value.locator, b.data[offset:]) {
+	if r.isInRun(value) {
+		b.err = r.readStoredValue(key, value, b.data[offset:])
+	} else if !r.copyFromMemory(value.locator, b.data[offset:]) {
 		b.fileReads = append(b.fileReads, valueRead{value.locator, offset, size})
 	}
 }
 
 // read returns the added values, which are valid until clear.
 func (b *valueBatch) read(r *reader) ([]byte, error) {
+	if b.err != nil {
+		return nil, b.err
+	}
 	slices.SortFunc(b.fileReads, func(a, b valueRead) int { return cmp.Compare(a.locator, b.locator) })
 	partCount := min(len(b.fileReads)/minReadsPerGoroutine, maxReadGoroutines)
 	if partCount <= 1 {

@@ -191,16 +191,16 @@ func (f *File) readStoredBlock(number uint64, buffer *[maxStoredBlockBytes]byte,
 		return nil, err
 	}
 	defer f.mutex.RUnlock()
-	index, found := f.table.findIndex(number)
-	if !found {
+	index, extentEnd := f.table.findBlocks(number)
+	if index == extentEnd || f.table.getLength(index) > len(buffer) {
 		return nil, fmt.Errorf("%w: block %#x is not stored", ErrCorrupt, number)
 	}
 	if withPrefetch {
-		f.prefetchChunk(int64(f.table.offsets[index]))
+		f.prefetchChunk(f.table.getOffset(index))
 	}
-	stored := buffer[:f.table.offsets[index+1]-f.table.offsets[index]]
+	stored := buffer[:f.table.getLength(index)]
 	f.cache.bytesRead.Add(uint64(len(stored)))
-	return stored, readExactly(f.handle, stored, int64(f.table.offsets[index]))
+	return stored, readExactly(f.handle, stored, f.table.getOffset(index))
 }
 
 func readExactly(handle vfs.File, destination []byte, offset int64) error {
@@ -266,8 +266,8 @@ func readFooter(handle vfs.File) (footer, error) {
 	if actual := crc32.Checksum(encoded[:len(encoded)-4], castagnoli); actual != getField(5) {
 		return footer{}, fmt.Errorf("%w: trailer: expected checksum %#x, actual %#x", ErrCorrupt, getField(5), actual)
 	}
-	if version := getField(3); version != formatVersion {
-		return footer{}, fmt.Errorf("%w: expected file version %d, actual %d", ErrUnsupportedVersion, formatVersion, version)
+	if version := getField(3); version != addressFormatVersion && version != streamFormatVersion {
+		return footer{}, fmt.Errorf("%w: expected a file version up to %d, actual %d", ErrUnsupportedVersion, streamFormatVersion, version)
 	}
 	return footer{encoded, encoded[:metadataBytes], fileBytes, tableBytes, getField(1)}, nil
 }
@@ -321,7 +321,7 @@ func CopyVerified(destination io.Writer, filesystem vfs.FS, path string, expecte
 			end++
 		}
 		batch := buffer[:table.offsets[end]-start]
-		if err := readExactly(handle, batch, int64(start)); err != nil {
+		if err := readExactly(handle, batch, table.getOffset(first)); err != nil {
 			return err
 		}
 		for ; first < end; first++ {

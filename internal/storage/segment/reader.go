@@ -1,6 +1,9 @@
 package segment
 
-import "fmt"
+import (
+	"fmt"
+	"sync"
+)
 
 const (
 	readerSlotBits  = 7
@@ -16,8 +19,9 @@ type Reader struct {
 	// of an area, in any order, and wastes disk bandwidth on isolated ones. See journal/restart-time.md.
 	Prefetch bool
 
-	slots  [readerSlotCount]readerSlot
-	stored [maxStoredBlockBytes]byte
+	slots    [readerSlotCount]readerSlot
+	retained map[uint64]*[BlockBytes]byte // replaces slots after RetainBlocks
+	stored   [maxStoredBlockBytes]byte
 }
 
 type readerSlot struct {
@@ -28,6 +32,10 @@ type readerSlot struct {
 
 // Reset empties the cache and keeps its memory.
 func (r *Reader) Reset() {
+	for _, block := range r.retained {
+		blockPool.Put(block)
+	}
+	r.retained = nil
 	if r.BytesRead == 0 {
 		return
 	}
@@ -40,14 +48,11 @@ func (r *Reader) Reset() {
 // ReadAt fills destination from address in file.
 func (r *Reader) ReadAt(file *File, address uint64, destination []byte) error {
 	for len(destination) > 0 {
-		number := address / BlockBytes
-		slot := &r.slots[number*0x9e3779b97f4a7c15>>(64-readerSlotBits)]
-		if slot.file != file || slot.number != number {
-			if err := r.loadBlock(slot, file, number); err != nil {
-				return fmt.Errorf("read %s: %w", file.path, err)
-			}
+		block, err := r.getBlock(file, address/BlockBytes)
+		if err != nil {
+			return fmt.Errorf("read %s: %w", file.path, err)
 		}
-		count := copy(destination, slot.block[address%BlockBytes:])
+		count := copy(destination, block[address%BlockBytes:])
 		address, destination = address+uint64(count), destination[count:]
 	}
 	return nil
@@ -61,11 +66,44 @@ func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
 	}
 	r.BytesRead += len(stored)
 	if slot.block == nil {
-		slot.block = new([BlockBytes]byte)
+		slot.block = blockPool.Get().(*[BlockBytes]byte)
 	}
-	if err := decodeBlock(slot.block, number, stored); err != nil {
+	block, err := decodeBlock(slot.block[:], number, stored)
+	if err != nil {
 		return err
+	}
+	if len(block) != BlockBytes {
+		return fmt.Errorf("%w: block %#x: expected %d bytes, actual %d", ErrCorrupt, number, BlockBytes, len(block))
+	}
+	if &block[0] != &slot.block[0] {
+		copy(slot.block[:], block)
 	}
 	slot.file, slot.number = file, number
 	return nil
+}
+
+var blockPool = sync.Pool{New: func() any { return new([BlockBytes]byte) }}
+
+// RetainBlocks makes the Reader keep every block until Reset, for a caller that reads a bounded part of
+// some files in random order. The files must not share addresses.
+func (r *Reader) RetainBlocks() { r.retained = map[uint64]*[BlockBytes]byte{} }
+
+func (r *Reader) getBlock(file *File, number uint64) (*[BlockBytes]byte, error) {
+	if r.retained != nil {
+		if block := r.retained[number]; block != nil {
+			return block, nil
+		}
+		var slot readerSlot
+		if err := r.loadBlock(&slot, file, number); err != nil {
+			return nil, err
+		}
+		r.retained[number] = slot.block
+		return slot.block, nil
+	}
+	slot := &r.slots[number*0x9e3779b97f4a7c15>>(64-readerSlotBits)]
+	if slot.file == file && slot.number == number {
+		return slot.block, nil
+	}
+	err := r.loadBlock(slot, file, number)
+	return slot.block, err
 }

@@ -117,7 +117,7 @@ func TestMisuseIsRefused(t *testing.T) {
 
 	data, err := filesystem.UnsafeGetFileDataBuffer("file")
 	require.NoError(t, err)
-	data[len(data)-12]++
+	data[len(data)-12] = streamFormatVersion + 1
 	binary.LittleEndian.PutUint32(data[len(data)-4:], crc32.Checksum(data[len(data)-trailerBytes-len("metadata"):len(data)-4], castagnoli))
 	_, _, err = ReadMetadata(filesystem, "file")
 	require.ErrorIs(t, err, ErrUnsupportedVersion)
@@ -133,12 +133,12 @@ func TestMisuseIsRefused(t *testing.T) {
 
 // FuzzDecodeBlock supplies a valid checksum, so that the input reaches the decompressor.
 func FuzzDecodeBlock(f *testing.F) {
-	stored := appendBlock(nil, 7, bytes.Repeat([]byte("parcels/"), BlockBytes/8))
+	stored := appendBlock(nil, 7, bytes.Repeat([]byte("parcels/"), BlockBytes/8), false)
 	f.Add(stored[:len(stored)-blockSuffixBytes], byte(encodingMinLZ))
 	f.Fuzz(func(t *testing.T, payload []byte, encoding byte) {
 		stored := append(bytes.Clone(payload), encoding)
 		stored = binary.LittleEndian.AppendUint32(stored, computeBlockChecksum(7, stored))
-		if err := decodeBlock(new([BlockBytes]byte), 7, stored); err != nil {
+		if _, err := decodeBlock(nil, 7, stored); err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 		}
 	})
@@ -149,9 +149,53 @@ func FuzzDecodeBlockTable(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, blockAreaBytes int64) {
 		table, err := decodeBlockTable(data, blockAreaBytes)
 		for expected := 0; err == nil && expected < table.getBlockCount(); expected++ {
-			actual, found := table.findIndex(table.getNumber(expected))
-			require.True(t, found)
+			actual, extentEnd := table.findBlocks(table.getNumber(expected))
+			require.Greater(t, extentEnd, actual)
 			require.Equal(t, expected, actual)
 		}
 	})
+}
+
+func TestStreamsAreReadBackInAnyOrder(t *testing.T) {
+	filesystem, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 0))
+	handle, err := filesystem.Create("file", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	writer := NewWriter(handle)
+	formats := []StreamFormat{{ID: 3, BlockBytes: 4 << 10}, {ID: 1, BlockBytes: 32 << 10, IsArchival: true}}
+	streams, contents := []*Stream{writer.AddStream(formats[0]), writer.AddStream(formats[1])}, make([][]byte, 2)
+	for _, next := range drawRecords(random, 300, 40_000, false) {
+		index := random.IntN(2)
+		streams[index].Append(next.data)
+		contents[index] = append(contents[index], next.data...)
+	}
+	fileBytes, err := writer.Finish(nil)
+	require.NoError(t, err)
+	require.Greater(t, fileBytes, int64(4*extentBytes))
+	require.NoError(t, CopyVerified(io.Discard, filesystem, "file", fileBytes))
+
+	file := NewFileCache(filesystem, 1, 1<<20).NewFile("file", nil)
+	defer file.Close()
+	for index, expected := range contents {
+		var reader StreamReader
+		reader.Reset(file, formats[index], new(int))
+		for range 100 {
+			start := random.IntN(len(expected))
+			actual := make([]byte, min(random.IntN(1<<random.IntN(21)), len(expected)-start))
+			require.NoError(t, reader.ReadAt(uint64(start), actual))
+			require.True(t, bytes.Equal(expected[start:][:len(actual)], actual), "stream %d, offset %d", index, start)
+		}
+		require.ErrorIs(t, reader.ReadAt(uint64(len(expected)-1), make([]byte, 2)), ErrCorrupt)
+	}
+}
+
+func TestBlockOffsetsBeyondFourGiB(t *testing.T) {
+	const blockCount, length = 200_000, 60_001
+	encoded := bytes.Repeat(binary.AppendUvarint([]byte{1}, length), blockCount)
+	table, err := decodeBlockTable(encoded, blockCount*length)
+	require.NoError(t, err)
+	for index := range blockCount {
+		if table.getOffset(index) != int64(index)*length || table.getLength(index) != length {
+			t.Fatalf("block %d: actual offset %d and length %d", index, table.getOffset(index), table.getLength(index))
+		}
+	}
 }

@@ -22,6 +22,7 @@ type Writer struct {
 	nextAddress    uint64
 	buffer         *outputBuffer // backs output
 	output, table  []byte
+	streams        []*Stream
 	fileBytes      int64
 	err            error
 }
@@ -31,7 +32,7 @@ type outputBuffer [writeBatchBytes + 2*maxStoredBlockBytes]byte
 
 var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
 
-// NewWriter takes ownership of an empty file, which Finish closes.
+// NewWriter takes ownership of an empty file, which Finish or Abandon closes.
 func NewWriter(file vfs.File) *Writer {
 	buffer := outputPool.Get().(*outputBuffer)
 	return &Writer{file: file, buffer: buffer, output: buffer[:0]}
@@ -76,7 +77,7 @@ func (w *Writer) finishBlock() {
 
 func (w *Writer) storeBlock(block []byte) {
 	start := len(w.output)
-	w.output = appendBlock(w.output, w.blockNumber, block)
+	w.output = appendBlock(w.output, w.blockNumber, block, false)
 	w.table = binary.AppendUvarint(w.table, w.blockNumber-w.previousNumber)
 	w.table = binary.AppendUvarint(w.table, uint64(len(w.output)-start))
 	w.previousNumber = w.blockNumber
@@ -86,30 +87,48 @@ func (w *Writer) storeBlock(block []byte) {
 }
 
 func (w *Writer) writeOutput() {
-	w.fileBytes += int64(len(w.output))
-	if w.err == nil && w.fileBytes > maxFileBytes {
+	w.writeBytes(w.output)
+	w.output = w.output[:0]
+}
+
+func (w *Writer) writeBytes(data []byte) {
+	w.fileBytes += int64(len(data))
+	if w.err == nil && len(w.streams) == 0 && w.fileBytes > maxFileBytes {
 		w.err = fmt.Errorf("file size %d exceeds the limit of %d bytes", w.fileBytes, int64(maxFileBytes))
 	}
 	if w.err == nil {
-		_, w.err = w.file.Write(w.output)
+		_, w.err = w.file.Write(data)
 	}
-	w.output = w.output[:0]
+}
+
+// Err returns the first error so far.
+func (w *Writer) Err() error { return w.err }
+
+// Abandon closes the file without completing it.
+func (w *Writer) Abandon() error {
+	outputPool.Put(w.buffer)
+	w.buffer, w.output, w.streams = nil, nil, nil
+	return w.file.Close()
 }
 
 // Finish appends the block table and metadata, syncs and closes the file, and returns its size.
 func (w *Writer) Finish(metadata []byte) (fileBytes int64, err error) {
 	w.finishBlock()
+	version := uint32(addressFormatVersion)
+	for _, stream := range w.streams {
+		stream.writeRemainder()
+		version = streamFormatVersion
+	}
 	w.output = append(w.output, w.table...)
 	metadataStart := len(w.output)
 	w.output = append(w.output, metadata...)
-	for _, field := range []uint32{uint32(len(w.table)), crc32.Checksum(w.table, castagnoli), uint32(len(metadata)), formatVersion, magic} {
+	for _, field := range []uint32{uint32(len(w.table)), crc32.Checksum(w.table, castagnoli), uint32(len(metadata)), version, magic} {
 		w.output = binary.LittleEndian.AppendUint32(w.output, field)
 	}
 	w.output = binary.LittleEndian.AppendUint32(w.output, crc32.Checksum(w.output[metadataStart:], castagnoli))
-	if w.writeOutput(); w.err == nil {
+	w.writeOutput()
+	if w.err == nil {
 		w.err = w.file.Sync()
 	}
-	outputPool.Put(w.buffer)
-	w.buffer, w.output = nil, nil
-	return w.fileBytes, errors.Join(w.err, w.file.Close())
+	return w.fileBytes, errors.Join(w.err, w.Abandon())
 }

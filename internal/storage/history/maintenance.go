@@ -1,0 +1,115 @@
+package history
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+)
+
+const maintenanceRetryDelay = 5 * time.Second
+
+// maintenanceState belongs to the goroutine that runs a store's merges and compactions, one at a time.
+// While there is none, it belongs to the Environment's maintenance goroutine.
+type maintenanceState struct {
+	isRunning atomic.Bool
+	// compactedNumber is the base of the last compaction, which may have replaced no file.
+	compactedNumber atomic.Uint32
+	retryAt         time.Time
+}
+
+// scheduleMaintenance starts background work if any is due, or if an export has delayed the deletion of files.
+func (s *Store) scheduleMaintenance(now time.Time) {
+	state := &s.maintenance
+	if state.isRunning.Load() || now.Before(state.retryAt) {
+		return
+	}
+	s.viewMutex.Lock()
+	hasObsoleteFiles := len(s.obsoleteFiles) > 0
+	s.viewMutex.Unlock()
+	current := s.view.Load()
+	if !hasObsoleteFiles && s.findDueBase(current) == nil && len(s.listDueMerges(current)) == 0 {
+		return
+	}
+	state.isRunning.Store(true)
+	s.background.Go(func() {
+		defer state.isRunning.Store(false)
+		if err := s.compact(); err != nil && !s.isClosed.Load() {
+			s.environment.config.Logger.Warn("a merge or compaction failed", "directory", s.directory, "error", err)
+			state.retryAt = time.Now().Add(maintenanceRetryDelay)
+		}
+	})
+}
+
+// compact runs merges and compactions until none is due. It takes a slot for each, so the stores take turns.
+func (s *Store) compact() error {
+	for {
+		select {
+		case s.environment.compactionSlots <- struct{}{}:
+		case <-s.closed:
+			return ErrClosed
+		}
+		hasWorked, err := s.runMaintenanceStep()
+		s.RecordDamage(err)
+		err = errors.Join(err, s.deleteObsoleteFiles())
+		<-s.environment.compactionSlots
+		if !hasWorked || err != nil {
+			return err
+		}
+	}
+}
+
+// runMaintenanceStep frees the space of merged segments before it merges more, so a migration needs little.
+func (s *Store) runMaintenanceStep() (hasWorked bool, err error) {
+	current := s.view.Load()
+	base := s.findDueBase(current)
+	for _, task := range s.listDueMerges(current) {
+		if base != nil && len(current.runs) > 0 && task.kind != expireRuns {
+			break
+		}
+		if s.environment.reserveDiskSpace(s.directory, &task) {
+			defer s.environment.reservedDiskBytes.Add(-int64(task.outputBytes))
+			return true, s.runMerge(current, task)
+		}
+	}
+	if base == nil {
+		return false, nil
+	}
+	return true, s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1])
+}
+
+// A merge must leave these fractions of the disk free, and at most maxDiskMarginBytes. Both are below the
+// reserve at which a node refuses writes, so that expiry proceeds on a full disk.
+const (
+	mergeDiskMarginDivisor, expiryDiskMarginDivisor = 32, 256
+	maxDiskMarginBytes                              = 2 << 30
+)
+
+// reserveDiskSpace reports whether the disk can hold the output of task. A merge that ran out of space would
+// block the log, and keep its partial output meanwhile.
+func (e *Environment) reserveDiskSpace(directory string, task *merge) bool {
+	reservedBytes := uint64(e.reservedDiskBytes.Add(int64(task.outputBytes)))
+	usage, err := e.config.FS.GetDiskUsage(directory)
+	marginBytes := usage.TotalBytes / mergeDiskMarginDivisor
+	if task.kind == rebuildBase || task.kind == expireRuns {
+		marginBytes = usage.TotalBytes / expiryDiskMarginDivisor
+	}
+	// A filesystem in memory reports no usage.
+	if err != nil || task.outputBytes == 0 || usage.AvailBytes >= reservedBytes+min(marginBytes, maxDiskMarginBytes) {
+		return true
+	}
+	e.reservedDiskBytes.Add(-int64(task.outputBytes))
+	return false
+}
+
+// deleteObsoleteFiles does nothing while an export may be reading them.
+func (s *Store) deleteObsoleteFiles() error {
+	var files []*segment.File
+	s.viewMutex.Lock()
+	if s.exportCount == 0 {
+		files, s.obsoleteFiles = s.obsoleteFiles, nil
+	}
+	s.viewMutex.Unlock()
+	return s.deleteFiles(files)
+}

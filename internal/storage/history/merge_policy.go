@@ -1,0 +1,199 @@
+package history
+
+import (
+	"sort"
+
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+)
+
+// Merges follow the volume of writes and the horizon, never the wall clock. A merge of runs waits until
+// newer history has accumulated behind its inputs. The run in which a diff starts is therefore never
+// much larger than the history that the diff spans.
+
+// runEntryBytes estimates what a base run stores for a key beyond the key and its value.
+const runEntryBytes = 8
+
+// mergePlanner selects the next merge of one view.
+type mergePlanner struct {
+	*view
+	limits    *policy
+	horizonMs uint64
+	holds     holdList
+	baseIndex int
+	// isDiskLow makes expiry worthwhile for less garbage.
+	isDiskLow bool
+}
+
+// listDueMerges returns the merges that are due, the most urgent first. Only one of them may run.
+func (s *Store) listDueMerges(current *view) (due []merge) {
+	if len(current.runs) == 0 && s.environment.config.GetFormatVersion() < runFormatVersion {
+		return nil
+	}
+	p := mergePlanner{view: current, limits: &s.environment.policy, baseIndex: current.getBaseIndex(), isDiskLow: s.environment.config.IsDiskLow()}
+	p.horizonMs, p.holds = s.getRetention()
+	if len(current.runs) == 0 && current.baseNumber > 0 {
+		return []merge{p.makeBaseRebuild(current.getBoundary(current.baseNumber))}
+	}
+	for _, task := range [...]merge{
+		p.planRunExpiry(), p.planBaseExpiry(), p.planBaseMerge(),
+		p.planRunMerge(p.baseIndex+1, len(p.runs), p.limits.forwardTier), p.planRunMerge(1, p.baseIndex, p.limits.undoTier),
+		p.planSegmentMerge(),
+	} {
+		if task.kind != 0 {
+			due = append(due, task)
+		}
+	}
+	return due
+}
+
+// isExpired reports whether every root before end is past the horizon.
+func (p *mergePlanner) isExpired(end *boundary) bool { return end.ClockMs < p.horizonMs }
+
+func (p *mergePlanner) makeMerge(kind mergeKind, start, end int) merge {
+	task := merge{kind: kind, start: start, end: end, last: p.runs[end-1].End}
+	for _, run := range p.runs[start:end] {
+		task.outputBytes += uint64(run.fileBytes)
+	}
+	return task
+}
+
+func (p *mergePlanner) planRunExpiry() merge {
+	count := sort.Search(max(p.baseIndex, 0), func(index int) bool { return !p.isExpired(&p.runs[index].End) })
+	if count == 0 {
+		return merge{}
+	}
+	task, oldest := p.makeMerge(expireRuns, 0, count), p.runs[0]
+	task.holds = p.holds.selectStartingBefore(task.last.Root.Generation)
+	// Each expiry copies the held versions, so it waits for a quarter as much new garbage, or for a release.
+	isReleased := len(p.holds.selectStartingBefore(oldest.End.Root.Generation)) < int(oldest.HoldCount)
+	heldBytes := uint64(oldest.fileBytes)
+	if oldest.IsExpired && !isReleased && (count == 1 || oldest.RootCount > 0 && task.outputBytes < heldBytes+heldBytes/4) {
+		return merge{}
+	}
+	if len(task.holds) == 0 {
+		task.outputBytes = 0
+	}
+	return task
+}
+
+// getLastCheckpointNumber bounds the base, because a restart replays the forward changes after that checkpoint.
+func (p *mergePlanner) getLastCheckpointNumber() uint32 {
+	return p.findCheckpointBefore(p.getDurableNumber() + 1).Number
+}
+
+// planBaseExpiry frees expired history that has not reached an undo run, once it outweighs the live data.
+func (p *mergePlanner) planBaseExpiry() merge {
+	var last *boundary
+	var payloadBytes, lastPayloadBytes uint64
+	checkpointNumber := p.getLastCheckpointNumber()
+	for _, run := range p.runs[max(p.baseIndex, 0):] {
+		payloadBytes += run.PayloadBytes
+		if run.Kind == forwardRun && run.End.Number <= checkpointNumber && p.isExpired(&run.End) {
+			last, lastPayloadBytes = &run.End, payloadBytes
+		}
+	}
+	for _, file := range p.getRetainedFiles() {
+		if !p.isExpired(&file.End) {
+			break
+		}
+		payloadBytes += file.PayloadBytes + segment.BlockBytes
+		if file.End.IsCheckpoint {
+			last, lastPayloadBytes = &file.End, payloadBytes
+		}
+	}
+	if last == nil || !isGarbageDue(lastPayloadBytes, last.LiveBytes+runEntryBytes*last.KeyCount, p.isDiskLow, p.limits) {
+		return merge{}
+	}
+	switch {
+	case !p.holds.startsBefore(last.Root.Generation):
+		return p.makeBaseRebuild(last)
+	case last.Number > p.getMergedNumber():
+		return p.makeSegmentMerge(p.files[p.findFileIndex(p.getFirstRetainedNumber()) : p.findFileIndex(last.Number)+1])
+	}
+	return p.makeMerge(mergeIntoBase, max(p.baseIndex, 0), p.findLiveRunIndex(last.Number)+1)
+}
+
+// isGarbageDue reports whether expired files of payloadBytes are worth a copy of their liveBytes.
+func isGarbageDue(payloadBytes, liveBytes uint64, isDiskLow bool, limits *policy) bool {
+	if isDiskLow {
+		return payloadBytes >= liveBytes+liveBytes/4+limits.minGarbageBytes
+	}
+	return payloadBytes >= 2*liveBytes+limits.minGarbageBytes
+}
+
+func (p *mergePlanner) makeBaseRebuild(last *boundary) merge {
+	end := sort.Search(len(p.runs), func(index int) bool { return p.runs[index].End.Number > last.Number })
+	return merge{kind: rebuildBase, end: end, last: *last, outputBytes: last.LiveBytes + runEntryBytes*last.KeyCount}
+}
+
+// planBaseMerge waits for forward runs as large as the base, so each write pays for one copy of a live value.
+func (p *mergePlanner) planBaseMerge() merge {
+	minBytes, forwardBytes := p.limits.minBaseMergeBytes, uint64(0)
+	if p.baseIndex >= 0 {
+		minBytes = max(minBytes, p.runs[p.baseIndex].PayloadBytes)
+	}
+	for _, run := range p.runs[p.baseIndex+1:] {
+		forwardBytes += run.PayloadBytes
+	}
+	inputBytes, checkpointNumber := uint64(0), p.getLastCheckpointNumber()
+	for index := p.baseIndex + 1; index < len(p.runs) && p.runs[index].End.Number <= checkpointNumber; index++ {
+		inputBytes += p.runs[index].PayloadBytes
+		if inputBytes >= minBytes && forwardBytes-inputBytes >= inputBytes/8 {
+			return p.makeMerge(mergeIntoBase, max(p.baseIndex, 0), index+1)
+		}
+	}
+	return merge{}
+}
+
+// planRunMerge selects the oldest runs of a level in runs[start:end] that has too many. The levels descend.
+// The first undo run is left to expiry.
+func (p *mergePlanner) planRunMerge(start, end int, tier tierPolicy) merge {
+	for first := start; first+tier.maxRunCount <= end; first++ {
+		if p.runs[first].Level == p.runs[first+tier.maxRunCount-1].Level && !p.isExpired(&p.runs[first].End) {
+			return p.makeMerge(mergeRuns, first, first+tier.inputCount)
+		}
+	}
+	return merge{}
+}
+
+// planSegmentMerge leaves the newest segment, which live diffs still read.
+func (p *mergePlanner) planSegmentMerge() merge {
+	files := p.getRetainedFiles()
+	if len(files) < 2 {
+		return merge{}
+	}
+	task := p.makeSegmentMerge(files[:len(files)-1])
+	if task.last.Number == files[len(files)-2].End.Number && !p.isFullBatch(files[:len(files)-1]) {
+		return merge{}
+	}
+	return task
+}
+
+// makeSegmentMerge takes the first batch of files. A merge holds their values in memory.
+func (p *mergePlanner) makeSegmentMerge(files []*segmentFile) merge {
+	task := merge{kind: mergeSegments, start: len(p.runs), end: len(p.runs)}
+	for index, file := range files {
+		task.last, task.outputBytes = file.End, task.outputBytes+uint64(file.fileBytes)
+		if p.isFullBatch(files[:index+1]) {
+			break
+		}
+	}
+	return task
+}
+
+func (p *mergePlanner) isFullBatch(files []*segmentFile) bool {
+	var payloadBytes uint64
+	for _, file := range files {
+		payloadBytes += file.estimateHistoryBytes()
+	}
+	return len(files) >= p.limits.segmentBatchFiles || payloadBytes >= p.limits.segmentBatchBytes
+}
+
+// estimateHistoryBytes leaves out the tree nodes, which a checkpoint makes most of a segment. It assumes
+// that the written values have the mean size of the live ones.
+func (m *metadata) estimateHistoryBytes() uint64 {
+	if m.End.KeyCount == 0 {
+		return m.PayloadBytes
+	}
+	return min(m.PayloadBytes, m.ChangeCount*(m.End.LiveBytes/m.End.KeyCount))
+}

@@ -1,0 +1,264 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+// The locator of a value in a run is a stream ID above an offset, or searchLocator.
+const (
+	streamLocatorShift = 56
+	// searchLocator is the primary value of the first run that has the key, from valueRef.runNumber toward the base.
+	searchLocator = tree.Locator(streamCount) << streamLocatorShift
+	// mergedOffset completes the locator of a value that a restart reads from a run. No segment has it.
+	mergedOffset = math.MaxUint32
+)
+
+// fenceList holds the last key of each group of a run.
+type fenceList struct {
+	encoded []byte
+	offsets []uint32 // of each length-prefixed key
+}
+
+func (l *fenceList) getKey(groupIndex int) []byte {
+	decoder := entryDecoder{l.encoded, int(l.offsets[groupIndex])}
+	return decoder.readBytes(decoder.readUvarint())
+}
+
+// runReader holds a reader's positions and buffers in one run.
+type runReader struct {
+	file    *runFile // nil while unused
+	fences  *fenceList
+	streams [streamCount]segment.StreamReader
+	// scan belongs to the run's source. lookup finds values by key.
+	scan, lookup runCursor
+	soughtKey    []byte // the last key passed to lookup
+	versions     []byte
+}
+
+// getRunReader returns the reader of view.runs[index].
+func (r *reader) getRunReader(index int) *runReader {
+	for len(r.runs) <= index {
+		r.runs = append(r.runs, new(runReader))
+	}
+	run, file := r.runs[index], r.view.runs[index]
+	if run.file != file {
+		run.selectFile(file, &r.runBytesRead)
+		r.hasUsedRuns = true
+	}
+	return run
+}
+
+// selectFile takes nil to drop the references to a file.
+func (r *runReader) selectFile(file *runFile, bytesRead *int) {
+	r.file, r.fences, r.soughtKey = file, nil, r.soughtKey[:0]
+	var handle *segment.File
+	kind := baseRun
+	if file != nil {
+		handle, kind = file.File, file.Kind
+	}
+	for id := range r.streams {
+		r.streams[id].Reset(handle, kind.getStreamFormat(uint8(id)), bytesRead)
+	}
+	for _, cursor := range [...]*runCursor{&r.scan, &r.lookup} {
+		cursor.run, cursor.groupIndex, cursor.isValid = r, -1, false
+		cursor.keys.Reset(handle, kind.getStreamFormat(keyStream), bytesRead)
+	}
+}
+
+// loadFences must precede the use of a run's cursors.
+func (r *reader) loadFences(run *runReader) error {
+	if run.fences != nil {
+		return nil
+	}
+	entry, err := r.readCached(cacheKey{run: run.file}, func() (cacheEntry, error) {
+		fences := &fenceList{make([]byte, run.file.FenceBytes), make([]uint32, run.file.GroupCount)}
+		if err := run.streams[fenceStream].ReadAt(0, fences.encoded); err != nil {
+			return cacheEntry{}, err
+		}
+		decoder := entryDecoder{data: fences.encoded}
+		for index := range fences.offsets {
+			fences.offsets[index] = uint32(decoder.offset)
+			decoder.readBytes(decoder.readUvarint())
+		}
+		if decoder.offset != len(decoder.data) {
+			return cacheEntry{}, run.makeDecodeError("fences")
+		}
+		return cacheEntry{fences: fences}, nil
+	})
+	run.fences = entry.fences
+	return err
+}
+
+func (r *runReader) makeDecodeError(part string) error {
+	return fmt.Errorf("%w: %s: invalid %s", ErrCorrupt, r.file.GetPath(), part)
+}
+
+// runCursor iterates over the key entries of a run.
+type runCursor struct {
+	run        *runReader
+	keys       segment.StreamReader
+	groupIndex int // -1 before the first seek
+	group      entryDecoder
+
+	// The current entry, if isValid. A base run has only last.
+	isValid      bool
+	key          []byte
+	before, last keyState
+	generation   uint64 // of last
+	// The entry's ranges in three streams.
+	primary, versions, earlier streamRange
+}
+
+type streamRange struct{ offset, length uint64 }
+
+func (r *streamRange) advanceRange(length uint64) { r.offset, r.length = r.offset+r.length, length }
+
+// seekForward moves to the first entry at or after key, and never backward.
+func (c *runCursor) seekForward(key []byte) error {
+	fences := c.run.fences
+	if c.isValid && bytes.Compare(c.key, key) >= 0 || c.groupIndex == len(fences.offsets) {
+		return nil
+	}
+	if c.groupIndex < 0 || bytes.Compare(fences.getKey(c.groupIndex), key) < 0 {
+		first := c.groupIndex + 1
+		c.groupIndex += sort.Search(len(fences.offsets)-first, func(index int) bool { return bytes.Compare(fences.getKey(first+index), key) >= 0 })
+		c.group = entryDecoder{}
+	}
+	for {
+		if err := c.advanceEntry(); err != nil || !c.isValid || bytes.Compare(c.key, key) >= 0 {
+			return err
+		}
+	}
+}
+
+func (c *runCursor) advanceEntry() error {
+	c.isValid = false
+	group, file := &c.group, c.run.file
+	if !group.hasUnread() {
+		c.groupIndex++
+		if c.groupIndex == len(c.run.fences.offsets) {
+			return nil
+		}
+		block, err := c.keys.ReadBlock(uint64(c.groupIndex))
+		if err != nil {
+			return err
+		}
+		*group, c.key = entryDecoder{data: block}, c.key[:0]
+		c.primary, c.versions, c.earlier = streamRange{offset: group.readUvarint()}, streamRange{offset: group.readUvarint()}, streamRange{offset: group.readUvarint()}
+	}
+	sharedLength := group.readUvarint()
+	if sharedLength > uint64(len(c.key)) {
+		return c.run.makeDecodeError("key entry")
+	}
+	c.key = append(c.key[:sharedLength], group.readBytes(group.readUvarint())...)
+	group.readKeyState(&c.last)
+	var versionBytes, earlierBytes uint64
+	if file.Kind != baseRun {
+		group.readKeyState(&c.before)
+		field := group.readUvarint()
+		c.generation = file.StartGeneration + field>>1
+		if field&1 != 0 {
+			versionBytes, earlierBytes = group.readUvarint(), group.readUvarint()
+		}
+	}
+	if group.hasFailed() || versionBytes > file.PayloadBytes {
+		return c.run.makeDecodeError("key entry")
+	}
+	c.primary.advanceRange(uint64(c.getPrimaryState().size))
+	c.versions.advanceRange(versionBytes)
+	c.earlier.advanceRange(earlierBytes)
+	c.isValid = true
+	return nil
+}
+
+func (c *runCursor) getPrimaryState() *keyState {
+	if c.run.file.Kind == undoRun {
+		return &c.before
+	}
+	return &c.last
+}
+
+// isInRun reports whether a run, and not a segment, stores value.
+func (r *reader) isInRun(value valueRef) bool {
+	number, _ := splitLocator(value.locator)
+	return value.runNumber != 0 || number <= r.view.getMergedNumber()
+}
+
+// readStoredValue fills destination with key's value, wherever it is stored.
+func (r *reader) readStoredValue(key []byte, value valueRef, destination []byte) error {
+	switch {
+	case len(destination) == 0:
+		return nil
+	case !r.isInRun(value):
+		return r.readRecord(value.locator, destination)
+	case value.runNumber == 0:
+		// A later segment or the tree refers to the value, so it was the key's last one in its run.
+		number, _ := splitLocator(value.locator)
+		return r.searchValue(r.view.findLiveRunIndex(number), key, value, destination)
+	case value.locator == searchLocator:
+		return r.searchValue(int(value.runNumber)-1, key, value, destination)
+	}
+	stream := &r.getRunReader(int(value.runNumber) - 1).streams[value.locator>>streamLocatorShift]
+	return stream.ReadAt(uint64(value.locator)&(1<<streamLocatorShift-1), destination)
+}
+
+// searchValue reads the primary value of the first run that has key, from the given one toward the base.
+func (r *reader) searchValue(index int, key []byte, expected valueRef, destination []byte) error {
+	for baseIndex := r.view.getBaseIndex(); index >= 0; {
+		run := r.getRunReader(index)
+		if err := r.loadFences(run); err != nil {
+			return err
+		}
+		cursor := &run.lookup
+		if bytes.Compare(key, run.soughtKey) < 0 {
+			cursor.groupIndex, cursor.isValid = -1, false
+		}
+		run.soughtKey = append(run.soughtKey[:0], key...)
+		if err := cursor.seekForward(key); err != nil {
+			return err
+		}
+		if cursor.isValid && bytes.Equal(cursor.key, key) {
+			if actual := cursor.getPrimaryState(); actual.size != expected.size || actual.fingerprint != expected.fingerprint {
+				return fmt.Errorf("%w: %s: expected a value of %d bytes with fingerprint %#x, actual %d and %#x",
+					ErrCorrupt, run.file.GetPath(), expected.size, expected.fingerprint, actual.size, actual.fingerprint)
+			}
+			return run.streams[primaryStream].ReadAt(cursor.primary.offset, destination)
+		}
+		switch {
+		case index < baseIndex:
+			index++
+		case index > baseIndex:
+			index--
+		default:
+			index = -1
+		}
+	}
+	return fmt.Errorf("%w: no run has a value of %d bytes with fingerprint %#x", ErrCorrupt, expected.size, expected.fingerprint)
+}
+
+// readRoot returns one of the run's root records.
+func (r *runReader) readRoot(ordinal int) (root wire.Root, supersededMs uint64, err error) {
+	var record [rootRecordBytes]byte
+	err = r.streams[rootStream].ReadAt(uint64(ordinal)*rootRecordBytes, record[:])
+	root, supersededMs = rootTable(record[:]).getRoot(0)
+	return root, supersededMs, err
+}
+
+// countRootsUpTo returns the number of the run's roots at or before position.
+func (r *runReader) countRootsUpTo(position wire.Position) (count int, err error) {
+	count = sort.Search(int(r.file.RootCount), func(ordinal int) bool {
+		var root wire.Root
+		if err == nil {
+			root, _, err = r.readRoot(ordinal)
+		}
+		return err != nil || root.Compare(position) > 0
+	})
+	return count, err
+}

@@ -1,0 +1,125 @@
+package history
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+)
+
+// runWriter writes one run. It ends with commit or with output.discard.
+type runWriter struct {
+	output      *pendingFile
+	description runMetadata
+	streams     [streamCount]*segment.Stream
+	groupBytes  int
+
+	group, previousKey, buffer []byte
+}
+
+func (s *Store) createRunWriter(description runMetadata) (*runWriter, error) {
+	description.Version = runFormatVersion
+	output, err := s.createPendingFile(description.getFileName())
+	if err != nil {
+		return nil, err
+	}
+	w := &runWriter{output: output, description: description, groupBytes: description.Kind.getStreamFormat(keyStream).BlockBytes}
+	for id := uint8(keyStream); id < streamCount; id++ {
+		w.streams[id] = output.writer.AddStream(description.Kind.getStreamFormat(id))
+	}
+	return w, nil
+}
+
+func (w *runWriter) addRoot(root wire.Root, supersededMs uint64) {
+	w.buffer = rootTable(w.buffer[:0]).appendRoot(root, supersededMs)
+	w.streams[rootStream].Append(w.buffer)
+	w.streams[hashPrefixStream].Append(root.Hash[:hashPrefixBytes])
+	w.description.RootCount++
+}
+
+// addKey appends a key that follows the previous one, and copies the values that this kind of run
+// stores from r. states is the state before and at least one version, or for a base run one state.
+func (w *runWriter) addKey(r *reader, key []byte, states []keyVersion) error {
+	if len(w.group) == 0 {
+		for _, id := range [...]int{primaryStream, versionStream, earlierStream} {
+			w.group = binary.AppendUvarint(w.group, w.streams[id].Len())
+		}
+	}
+	sharedLength, last := countSharedBytes(key, w.previousKey), &states[len(states)-1]
+	w.group = appendKeyState(wire.AppendBytes(binary.AppendUvarint(w.group, uint64(sharedLength)), key[sharedLength:]), last)
+	w.previousKey = append(w.previousKey[:0], key...)
+	if w.description.Kind != baseRun {
+		if err := w.addVersions(r, key, states); err != nil {
+			return err
+		}
+	}
+	if len(w.group) >= w.groupBytes {
+		w.finishGroup()
+	}
+	if w.description.Kind == undoRun {
+		return w.copyValue(r, key, states[0].value, primaryStream)
+	}
+	return w.copyValue(r, key, last.value, primaryStream)
+}
+
+func (w *runWriter) addVersions(r *reader, key []byte, states []keyVersion) error {
+	generation := w.description.StartGeneration
+	field := (states[len(states)-1].generation - generation) << 1
+	w.group = appendKeyState(w.group, &states[0])
+	if len(states) == 2 {
+		w.group = binary.AppendUvarint(w.group, field)
+		return nil
+	}
+	versions, earlier := w.streams[versionStream], w.streams[earlierStream]
+	versionsStart, earlierStart := versions.Len(), earlier.Len()
+	for index := 1; index < len(states)-1; index++ {
+		version := &states[index]
+		w.buffer = appendKeyState(binary.AppendUvarint(w.buffer[:0], version.generation-generation), version)
+		versions.Append(w.buffer)
+		generation = version.generation
+		if err := w.copyValue(r, key, version.value, earlierStream); err != nil {
+			return err
+		}
+	}
+	w.group = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(w.group, field|1), versions.Len()-versionsStart), earlier.Len()-earlierStart)
+	return nil
+}
+
+func (w *runWriter) copyValue(r *reader, key []byte, value valueRef, streamID int) error {
+	w.buffer = slices.Grow(w.buffer[:0], int(value.size))[:value.size]
+	err := r.readStoredValue(key, value, w.buffer)
+	w.streams[streamID].Append(w.buffer)
+	return err
+}
+
+func (w *runWriter) finishGroup() {
+	w.streams[keyStream].AppendBlock(w.group)
+	w.streams[fenceStream].Append(wire.AppendBytes(w.group[:0], w.previousKey))
+	w.group, w.previousKey = w.group[:0], w.previousKey[:0]
+	w.description.GroupCount++
+}
+
+// commit makes the run durable under its final name, or removes it.
+func (w *runWriter) commit() (*runFile, error) {
+	if len(w.group) > 0 {
+		w.finishGroup()
+	}
+	w.description.FenceBytes = w.streams[fenceStream].Len()
+	for _, stream := range w.streams[keyStream:] {
+		w.description.PayloadBytes += stream.Len()
+	}
+	file, fileBytes, err := w.output.commit(encodeFixedMetadata(&w.description))
+	if err != nil {
+		return nil, err
+	}
+	return &runFile{file, w.description, fileBytes}, nil
+}
+
+func countSharedBytes(first, second []byte) int {
+	length := 0
+	for length < min(len(first), len(second)) && first[length] == second[length] {
+		length++
+	}
+	return length
+}

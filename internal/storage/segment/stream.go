@@ -1,0 +1,206 @@
+package segment
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// A file of version 2 holds streams. Each is a sequence of blocks with its own block size and compression level.
+// The writer interleaves the streams in extents, so a scan of one stream reads little of the others.
+const (
+	// MaxStreamBlockBytes bounds the uncompressed size of a stream's block.
+	MaxStreamBlockBytes = 64 << 10
+	// streamShift places the stream's ID above the block's index in a block number.
+	streamShift = 48
+
+	extentBytes = 512 << 10
+	// maxReadAheadBytes bounds one read of consecutive blocks.
+	maxReadAheadBytes = 64 << 10
+	// maxReadAheadGap is the number of skipped blocks up to which reads count as sequential.
+	maxReadAheadGap = 2
+)
+
+// StreamFormat describes one stream. A file does not store it.
+type StreamFormat struct {
+	ID uint8
+	// BlockBytes is the uncompressed size of the blocks that Append fills.
+	BlockBytes int
+	// IsArchival adds entropy coding. With blocks of 32 KiB that saves 30%, and takes twice the CPU to write.
+	IsArchival bool
+}
+
+func (f StreamFormat) getBlockNumber(index uint64) uint64 { return uint64(f.ID)<<streamShift | index }
+
+// Stream appends to one stream of a Writer. Use either Append or AppendBlock on it.
+type Stream struct {
+	writer     *Writer
+	format     StreamFormat
+	block      []byte // not yet compressed
+	extent     []byte // stored blocks that are not yet in the file
+	lengths    []int  // of the blocks in extent
+	blockCount uint64
+	byteCount  uint64
+}
+
+// AddStream adds a stream with a new ID. WriteAt must not be used on the same Writer.
+func (w *Writer) AddStream(format StreamFormat) *Stream {
+	stream := &Stream{writer: w, format: format}
+	w.streams = append(w.streams, stream)
+	return stream
+}
+
+// Len returns the number of uncompressed bytes appended.
+func (s *Stream) Len() uint64 { return s.byteCount }
+
+// Append adds data, which StreamReader.ReadAt finds at the previous Len.
+func (s *Stream) Append(data []byte) {
+	s.byteCount += uint64(len(data))
+	for len(s.block)+len(data) >= s.format.BlockBytes {
+		count := s.format.BlockBytes - len(s.block)
+		s.block, data = append(s.block, data[:count]...), data[count:]
+		s.storeBlock(s.block)
+		s.block = s.block[:0]
+	}
+	s.block = append(s.block, data...)
+}
+
+// AppendBlock adds one block of 1 to MaxStreamBlockBytes bytes, for StreamReader.ReadBlock.
+func (s *Stream) AppendBlock(block []byte) {
+	s.byteCount += uint64(len(block))
+	s.storeBlock(block)
+}
+
+func (s *Stream) storeBlock(block []byte) {
+	start := len(s.extent)
+	if start >= extentBytes/8 {
+		s.extent = slices.Grow(s.extent, extentBytes+MaxStreamBlockBytes-start)
+	}
+	s.extent = appendBlock(s.extent, s.format.getBlockNumber(s.blockCount), block, s.format.IsArchival)
+	s.lengths = append(s.lengths, len(s.extent)-start)
+	s.blockCount++
+	if len(s.extent) >= extentBytes {
+		s.writeExtent()
+	}
+}
+
+func (s *Stream) writeExtent() {
+	w, number := s.writer, s.format.getBlockNumber(s.blockCount-uint64(len(s.lengths)))
+	for _, length := range s.lengths {
+		w.table = binary.AppendUvarint(binary.AppendUvarint(w.table, number-w.previousNumber), uint64(length))
+		w.previousNumber = number
+		number++
+	}
+	w.writeBytes(s.extent)
+	s.extent, s.lengths = s.extent[:0], s.lengths[:0]
+}
+
+func (s *Stream) writeRemainder() {
+	if len(s.block) > 0 {
+		s.storeBlock(s.block)
+	}
+	if len(s.extent) > 0 {
+		s.writeExtent()
+	}
+}
+
+// StreamReader reads one stream of a File, on one goroutine at a time. It keeps the last block, and
+// doubles the size of its file reads while the blocks that it is asked for are nearly consecutive.
+type StreamReader struct {
+	file      *File
+	format    StreamFormat
+	bytesRead *int
+
+	block      []byte // nil, or the contents of block blockIndex
+	blockIndex uint64
+	decoded    []byte
+
+	// window holds stored blocks from index windowStart on, which end at the offsets windowEnds.
+	window      []byte
+	windowStart uint64
+	windowEnds  []int
+}
+
+// Reset selects a stream and keeps the reader's memory. Reads add their stored bytes to bytesRead.
+func (r *StreamReader) Reset(file *File, format StreamFormat, bytesRead *int) {
+	r.file, r.format, r.bytesRead, r.block, r.windowEnds = file, format, bytesRead, nil, r.windowEnds[:0]
+}
+
+// ReadBlock returns a block that is valid until the next call, and must not be modified.
+func (r *StreamReader) ReadBlock(index uint64) ([]byte, error) {
+	if r.block != nil && r.blockIndex == index {
+		return r.block, nil
+	}
+	block, err := r.loadBlock(index)
+	r.block, r.blockIndex = block, index
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", r.file.path, err)
+	}
+	return block, nil
+}
+
+func (r *StreamReader) loadBlock(index uint64) (block []byte, err error) {
+	number, blockCount := r.format.getBlockNumber(index), uint64(len(r.windowEnds))
+	if index-r.windowStart >= blockCount {
+		maxBytes := 0
+		if blockCount > 0 && index-r.windowStart <= blockCount+maxReadAheadGap {
+			maxBytes = min(len(r.window)*5/2, maxReadAheadBytes)
+		}
+		r.windowStart = index
+		r.window, r.windowEnds, err = r.file.readStoredBlocks(number, maxBytes, r.window[:0], r.windowEnds[:0])
+		if err != nil {
+			r.windowEnds = r.windowEnds[:0]
+			return nil, err
+		}
+		*r.bytesRead += len(r.window)
+	}
+	start := 0
+	if index > r.windowStart {
+		start = r.windowEnds[index-r.windowStart-1]
+	}
+	r.decoded, err = decodeBlock(r.decoded, number, r.window[start:r.windowEnds[index-r.windowStart]])
+	if err != nil {
+		return nil, err
+	}
+	return r.decoded, nil
+}
+
+// ReadAt fills destination from an offset of a stream that was written with Append.
+func (r *StreamReader) ReadAt(offset uint64, destination []byte) error {
+	for blockBytes := uint64(r.format.BlockBytes); len(destination) > 0; {
+		block, err := r.ReadBlock(offset / blockBytes)
+		if err != nil {
+			return err
+		}
+		start := offset % blockBytes
+		if start >= uint64(len(block)) {
+			return fmt.Errorf("read %s: %w: offset %d is past the end of stream %d", r.file.path, ErrCorrupt, offset, r.format.ID)
+		}
+		count := copy(destination, block[start:])
+		offset, destination = offset+uint64(count), destination[count:]
+	}
+	return nil
+}
+
+// readStoredBlocks reads one block and those that follow it in its extent, up to maxBytes in all. It
+// appends the end offset of each to ends.
+func (f *File) readStoredBlocks(number uint64, maxBytes int, buffer []byte, ends []int) ([]byte, []int, error) {
+	if err := f.acquire(); err != nil {
+		return buffer, ends, err
+	}
+	defer f.mutex.RUnlock()
+	first, extentEnd := f.table.findBlocks(number)
+	if first == extentEnd {
+		return buffer, ends, fmt.Errorf("%w: block %#x is not stored", ErrCorrupt, number)
+	}
+	for index, byteCount := first, 0; index < extentEnd; index++ {
+		byteCount += f.table.getLength(index)
+		if index > first && byteCount > maxBytes {
+			break
+		}
+		ends = append(ends, byteCount)
+	}
+	buffer = slices.Grow(buffer, ends[len(ends)-1])[:ends[len(ends)-1]]
+	f.cache.bytesRead.Add(uint64(len(buffer)))
+	return buffer, ends, readExactly(f.handle, buffer, f.table.getOffset(first))
+}
