@@ -42,6 +42,9 @@ type Config struct {
 	Timeout time.Duration
 	// ConsumerName makes Follow report its lag under this name.
 	ConsumerName string
+	// ReadAheadBytes bounds the pages that all long diffs and scans of the client have requested ahead, beyond
+	// the next page of each. 0 means 128 MiB. With less than 2 MiB, each reads one page at a time.
+	ReadAheadBytes int64
 	// Dial, if set, opens the connections. If they implement syscall.Conn, a process that is short of CPU
 	// can tell unread data from a silent node, which it cannot with grpc.WithContextDialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -61,6 +64,8 @@ type Client struct {
 	completions completionQueue
 	// bufferedBytes is the memory charged to writes whose callbacks have not started.
 	bufferedBytes atomic.Int64
+	// readAheadBytes is the used part of Config.ReadAheadBytes.
+	readAheadBytes atomic.Int64
 
 	refreshMutex sync.Mutex
 	refreshDone  chan struct{} // Not nil while a refresh runs.

@@ -3,9 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -51,6 +51,9 @@ type diffReader struct {
 	pageBytes int
 	// acceptsEarlierTarget applies to the next page only; see PageRead.accepts_earlier_to.
 	acceptsEarlierTarget bool
+	plan                 rangePlan
+	// encoder is nil unless DiffOptions.Encode is set.
+	encoder *pageEncoder
 }
 
 // parseShardCursor decodes cursor and checks that it belongs to shard of this cluster.
@@ -77,6 +80,7 @@ func (c *cluster) parseCursor(cursor Cursor) (CursorInfo, error) {
 func (r *diffReader) seek(cursor Cursor) (isTooNarrow bool, err error) {
 	r.fromKind, r.toKind, r.from, r.to, r.lastKey = rootUnset, rootUnset, wire.Root{}, wire.Root{}, nil
 	r.pageBytes = wire.FirstPageBytes
+	r.plan.reset()
 	if cursor == "" {
 		return false, nil
 	}
@@ -111,22 +115,38 @@ func (r *diffReader) getCursor() Cursor {
 	return info.encode()
 }
 
-// startPage sends the request for the next page through call.
+// pageDivisor makes the small diffs of "rootdiff check" as long as real ones, in pages and ranges.
+var pageDivisor = failpoint.SelectLimit[uint32](1, 256)
+
+// startPage sends the request for the next page through call. It may also request later pages, which are
+// released by seek or when call.ctx ends. The pages of a diff that has been split may exceed maxBytes.
 func (r *diffReader) startPage(call *readCall, maxBytes, maxChanges uint32) *readCall {
+	if len(r.plan.ranges) > 0 {
+		return r.startPlannedPage(call)
+	}
+	return call.start(r.newPageRequest(call, maxBytes, maxChanges))
+}
+
+// newPageRequest returns the request of call for the keys after r.lastKey, and gives call the reader's encoder.
+func (r *diffReader) newPageRequest(call *readCall, maxBytes, maxChanges uint32) *rootdiffv1.PageRead {
+	call.encoder = r.encoder
 	request := &rootdiffv1.PageRead{Id: call.id, Shard: r.shard, FromIsBare: r.fromKind == rootBare, ToIsBare: r.toKind == rootBare, AfterKey: r.lastKey,
-		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes, MaxChanges: maxChanges,
-		AcceptsEarlierTo: r.acceptsEarlierTarget}
+		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes / pageDivisor, MaxChanges: maxChanges,
+		AcceptsEarlierTo: r.acceptsEarlierTarget, AcceptsCompression: true}
+	if maxChanges == 0 {
+		request.SplitBytes = wire.RangeBytes / pageDivisor
+	}
 	if r.fromKind != rootUnset {
 		request.From = r.from.ToProto()
 	}
 	if r.toKind != rootUnset {
 		request.To = r.to.ToProto()
 	}
-	return call.start(request)
+	return request
 }
 
 func (r *diffReader) newMalformedPageError(reason any) *Error {
-	return apierror.New(apierror.Internal, "shard %d: malformed diff page: %v", r.shard, reason)
+	return newMalformedPageError(r.shard, reason)
 }
 
 // advance moves past page and returns the target of its diff. After an error r is unchanged.
@@ -147,6 +167,7 @@ func (r *diffReader) advance(page *rootdiffv1.PageReadResult) (target wire.Root,
 	}
 	if page.Done {
 		r.fromKind, r.from, r.toKind, r.lastKey, r.pageBytes = rootExact, to, rootUnset, nil, wire.FirstPageBytes
+		r.plan.reset()
 		return to, nil
 	}
 	if bytes.Compare(page.LastKey, r.lastKey) <= 0 {
@@ -156,37 +177,8 @@ func (r *diffReader) advance(page *rootdiffv1.PageReadResult) (target wire.Root,
 		r.fromKind, r.from = rootExact, from
 	}
 	r.toKind, r.to, r.lastKey, r.pageBytes = rootExact, to, bytes.Clone(page.LastKey), wire.GetNextPageBytes(r.pageBytes)
+	r.plan.advanceTo(r.lastKey, page.SplitKeys)
 	return to, nil
-}
-
-// prefetchBytes reads one byte per cache line. A page that has waited for its handler is no longer in
-// the CPU cache, and these misses overlap, whereas those of decoding depend on each other.
-//
-//go:noinline
-func prefetchBytes(data []byte) (sum byte) {
-	const cacheLineBytes = 64
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		sum += data[offset]
-	}
-	return sum
-}
-
-// parseChanges decodes page in place into the capacity of changes. No two of the resulting byte slices
-// overlap, even in their capacity.
-func (r *diffReader) parseChanges(changes []Change, page *rootdiffv1.PageReadResult) ([]Change, error) {
-	// A change takes several bytes, which bounds the allocation for a malformed count.
-	count := int(min(page.ChangeCount, uint32(len(page.Changes))))
-	changes = slices.Grow(changes[:0], count)[:count]
-	prefetchBytes(page.Changes)
-	reader := wire.NewChangeReader(page.Changes)
-	parsedCount := 0
-	for parsedCount < count && reader.Next(&changes[parsedCount]) {
-		parsedCount++
-	}
-	if parsedCount != int(page.ChangeCount) || reader.Next(&Change{}) || reader.Err() != nil {
-		return changes, r.newMalformedPageError("its changes are truncated")
-	}
-	return changes, nil
 }
 
 // waitForPage waits for call within Config.Timeout.
@@ -219,7 +211,7 @@ func (r *diffReader) parseTarget(cursor Cursor) (rootKind, wire.Root, error) {
 
 // Diff calls handler with each page of one shard's net changes between two roots, and returns nil after
 // the page with Done. It fails with ErrResnapshotRequired if a root is expired, unknown or foreign.
-// Pages are fetched one ahead of handler, from whichever replica is available.
+// Pages are fetched ahead of handler, those of a long diff from all replicas in parallel.
 func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Page) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
 	if err != nil {
@@ -239,6 +231,10 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 	toKind, to, err := reader.parseTarget(options.To)
 	if err != nil {
 		return err
+	}
+	if options.Encode != nil {
+		reader.encoder = &pageEncoder{encode: options.Encode}
+		defer reader.encoder.close()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -260,12 +256,16 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 		}
 		page.Cursor, page.Position, page.Root = reader.getCursor(), target.Position, target.Hash
 		page.Done = result.Done && (toKind == rootUnset || target == to || toKind == rootBare && target.Hash == to.Hash)
+		page.ChangeCount, page.Encoded = int(result.ChangeCount), call.encoded
 		buffer := call.buffer
 		if !page.Done {
 			call = startPage()
 		}
-		if page.Changes, err = reader.parseChanges(page.Changes, result); err != nil {
-			return err
+		if options.Encode == nil {
+			page.Changes, err = reader.parseChanges(page.Changes, result)
+			if err != nil {
+				return err
+			}
 		}
 		if err := handler(page); err != nil {
 			return err

@@ -55,6 +55,8 @@ type fakeCluster struct {
 
 	writeFault writeFault
 	pageFault  func(*fakeNode, *rootdiffv1.PageRead) *Error
+	// modifyPage, if set, changes a page that has no error.
+	modifyPage func(*fakeNode, *rootdiffv1.PageRead, *rootdiffv1.PageReadResult)
 	// earlierTarget, if set, is the target of every page request that accepts one.
 	earlierTarget *rootdiffv1.Root
 	// appliedValues lists the values of all executed puts, in order.
@@ -303,6 +305,8 @@ func (n *fakeNode) answerRequests(requests *rootdiffv1.Requests) *rootdiffv1.Res
 		}
 		if err != nil {
 			page = &rootdiffv1.PageReadResult{Id: request.Id, Error: apierror.ToProto(err)}
+		} else if f.modifyPage != nil {
+			f.modifyPage(n, request, page)
 		}
 		responses.Pages = append(responses.Pages, page)
 	}

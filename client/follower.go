@@ -360,6 +360,9 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 
 	f.runUnlocked(func() { err = f.callHandler(w, reader, page) })
 
+	if f.options.ReuseBytes {
+		rpc.RecycleBuffer(call.buffer)
+	}
 	shard.isHandling = false
 	f.handlerCount--
 	if err != nil {

@@ -31,6 +31,8 @@ const (
 	writeLane lane = iota
 	readLane
 	pageLane
+	// rangeLane carries the pages that long diffs request ahead of time.
+	rangeLane
 	laneCount
 )
 

@@ -54,6 +54,10 @@ type readCall struct {
 	request rpc.Encodable
 	// isSinglePass makes the call fail once every replica has failed it.
 	isSinglePass bool
+	// prefetchNodeID, unless 0, sends a page request on rangeLane, to this replica first.
+	prefetchNodeID uint32
+	// encoder, if set, turns the changes of a page into encoded.
+	encoder *pageEncoder
 	// onDone runs once, after result or err is set, never inside start. It must not block. If it is
 	// nil, use wait.
 	onDone func()
@@ -68,8 +72,8 @@ type readCall struct {
 
 	result readResult
 	// buffer holds the bytes of result and of no other, or is nil.
-	buffer []byte
-	err    *Error
+	buffer, encoded []byte
+	err             *Error
 }
 
 func (c *cluster) newRead(ctx context.Context, shard uint32, field protowire.Number) *readCall {
@@ -77,15 +81,22 @@ func (c *cluster) newRead(ctx context.Context, shard uint32, field protowire.Num
 }
 
 func (r *readCall) start(request rpc.Encodable) *readCall {
-	r.request = request
-	if r.onDone == nil {
-		r.done = make(chan struct{})
-	}
+	r.setRequest(request)
 	r.sendAttempt()
 	return r
 }
 
+func (r *readCall) setRequest(request rpc.Encodable) {
+	r.request = request
+	if r.onDone == nil {
+		r.done = make(chan struct{})
+	}
+}
+
 func (r *readCall) getLane() lane {
+	if r.prefetchNodeID != 0 {
+		return rangeLane
+	}
 	if r.field == pagesField {
 		return pageLane
 	}
@@ -101,6 +112,8 @@ func (r *readCall) sendAttempt() {
 	startIndex := 0
 	if r.failureCount > 0 {
 		startIndex = cluster.getIndexAfter(r.shard, r.nodeID)
+	} else if lane == rangeLane {
+		preferredID = r.prefetchNodeID
 	} else {
 		if lane == pageLane {
 			startIndex = 1
@@ -137,6 +150,11 @@ func (r *readCall) handleResult(result readResult) {
 		r.cluster.mutex.Lock()
 		r.cluster.fallbackReplicas[fallbackKey{r.shard, r.getLane()}] = fallbackReplica{r.nodeID, getMonotonicTime() + fallbackLifetime}
 		r.cluster.mutex.Unlock()
+	}
+	page, isPage := result.(*rootdiffv1.PageReadResult)
+	if isPage && (page.IsCompressed || r.encoder != nil) {
+		go r.finishPage(page)
+		return
 	}
 	r.finish(result, nil)
 }

@@ -5,15 +5,18 @@ import (
 	"container/heap"
 	"context"
 	"iter"
-	"math"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // scanBufferBytes is divided among the shards of a scan. Each holds one page and prefetches another.
 const scanBufferBytes = 16 << 20
+
+// maxLimitedPageChanges is the share of a limit above which a shard is read as if there were none, in parallel.
+const maxLimitedPageChanges = 1 << 16
 
 // Scan returns records in key order. Each shard is read at one root that covers every write acknowledged
 // before the iteration began. An error is the last element. The caller owns each record, but one that it
@@ -48,10 +51,13 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 	}
 	pageBytes := uint32(wire.GetConstantPageBytes(scanBufferBytes / len(shards)))
 	// Twice a shard's expected share of the limit makes a second page rare.
-	pageChanges := uint32(min(options.Limit, options.Limit/uint64(len(shards))*2+8, math.MaxUint32))
+	pageChanges := min(options.Limit, options.Limit/uint64(len(shards))*2+8)
+	if pageChanges > maxLimitedPageChanges {
+		pageChanges = 0
+	}
 	scanners := make([]shardScanner, len(shards))
 	for index, shard := range shards {
-		scanners[index] = shardScanner{ctx: ctx, pageBytes: pageBytes, pageChanges: pageChanges,
+		scanners[index] = shardScanner{ctx: ctx, pageBytes: pageBytes, pageChanges: uint32(pageChanges), reusesBytes: options.ReuseBytes,
 			reader: diffReader{cluster: cluster, selection: selection, shard: shard, lastKey: options.AfterKey}}
 		scanners[index].startPage()
 	}
@@ -83,6 +89,9 @@ type shardScanner struct {
 	ctx                    context.Context
 	reader                 diffReader
 	pageBytes, pageChanges uint32
+	reusesBytes            bool
+	// buffer holds changes, if it can be recycled.
+	buffer []byte
 	// call is the request for the next page, or nil after the last.
 	call    *readCall
 	changes wire.ChangeReader
@@ -113,7 +122,13 @@ func (s *shardScanner) readNext() (bool, error) {
 		if _, err := s.reader.advance(page); err != nil {
 			return false, err
 		}
-		if s.call, s.changes = nil, wire.NewChangeReader(page.Changes); !page.Done {
+		if s.reusesBytes {
+			rpc.RecycleBuffer(s.buffer)
+			s.buffer = s.call.buffer
+		}
+		prefetchBytes(page.Changes)
+		s.call, s.changes = nil, wire.NewChangeReader(page.Changes)
+		if !page.Done {
 			s.startPage()
 		}
 	}

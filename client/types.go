@@ -114,6 +114,8 @@ type ScanOptions struct {
 	// Limit is the maximum record count; 0 means no limit.
 	Limit    uint64
 	KeysOnly bool
+	// ReuseBytes is as in DiffOptions: a record is valid only until the next iteration.
+	ReuseBytes bool
 }
 
 // Doorbell announces a shard's latest root. Intermediate roots may be skipped.
@@ -162,6 +164,10 @@ type DiffOptions struct {
 	// allocates almost nothing. It is off by default because a retained slice would be overwritten. Turn it
 	// on if the handler copies or encodes what it keeps. See journal/interfaces.md.
 	ReuseBytes bool
+	// Encode, if set, converts the changes of each page to Page.Encoded, which then replaces Page.Changes. It runs
+	// on several goroutines and ahead of the handler, so that a conversion to another format does not limit a
+	// long diff. It may see a page that is never delivered, and must not retain changes or their bytes.
+	Encode func(changes []Change) []byte
 }
 
 // Page is a part of a diff. Unless ReuseBytes is set, the handler owns it and may retain, modify and
@@ -169,6 +175,9 @@ type DiffOptions struct {
 type Page struct {
 	// Changes is in key order, and may be empty.
 	Changes []Change
+	// Encoded is the result of DiffOptions.Encode for ChangeCount changes.
+	Encoded     []byte
+	ChangeCount int
 	// Cursor resumes after Changes.
 	Cursor Cursor
 	// Done marks the last page.

@@ -57,7 +57,9 @@ func TestNodePackagesImportOnlyLowerLayers(t *testing.T) {
 }
 
 func TestClientHasNoServerDependency(t *testing.T) {
-	libraryPrefixes := []string{"google.golang.org/", "golang.org/x/", "github.com/cespare/xxhash/", "github.com/planetscale/vtprotobuf/"}
+	libraryPrefixes := []string{"google.golang.org/", "golang.org/x/", "github.com/cespare/xxhash/", "github.com/planetscale/vtprotobuf/",
+		// MinLZ and its dependencies.
+		"github.com/minio/minlz", "github.com/klauspost/", "github.com/zeebo/xxh3"}
 	for _, path := range sharedPackages {
 		assertOnlyImports(t, path, sharedPackages)
 		for _, dependency := range listDependencies(t, path) {

@@ -1081,8 +1081,14 @@ type PageRead struct {
 	// With to unset, the node may instead end a long diff at the root at which it recently began an
 	// identical one, so that both share their pages.
 	AcceptsEarlierTo bool `protobuf:"varint,13,opt,name=accepts_earlier_to,json=acceptsEarlierTo,proto3" json:"accepts_earlier_to,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless empty, the page has no key after end_key. If it reaches that key, its last_key is end_key, and
+	// it is not done. A node of format version 1 ignores this field and those below, which is just as exact.
+	EndKey []byte `protobuf:"bytes,20,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// Unless 0, a page that is cut short may divide the rest into ranges with about this many bytes of changes.
+	SplitBytes         uint32 `protobuf:"varint,21,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
+	AcceptsCompression bool   `protobuf:"varint,22,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PageRead) Reset() {
@@ -1206,6 +1212,27 @@ func (x *PageRead) GetAcceptsEarlierTo() bool {
 	return false
 }
 
+func (x *PageRead) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *PageRead) GetSplitBytes() uint32 {
+	if x != nil {
+		return x.SplitBytes
+	}
+	return 0
+}
+
+func (x *PageRead) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
+}
+
 type PageReadResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1222,7 +1249,11 @@ type PageReadResult struct {
 	// How long ago the from root was superseded, by the shard clock.
 	FromAgeMs uint64 `protobuf:"varint,9,opt,name=from_age_ms,json=fromAgeMs,proto3" json:"from_age_ms,omitempty"`
 	// True if accepts_earlier_to took effect, so that to may lack acknowledged writes.
-	IsToEarlier   bool `protobuf:"varint,10,opt,name=is_to_earlier,json=isToEarlier,proto3" json:"is_to_earlier,omitempty"`
+	IsToEarlier bool `protobuf:"varint,10,opt,name=is_to_earlier,json=isToEarlier,proto3" json:"is_to_earlier,omitempty"`
+	// Ascending keys between last_key and the request's end_key, inside its prefixes; see split_bytes.
+	SplitKeys [][]byte `protobuf:"bytes,20,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	// True if changes is one MinLZ block.
+	IsCompressed  bool `protobuf:"varint,21,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1354,20 @@ func (x *PageReadResult) GetFromAgeMs() uint64 {
 func (x *PageReadResult) GetIsToEarlier() bool {
 	if x != nil {
 		return x.IsToEarlier
+	}
+	return false
+}
+
+func (x *PageReadResult) GetSplitKeys() [][]byte {
+	if x != nil {
+		return x.SplitKeys
+	}
+	return nil
+}
+
+func (x *PageReadResult) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
 	}
 	return false
 }
@@ -1661,7 +1706,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
 	"\x04root\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04root\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\rR\x06leader\"\x9b\x03\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\"\x86\x04\n" +
 	"\bPageRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -1680,7 +1725,11 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\tmax_bytes\x18\v \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_changes\x18\f \x01(\rR\n" +
 	"maxChanges\x12,\n" +
-	"\x12accepts_earlier_to\x18\r \x01(\bR\x10acceptsEarlierTo\"\xc4\x02\n" +
+	"\x12accepts_earlier_to\x18\r \x01(\bR\x10acceptsEarlierTo\x12\x17\n" +
+	"\aend_key\x18\x14 \x01(\fR\x06endKey\x12\x1f\n" +
+	"\vsplit_bytes\x18\x15 \x01(\rR\n" +
+	"splitBytes\x12/\n" +
+	"\x13accepts_compression\x18\x16 \x01(\bR\x12acceptsCompression\"\x88\x03\n" +
 	"\x0ePageReadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
@@ -1692,7 +1741,10 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x04done\x18\b \x01(\bR\x04done\x12\x1e\n" +
 	"\vfrom_age_ms\x18\t \x01(\x04R\tfromAgeMs\x12\"\n" +
 	"\ris_to_earlier\x18\n" +
-	" \x01(\bR\visToEarlier\",\n" +
+	" \x01(\bR\visToEarlier\x12\x1d\n" +
+	"\n" +
+	"split_keys\x18\x14 \x03(\fR\tsplitKeys\x12#\n" +
+	"\ris_compressed\x18\x15 \x01(\bR\fisCompressed\",\n" +
 	"\x12WatchFramesRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"n\n" +
 	"\x05Frame\x12\x1c\n" +

@@ -25,6 +25,9 @@ type pageQuery struct {
 	shard uint32
 	store *history.Store
 	diff  history.DiffRequest
+	// isCompressed and splitBytes are as in PageRead.
+	isCompressed bool
+	splitBytes   int
 }
 
 // The first byte of a cache key keeps pages and targets apart, whatever roots a request names.
@@ -47,7 +50,7 @@ func (q *pageQuery) appendParameters(key []byte) []byte {
 	diff := &q.diff
 	key = binary.AppendUvarint(key, uint64(q.shard))
 	var flags byte
-	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues} {
+	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues, q.isCompressed} {
 		if isSet {
 			flags |= 1 << bit
 		}
@@ -56,8 +59,8 @@ func (q *pageQuery) appendParameters(key []byte) []byte {
 	if diff.From != nil {
 		key = appendRoot(key, diff.From)
 	}
-	key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(diff.MaxBytes)), uint64(diff.MaxChanges))
-	key = wire.AppendBytes(key, diff.AfterKey)
+	key = wire.AppendUvarints(key, uint64(diff.MaxBytes), uint64(diff.MaxChanges), uint64(q.splitBytes))
+	key = wire.AppendBytes(wire.AppendBytes(key, diff.AfterKey), diff.EndKey)
 	for _, prefix := range diff.Prefixes {
 		key = wire.AppendBytes(key, prefix)
 	}
@@ -73,14 +76,14 @@ func appendRoot(key []byte, root *wire.Root) []byte {
 type cacheEntry struct {
 	key       string
 	waiters   []*task
-	page      history.DiffPage
+	page      builtPage
 	buffer    *pageBuffer // nil unless page.Changes is recycled.
 	target    wire.Root
 	expiresAt time.Time
 }
 
 func (e *cacheEntry) getSizeBytes() int64 {
-	return int64(len(e.key) + cap(e.page.Changes) + entryOverheadBytes)
+	return int64(len(e.key) + e.page.getSizeBytes() + entryOverheadBytes)
 }
 
 // pageCache holds pages for a fixed time. Each lifetime has a FIFO, which serves for both expiry and
@@ -216,11 +219,11 @@ func (s *Service) readPage(query *pageQuery, t *task) int {
 
 // fillEntry reads a page and answers the tasks that wait for it.
 func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry, isLive bool) int {
-	request := query.diff
+	var allocate func(int) []byte
 	if isLive {
-		request.Allocate = entry.allocateChanges
+		allocate = entry.allocateChanges
 	}
-	page, err := query.store.ReadDiffPage(request)
+	page, err := query.buildPage(allocate)
 	if entry.buffer == nil || len(page.Changes) == cap(page.Changes) {
 		entry.buffer, page.Changes = nil, slices.Clip(page.Changes)
 	}
@@ -232,7 +235,7 @@ func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry, isLive bool) in
 	entry.waiters, entry.page = nil, page
 	entry.buffer.addReferences(len(waiters))
 	if err == nil && len(page.Changes)+page.BytesRead >= minCachedWork {
-		s.addEntry(entry, !isLive && (!page.Done || len(request.AfterKey) > 0))
+		s.addEntry(entry, !isLive && (!page.Done || len(query.diff.AfterKey) > 0))
 	} else {
 		delete(s.cache.entries, entry.key)
 	}
@@ -252,9 +255,9 @@ func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry, isLive bool) in
 }
 
 // readAhead schedules the page after one that is being delivered. A request with a change limit
-// probably stops there. The caller holds s.mutex.
-func (s *Service) readAhead(query *pageQuery, page *history.DiffPage) {
-	if !page.Done && query.diff.MaxChanges == 0 {
+// probably stops there, and a client that reads key ranges reads ahead by itself. The caller holds s.mutex.
+func (s *Service) readAhead(query *pageQuery, page *builtPage) {
+	if !page.Done && query.diff.MaxChanges == 0 && len(query.diff.EndKey) == 0 && len(page.splitKeys) == 0 {
 		next := *query
 		next.diff.AfterKey, next.diff.MaxBytes = page.LastKey, wire.GetNextPageBytes(query.diff.MaxBytes)
 		s.scheduleReadahead(next)

@@ -48,12 +48,14 @@ type task struct {
 
 func (t *task) parseRequest() (err error) {
 	request, diff := t.request, &t.query.diff
-	if err := cmp.Or(wire.ValidatePrefixes(request.Prefixes), wire.CheckSize("after_key size in bytes", len(request.AfterKey), wire.MaxKeyBytes)); err != nil {
+	err = cmp.Or(wire.ValidatePrefixes(request.Prefixes), wire.CheckSize("after_key size in bytes", len(request.AfterKey), wire.MaxKeyBytes),
+		wire.CheckSize("end_key size in bytes", len(request.EndKey), wire.MaxKeyBytes))
+	if err != nil {
 		return err
 	}
 	*diff = history.DiffRequest{
-		AfterKey: request.AfterKey, Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
-		MaxBytes: int(min(cmp.Or(request.MaxBytes, maxPageBytes), maxPageBytes)), MaxChanges: int(request.MaxChanges),
+		AfterKey: request.AfterKey, EndKey: request.EndKey, Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
+		MaxBytes: int(min(cmp.Or(request.MaxBytes, maxPageBytes), wire.MaxPageBytes)), MaxChanges: int(request.MaxChanges),
 	}
 	if prefixes := request.Prefixes; len(prefixes) > 1 || len(prefixes) == 1 && len(prefixes[0]) == 0 {
 		diff.Prefixes = keyspace.NormalizePrefixes(prefixes)
@@ -79,7 +81,9 @@ func (t *task) parseRequest() (err error) {
 	t.query.shard, t.query.store = request.Shard, t.shard.GetStore()
 	t.current = t.query.store.GetCurrentRoot()
 	if !t.isLive() {
+		// A live page is neither compressed nor split, which would cost more CPU than it saves time.
 		t.class = bulk
+		t.query.isCompressed, t.query.splitBytes = request.AcceptsCompression, int(min(request.SplitBytes, wire.MaxPageBytes))
 	}
 	return nil
 }
@@ -209,7 +213,8 @@ func (t *task) complete(entry *cacheEntry, err error) {
 		return
 	}
 	page := &entry.page
-	result := &rootdiffv1.PageReadResult{Changes: page.Changes, ChangeCount: uint32(page.ChangeCount), Done: page.Done, IsToEarlier: t.isToEarlier}
+	result := &rootdiffv1.PageReadResult{Changes: page.Changes, ChangeCount: uint32(page.ChangeCount), Done: page.Done, IsToEarlier: t.isToEarlier,
+		IsCompressed: page.isCompressed, SplitKeys: page.splitKeys}
 	if failpoint.IsActive("malformed_page") {
 		result.ChangeCount = min(result.ChangeCount, 100)
 	}
@@ -222,7 +227,7 @@ func (t *task) complete(entry *cacheEntry, err error) {
 	if !t.hasExactTo() {
 		result.To = t.query.diff.To.ToProto()
 	}
-	result.FromAgeMs = t.getFromAgeMs(page)
+	result.FromAgeMs = t.getFromAgeMs(&page.DiffPage)
 	t.finish(result, entry.buffer)
 }
 

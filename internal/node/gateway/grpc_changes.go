@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -30,7 +29,7 @@ func (f changeFields) encodeMessage(message rpc.Encodable, changes []client.Chan
 	for index := range changes {
 		byteCount += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue) + changeOverheadBytes
 	}
-	buffer := rpc.AppendMessage(slices.Grow(rpc.TakeBuffer(byteCount), byteCount), message)
+	buffer := rpc.AppendMessage(rpc.TakeBuffer(byteCount), message)
 	if useColumns {
 		return appendColumns(buffer, f.columns, changes)
 	}

@@ -110,10 +110,11 @@ func joinBuffers(data mem.BufferSlice) []byte {
 func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message := message.(type) {
 	case *Raw:
-		if buffer := TakeBuffer(data.Len()); buffer != nil {
-			*message = buffer[:data.CopyTo(buffer[:data.Len()])]
-		} else {
+		if data.Len() < minRecycledBytes {
 			*message = joinBuffers(data)
+		} else {
+			*message = TakeBuffer(data.Len())[:data.Len()]
+			data.CopyTo(*message)
 		}
 		return nil
 	case *Reused:

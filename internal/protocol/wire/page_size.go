@@ -7,6 +7,10 @@ const (
 	FirstPageBytes  = 64 << 10
 	secondPageBytes = 128 << 10
 	FullPageBytes   = 512 << 10
+	// After the first full page, the rest of a diff is divided into key ranges of about RangeBytes. That is an
+	// estimate, so their pages may have up to MaxPageBytes, which is also a node's limit.
+	RangeBytes   = 1 << 20
+	MaxPageBytes = 2 << 20
 )
 
 // GetNextPageBytes returns the size of the page that follows one of pageBytes.

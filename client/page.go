@@ -1,0 +1,119 @@
+package client
+
+import (
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+func newMalformedPageError(shard uint32, reason any) *Error {
+	return apierror.New(apierror.Internal, "shard %d: malformed diff page: %v", shard, reason)
+}
+
+// finishPage decompresses page, applies the call's encoder and ends the call. It runs on a goroutine of its
+// own, so the pages of a long diff are processed in parallel as they arrive.
+func (r *readCall) finishPage(page *rootdiffv1.PageReadResult) {
+	if page.IsCompressed {
+		changes, err := wire.DecompressChanges(page.Changes, rpc.TakeBuffer)
+		if err != nil {
+			r.finish(nil, newMalformedPageError(r.shard, err))
+			return
+		}
+		page = r.releaseChanges(page)
+		page.Changes, page.IsCompressed, r.buffer = changes, false, changes
+	}
+	if r.encoder != nil {
+		var err *Error
+		r.encoded, err = r.encoder.encodePage(r.shard, page)
+		if err != nil {
+			r.finish(nil, err)
+			return
+		}
+		page = r.releaseChanges(page)
+	}
+	r.finish(page, nil)
+}
+
+// releaseChanges recycles r.buffer, and returns a copy of page without its changes.
+func (r *readCall) releaseChanges(page *rootdiffv1.PageReadResult) *rootdiffv1.PageReadResult {
+	page.Changes = nil
+	page = proto.CloneOf(page)
+	rpc.RecycleBuffer(r.buffer)
+	r.buffer = nil
+	return page
+}
+
+// pageEncoder runs DiffOptions.Encode until it is closed.
+type pageEncoder struct {
+	// mutex is held for reading during a call of encode, which is nil once the encoder is closed.
+	mutex  sync.RWMutex
+	encode func([]Change) []byte
+}
+
+var changesPool = sync.Pool{New: func() any { return new([]Change) }}
+
+func (e *pageEncoder) encodePage(shard uint32, page *rootdiffv1.PageReadResult) ([]byte, *Error) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	if e.encode == nil {
+		return nil, errClosed
+	}
+	changes := changesPool.Get().(*[]Change)
+	defer changesPool.Put(changes)
+	defer func() { clear(*changes) }()
+	var isValid bool
+	*changes, isValid = decodeChanges(*changes, page)
+	if !isValid {
+		return nil, newMalformedPageError(shard, "its changes are truncated")
+	}
+	return e.encode(*changes), nil
+}
+
+// close waits for the calls in progress.
+func (e *pageEncoder) close() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.encode = nil
+}
+
+// prefetchBytes reads one byte per cache line. A page that has waited for its handler is no longer in
+// the CPU cache, and these misses overlap, whereas those of decoding depend on each other.
+//
+//go:noinline
+func prefetchBytes(data []byte) (sum byte) {
+	const cacheLineBytes = 64
+	for offset := 0; offset < len(data); offset += cacheLineBytes {
+		sum += data[offset]
+	}
+	return sum
+}
+
+// parseChanges is decodeChanges for a page that has waited.
+func (r *diffReader) parseChanges(changes []Change, page *rootdiffv1.PageReadResult) ([]Change, error) {
+	prefetchBytes(page.Changes)
+	changes, isValid := decodeChanges(changes, page)
+	if !isValid {
+		return changes, r.newMalformedPageError("its changes are truncated")
+	}
+	return changes, nil
+}
+
+// decodeChanges decodes page in place into the capacity of changes. No two of the resulting byte slices
+// overlap, even in their capacity.
+func decodeChanges(changes []Change, page *rootdiffv1.PageReadResult) (_ []Change, isValid bool) {
+	// A change takes several bytes, which bounds the allocation for a malformed count.
+	count := int(min(page.ChangeCount, uint32(len(page.Changes))))
+	changes = slices.Grow(changes[:0], count)[:count]
+	reader := wire.NewChangeReader(page.Changes)
+	parsedCount := 0
+	for parsedCount < count && reader.Next(&changes[parsedCount]) {
+		parsedCount++
+	}
+	return changes, parsedCount == int(page.ChangeCount) && !reader.Next(&Change{}) && reader.Err() == nil
+}

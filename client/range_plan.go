@@ -1,0 +1,226 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	defaultReadAheadBytes = 128 << 20
+	// The bounds of rangePlan.window.
+	minRangeWindow = 2
+	maxRangeWindow = 32
+)
+
+// rangePlan reads one long diff from all replicas at once. A replica that cuts a page short also divides the
+// rest into key ranges of about one page. The first page of each of the next ranges is requested ahead of time,
+// and the diffReader still takes one page after the other, so order, cursors and retries are those of a
+// sequential diff.
+//
+// A prefetched page is used only if it starts exactly where the previous page ended. The ranges are therefore
+// hints, and neither a bad estimate nor a node that ignores end_key can make a diff wrong.
+//
+// The plan belongs to the goroutine that owns its diffReader. The zero value has no ranges.
+type rangePlan struct {
+	// ranges is empty, or divides all keys after the reader's last key.
+	ranges []plannedRange
+	// window is the number of ranges after the first to request. It grows while pages arrive later than
+	// the consumer needs them, and shrinks while they wait for it.
+	window int
+	// avoidedNodeID is the last replica that failed to answer a prefetch.
+	avoidedNodeID uint32
+}
+
+// plannedRange is the keys in (afterKey, endKey]. An empty endKey means no bound.
+type plannedRange struct {
+	afterKey, endKey []byte
+	prefetch         *prefetch
+}
+
+// prefetch is a page request that no caller waits for yet.
+type prefetch struct {
+	call   *readCall
+	nodeID uint32
+	// releaseBytes returns its share of Config.ReadAheadBytes. It also runs when the call's context ends.
+	releaseBytes func()
+	// Whoever sets the second of the state's bits completes successor.
+	state     atomic.Uint32
+	successor *readCall
+}
+
+const (
+	prefetchDone = 1 << iota
+	prefetchAdopted
+)
+
+func (p *prefetch) isDone() bool { return p.state.Load()&prefetchDone != 0 }
+
+func (p *prefetch) handleCallDone() {
+	if p.state.Or(prefetchDone)&prefetchAdopted != 0 {
+		p.completeSuccessor()
+	}
+}
+
+// adopt makes call, which has not been sent, end with the result of p, or send its own request if p fails.
+func (p *prefetch) adopt(call *readCall) {
+	p.releaseBytes()
+	p.successor = call
+	if p.state.Or(prefetchAdopted)&prefetchDone != 0 {
+		go p.completeSuccessor()
+	}
+}
+
+func (p *prefetch) completeSuccessor() {
+	if p.call.err != nil {
+		p.successor.sendAttempt()
+		return
+	}
+	p.successor.buffer, p.successor.encoded = p.call.buffer, p.call.encoded
+	p.successor.finish(p.call.result, nil)
+}
+
+// reserveReadAhead takes one range's share of Config.ReadAheadBytes until ctx ends or release is called.
+// It returns nil if there is not enough left.
+func (c *Client) reserveReadAhead(ctx context.Context) (release func()) {
+	returnBytes := func() { c.readAheadBytes.Add(-wire.MaxPageBytes) }
+	if c.readAheadBytes.Add(wire.MaxPageBytes) > cmp.Or(c.config.ReadAheadBytes, defaultReadAheadBytes) {
+		returnBytes()
+		return nil
+	}
+	stop := context.AfterFunc(ctx, returnBytes)
+	return func() {
+		if stop() {
+			returnBytes()
+		}
+	}
+}
+
+func (r *plannedRange) dropPrefetch() {
+	if r.prefetch != nil {
+		r.prefetch.releaseBytes()
+		r.prefetch = nil
+	}
+}
+
+func (r *plannedRange) hasKeyAfter(key []byte) bool {
+	return len(r.endKey) == 0 || bytes.Compare(key, r.endKey) < 0
+}
+
+func (p *rangePlan) reset() {
+	for index := range p.ranges {
+		p.ranges[index].dropPrefetch()
+	}
+	*p = rangePlan{}
+}
+
+// advanceTo removes the keys up to lastKey, and divides the first remaining range at splitKeys. It retains lastKey.
+func (p *rangePlan) advanceTo(lastKey []byte, splitKeys [][]byte) {
+	if len(p.ranges) == 0 {
+		if len(splitKeys) == 0 {
+			return
+		}
+		p.ranges, p.window = []plannedRange{{}}, minRangeWindow
+	}
+	for !p.ranges[0].hasKeyAfter(lastKey) {
+		p.ranges[0].dropPrefetch()
+		p.ranges = p.ranges[1:]
+	}
+	rest := &p.ranges[0]
+	var parts []plannedRange
+	for _, key := range splitKeys {
+		if bytes.Compare(key, lastKey) > 0 && rest.hasKeyAfter(key) {
+			parts = append(parts, plannedRange{afterKey: lastKey, endKey: bytes.Clone(key)})
+			lastKey = parts[len(parts)-1].endKey
+		}
+	}
+	if !bytes.Equal(rest.afterKey, lastKey) {
+		rest.dropPrefetch()
+		rest.afterKey = lastKey
+	}
+	p.ranges = slices.Insert(p.ranges, 0, parts...)
+}
+
+// startPlannedPage is startPage for a reader whose plan has ranges.
+func (r *diffReader) startPlannedPage(call *readCall) *readCall {
+	plan := &r.plan
+	request, first := r.newRangeRequest(call, &plan.ranges[0]), plan.ranges[0].prefetch
+	if first == nil {
+		// This takes pageLane, where it does not queue behind the prefetches of later pages.
+		call.start(request)
+	} else {
+		plan.adjustWindow()
+		plan.ranges[0].prefetch = nil
+		call.setRequest(request)
+		first.adopt(call)
+	}
+	for index := 1; index < min(len(plan.ranges), 1+plan.window); index++ {
+		if plan.ranges[index].prefetch == nil && !r.startPrefetch(call.ctx, &plan.ranges[index]) {
+			break
+		}
+	}
+	return call
+}
+
+// adjustWindow requires that the first range has a prefetch.
+func (p *rangePlan) adjustWindow() {
+	isPending := func(planned plannedRange) bool { return planned.prefetch != nil && !planned.prefetch.isDone() }
+	if isPending(p.ranges[0]) {
+		p.window = min(p.window+1, maxRangeWindow)
+	} else if !slices.ContainsFunc(p.ranges[:min(len(p.ranges), p.window)], isPending) {
+		p.window = max(p.window-1, minRangeWindow)
+	}
+}
+
+func (r *diffReader) newRangeRequest(call *readCall, planned *plannedRange) *rootdiffv1.PageRead {
+	request := r.newPageRequest(call, wire.MaxPageBytes, 0)
+	request.AfterKey, request.EndKey = planned.afterKey, planned.endKey
+	return request
+}
+
+// startPrefetch returns false if the client's read-ahead memory is used up.
+func (r *diffReader) startPrefetch(ctx context.Context, planned *plannedRange) bool {
+	releaseBytes := r.cluster.client.reserveReadAhead(ctx)
+	if releaseBytes == nil {
+		return false
+	}
+	call := r.cluster.newRead(ctx, r.shard, pagesField)
+	nodeID := r.plan.selectReplica(r.cluster.routing.Load().getReplicas(r.shard), planned.afterKey)
+	planned.prefetch = &prefetch{call: call, nodeID: nodeID, releaseBytes: releaseBytes}
+	call.prefetchNodeID, call.isSinglePass, call.onDone = nodeID, true, planned.prefetch.handleCallDone
+	call.start(r.newRangeRequest(call, planned))
+	return true
+}
+
+// selectReplica returns the replica with the fewest unanswered prefetches, so that a slow one gets fewer ranges.
+// Ties depend on afterKey alone, so that the consumers of one diff tend to share a replica's cached page.
+func (p *rangePlan) selectReplica(replicas []uint32, afterKey []byte) (nodeID uint32) {
+	pendingCounts := make([]int, len(replicas))
+	for _, planned := range p.ranges[:min(len(p.ranges), 1+maxRangeWindow)] {
+		switch started := planned.prefetch; {
+		case started == nil:
+		case !started.isDone():
+			if index := slices.Index(replicas, started.nodeID); index >= 0 {
+				pendingCounts[index]++
+			}
+		case started.call.nodeID != started.nodeID:
+			p.avoidedNodeID = started.nodeID
+		}
+	}
+	if index := slices.Index(replicas, p.avoidedNodeID); index >= 0 {
+		pendingCounts[index] += maxRangeWindow
+	}
+	lowestCount, startIndex := slices.Min(pendingCounts), int(xxhash.Sum64(afterKey)%uint64(len(replicas)))
+	for index := startIndex; ; index = (index + 1) % len(replicas) {
+		if pendingCounts[index] == lowestCount {
+			return replicas[index]
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const plannedKeyCount = 100
+
+// applyRangeFields gives a page of the fake the end key and the compression of its request, and split keys
+// that are getStride keys apart.
+func applyRangeFields(t *testing.T, request *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult, getStride func() int) {
+	reader, isCutShort := wire.NewChangeReader(page.Changes), !page.Done
+	page.Changes, page.ChangeCount = nil, 0
+	for change := (Change{}); reader.Next(&change); {
+		if len(request.EndKey) == 0 || bytes.Compare(change.Key, request.EndKey) <= 0 {
+			page.Changes, page.ChangeCount = wire.AppendChange(page.Changes, change), page.ChangeCount+1
+		}
+	}
+	if len(request.EndKey) > 0 && (page.Done || bytes.Compare(page.LastKey, request.EndKey) >= 0) {
+		page.Done, page.LastKey, isCutShort = false, request.EndKey, false
+	}
+	for index := 0; isCutShort && index < plannedKeyCount; index += getStride() {
+		page.SplitKeys = append(page.SplitKeys, fmt.Appendf(nil, "k%02d", index))
+	}
+	compressed, err := wire.CompressChanges(nil, page.Changes)
+	assert.NoError(t, err)
+	page.Changes, page.IsCompressed = compressed, true
+}
+
+// startSplittingCluster returns a cluster with plannedKeyCount keys, and the lines of their snapshot.
+func startSplittingCluster(t *testing.T, config Config) (fake *fakeCluster, client *Client, expected []string) {
+	fake = startFakeCluster(t, 1)
+	client = fake.newClient(t, config)
+	putKeys(t, client, "k", plannedKeyCount, "v")
+	for index := range plannedKeyCount {
+		expected = append(expected, fmt.Sprintf("add k%02d", index))
+	}
+	fake.runLocked(func() {
+		fake.modifyPage = func(_ *fakeNode, request *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) {
+			applyRangeFields(t, request, page, func() int { return fakePageChanges - 1 })
+		}
+	})
+	return fake, client, expected
+}
+
+func TestSplitDiffIsExactWhateverTheReplicasDo(t *testing.T) {
+	t.Parallel()
+	fake, client, expected := startSplittingCluster(t, Config{})
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		oldNodeID, maxStride, failureOdds := random.Uint32N(2*fakeNodeCount), 1+random.IntN(20), 3+random.IntN(30)
+		pageLimit := random.IntN(8)
+		fake.runLocked(func() {
+			fake.pageFault = func(*fakeNode, *rootdiffv1.PageRead) *Error {
+				if random.IntN(failureOdds) == 0 {
+					return apierror.New(apierror.Unavailable, "injected")
+				}
+				return nil
+			}
+			fake.modifyPage = func(node *fakeNode, request *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) {
+				if node.id != oldNodeID {
+					applyRangeFields(t, request, page, func() int { return 1 + random.IntN(maxStride) })
+				}
+			}
+		})
+		var diffed, scanned, followed []string
+		for page := (Page{}); !page.Done; {
+			changes, last, err := readDiff(t, client, DiffOptions{From: page.Cursor, ReuseBytes: true}, pageLimit)
+			require.NoError(t, err, "seed %d", seed)
+			diffed, page = append(diffed, changes...), last
+		}
+		for record, err := range client.Scan(t.Context(), ScanOptions{ReuseBytes: true}) {
+			require.NoError(t, err, "seed %d", seed)
+			scanned = append(scanned, "add "+string(record.Key))
+		}
+		require.NoError(t, client.Follow(t.Context(), FollowOptions{ReuseBytes: true}, func(_ context.Context, batch *Batch) error {
+			for _, change := range batch.Changes {
+				followed = append(followed, "add "+string(change.Key))
+			}
+			if batch.Done {
+				return StopFollow(nil)
+			}
+			return nil
+		}))
+		require.Equal(t, [][]string{expected, expected, expected}, [][]string{diffed, scanned, followed}, "seed %d", seed)
+	}
+	waitUntil(t, "the read-ahead memory is released", func() bool { return client.readAheadBytes.Load() == 0 })
+}
+
+func TestSplitDiffReadsEachRangeOnceFromAllReplicas(t *testing.T) {
+	t.Parallel()
+	fake, client, expected := startSplittingCluster(t, Config{})
+	nodeIDs, requestCounts := map[uint32]bool{}, map[string]int{}
+	fake.runLocked(func() {
+		fake.pageFault = func(node *fakeNode, request *rootdiffv1.PageRead) *Error {
+			nodeIDs[node.id] = true
+			requestCounts[string(request.AfterKey)]++
+			return nil
+		}
+	})
+	actual, _, err := readDiff(t, client, DiffOptions{}, 0)
+	require.NoError(t, err)
+	assert.Equal(t, expected, actual)
+	fake.runLocked(func() {
+		assert.Len(t, nodeIDs, fakeNodeCount)
+		for afterKey, count := range requestCounts {
+			assert.Equal(t, 1, count, "requests after key %q", afterKey)
+		}
+	})
+}
+
+func TestReadAheadStaysWithinItsLimit(t *testing.T) {
+	t.Parallel()
+	for _, rangeCount := range []int64{0, 1} {
+		fake, client, _ := startSplittingCluster(t, Config{ReadAheadBytes: rangeCount*wire.MaxPageBytes + 1})
+		var requestCount, pageCount atomic.Int64
+		fake.runLocked(func() {
+			fake.pageFault = func(*fakeNode, *rootdiffv1.PageRead) *Error {
+				// One page is with the handler, and one is the next.
+				assert.LessOrEqual(t, requestCount.Add(1)-pageCount.Load(), 2+rangeCount)
+				return nil
+			}
+		})
+		require.NoError(t, client.Diff(t.Context(), DiffOptions{}, func(Page) error {
+			pageCount.Add(1)
+			return nil
+		}))
+	}
+}
+
+func TestEncodedPagesArriveInKeyOrder(t *testing.T) {
+	t.Parallel()
+	_, client, expected := startSplittingCluster(t, Config{})
+	encode := func(changes []Change) (encoded []byte) {
+		for _, change := range changes {
+			encoded = fmt.Appendf(encoded, "%s %s\n", change.Kind, change.Key)
+		}
+		return encoded
+	}
+	var actual []byte
+	changeCount := 0
+	require.NoError(t, client.Diff(t.Context(), DiffOptions{Encode: encode}, func(page Page) error {
+		actual, changeCount = append(actual, page.Encoded...), changeCount+page.ChangeCount
+		return nil
+	}))
+	assert.Equal(t, strings.Join(expected, "\n")+"\n", string(actual))
+	assert.Equal(t, plannedKeyCount, changeCount)
+}
+
+func TestDamagedCompressedPageIsAnError(t *testing.T) {
+	t.Parallel()
+	fake, client, _ := startSplittingCluster(t, Config{})
+	fake.runLocked(func() {
+		fake.modifyPage = func(_ *fakeNode, _ *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) { page.IsCompressed = true }
+	})
+	_, _, err := readDiff(t, client, DiffOptions{}, 0)
+	require.ErrorIs(t, err, ErrInternal)
+}
