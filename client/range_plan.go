@@ -88,10 +88,11 @@ func (p *prefetch) completeSuccessor() {
 }
 
 // reserveReadAhead takes one range's share of Config.ReadAheadBytes until ctx ends or release is called.
-// It returns nil if there is not enough left.
-func (c *Client) reserveReadAhead(ctx context.Context) (release func()) {
+// It returns nil unless it can leave as much as the diff holds already in heldCount ranges, so that diffs whose
+// consumers have stopped cannot use it all up.
+func (c *Client) reserveReadAhead(ctx context.Context, heldCount int) (release func()) {
 	returnBytes := func() { c.readAheadBytes.Add(-wire.MaxPageBytes) }
-	if c.readAheadBytes.Add(wire.MaxPageBytes) > cmp.Or(c.config.ReadAheadBytes, defaultReadAheadBytes) {
+	if c.readAheadBytes.Add(wire.MaxPageBytes)+int64(heldCount)*wire.MaxPageBytes > cmp.Or(c.config.ReadAheadBytes, defaultReadAheadBytes) {
 		returnBytes()
 		return nil
 	}
@@ -162,7 +163,7 @@ func (r *diffReader) startPlannedPage(call *readCall) *readCall {
 		first.adopt(call)
 	}
 	for index := 1; index < min(len(plan.ranges), 1+plan.window); index++ {
-		if plan.ranges[index].prefetch == nil && !r.startPrefetch(call.ctx, &plan.ranges[index]) {
+		if plan.ranges[index].prefetch == nil && !r.startPrefetch(call.ctx, index) {
 			break
 		}
 	}
@@ -185,9 +186,9 @@ func (r *diffReader) newRangeRequest(call *readCall, planned *plannedRange) *roo
 	return request
 }
 
-// startPrefetch returns false if the client's read-ahead memory is used up.
-func (r *diffReader) startPrefetch(ctx context.Context, planned *plannedRange) bool {
-	releaseBytes := r.cluster.client.reserveReadAhead(ctx)
+// startPrefetch requests the range at index. It returns false if the client's read-ahead memory is used up.
+func (r *diffReader) startPrefetch(ctx context.Context, index int) bool {
+	planned, releaseBytes := &r.plan.ranges[index], r.cluster.client.reserveReadAhead(ctx, index-1)
 	if releaseBytes == nil {
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 )
 
@@ -98,7 +99,7 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff diff 5\n  rootdiff diff 5 --from \"$ROOT\" --old-values -o json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) (err error) {
-			options := client.DiffOptions{From: client.Cursor(from), To: client.Cursor(to), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues, ReuseBytes: true}
+			options := client.DiffOptions{From: client.Cursor(from), To: client.Cursor(to), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues}
 			if options.Prefixes, err = command.parseArguments(filter.prefixes...); err != nil {
 				return err
 			}
@@ -117,7 +118,12 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 			} else {
 				return newUsageError("expected a SHARD argument, or a cursor in --from")
 			}
-			return command.client.Diff(ctx, options, func(page client.Page) error { return command.printPage(&page, filter.Fields) })
+			options.Encode = func(changes []client.Change) []byte {
+				return bulkencode.EncodeChanges(changes, func(buffer []byte, change *client.Change) []byte {
+					return append(command.appendChange(buffer, change, filter.Fields), '\n')
+				})
+			}
+			return command.client.Diff(ctx, options, command.printPage)
 		}),
 	}
 	flags := command.Flags()
@@ -128,26 +134,25 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 	return command
 }
 
-func (c *dataCommand) printPage(page *client.Page, fields jsonform.Fields) error {
-	for index := range page.Changes {
-		change := &page.Changes[index]
-		if c.isJSON() {
-			c.writeLine(jsonform.AppendChange(c.getBuffer(), change, fields))
-			continue
-		}
-		line := c.appendText(append(append(c.getBuffer(), change.Kind.String()...), '\t'), change.Key)
-		if !fields.KeysOnly {
-			line = c.appendText(append(line, '\t'), change.Value)
-		}
-		if fields.OldValues {
-			line = c.appendText(append(line, '\t'), change.OldValue)
-		}
-		c.writeLine(line)
-	}
+func (c *dataCommand) appendChange(buffer []byte, change *client.Change, fields jsonform.Fields) []byte {
 	if c.isJSON() {
-		c.writeLine(jsonform.AppendPageEnd(c.getBuffer(), page))
+		return jsonform.AppendChange(buffer, change, fields)
 	}
-	err := c.stdout.Flush()
+	buffer = c.appendText(append(append(buffer, change.Kind.String()...), '\t'), change.Key)
+	if !fields.KeysOnly {
+		buffer = c.appendText(append(buffer, '\t'), change.Value)
+	}
+	if fields.OldValues {
+		buffer = c.appendText(append(buffer, '\t'), change.OldValue)
+	}
+	return buffer
+}
+
+func (c *dataCommand) printPage(page client.Page) error {
+	if c.isJSON() {
+		page.Encoded = append(jsonform.AppendPageEnd(page.Encoded, &page), '\n')
+	}
+	err := c.writeChunk(page.Encoded)
 	if err == nil && page.Done && !c.isJSON() {
 		fmt.Fprintf(c.ErrOrStderr(), "root %s\ncursor %s\n", page.Root, page.Cursor)
 	}

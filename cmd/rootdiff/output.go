@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/goheap"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const bulkTimeout = time.Minute
@@ -88,7 +91,14 @@ func (c *dataCommand) appendText(buffer, data []byte) []byte {
 	if c.isHex {
 		return hex.AppendEncode(buffer, data)
 	}
+	if isPrintableASCII(data) && !bytes.HasPrefix(data, []byte(`"`)) {
+		return append(buffer, data...)
+	}
 	return appendPrintable(buffer, string(data))
+}
+
+func isPrintableASCII(data []byte) bool {
+	return !slices.ContainsFunc(data, func(character byte) bool { return character-' ' > '~'-' ' })
 }
 
 // appendPrintable appends text as it is if that is unambiguous and printable, else quoted.
@@ -104,6 +114,16 @@ func (c *dataCommand) getBuffer() []byte { return c.stdout.AvailableBuffer() }
 
 // writeLine buffers a line. A write error is permanent and reported by the next Flush.
 func (c *dataCommand) writeLine(line []byte) { _, _ = c.stdout.Write(append(line, '\n')) }
+
+// writeChunk writes and recycles a chunk of a long output without copying it.
+func (c *dataCommand) writeChunk(chunk []byte) error {
+	defer rpc.RecycleBuffer(chunk)
+	if err := c.stdout.Flush(); err != nil {
+		return err
+	}
+	_, err := c.OutOrStdout().Write(chunk)
+	return err
+}
 
 // ignoreInterrupt makes a signal the normal end of an endless command.
 func ignoreInterrupt(ctx context.Context, err error) error {

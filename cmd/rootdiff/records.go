@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 )
 
@@ -71,19 +72,19 @@ func newScanCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			options.Prefix, options.AfterKey = parsed[0], parsed[1]
-			for record, err := range command.client.Scan(ctx, options) {
+			encoder := bulkencode.RecordEncoder{Write: command.writeChunk, AppendRecord: func(buffer, key, value []byte) []byte {
 				switch {
-				case err != nil:
-					return err
-				case options.KeysOnly:
-					command.printKey(record.Key)
 				case command.isJSON():
-					command.writeLine(jsonform.AppendRecord(command.getBuffer(), record.Key, record.Value, false))
+					buffer = jsonform.AppendRecord(buffer, key, value, options.KeysOnly)
+				case options.KeysOnly:
+					buffer = command.appendText(buffer, key)
 				default:
-					command.writeLine(command.appendText(append(command.appendText(command.getBuffer(), record.Key), '\t'), record.Value))
+					buffer = command.appendText(append(command.appendText(buffer, key), '\t'), value)
 				}
-			}
-			return nil
+				return append(buffer, '\n')
+			}}
+			_, err = encoder.WriteRecords(command.client.Scan(ctx, options))
+			return err
 		}),
 	}
 	flags := command.Flags()

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -57,6 +58,10 @@ func Create(ctx context.Context, store *client.Client, directory string, onProgr
 	if err != nil {
 		return nil, err
 	}
+	compressor, err := newCompressor()
+	if err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -68,7 +73,7 @@ func Create(ctx context.Context, store *client.Client, directory string, onProgr
 		}
 		defer writer.file.Close()
 		isCreated[shard] = true
-		manifest.Shards[shard], err = copyShard(ctx, store, roots[shard], writer)
+		manifest.Shards[shard], err = copyShard(ctx, store, roots[shard], compressor, writer)
 		return err
 	})
 	if err == nil {
@@ -85,26 +90,15 @@ func Create(ctx context.Context, store *client.Client, directory string, onProgr
 	return manifest, atomicfile.WriteJSON(filepath.Join(directory, manifestFileName), manifest)
 }
 
-func copyShard(ctx context.Context, store *client.Client, root client.ShardRoot, writer *shardWriter) (Shard, error) {
+func copyShard(ctx context.Context, store *client.Client, root client.ShardRoot, compressor *zstd.Encoder, writer *shardWriter) (Shard, error) {
 	shard := Shard{Shard: root.Shard, Epoch: root.Position.Epoch, Generation: root.Position.Generation, Root: root.Root}
-	var builder tree.Builder
-	err := store.Diff(ctx, client.DiffOptions{Shard: root.Shard, To: root.Cursor}, func(page client.Page) error {
-		for _, change := range page.Changes {
-			if err := builder.Add(change.Key, tree.HashValue(change.Value)); err != nil {
-				return err
-			}
-			if err := writer.writeRecord(change.Key, change.Value); err != nil {
-				return err
-			}
-		}
-		shard.RecordCount += int64(len(page.Changes))
-		return nil
+	encode := func(changes []client.Change) []byte { return encodePage(compressor, changes) }
+	err := store.Diff(ctx, client.DiffOptions{Shard: root.Shard, To: root.Cursor, Encode: encode}, func(page client.Page) error {
+		shard.RecordCount += int64(page.ChangeCount)
+		return writer.writePage(page)
 	})
 	if err != nil {
 		return shard, err
-	}
-	if actual := builder.Finish(); actual != root.Root {
-		return shard, fmt.Errorf("shard %d: the records received have root %s, expected %s", root.Shard, actual, root.Root)
 	}
 	err = writer.finish(&shard)
 	return shard, err

@@ -15,51 +15,80 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
 // windowBytes is small because a restore may read every shard file at once.
 const windowBytes = 256 << 10
 
-// A shard file is a Zstandard stream of records in key order. A record is its key and its value,
+// A shard file is a Zstandard stream, of any number of frames, of records in key order. A record is its key and its value,
 // each preceded by its length as a varint.
 func getShardPath(directory string, shard uint32) string {
 	return filepath.Join(directory, fmt.Sprintf("shard-%04d.zst", shard))
 }
 
+// shardWriter writes the file of one shard and recomputes its root.
 type shardWriter struct {
-	file       *os.File
-	checksum   hash.Hash
-	compressor *zstd.Encoder
-	buffer     []byte
+	file     *os.File
+	checksum hash.Hash
+	builder  tree.Builder
 }
 
-func createShardFile(directory string, shard uint32) (w *shardWriter, err error) {
-	w = &shardWriter{checksum: sha256.New()}
-	if w.file, err = os.OpenFile(getShardPath(directory, shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-		return nil, err
-	}
-	w.compressor, err = zstd.NewWriter(io.MultiWriter(w.file, w.checksum),
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithZeroFrames(true))
-	if err != nil {
-		return nil, errors.Join(err, w.file.Close())
-	}
-	return w, nil
+func createShardFile(directory string, shard uint32) (*shardWriter, error) {
+	file, err := os.OpenFile(getShardPath(directory, shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	return &shardWriter{file: file, checksum: sha256.New()}, err
 }
 
-func (w *shardWriter) writeRecord(key, value []byte) error {
-	w.buffer = wire.AppendBytes(wire.AppendBytes(w.buffer[:0], key), value)
-	_, err := w.compressor.Write(w.buffer)
+// newCompressor returns the compressor of encodePage. It is safe for concurrent use.
+func newCompressor() (*zstd.Encoder, error) {
+	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes), zstd.WithSingleSegment(false), zstd.WithZeroFrames(true))
+}
+
+// encodePage does the part of the work on a page that can run in parallel. It returns each record's key and value
+// hash, and then all records as one Zstandard frame.
+func encodePage(compressor *zstd.Encoder, changes []client.Change) []byte {
+	records := bulkencode.EncodeChanges(changes, func(buffer []byte, change *client.Change) []byte {
+		return wire.AppendBytes(wire.AppendBytes(buffer, change.Key), change.Value)
+	})
+	defer rpc.RecycleBuffer(records)
+	var hasher tree.ValueHasher
+	valueHashes := make([]tree.Hash, len(changes))
+	for index := range changes {
+		hasher.Add(changes[index].Value, &valueHashes[index])
+	}
+	hasher.Finish()
+	encoded := rpc.TakeBuffer(cap(records))
+	for index := range changes {
+		encoded = append(wire.AppendBytes(encoded, changes[index].Key), valueHashes[index][:]...)
+	}
+	return compressor.EncodeAll(records, encoded)
+}
+
+// writePage takes a page that encodePage has encoded.
+func (w *shardWriter) writePage(page client.Page) error {
+	defer rpc.RecycleBuffer(page.Encoded)
+	decoder := wire.NewDecoder(page.Encoded)
+	for range page.ChangeCount {
+		if err := w.builder.Add(decoder.ReadBytes(), tree.Hash(decoder.ReadFixed(tree.HashSize))); err != nil {
+			return err
+		}
+	}
+	_, err := io.MultiWriter(w.file, w.checksum).Write(decoder.ReadFixed(uint64(decoder.Len())))
 	return err
 }
 
-// finish makes the file durable and describes it in shard. The caller closes w.file.
+// finish checks the root in shard, makes the file durable and describes it in shard. The caller closes w.file.
 func (w *shardWriter) finish(shard *Shard) (err error) {
-	if err := w.compressor.Close(); err != nil {
-		return err
+	if actual := w.builder.Finish(); actual != shard.Root {
+		return fmt.Errorf("shard %d: the records received have root %s, expected %s", shard.Shard, actual, shard.Root)
 	}
 	shard.FileSHA256 = hex.EncodeToString(w.checksum.Sum(nil))
-	if shard.FileBytes, err = w.file.Seek(0, io.SeekCurrent); err != nil {
+	shard.FileBytes, err = w.file.Seek(0, io.SeekCurrent)
+	if err != nil {
 		return err
 	}
 	return w.file.Sync()

@@ -13,6 +13,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -20,9 +22,10 @@ import (
 const (
 	// partialSuffix names an export until it is complete.
 	partialSuffix = ".partial"
-	// An export reads up to readaheadPages of each of the next readaheadShards.
+	// An export queues up to readaheadPages of each of the next readaheadShards. That covers a small shard, and
+	// leaves the client's read-ahead memory to the shard that is being written.
 	readaheadShards = 12
-	readaheadPages  = 8
+	readaheadPages  = 2
 )
 
 // ExportOptions configures Export.
@@ -116,7 +119,9 @@ func continueExport(ctx context.Context, store *client.Client, output io.Writer,
 		}
 		progress.RecordCount += int64(page.recordCount)
 		progress.FileBytes += int64(len(page.data))
-		if progress.Cursor = page.cursor; page.isLast {
+		rpc.RecycleBuffer(page.data)
+		progress.Cursor = page.cursor
+		if page.isLast {
 			progress.NextShard, progress.Cursor, queues = progress.NextShard+1, "", queues[1:]
 		}
 		if options.OnProgress != nil {
@@ -139,16 +144,13 @@ func readShard(ctx context.Context, store *client.Client, request client.DiffOpt
 			return ctx.Err()
 		}
 	}
+	request.Encode = func(changes []client.Change) []byte {
+		return bulkencode.EncodeChanges(changes, func(buffer []byte, change *client.Change) []byte {
+			return format.AppendRecord(buffer, change.Key, change.Value)
+		})
+	}
 	err := store.Diff(ctx, request, func(page client.Page) error {
-		size := 0
-		for index := range page.Changes {
-			size += len(page.Changes[index].Key) + len(page.Changes[index].Value)
-		}
-		data := make([]byte, 0, size*4/3+32*len(page.Changes))
-		for index := range page.Changes {
-			data = format.AppendRecord(data, page.Changes[index].Key, page.Changes[index].Value)
-		}
-		return send(encodedPage{data: data, recordCount: len(page.Changes), cursor: page.Cursor, isLast: page.Done})
+		return send(encodedPage{data: page.Encoded, recordCount: page.ChangeCount, cursor: page.Cursor, isLast: page.Done})
 	})
 	if err != nil {
 		_ = send(encodedPage{err: err})
@@ -191,28 +193,39 @@ func ExportFile(ctx context.Context, store *client.Client, path string, resume b
 		return nil, apierror.New(apierror.InvalidArgument, "%s has %d bytes, expected at least %d; delete %s to start over", file.Name(), info.Size(), progress.FileBytes, statePath)
 	}
 	// The state never describes more than the file durably holds, so it is saved before truncation.
-	var savedAt time.Time
-	saveState := func() error {
-		defer func() { savedAt = time.Now() }()
+	saveState := func(current state[exportJob, ExportProgress]) error {
 		if err := file.Sync(); err != nil {
 			return err
 		}
-		return atomicfile.WriteJSON(statePath, saved)
+		return atomicfile.WriteJSON(statePath, current)
 	}
-	if err := saveState(); err != nil {
+	if err := saveState(saved); err != nil {
 		return nil, err
 	}
 	if err := file.Truncate(progress.FileBytes); err != nil {
 		return nil, err
 	}
+	// One save at a time runs in the background, since its sync takes about as long as writing the data did.
+	savedAt, lastSave := time.Now(), make(chan error, 1)
+	lastSave <- nil
 	err = continueExport(ctx, store, file, options, progress, func() error {
-		if time.Since(savedAt) < saveInterval {
+		if time.Since(savedAt) < saveInterval || len(lastSave) == 0 {
 			return nil
 		}
-		return saveState()
+		savedAt = time.Now()
+		if err := <-lastSave; err != nil {
+			lastSave <- err
+			return err
+		}
+		go func(current state[exportJob, ExportProgress]) { lastSave <- saveState(current) }(saved)
+		return nil
 	})
+	// A failed sync may have dropped written data, which a later sync would not report.
+	if saveErr := <-lastSave; saveErr != nil {
+		return progress, saveErr
+	}
 	if err != nil {
-		return progress, errors.Join(err, saveState())
+		return progress, errors.Join(err, saveState(saved))
 	}
 	if err := atomicfile.Commit(file, path); err != nil {
 		return progress, err

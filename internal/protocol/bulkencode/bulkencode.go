@@ -1,0 +1,102 @@
+// Package bulkencode converts long diffs and scans to an output format on several cores, in recycled memory.
+package bulkencode
+
+import (
+	"iter"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
+
+const (
+	// A scan is encoded in chunks of about chunkBytes, of which at most pendingChunkCount wait to be written.
+	chunkBytes        = 256 << 10
+	pendingChunkCount = 4
+	// The usual size of what a format adds to each item, and to a page.
+	itemOverheadBytes = 48
+	pageOverheadBytes = 1 << 10
+)
+
+// takeOutputBuffer returns a buffer that usually holds the encoding of itemCount items with payloadBytes.
+// Escaping JSON values adds about a seventh, and base64 a third.
+func takeOutputBuffer(payloadBytes, itemCount int) []byte {
+	return rpc.TakeBuffer(payloadBytes + payloadBytes/3 + itemCount*itemOverheadBytes + pageOverheadBytes)
+}
+
+// EncodeChanges returns the concatenation of what appendChange appends for each change, in a buffer for
+// rpc.RecycleBuffer. It is the body of a client.DiffOptions.Encode function.
+func EncodeChanges(changes []client.Change, appendChange func([]byte, *client.Change) []byte) []byte {
+	payloadBytes := 0
+	for index := range changes {
+		payloadBytes += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue)
+	}
+	buffer := takeOutputBuffer(payloadBytes, len(changes))
+	for index := range changes {
+		buffer = appendChange(buffer, &changes[index])
+	}
+	return buffer
+}
+
+// RecordEncoder encodes a scan. Its functions, except Write, run concurrently.
+type RecordEncoder struct {
+	AppendRecord func(buffer, key, value []byte) []byte
+	// FinishChunk, if set, replaces each encoded chunk, which it owns.
+	FinishChunk func(chunk []byte) []byte
+	// Write gets the chunks in order, on the caller's goroutine. It owns each, and may pass it to rpc.RecycleBuffer.
+	Write func(chunk []byte) error
+}
+
+// WriteRecords encodes and writes records, which must stay valid after their iteration. If they end with an
+// error, it writes those before it first.
+func (e RecordEncoder) WriteRecords(records iter.Seq2[client.Record, error]) (recordCount uint64, err error) {
+	var (
+		pending      []chan []byte
+		fields       [][]byte // Alternating keys and values.
+		payloadBytes int
+		readErr      error
+	)
+	writePending := func(remainingCount int) error {
+		for ; len(pending) > remainingCount; pending = pending[1:] {
+			if err := e.Write(<-pending[0]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for record, err := range records {
+		if err != nil {
+			readErr = err
+			break
+		}
+		recordCount++
+		fields, payloadBytes = append(fields, record.Key, record.Value), payloadBytes+len(record.Key)+len(record.Value)
+		if payloadBytes+len(fields)/2*itemOverheadBytes < chunkBytes {
+			continue
+		}
+		encoded := make(chan []byte, 1)
+		go func(fields [][]byte, payloadBytes int) { encoded <- e.encodeChunk(fields, payloadBytes) }(fields, payloadBytes)
+		pending, fields, payloadBytes = append(pending, encoded), make([][]byte, 0, len(fields)*9/8), 0
+		if err := writePending(pendingChunkCount); err != nil {
+			return recordCount, err
+		}
+	}
+	err = writePending(0)
+	if err == nil && len(fields) > 0 {
+		err = e.Write(e.encodeChunk(fields, payloadBytes))
+	}
+	if err != nil {
+		return recordCount, err
+	}
+	return recordCount, readErr
+}
+
+func (e RecordEncoder) encodeChunk(fields [][]byte, payloadBytes int) []byte {
+	chunk := takeOutputBuffer(payloadBytes, len(fields)/2)
+	for index := 0; index < len(fields); index += 2 {
+		chunk = e.AppendRecord(chunk, fields[index], fields[index+1])
+	}
+	if e.FinishChunk != nil {
+		return e.FinishChunk(chunk)
+	}
+	return chunk
+}
