@@ -3,17 +3,22 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 )
+
+// followConcurrency is the number of batches that are encoded at once, each of another shard.
+const followConcurrency = 8
 
 func init() { addCommand(newFollowCommand) }
 
 func newFollowCommand(global *globalFlags) *cobra.Command {
-	options := client.FollowOptions{ReuseBytes: true}
+	options := client.FollowOptions{ReuseBytes: true, Concurrency: followConcurrency}
 	var filter filterFlags
 	var shardTexts, cursorTexts []string
 	var partition string
@@ -52,12 +57,14 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 			if _, err := command.client.GetShardCount(ctx); err != nil {
 				return err
 			}
+			var outputMutex sync.Mutex
 			return ignoreInterrupt(ctx, command.client.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
-				for index := range batch.Changes {
-					command.writeLine(jsonform.AppendShardChange(command.getBuffer(), batch.Shard, &batch.Changes[index], filter.Fields))
-				}
-				command.writeLine(jsonform.AppendBatchEnd(command.getBuffer(), batch))
-				if err := command.stdout.Flush(); err != nil {
+				lines := bulkencode.EncodeChanges(batch.Changes, func(buffer []byte, change *client.Change) []byte {
+					return append(jsonform.AppendShardChange(buffer, batch.Shard, change, filter.Fields), '\n')
+				})
+				outputMutex.Lock()
+				defer outputMutex.Unlock()
+				if err := command.writeChunk(append(jsonform.AppendBatchEnd(lines, batch), '\n')); err != nil {
 					return client.StopFollow(err)
 				}
 				return nil

@@ -12,15 +12,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// The numbers of the repeated fields that are encoded element by element.
-var (
-	scanRecordsField   = rpc.GetFieldNumber(&rootdiffv1.ScanResponse{}, "records")
-	followBatchesField = rpc.GetFieldNumber(&rootdiffv1.FollowResponse{}, "batches")
-)
+var followBatchesField = rpc.GetFieldNumber(&rootdiffv1.FollowResponse{}, "batches")
 
 // storeServer implements rootdiff.v1.Store.
 type storeServer struct {
@@ -148,36 +145,24 @@ func (s storeServer) Locate(ctx context.Context, request *rootdiffv1.LocateReque
 func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStreamingServer[rootdiffv1.ScanResponse]) error {
 	account := s.gateway.budget.OpenAccount(stream.Context(), nil)
 	defer account.Close()
-	sendMessage := newSendFunction(stream, account, dataPolicy)
-	var response []byte
-	var message rootdiffv1.Record
-	err := s.gateway.scanRecords(stream.Context(), account, request, func(record client.Record) error {
-		message.Key, message.Value = record.Key, record.Value
-		if response = rpc.AppendField(response, scanRecordsField, &message); len(response) < streamChunkBytes {
-			return nil
-		}
-		full := response
-		response = make([]byte, 0, streamChunkBytes*9/8)
-		return sendMessage(full)
-	})
-	if err == nil && len(response) > 0 {
-		err = sendMessage(response)
-	}
+	encoder := bulkencode.RecordEncoder{AppendRecord: appendScannedRecord, Write: newSendFunction(stream, account, dataPolicy)}
+	_, err := s.gateway.scanRecords(stream.Context(), account, request, encoder)
 	return convertError(err)
 }
 
 func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStreamingServer[rootdiffv1.DiffResponse]) error {
 	account := s.gateway.budget.OpenAccount(stream.Context(), nil)
 	defer account.Close()
-	policy := dataPolicy
-	policy.recyclesMessages = true
-	sendMessage := newSendFunction(stream, account, policy)
-	return convertError(s.gateway.readDiff(stream.Context(), account, request, func(page client.Page) error {
+	sendMessage := newSendFunction(stream, account, dataPolicy)
+	encode := func(changes []client.Change) []byte {
+		return diffFields.appendChanges(bulkencode.GrowForChanges(nil, changes), changes, request.UseColumns)
+	}
+	return convertError(s.gateway.readDiff(stream.Context(), account, request, encode, func(page client.Page) error {
 		response := &rootdiffv1.DiffResponse{Cursor: string(page.Cursor), Done: page.Done}
 		if page.Done {
 			response.Root = page.Root[:]
 		}
-		return sendMessage(diffFields.encodeMessage(response, page.Changes, request.UseColumns))
+		return sendMessage(rpc.AppendMessage(page.Encoded, response))
 	}))
 }
 
@@ -225,7 +210,7 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 		if batch.Done {
 			message.Root = batch.Root[:]
 		}
-		encoded := batchFields.encodeMessage(message, batch.Changes, request.UseColumns)
+		encoded := batchFields.appendChanges(rpc.AppendMessage(bulkencode.GrowForChanges(nil, batch.Changes), message), batch.Changes, request.UseColumns)
 		defer rpc.RecycleBuffer(encoded)
 		return protowire.AppendBytes(protowire.AppendTag(buffer, followBatchesField, protowire.BytesType), encoded)
 	}))
@@ -235,10 +220,7 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 // After a timeout the handler must return, which ends the blocked send.
 func newSendFunction(stream grpc.ServerStream, account *admission.Account, policy sendPolicy) func([]byte) error {
 	return func(message []byte) error {
-		var onSent func()
-		if policy.recyclesMessages {
-			onSent = func() { rpc.RecycleBuffer(message) }
-		}
+		onSent := func() { rpc.RecycleBuffer(message) }
 		sent := make(chan error, 1)
 		go func() {
 			sent <- stream.SendMsg(account.TrackMessage(rpc.Raw(message), onSent))

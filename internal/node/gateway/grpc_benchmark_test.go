@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
@@ -16,6 +16,6 @@ func BenchmarkAppendChanges(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		rpc.RecycleBuffer(diffFields.encodeMessage(&rootdiffv1.DiffResponse{}, changes, false))
+		rpc.RecycleBuffer(diffFields.appendChanges(bulkencode.GrowForChanges(nil, changes), changes, false))
 	}
 }

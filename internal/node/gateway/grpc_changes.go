@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -11,8 +12,18 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
-// changeOverheadBytes is the usual size of the tags, lengths and numbers of an encoded Change.
-const changeOverheadBytes = 16
+var scanRecordsField = rpc.GetFieldNumber(&rootdiffv1.ScanResponse{}, "records")
+
+// appendScannedRecord appends an element of ScanResponse.records.
+func appendScannedRecord(buffer, key, value []byte) []byte {
+	// The methods are called directly, so that the message stays on the stack.
+	message := rootdiffv1.Record{Key: key, Value: value}
+	size := message.SizeVT()
+	buffer = slices.Grow(rpc.AppendFieldHeader(buffer, scanRecordsField, size), size)
+	buffer = buffer[:len(buffer)+size]
+	_, _ = message.MarshalToSizedBufferVT(buffer) // It fills the end of buffer, and cannot fail.
+	return buffer
+}
 
 // changeFields holds the field numbers of the two forms of changes in one message type.
 type changeFields struct{ changes, columns protowire.Number }
@@ -23,21 +34,16 @@ func getChangeFields(message proto.Message) changeFields {
 	return changeFields{rpc.GetFieldNumber(message, "changes"), rpc.GetFieldNumber(message, "change_columns")}
 }
 
-// encodeMessage returns message followed by changes in the requested form, in a buffer to recycle.
-func (f changeFields) encodeMessage(message rpc.Encodable, changes []client.Change, useColumns bool) []byte {
-	byteCount := message.SizeVT()
-	for index := range changes {
-		byteCount += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue) + changeOverheadBytes
-	}
-	buffer := rpc.AppendMessage(rpc.TakeBuffer(byteCount), message)
+// appendChanges appends changes in the requested form. The other fields of their message may precede or follow them.
+func (f changeFields) appendChanges(buffer []byte, changes []client.Change, useColumns bool) []byte {
 	if useColumns {
 		return appendColumns(buffer, f.columns, changes)
 	}
-	return appendChanges(buffer, f.changes, changes)
+	return appendChangeMessages(buffer, f.changes, changes)
 }
 
-// appendChanges encodes changes as a repeated field, without a message struct for each.
-func appendChanges(buffer []byte, number protowire.Number, changes []client.Change) []byte {
+// appendChangeMessages encodes changes as a repeated field, without a message struct for each.
+func appendChangeMessages(buffer []byte, number protowire.Number, changes []client.Change) []byte {
 	var message rootdiffv1.Change
 	for index := range changes {
 		change := &changes[index]

@@ -11,6 +11,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const (
@@ -32,6 +33,8 @@ type exchange struct {
 	pathArgument string
 	// streamType is the content type of the streamed response once its header is sent.
 	streamType string
+	// isCompressed is true if a streamed response is, or will be, Zstandard.
+	isCompressed bool
 }
 
 type handlersByMethod map[string]func(*Gateway, *exchange) error
@@ -107,21 +110,30 @@ func (e *exchange) writeBody(status int, contentType string, body []byte) {
 func (e *exchange) writeError(err error) {
 	switch e.streamType {
 	case contentTypeLines:
-		_ = e.writeWithTimeout(append(jsonform.AppendError(nil, err), '\n'), watchPolicy)
+		_ = e.writeStream(contentTypeLines, append(jsonform.AppendError(nil, err), '\n'), watchPolicy)
 	case contentTypeEvents:
-		_ = e.writeWithTimeout(endEvent(jsonform.AppendError([]byte(errorEventPrefix), err)), watchPolicy)
+		_ = e.writeStream(contentTypeEvents, endEvent(jsonform.AppendError([]byte(errorEventPrefix), err)), watchPolicy)
 	default:
 		apierror.WriteHTTP(e.response, err)
 	}
 }
 
-// writeStream sends a part of a streamed response, and before the first part the header.
+// writeStream sends and recycles a part of a streamed response, and before the first part the header.
 func (e *exchange) writeStream(contentType string, data []byte, policy sendPolicy) error {
 	if e.streamType == "" {
 		e.streamType = contentType
 		e.response.Header().Set("Content-Type", contentType)
 		e.response.Header().Set("X-Accel-Buffering", "no") // Reverse proxies must not hold events back.
+		if e.isCompressed {
+			e.response.Header().Set("Content-Encoding", "zstd")
+		}
 	}
+	if e.isCompressed {
+		plain := data
+		data = compressFrames(plain)
+		rpc.RecycleBuffer(plain)
+	}
+	defer rpc.RecycleBuffer(data)
 	return e.writeWithTimeout(data, policy)
 }
 

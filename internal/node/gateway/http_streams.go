@@ -9,6 +9,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -23,23 +24,25 @@ func (g *Gateway) serveScan(e *exchange) error {
 		Prefix: []byte(e.query.takeString("prefix")), AfterKey: []byte(e.query.takeString("after_key")),
 		Limit: e.query.takeNumber("limit", 64), KeysOnly: e.query.takeBool("keys_only"),
 	}
+	e.takeCompression()
 	if err := e.query.finish(); err != nil {
 		return err
 	}
-	var lines []byte
-	var recordCount uint64
-	err := g.scanRecords(e.request.Context(), e.account, request, func(record client.Record) error {
-		recordCount++
-		if lines = append(jsonform.AppendRecord(lines, record.Key, record.Value, request.KeysOnly), '\n'); len(lines) < writeChunkBytes {
-			return nil
-		}
-		defer func() { lines = lines[:0] }()
-		return e.writeStream(contentTypeLines, lines, dataPolicy)
+	recordCount, err := g.scanRecords(e.request.Context(), e.account, request, bulkencode.RecordEncoder{
+		AppendRecord: func(buffer, key, value []byte) []byte {
+			return append(jsonform.AppendRecord(buffer, key, value, request.KeysOnly), '\n')
+		},
+		Write: e.writeLines,
 	})
 	if err != nil {
 		return err
 	}
-	return e.writeStream(contentTypeLines, append(jsonform.AppendScanEnd(lines, recordCount), '\n'), dataPolicy)
+	return e.writeLines(append(jsonform.AppendScanEnd(nil, recordCount), '\n'))
+}
+
+// writeLines sends and recycles a part of a response in JSON Lines.
+func (e *exchange) writeLines(lines []byte) error {
+	return e.writeStream(contentTypeLines, lines, dataPolicy)
 }
 
 func (g *Gateway) serveDiff(e *exchange) error {
@@ -47,21 +50,21 @@ func (g *Gateway) serveDiff(e *exchange) error {
 		Shard: uint32(e.query.parseNumber("shard", e.pathArgument, 32)), From: e.query.takeString("from"), To: e.query.takeString("to"),
 		Prefixes: e.query.takePrefixes(), KeysOnly: e.query.takeBool("keys_only"), OldValues: e.query.takeBool("old_values"),
 	}
+	e.takeCompression()
 	if err := e.query.finish(); err != nil {
 		return err
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
-	var lines []byte
-	return g.readDiff(e.request.Context(), e.account, request, func(page client.Page) error {
-		lines = lines[:0]
+	encode := func(changes []client.Change) []byte {
 		if failpoint.IsActive("http_drops_events") {
-			page.Changes = page.Changes[:max(len(page.Changes)-1, 0)]
+			changes = changes[:max(len(changes)-1, 0)]
 		}
-		for index := range page.Changes {
-			lines = append(jsonform.AppendChange(lines, &page.Changes[index], fields), '\n')
-		}
-		lines = append(jsonform.AppendPageEnd(lines, &page), '\n')
-		return e.writeStream(contentTypeLines, lines, dataPolicy)
+		return bulkencode.EncodeChanges(changes, func(buffer []byte, change *client.Change) []byte {
+			return append(jsonform.AppendChange(buffer, change, fields), '\n')
+		})
+	}
+	return g.readDiff(e.request.Context(), e.account, request, encode, func(page client.Page) error {
+		return e.writeLines(append(jsonform.AppendPageEnd(page.Encoded, &page), '\n'))
 	})
 }
 
@@ -151,6 +154,7 @@ func (g *Gateway) serveFollow(e *exchange) error {
 		Prefixes: q.takePrefixes(), KeysOnly: q.takeBool("keys_only"), OldValues: q.takeBool("old_values"),
 		Cursors: q.takeList("cursor"), AllowResnapshot: q.takeBool("allow_resnapshot"), ConsumerName: q.takeString("consumer_name"),
 	}
+	e.takeCompression()
 	if err := q.finish(); err != nil {
 		return err
 	}

@@ -1,16 +1,27 @@
 package gateway_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
+
+func collectRecords(lines []object, records map[string]string) {
+	for _, line := range lines {
+		if key, isRecord := line["key"].(string); isRecord {
+			records[key] = line["value"].(string)
+		}
+	}
+}
 
 // The diffs share one client, and so its messages and recycled buffers. The Go client's must not be recycled.
 func testConcurrentLongDiffsAreExact(t *testing.T, f *fixture) {
@@ -45,12 +56,29 @@ func testConcurrentLongDiffsAreExact(t *testing.T, f *fixture) {
 				}
 			}
 		},
-		"HTTP": func(f *fixture, actual map[string]string) {
-			for _, line := range f.send(fmt.Sprintf("GET /v1/shards/%d/diff?prefix=%s", shard, prefix), "").readObjects() {
-				if key, isChange := line["key"].(string); isChange {
-					actual[key] = line["value"].(string)
+		"GRPCWithGzip": func(f *fixture, actual map[string]string) {
+			responses, err := receiveAll(f.store.Scan(f.ctx, &rootdiffv1.ScanRequest{Prefix: prefixes[0]}, grpc.UseCompressor("gzip")))
+			require.NoError(f.t, err)
+			for _, response := range responses {
+				for _, record := range response.Records {
+					actual[string(record.Key)] = string(record.Value)
 				}
 			}
+		},
+		"HTTPWithZstandard": func(f *fixture, actual map[string]string) {
+			response := f.send(fmt.Sprintf("GET /v1/shards/%d/diff?prefix=%s&compression=zstd", shard, prefix), "")
+			require.Equal(f.t, "zstd", response.header.Get("Content-Encoding"))
+			decoder, err := zstd.NewReader(response.body)
+			require.NoError(f.t, err)
+			defer decoder.Close()
+			response.body = bufio.NewReader(decoder)
+			collectRecords(response.readObjects(), actual)
+		},
+		"HTTPScan": func(f *fixture, actual map[string]string) {
+			collectRecords(f.send("GET /v1/scan?prefix="+prefix, "", "Accept-Encoding", "zstd").readObjects(), actual)
+		},
+		"HTTP": func(f *fixture, actual map[string]string) {
+			collectRecords(f.send(fmt.Sprintf("GET /v1/shards/%d/diff?prefix=%s", shard, prefix), "").readObjects(), actual)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -17,8 +17,11 @@ const (
 	shortReadBytes = 8 << 10
 	// shortDiffBytes covers a diff that ends with its first page.
 	shortDiffBytes = 2 * wire.FirstPageBytes
-	// longDiffBytes covers the page that is being sent, its parsed changes, and the pages that are read ahead.
+	// longDiffBytes covers the page that is being sent and the next. Those after it, of all diffs, scans and
+	// follows, share the embedded client's Config.ReadAheadBytes, and do without when that is used up.
 	longDiffBytes = 3 << 20
+	// oneShardScanBytes adds the chunks that are being encoded, and the page that they refer to.
+	oneShardScanBytes = 2 * longDiffBytes
 	// allShardScanBytes covers two pages of every shard.
 	allShardScanBytes = 32 << 20
 	// streamBytes and streamBytesPerShard cover the goroutines and the state of a watch or follow.
@@ -66,16 +69,9 @@ func readWithinBudget(ctx context.Context, account *admission.Account, priority 
 // getDiffBytes returns the reservation that a diff needs from page on.
 func getDiffBytes(page *client.Page) int {
 	if page.Done {
-		return getChangeBytes(page.Changes)
+		return len(page.Encoded)
 	}
-	return max(2*getChangeBytes(page.Changes), longDiffBytes)
-}
-
-func getChangeBytes(changes []client.Change) (byteCount int) {
-	for index := range changes {
-		byteCount += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue)
-	}
-	return byteCount
+	return max(2*len(page.Encoded), longDiffBytes)
 }
 
 // reserveStream charges the state of a watch or follow whose request takes requestBytes.

@@ -10,6 +10,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -75,27 +76,19 @@ func (g *Gateway) getProvenRecord(ctx context.Context, account *admission.Accoun
 	return record, err
 }
 
-func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, request *rootdiffv1.ScanRequest, handle func(client.Record) error) error {
+func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, request *rootdiffv1.ScanRequest, encoder bulkencode.RecordEncoder) (recordCount uint64, err error) {
 	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, [][]byte{request.Prefix}); err != nil {
-		return err
+		return 0, err
 	}
 	byteCount := allShardScanBytes
 	if _, isOneShard := keyspace.LocatePrefix(request.Prefix, 1); isOneShard {
-		byteCount = longDiffBytes
+		byteCount = oneShardScanBytes
 	}
 	if err := account.Reserve(ctx, admission.Bulk, byteCount, readReserveTimeout); err != nil {
-		return err
+		return 0, err
 	}
 	options := client.ScanOptions{Prefix: request.Prefix, AfterKey: request.AfterKey, Limit: request.Limit, KeysOnly: request.KeysOnly}
-	for record, err := range g.client.Scan(ctx, options) {
-		if err == nil {
-			err = handle(record)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return encoder.WriteRecords(g.client.Scan(ctx, options))
 }
 
 func (g *Gateway) listShards(ctx context.Context, shards []uint32) ([]client.ShardRoot, error) {
@@ -129,12 +122,12 @@ func authorizeCursor(principal auth.Principal, cursor client.Cursor) error {
 	return principal.CheckFilter(auth.Read, info.Prefixes)
 }
 
-// readDiff requires that handle retains no key or value.
-func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, request *rootdiffv1.DiffRequest, handle func(client.Page) error) error {
+// readDiff passes handle the pages that encode has encoded, as client.DiffOptions.Encode.
+func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, request *rootdiffv1.DiffRequest, encode func([]client.Change) []byte, handle func(client.Page) error) error {
 	principal := auth.GetPrincipal(ctx)
 	options := client.DiffOptions{
 		Shard: request.Shard, From: client.Cursor(request.From), To: client.Cursor(request.To),
-		Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
+		Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, Encode: encode,
 	}
 	if err := principal.CheckFilter(auth.Read, options.Prefixes); err != nil {
 		return err
@@ -223,7 +216,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}
 		return g.client.Follow(rpc.WithPageQuota(ctx, sink.account), options, func(ctx context.Context, batch *client.Batch) error {
-			if err := outbox.appendData(ctx, func(buffer []byte) []byte { return encode(buffer, batch) }); err != nil {
+			if err := outbox.appendData(ctx, func(buffer []byte) []byte { return encode(bulkencode.GrowForChanges(buffer, batch.Changes), batch) }); err != nil {
 				return client.StopFollow(err)
 			}
 			return nil

@@ -27,8 +27,6 @@ const (
 type sendPolicy struct {
 	// A reader that blocks one send for timeout is disconnected.
 	timeout time.Duration
-	// recyclesMessages is true if the gRPC messages come from rpc.TakeBuffer.
-	recyclesMessages bool
 }
 
 // Reading data slowly is ordinary back-pressure, so dataSendTimeout only ends a reader that has stopped.

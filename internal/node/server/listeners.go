@@ -58,7 +58,8 @@ func startListeners(n *node) (_ *listeners, err error) {
 		return nil, err
 	}
 	l := &listeners{health: health.NewServer()}
-	if l.client, err = client.New(client.Config{Endpoints: []string{n.config.AdvertiseAddress}, DialOptions: n.dialOptions}); err != nil {
+	l.client, err = client.New(client.Config{Endpoints: []string{n.config.AdvertiseAddress}, DialOptions: n.dialOptions, ReadAheadBytes: n.config.getReadAheadBytes()})
+	if err != nil {
 		return nil, err
 	}
 	limitedGRPC, limitedHTTP := limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)

@@ -14,34 +14,43 @@ const (
 	pendingChunkCount = 4
 	// The usual size of what a format adds to each item, and to a page.
 	itemOverheadBytes = 48
-	pageOverheadBytes = 1 << 10
+	pageOverheadBytes = 512
 )
 
-// takeOutputBuffer returns a buffer that usually holds the encoding of itemCount items with payloadBytes.
-// Escaping JSON values adds about a seventh, and base64 a third.
-func takeOutputBuffer(payloadBytes, itemCount int) []byte {
-	return rpc.TakeBuffer(payloadBytes + payloadBytes/3 + itemCount*itemOverheadBytes + pageOverheadBytes)
+// estimateBytes returns a size that usually holds the encoding of itemCount items with payloadBytes. Escaping
+// JSON values adds about a seventh, and base64 a third.
+func estimateBytes(payloadBytes, itemCount int) int {
+	return payloadBytes + payloadBytes/3 + itemCount*itemOverheadBytes + pageOverheadBytes
+}
+
+// GrowForChanges returns buffer with room for an encoding of changes. It may move the content to a buffer for
+// rpc.RecycleBuffer.
+func GrowForChanges(buffer []byte, changes []client.Change) []byte {
+	payloadBytes := 0
+	for index := range changes {
+		payloadBytes += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue)
+	}
+	byteCount := len(buffer) + estimateBytes(payloadBytes, len(changes))
+	if byteCount <= cap(buffer) {
+		return buffer
+	}
+	return append(rpc.TakeBuffer(max(byteCount, 2*len(buffer))), buffer...)
 }
 
 // EncodeChanges returns the concatenation of what appendChange appends for each change, in a buffer for
 // rpc.RecycleBuffer. It is the body of a client.DiffOptions.Encode function.
 func EncodeChanges(changes []client.Change, appendChange func([]byte, *client.Change) []byte) []byte {
-	payloadBytes := 0
-	for index := range changes {
-		payloadBytes += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue)
-	}
-	buffer := takeOutputBuffer(payloadBytes, len(changes))
+	buffer := GrowForChanges(nil, changes)
 	for index := range changes {
 		buffer = appendChange(buffer, &changes[index])
 	}
 	return buffer
 }
 
-// RecordEncoder encodes a scan. Its functions, except Write, run concurrently.
+// RecordEncoder encodes a scan.
 type RecordEncoder struct {
+	// AppendRecord runs on several goroutines.
 	AppendRecord func(buffer, key, value []byte) []byte
-	// FinishChunk, if set, replaces each encoded chunk, which it owns.
-	FinishChunk func(chunk []byte) []byte
 	// Write gets the chunks in order, on the caller's goroutine. It owns each, and may pass it to rpc.RecycleBuffer.
 	Write func(chunk []byte) error
 }
@@ -91,12 +100,9 @@ func (e RecordEncoder) WriteRecords(records iter.Seq2[client.Record, error]) (re
 }
 
 func (e RecordEncoder) encodeChunk(fields [][]byte, payloadBytes int) []byte {
-	chunk := takeOutputBuffer(payloadBytes, len(fields)/2)
+	chunk := rpc.TakeBuffer(estimateBytes(payloadBytes, len(fields)/2))
 	for index := 0; index < len(fields); index += 2 {
 		chunk = e.AppendRecord(chunk, fields[index], fields[index+1])
-	}
-	if e.FinishChunk != nil {
-		return e.FinishChunk(chunk)
 	}
 	return chunk
 }
