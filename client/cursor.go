@@ -63,6 +63,14 @@ func (d *Doorbell) Cursor() Cursor {
 
 func (info *CursorInfo) isMidDiff() bool { return len(info.LastKey) > 0 }
 
+// GetOldestGeneration returns the generation of the oldest root that a diff from the cursor needs.
+func (info *CursorInfo) GetOldestGeneration() uint64 {
+	if info.InSnapshot {
+		return info.TargetPosition.Generation
+	}
+	return info.Position.Generation
+}
+
 func appendRoot(buffer []byte, position Position, hash *tree.Hash) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, position.Epoch), position.Generation)
 	return append(buffer, hash[:]...)

@@ -36,7 +36,7 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 	if err != nil {
 		return err
 	}
-	if err := options.validate(); err != nil {
+	if err := cmp.Or(options.validate(), options.validateGroup()); err != nil {
 		return err
 	}
 	options.ConsumerName = cmp.Or(options.ConsumerName, c.config.ConsumerName)
@@ -49,15 +49,11 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 	}
 	var cursors map[uint32]Cursor
 	for {
-		if options.LoadCursors != nil {
-			if cursors, err = options.LoadCursors(ctx); errors.Is(err, errStopped) {
-				return nil
-			} else if err != nil {
-				return fmt.Errorf("load cursors: %w", err)
-			}
+		if options.Group != "" {
+			err = cluster.followGroup(ctx, &options, selection, handler)
+		} else {
+			cursors, err = cluster.followSelection(ctx, &options, selection, cursors, handler)
 		}
-		f := &follower{cluster: cluster, options: &options, handler: handler, quota: rpc.GetPageQuota(ctx)}
-		err := f.run(ctx, selection, cursors)
 		if errors.Is(err, errStopped) {
 			return nil
 		}
@@ -65,11 +61,30 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 		if !options.AllowResnapshot || next == cluster || !errors.Is(err, ErrResnapshotRequired) {
 			return err
 		}
-		cluster, cursors = next, map[uint32]Cursor{}
-		for index := range f.shards {
-			cursors[f.shards[index].reader.shard] = f.shards[index].cursor
+		cluster = next
+	}
+}
+
+// followSelection follows fixed shards of one cluster, from the stored cursors or else from cursors, and returns the last ones.
+func (c *cluster) followSelection(ctx context.Context, options *FollowOptions, selection *diffSelection, cursors map[uint32]Cursor,
+	handler func(context.Context, *Batch) error) (_ map[uint32]Cursor, err error) {
+	if options.LoadCursors != nil {
+		cursors, err = options.LoadCursors(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("load cursors: %w", err)
 		}
 	}
+	f := newFollower(ctx, c, options, handler)
+	err = f.run(ctx, selection, cursors)
+	cursors = map[uint32]Cursor{}
+	for index := range f.shards {
+		cursors[f.shards[index].reader.shard] = f.shards[index].cursor
+	}
+	return cursors, err
+}
+
+func newFollower(ctx context.Context, c *cluster, options *FollowOptions, handler func(context.Context, *Batch) error) *follower {
+	return &follower{cluster: c, options: options, handler: handler, quota: rpc.GetPageQuota(ctx)}
 }
 
 // FollowChanges is Follow with a handler per change, whose context carries that change's depth. commit,

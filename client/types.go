@@ -198,6 +198,18 @@ type FollowOptions struct {
 	// prefix contains a complete {tag}, the shards that cannot hold such keys are left out.
 	Shards    []uint32
 	Partition Partition
+	// Group shares the shards with the other members that have this name and the same Prefixes, in place
+	// of Shards and Partition. A dead member's shards pass to the others within 3 s. Two members can
+	// briefly read one shard, so the handler must still swap the cursor.
+	Group string
+	// GroupMember is a unique ID that keeps its shards across a restart of up to 2 s. Without it, Follow
+	// picks an ID and passes its shards on as soon as it returns.
+	GroupMember string
+	// StoreCursors continues each shard from the cursor that the cluster has stored for Group, in place
+	// of LoadCursors. Delivery is then at least once: after a crash, the last few seconds are repeated.
+	StoreCursors bool
+	// OnAssign receives the member's shards whenever they change, while no handler runs.
+	OnAssign func(shards []uint32)
 	// Prefixes limits changes to keys with one of them. It must not be wider than a cursor's filter.
 	Prefixes  [][]byte
 	KeysOnly  bool
@@ -205,7 +217,7 @@ type FollowOptions struct {
 	// ReuseBytes is as in DiffOptions, and applies to the Batch too.
 	ReuseBytes bool
 	// LoadCursors returns the stored cursors by shard. A shard without one starts with a snapshot. It
-	// is called at the start and, with backoff, after a handler error, never while a handler runs. If
+	// is called at the start, after each assignment of a Group and, with backoff, after a handler error, never while a handler runs. If
 	// it is nil, every shard starts with a snapshot and a handler error ends Follow.
 	LoadCursors func(ctx context.Context) (map[uint32]Cursor, error)
 	// AllowResnapshot starts a new snapshot of a shard whose cursor is refused, instead of failing with
@@ -216,10 +228,10 @@ type FollowOptions struct {
 	// Concurrency is the maximum number of concurrent handler calls, each for a different shard.
 	// 0 means 1.
 	Concurrency int
-	// ConsumerName overrides Config.ConsumerName.
+	// ConsumerName overrides Config.ConsumerName. A Group is listed under its own name instead.
 	ConsumerName string
 	// DeferConfirmation says that the handler only passes batches on, so its return does not mean that
-	// they are applied. The consumer's lag is then listed as unknown.
+	// they are applied. The consumer's lag is then unknown, except in a group that calls ConfirmCursors.
 	DeferConfirmation bool
 	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler, and also
 	// lists the shards that are at least 1.5 s behind and whose last read failed. After an outage a shard

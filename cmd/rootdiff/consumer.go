@@ -44,7 +44,7 @@ func newConsumerRemoveCommand(global *globalFlags) *cobra.Command {
 		Use:   "remove NAME",
 		Short: "Forget a retired consumer",
 		Long: "Forget a retired consumer, so that it leaves the list and the metrics.\n\n" +
-			"An instance that still runs is listed again after its next report.",
+			"An instance that still runs is listed again after its next report. A group loses the cursors that the cluster stores.",
 		Example: "  rootdiff consumer remove search\n  rootdiff consumer remove search --offline\n  rootdiff consumer remove search --instance 3/4",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -73,6 +73,9 @@ func printConsumers(output io.Writer, consumers []*rootdiffv1.ConsumerStatus) {
 		behind, lag := strconv.Itoa(int(consumer.BehindShardCount)), formatMilliseconds(consumer.LagMs)
 		if consumer.IsOnline {
 			state = "online"
+		}
+		if consumer.IsOnline && consumer.IsGroup {
+			state = fmt.Sprintf("%d members", consumer.MemberCount)
 		}
 		if consumer.ExpiresInMs > 0 {
 			expiry = formatMilliseconds(consumer.ExpiresInMs)

@@ -25,8 +25,10 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "follow", Short: "Print a snapshot and then changes and cursors, as JSON Lines",
 		Long: "Print a snapshot and then changes, as JSON Lines. A line with a \"cursor\" ends each batch of a shard.\n" +
-			"To resume, pass the last cursor of each shard.",
-		Example: "  rootdiff follow --prefix parcels/ --old-values\n  rootdiff follow --partition 0/4 --name search --cursor \"$CURSOR\"",
+			"To resume, pass the last cursor of each shard.\n\n" +
+			"With --group, the processes that have the same name and prefixes share the shards, and the cluster stores the\n" +
+			"cursors of what they have written. After a crash, the last few seconds are printed again.",
+		Example: "  rootdiff follow --prefix parcels/ --old-values\n  rootdiff follow --group archive --prefix deliveries/\n  rootdiff follow --partition 0/4 --name search --cursor \"$CURSOR\"",
 		Args:    cobra.NoArgs,
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, _ []string) (err error) {
 			options.KeysOnly, options.OldValues, options.OnHeartbeat = filter.KeysOnly, filter.OldValues, command.newStalenessReporter()
@@ -52,7 +54,17 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 				}
 				cursors[info.Shard] = client.Cursor(text)
 			}
-			options.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil }
+			switch {
+			case options.Group == "":
+				options.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil }
+			case len(cursors) > 0:
+				return newUsageError("--cursor cannot be combined with --group, whose cursors the cluster stores")
+			default:
+				options.StoreCursors = true
+				options.OnAssign = func(shards []uint32) {
+					fmt.Fprintf(command.ErrOrStderr(), "rootdiff: following %d shards in group %q\n", len(shards), options.Group)
+				}
+			}
 			// Follow retries indefinitely, which would hide a wrong --endpoints.
 			if _, err := command.client.GetShardCount(ctx); err != nil {
 				return err
@@ -77,6 +89,7 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 	flags.StringSliceVar(&cursorTexts, "cursor", nil, "cursors to resume from, one per shard")
 	flags.BoolVar(&options.AllowResnapshot, "allow-resnapshot", false, "start a new snapshot of a shard whose cursor has expired")
 	flags.StringVar(&options.ConsumerName, "name", "", `name under which "consumer list" shows the lag`)
+	flags.StringVar(&options.Group, "group", "", "share the shards with the other members of this group")
 	addFilterFlags(command, &filter)
 	return command
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -117,8 +118,8 @@ func (f *fixture) runUnderLoad(action func()) {
 }
 
 // startInstance returns a function that sends SIGKILL, and fails the test if the instance had exited.
-func (f *fixture) startInstance() (killInstance func()) {
-	command := exec.CommandContext(f.Context(), f.billingCommand[0], append(f.billingCommand[1:], "run")...)
+func (f *fixture) startInstance(group string) (killInstance func()) {
+	command := exec.CommandContext(f.Context(), f.billingCommand[0], slices.Concat(f.billingCommand[1:], []string{"-group", group, "run"})...)
 	command.Stderr = f.logFile
 	require.NoError(f, command.Start())
 	return func() {
@@ -189,9 +190,11 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 			}
 		}()
 
-		// Two instances compete and are killed at random, and shard 0 loses its leader in the middle.
+		// Two members share the shards, and an instance in another group competes with them for every cursor. All
+		// are killed at random, and shard 0 loses its leader in the middle.
+		groups := []string{"billing", "billing", "competitor"}
 		random := rand.New(rand.NewPCG(1, 2))
-		instances := []func(){f.startInstance(), f.startInstance()}
+		instances := []func(){f.startInstance(groups[0]), f.startInstance(groups[1]), f.startInstance(groups[2])}
 		f.runUnderLoad(func() {
 			f.waitUntil("a cursor conflict", func() bool { return strings.Contains(f.readLog(), errCursorMoved.Error()) })
 			for round := range 40 {
@@ -204,16 +207,20 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 				index := random.IntN(len(instances))
 				instances[index]()
-				instances[index] = f.startInstance()
+				instances[index] = f.startInstance(groups[index])
 			}
 			deliveryCount := int(f.deliveryCount.Load())
 			f.waitUntil("charges after the failover", func() bool { return f.countCharges() > deliveryCount+100 })
 		})
 		f.requireExactCharges()
+
+		// The last member takes over every shard.
+		instances[1]()
+		instances[2]()
+		f.runUnderLoad(func() { time.Sleep(500 * time.Millisecond) })
+		f.requireExactCharges()
 		require.NotContains(t, f.readLog(), repeatMessage, "the cursor swap alone must prevent repeats outside a resnapshot")
-		for _, killInstance := range instances {
-			killInstance()
-		}
+		instances[0]()
 
 		// The cursors expire during an outage.
 		output, err := exec.Command(rootdiffBinary, "cluster", "set", "--endpoints", strings.Join(endpoints, ","), "--retention", "5s", "--force").CombinedOutput()
@@ -229,10 +236,10 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 			}
 		})
 		chargeCount := f.countCharges()
-		killInstance := f.startInstance()
+		killInstance := f.startInstance("billing")
 		f.waitUntil("the first snapshot batch", func() bool { return f.countCharges() > chargeCount })
 		killInstance()
-		instances = []func(){f.startInstance(), f.startInstance()}
+		instances = []func(){f.startInstance("billing"), f.startInstance("billing")}
 		f.requireExactCharges()
 		for _, killInstance := range instances {
 			killInstance()

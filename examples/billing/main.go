@@ -29,6 +29,7 @@ var (
 	endpoints      = flag.String("endpoints", "127.0.0.1:7400", "comma-separated gRPC addresses of nodes")
 	caPath         = flag.String("cacert", "", "CA certificate file; enables TLS")
 	dataSourceName = flag.String("database", "billing.db", "SQLite file, or a postgres:// URL")
+	groupName      = flag.String("group", "billing", "consumer group of the instances that share the database")
 
 	errUsage = errors.New("invalid arguments")
 )
@@ -74,6 +75,8 @@ func runCommand(ctx context.Context, arguments []string) error {
 		return accounts.printBalances(ctx, os.Stdout)
 	}
 	err = store.Follow(ctx, client.FollowOptions{
+		// The instances divide the shards, and take over those of one that dies.
+		Group:       *groupName,
 		Prefixes:    [][]byte{[]byte(deliveryPrefix)},
 		LoadCursors: accounts.loadCursors,
 		// A snapshot repeats deliveries, which the primary key of charges skips. Charges outlive their
@@ -87,7 +90,7 @@ func runCommand(ctx context.Context, arguments []string) error {
 }
 
 func newStoreClient() (*client.Client, error) {
-	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("ROOTDIFF_TOKEN"), ConsumerName: "billing"}
+	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("ROOTDIFF_TOKEN")}
 	if *caPath != "" {
 		var err error
 		if config.TLS, err = client.LoadTLSConfig(*caPath); err != nil {

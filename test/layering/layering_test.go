@@ -25,6 +25,7 @@ var nodeLayers = [][]string{
 	{"internal/node/server"},
 	{"internal/node/gateway"},
 	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
+	{"internal/consumer/group"},
 	{"internal/replication/shard"},
 	{"internal/replication/historysync", "internal/replication/multiraft"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},

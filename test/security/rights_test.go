@@ -157,6 +157,8 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Replica_ReportConsumer_FullMethodName, &v1.ConsumerReport{Name: "billing", Instance: "1"}, readers},
 		{v1.Replica_Exchange_FullMethodName, &v1.Requests{Roots: []*v1.RootRead{{Id: 1}}}, readers},
 		{v1.Replica_Exchange_FullMethodName, &v1.Requests{Pages: []*v1.PageRead{{Id: 1}}}, readersOfAll},
+		{v1.Groups_RenewMembership_FullMethodName, &v1.GroupHeartbeat{Group: "billing", Member: "1"}, readersOfAll},
+		{v1.Groups_ConfirmCursors_FullMethodName, &v1.ConfirmCursorsRequest{Group: "billing"}, readersOfAll},
 		{v1.Admin_Init_FullMethodName, &v1.InitRequest{Config: &v1.ClusterConfig{}}, administrators},
 		{v1.Admin_Status_FullMethodName, &v1.StatusRequest{}, administrators},
 		{v1.Admin_ListNodes_FullMethodName, &v1.ListNodesRequest{}, administrators},
@@ -186,6 +188,8 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 			{v1.Store_Scan_FullMethodName, &v1.ScanRequest{Prefix: []byte(s.prefix), AfterKey: []byte("a")}, s.readers},
 			{v1.Store_Diff_FullMethodName, &v1.DiffRequest{Prefixes: filter}, s.readers},
 			{v1.Store_Follow_FullMethodName, &v1.FollowRequest{Prefixes: filter}, s.readers},
+			{v1.Groups_RenewMembership_FullMethodName, &v1.GroupHeartbeat{Group: "billing", Prefixes: filter, Member: "1"}, s.readers},
+			{v1.Groups_ConfirmCursors_FullMethodName, &v1.ConfirmCursorsRequest{Group: "billing", Prefixes: filter}, s.readers},
 			{v1.Replica_Exchange_FullMethodName, newShardWrite(ownOperation, wire.Operation{Kind: wire.OperationPut, Key: key}), s.writers},
 			{v1.Replica_Exchange_FullMethodName, newShardWrite(ownOperation, wire.Operation{Kind: wire.OperationCheck, Key: key, Condition: wire.ConditionPresent}), s.checkers},
 			{v1.Replica_Exchange_FullMethodName, &v1.Requests{Reads: []*v1.KeyRead{{Id: 1, Key: key}}}, s.readers},
@@ -356,6 +360,8 @@ func (f *rightsFixture) listHTTPCases() []httpCase {
 			{"GET", "/v1/shards/0/diff?old_values=true&" + filter, "", s.readers},
 			{"GET", "/v1/follow?" + filter, "", s.readers},
 			{"POST", "/v1/follow", filter, s.readers},
+			{"GET", "/v1/follow?group=billing&" + filter, "", s.readers},
+			{"POST", "/v1/confirm", "group=billing&" + filter, s.readers},
 		}...)
 	}
 	return cases

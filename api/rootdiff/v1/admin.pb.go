@@ -1303,7 +1303,10 @@ type ConsumerStatus struct {
 	ReportAgeMs uint64 `protobuf:"varint,8,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
 	// True if the consumer has not confirmed what it applied. lag_ms is then a lower bound, and
 	// expires_in_ms an upper bound.
-	IsLagUnknown  bool `protobuf:"varint,9,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
+	IsLagUnknown bool `protobuf:"varint,9,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
+	IsGroup      bool `protobuf:"varint,10,opt,name=is_group,json=isGroup,proto3" json:"is_group,omitempty"`
+	// The live members of a group.
+	MemberCount   uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1402,20 @@ func (x *ConsumerStatus) GetIsLagUnknown() bool {
 		return x.IsLagUnknown
 	}
 	return false
+}
+
+func (x *ConsumerStatus) GetIsGroup() bool {
+	if x != nil {
+		return x.IsGroup
+	}
+	return false
+}
+
+func (x *ConsumerStatus) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
 }
 
 type ListConsumersResponse struct {
@@ -2005,7 +2022,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x10SetConfigRequest\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x04R\vretentionMs\x12&\n" +
 	"\x0frepair_grace_ms\x18\x02 \x01(\x04R\rrepairGraceMs\"\x16\n" +
-	"\x14ListConsumersRequest\"\xb1\x02\n" +
+	"\x14ListConsumersRequest\"\xef\x02\n" +
 	"\x0eConsumerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1b\n" +
@@ -2016,7 +2033,10 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12\"\n" +
 	"\rexpires_in_ms\x18\a \x01(\x03R\vexpiresInMs\x12\"\n" +
 	"\rreport_age_ms\x18\b \x01(\x04R\vreportAgeMs\x12$\n" +
-	"\x0eis_lag_unknown\x18\t \x01(\bR\fisLagUnknown\"R\n" +
+	"\x0eis_lag_unknown\x18\t \x01(\bR\fisLagUnknown\x12\x19\n" +
+	"\bis_group\x18\n" +
+	" \x01(\bR\aisGroup\x12!\n" +
+	"\fmember_count\x18\v \x01(\rR\vmemberCount\"R\n" +
 	"\x15ListConsumersResponse\x129\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"|\n" +
 	"\x15RemoveConsumerRequest\x12\x12\n" +

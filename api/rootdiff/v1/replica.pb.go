@@ -1494,7 +1494,10 @@ type ConsumerReport struct {
 	// True if the reporter cannot tell what the consumer has applied. lag_ms is then a lower bound.
 	IsLagUnknown bool `protobuf:"varint,6,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
 	// The consumer's filter. Consumers with different filters are distinct.
-	Prefixes      [][]byte `protobuf:"bytes,7,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes [][]byte `protobuf:"bytes,7,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// For each of shards, the generation of the oldest root that the consumer needs. A hold starts there.
+	Shards        []uint32 `protobuf:"varint,8,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Generations   []uint64 `protobuf:"varint,9,rep,packed,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,6 +1577,20 @@ func (x *ConsumerReport) GetIsLagUnknown() bool {
 func (x *ConsumerReport) GetPrefixes() [][]byte {
 	if x != nil {
 		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *ConsumerReport) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ConsumerReport) GetGenerations() []uint64 {
+	if x != nil {
+		return x.Generations
 	}
 	return nil
 }
@@ -1750,7 +1767,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x05Frame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x12!\n" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
-	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\"\xe8\x01\n" +
+	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\"\xa2\x02\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +
@@ -1759,7 +1776,9 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x12behind_shard_count\x18\x04 \x01(\rR\x10behindShardCount\x12\x15\n" +
 	"\x06lag_ms\x18\x05 \x01(\x04R\x05lagMs\x12$\n" +
 	"\x0eis_lag_unknown\x18\x06 \x01(\bR\fisLagUnknown\x12\x1a\n" +
-	"\bprefixes\x18\a \x03(\fR\bprefixes\"\x18\n" +
+	"\bprefixes\x18\a \x03(\fR\bprefixes\x12\x16\n" +
+	"\x06shards\x18\b \x03(\rR\x06shards\x12 \n" +
+	"\vgenerations\x18\t \x03(\x04R\vgenerations\"\x18\n" +
 	"\x16ReportConsumerResponse2\xa9\x02\n" +
 	"\aReplica\x12E\n" +
 	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +

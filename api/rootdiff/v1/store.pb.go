@@ -1768,7 +1768,13 @@ type FollowRequest struct {
 	// Names the consumer in "rootdiff consumer list".
 	ConsumerName string `protobuf:"bytes,9,opt,name=consumer_name,json=consumerName,proto3" json:"consumer_name,omitempty"`
 	// As in DiffRequest.
-	UseColumns    bool `protobuf:"varint,10,opt,name=use_columns,json=useColumns,proto3" json:"use_columns,omitempty"`
+	UseColumns bool `protobuf:"varint,10,opt,name=use_columns,json=useColumns,proto3" json:"use_columns,omitempty"`
+	// Shares the shards with the other members of this group that have the same prefixes. Without member, each
+	// shard starts at the cursor last given to Groups.ConfirmCursors, and cursors must be empty.
+	Group string `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
+	// A unique ID for a member that stores its own cursors. Its stream ends with unavailable when it is
+	// assigned further shards. Open it again within 2 s, with the same member and all stored cursors.
+	Member        string `protobuf:"bytes,12,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1871,6 +1877,20 @@ func (x *FollowRequest) GetUseColumns() bool {
 		return x.UseColumns
 	}
 	return false
+}
+
+func (x *FollowRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *FollowRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
 }
 
 type ChangeBatch struct {
@@ -1994,9 +2014,11 @@ func (x *ChangeBatch) GetChangeColumns() *ChangeColumns {
 }
 
 type FollowResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batches       []*ChangeBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
-	Heartbeat     *Heartbeat             `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Batches   []*ChangeBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	Heartbeat *Heartbeat             `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// Changes of a group member's shards. Once the batches are applied, the last one holds.
+	Assignments   []*Assignment `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,6 +2063,57 @@ func (x *FollowResponse) GetBatches() []*ChangeBatch {
 func (x *FollowResponse) GetHeartbeat() *Heartbeat {
 	if x != nil {
 		return x.Heartbeat
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetAssignments() []*Assignment {
+	if x != nil {
+		return x.Assignments
+	}
+	return nil
+}
+
+type Assignment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Assignment) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
 	}
 	return nil
 }
@@ -2187,7 +2260,7 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12A\n" +
-	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xdc\x02\n" +
+	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\x8a\x03\n" +
 	"\rFollowRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
@@ -2201,7 +2274,9 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\rconsumer_name\x18\t \x01(\tR\fconsumerName\x12\x1f\n" +
 	"\vuse_columns\x18\n" +
 	" \x01(\bR\n" +
-	"useColumns\"\xe7\x02\n" +
+	"useColumns\x12\x14\n" +
+	"\x05group\x18\v \x01(\tR\x05group\x12\x16\n" +
+	"\x06member\x18\f \x01(\tR\x06member\"\xe7\x02\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.rootdiff.v1.ChangeR\achanges\x12'\n" +
@@ -2213,10 +2288,14 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x04root\x18\b \x01(\fR\x04root\x12\x14\n" +
 	"\x05depth\x18\t \x01(\rR\x05depth\x12A\n" +
 	"\x0echange_columns\x18\n" +
-	" \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"z\n" +
+	" \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xb5\x01\n" +
 	"\x0eFollowResponse\x122\n" +
 	"\abatches\x18\x01 \x03(\v2\x18.rootdiff.v1.ChangeBatchR\abatches\x124\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat2\x96\x05\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\x129\n" +
+	"\vassignments\x18\x03 \x03(\v2\x17.rootdiff.v1.AssignmentR\vassignments\"$\n" +
+	"\n" +
+	"Assignment\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards2\x96\x05\n" +
 	"\x05Store\x12:\n" +
 	"\x03Put\x12\x17.rootdiff.v1.PutRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.rootdiff.v1.DeleteRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12>\n" +
@@ -2243,7 +2322,7 @@ func file_api_rootdiff_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(Operation_Kind)(0),        // 0: rootdiff.v1.Operation.Kind
 	(Change_Kind)(0),           // 1: rootdiff.v1.Change.Kind
@@ -2275,6 +2354,7 @@ var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(*FollowRequest)(nil),      // 27: rootdiff.v1.FollowRequest
 	(*ChangeBatch)(nil),        // 28: rootdiff.v1.ChangeBatch
 	(*FollowResponse)(nil),     // 29: rootdiff.v1.FollowResponse
+	(*Assignment)(nil),         // 30: rootdiff.v1.Assignment
 }
 var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.PutRequest.condition:type_name -> rootdiff.v1.Condition
@@ -2298,31 +2378,32 @@ var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	24, // 18: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
 	28, // 19: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
 	21, // 20: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	4,  // 21: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
-	5,  // 22: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
-	7,  // 23: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
-	9,  // 24: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
-	11, // 25: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
-	15, // 26: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
-	17, // 27: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
-	19, // 28: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
-	25, // 29: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
-	27, // 30: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
-	8,  // 31: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
-	8,  // 32: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
-	8,  // 33: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
-	10, // 34: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
-	13, // 35: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
-	16, // 36: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
-	18, // 37: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
-	22, // 38: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
-	26, // 39: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
-	29, // 40: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
-	31, // [31:41] is the sub-list for method output_type
-	21, // [21:31] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	30, // 21: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
+	4,  // 22: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
+	5,  // 23: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
+	7,  // 24: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
+	9,  // 25: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
+	11, // 26: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
+	15, // 27: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
+	17, // 28: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
+	19, // 29: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
+	25, // 30: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
+	27, // 31: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
+	8,  // 32: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
+	8,  // 33: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
+	8,  // 34: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
+	10, // 35: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
+	13, // 36: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
+	16, // 37: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
+	18, // 38: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
+	22, // 39: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
+	26, // 40: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
+	29, // 41: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_store_proto_init() }
@@ -2341,7 +2422,7 @@ func file_api_rootdiff_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_store_proto_rawDesc), len(file_api_rootdiff_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

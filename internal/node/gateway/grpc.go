@@ -200,6 +200,9 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
 		},
+		appendAssignment: func(buffer []byte, shards []uint32) []byte {
+			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Assignments: []*rootdiffv1.Assignment{{Shards: shards}}})
+		},
 		send: newSendFunction(stream, account, dataPolicy),
 	}
 	return convertError(s.gateway.followChanges(stream.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {

@@ -46,13 +46,14 @@ var (
 	}
 	diffHandlers   = handlersByMethod{http.MethodGet: (*Gateway).serveDiff}
 	handlersByPath = map[string]handlersByMethod{
-		"/v1/kv":     keyHandlers,
-		"/v1/batch":  {http.MethodPost: (*Gateway).serveBatch},
-		"/v1/scan":   {http.MethodGet: (*Gateway).serveScan},
-		"/v1/shards": {http.MethodGet: (*Gateway).serveShards},
-		"/v1/locate": {http.MethodGet: (*Gateway).serveLocate},
-		"/v1/watch":  {http.MethodGet: (*Gateway).serveWatch, http.MethodPost: (*Gateway).serveWatch},
-		"/v1/follow": {http.MethodGet: (*Gateway).serveFollow, http.MethodPost: (*Gateway).serveFollow},
+		"/v1/kv":      keyHandlers,
+		"/v1/batch":   {http.MethodPost: (*Gateway).serveBatch},
+		"/v1/scan":    {http.MethodGet: (*Gateway).serveScan},
+		"/v1/shards":  {http.MethodGet: (*Gateway).serveShards},
+		"/v1/locate":  {http.MethodGet: (*Gateway).serveLocate},
+		"/v1/watch":   {http.MethodGet: (*Gateway).serveWatch, http.MethodPost: (*Gateway).serveWatch},
+		"/v1/confirm": {http.MethodPost: (*Gateway).serveConfirm},
+		"/v1/follow":  {http.MethodGet: (*Gateway).serveFollow, http.MethodPost: (*Gateway).serveFollow},
 	}
 )
 

@@ -215,6 +215,16 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			AllowResnapshot: request.AllowResnapshot, ConsumerName: request.ConsumerName, DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}
+		if request.Group != "" || request.Member != "" {
+			var cancel context.CancelCauseFunc
+			ctx, cancel = context.WithCancelCause(ctx)
+			defer cancel(nil)
+			if err := addGroupOptions(&options, request, cancel, func(shards []uint32) error {
+				return outbox.appendData(ctx, func(buffer []byte) []byte { return sink.appendAssignment(buffer, shards) })
+			}); err != nil {
+				return err
+			}
+		}
 		return g.client.Follow(rpc.WithPageQuota(ctx, sink.account), options, func(ctx context.Context, batch *client.Batch) error {
 			if err := outbox.appendData(ctx, func(buffer []byte) []byte { return encode(bulkencode.GrowForChanges(buffer, batch.Changes), batch) }); err != nil {
 				return client.StopFollow(err)

@@ -47,6 +47,8 @@ type streamSink struct {
 	// account is charged for the stream's state and its unsent messages.
 	account         *admission.Account
 	appendHeartbeat func(buffer []byte, staleShards []uint32) []byte
+	// appendAssignment is set for a Follow.
+	appendAssignment func(buffer []byte, shards []uint32) []byte
 	// send owns its argument.
 	send func([]byte) error
 }

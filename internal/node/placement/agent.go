@@ -62,6 +62,7 @@ type Agent struct {
 	confirmation  stateConfirmation
 
 	heartbeatQueue heartbeatQueue
+	groupQueue     groupQueue
 	leaderCalls    leaderCalls
 
 	// mutex guards the fields below, the publication of views, and additions to workers.
@@ -98,9 +99,10 @@ func NewAgent(config Config) (*Agent, error) {
 // HasIdentity reports whether the node belongs to a cluster.
 func (a *Agent) HasIdentity() bool { return a.getState() != nil }
 
-// Register adds the Admin and Placement services. They may be called before the node has an identity.
+// Register adds the Admin, Groups and Placement services. They may be called before the node has an identity.
 func (a *Agent) Register(server grpc.ServiceRegistrar) {
 	rootdiffv1.RegisterAdminServer(server, adminService{agent: a})
+	rootdiffv1.RegisterGroupsServer(server, groupService{agent: a})
 	peerpb.RegisterPlacementServer(server, peerService{agent: a})
 }
 

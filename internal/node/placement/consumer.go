@@ -3,16 +3,17 @@ package placement
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -25,7 +26,8 @@ const (
 	// consumerSaveInterval is how old a replicated report may get while a newer one exists. A metadata
 	// failover can overstate an offline consumer's lag by this much.
 	consumerSaveInterval = 10 * time.Second
-	maxConsumersPerEntry = 2000
+	// maxConsumerEntryBytes is exceeded by at most one record.
+	maxConsumerEntryBytes = 2 << 20
 	// An offline consumer stays listed for this long after its cursors may have expired.
 	expiredConsumerListing = 24 * time.Hour
 )
@@ -46,17 +48,13 @@ func (t consumerTable) merge(records []*peerpb.ConsumerRecord) {
 }
 
 func (t consumerTable) forgetBefore(unixMs int64) {
-	maps.DeleteFunc(t, func(_ consumerKey, record *peerpb.ConsumerRecord) bool { return record.ReportedUnixMs < unixMs })
+	maps.DeleteFunc(t, func(_ consumerKey, record *peerpb.ConsumerRecord) bool {
+		return record.ReportedUnixMs < unixMs && !isGroup(record)
+	})
 }
 
-// describeInstance returns instance followed by the filter, so that each filter has its own record.
-func describeInstance(instance string, prefixes [][]byte) string {
-	prefixes = keyspace.NormalizePrefixes(prefixes)
-	if len(prefixes) == 0 {
-		return strings.Clone(instance)
-	}
-	return strings.TrimSpace(instance + " " + wire.AbbreviateLabel(fmt.Sprintf("%q", prefixes)))
-}
+// isGroup reports whether record holds cursors. Those of an idle shard never expire, so only an operator removes it.
+func isGroup(record *peerpb.ConsumerRecord) bool { return len(record.Progress) > 0 }
 
 // ReportConsumer queues a report for the next heartbeat. It never blocks.
 func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
@@ -64,12 +62,15 @@ func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
 		return apierror.New(apierror.InvalidArgument, "consumer name and instance have %d and %d bytes, expected UTF-8 of 1 to %d and at most %[3]d",
 			len(report.Name), len(report.Instance), maxConsumerNameBytes)
 	}
+	if strings.HasPrefix(strings.TrimSpace(report.Instance), group.InstancePrefix) {
+		return apierror.New(apierror.InvalidArgument, "consumer instance is %q, and the prefix %q is reserved for groups", report.Instance, group.InstancePrefix)
+	}
 	if err := wire.ValidatePrefixes(report.Prefixes); err != nil {
 		return err
 	}
 	// A clone would keep unknown fields of any size, and strings that alias the whole request.
 	report = &rootdiffv1.ConsumerReport{
-		Name: strings.Clone(report.Name), Instance: describeInstance(report.Instance, report.Prefixes), ShardCount: report.ShardCount,
+		Name: strings.Clone(report.Name), Instance: wire.DescribeInstance(report.Instance, report.Prefixes), ShardCount: report.ShardCount,
 		BehindShardCount: report.BehindShardCount, LagMs: min(report.LagMs, uint64(maximumDuration.Milliseconds())), IsLagUnknown: report.IsLagUnknown,
 	}
 	a.mutex.Lock()
@@ -126,20 +127,26 @@ func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.
 func (l *leader) saveConsumers(now time.Time) {
 	l.proposalMutex.Lock() // A removal must not come between reading a record and proposing it.
 	defer l.proposalMutex.Unlock()
+	l.collectGroupRecords(listGenerations(l.agent.getState(), l.getReports(now)), now)
 	saved := l.machine.getConsumers()
-	entry := &peerpb.MetadataEntry{}
+	entry, entryBytes := &peerpb.MetadataEntry{}, 0
 	l.mutex.Lock()
 	for key, record := range l.unsavedConsumers {
 		if savedUnixMs := saved[key].GetReportedUnixMs(); record.ReportedUnixMs <= savedUnixMs {
 			delete(l.unsavedConsumers, key)
-		} else if now.UnixMilli()-savedUnixMs > consumerSaveInterval.Milliseconds() && len(entry.Consumers) < maxConsumersPerEntry {
+			delete(l.urgentConsumers, key)
+		} else if (l.urgentConsumers[key] || now.UnixMilli()-savedUnixMs > consumerSaveInterval.Milliseconds()) && entryBytes < maxConsumerEntryBytes {
 			entry.Consumers = append(entry.Consumers, record)
+			entryBytes += proto.Size(record)
+			delete(l.urgentConsumers, key)
 		}
 	}
 	l.mutex.Unlock()
 	var times []int64
 	for _, record := range saved {
-		times = append(times, record.ReportedUnixMs)
+		if !isGroup(record) {
+			times = append(times, record.ReportedUnixMs)
+		}
 	}
 	horizon := now.Add(-expiredConsumerListing).UnixMilli() - int64(l.agent.getState().Config.RetentionMs)
 	if excess := len(times) - maxConsumerCount; excess > 0 {
@@ -165,12 +172,15 @@ func (l *leader) removeConsumer(_ context.Context, request *rootdiffv1.RemoveCon
 		return consumer.Name != request.Name || request.Instance != nil && consumer.Instance != *request.Instance || request.OfflineOnly && consumer.IsOnline
 	})
 	entry := &peerpb.MetadataEntry{BaseVersion: l.machine.getVersion()}
+	l.groupMutex.Lock()
 	l.mutex.Lock()
 	for _, consumer := range removed {
+		l.groups.RemoveGroup(group.ID{Name: consumer.Name, Instance: consumer.Instance})
 		entry.RemovedConsumers = append(entry.RemovedConsumers, &rootdiffv1.ConsumerReport{Name: consumer.Name, Instance: consumer.Instance})
 		delete(l.unsavedConsumers, consumerKey{consumer.Name, consumer.Instance})
 	}
 	l.mutex.Unlock()
+	l.groupMutex.Unlock()
 	// An empty entry confirms that this leader's list is current.
 	if !l.propose(entry) {
 		return nil, errLeaderChanged
@@ -206,11 +216,14 @@ func describeConsumer(record *peerpb.ConsumerRecord, retentionMs uint64, now tim
 	report := record.Report
 	status := &rootdiffv1.ConsumerStatus{
 		Name: report.Name, Instance: report.Instance, ShardCount: report.ShardCount, BehindShardCount: report.BehindShardCount,
-		LagMs: report.LagMs, ReportAgeMs: uint64(max(now.UnixMilli()-record.ReportedUnixMs, 0)), IsLagUnknown: report.IsLagUnknown,
+		LagMs: report.LagMs, ReportAgeMs: uint64(max(now.UnixMilli()-record.ReportedUnixMs, 0)), IsLagUnknown: report.IsLagUnknown, IsGroup: isGroup(record),
 	}
 	status.IsOnline = status.ReportAgeMs < uint64(consumerOfflineTimeout.Milliseconds())
 	if !status.IsOnline {
 		status.LagMs += status.ReportAgeMs
+	}
+	if status.ReportAgeMs < uint64(consumerSaveInterval.Milliseconds()) {
+		status.MemberCount = record.MemberCount
 	}
 	status.ExpiresInMs = int64(retentionMs) - int64(status.LagMs)
 	return status

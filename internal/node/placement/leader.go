@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -49,6 +50,10 @@ type leader struct {
 	initCallCount atomic.Int32
 	hasMoves      atomic.Bool
 
+	// groupMutex guards groups. It follows proposalMutex and precedes mutex.
+	groupMutex sync.Mutex
+	groups     *group.Coordinator
+
 	mutex sync.Mutex
 	// listeningSince is the time from which silence counts against a node.
 	listeningSince time.Time
@@ -57,12 +62,15 @@ type leader struct {
 	heartbeats       map[uint32]heartbeat
 	// unsavedConsumers holds the reports that are newer than the replicated ones.
 	unsavedConsumers consumerTable
+	// urgentConsumers marks those of them that the next round must replicate.
+	urgentConsumers map[consumerKey]bool
 }
 
 func startLeader(m *machine) *leader {
 	l := &leader{
 		agent: m.agent, machine: m, mutations: make(chan mutation, maxBatchedMutations), proposals: make(chan multiraft.Proposal, 1),
-		listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{},
+		listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
+		groups: group.NewCoordinator(m.takeSnapshot().Consumers, time.Now()),
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
 	m.agent.leader.Store(l)

@@ -53,6 +53,16 @@ func (s peerService) ForwardHeartbeats(ctx context.Context, request *peerpb.Forw
 	return nil, errNotLeader
 }
 
+func (s peerService) CoordinateGroups(ctx context.Context, request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
+	if err := s.checkCluster(request.ClusterId); err != nil {
+		return nil, err
+	}
+	if l := s.agent.leader.Load(); l != nil {
+		return l.coordinateGroups(ctx, request)
+	}
+	return nil, errNotLeader
+}
+
 func (s peerService) GetReport(_ context.Context, target *peerpb.NodeTarget) (*peerpb.NodeReport, error) {
 	if err := s.checkTarget(target); err != nil {
 		return nil, err

@@ -117,6 +117,11 @@ func AppendHeartbeat(buffer []byte, staleShards []uint32) []byte {
 	return beginObject(buffer).addNumbers("stale_shards", staleShards).end()
 }
 
+// AppendAssignment appends {"shards"}.
+func AppendAssignment(buffer []byte, shards []uint32) []byte {
+	return beginObject(buffer).addNumbers("shards", shards).end()
+}
+
 // AppendShardRoot appends {"shard", "epoch", "generation", "root", "cursor", "leader"}.
 func AppendShardRoot(buffer []byte, root *client.ShardRoot) []byte {
 	return beginObject(buffer).addShardRoot(root).addNumber("leader", uint64(root.Leader)).end()

@@ -404,8 +404,11 @@ type ConsumerRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Report         *v1.ConsumerReport     `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	ReportedUnixMs int64                  `protobuf:"varint,2,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a group only: its live members, and one element for each of the report's shards.
+	MemberCount   uint32           `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Progress      []*GroupProgress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsumerRecord) Reset() {
@@ -452,6 +455,232 @@ func (x *ConsumerRecord) GetReportedUnixMs() int64 {
 	return 0
 }
 
+func (x *ConsumerRecord) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *ConsumerRecord) GetProgress() []*GroupProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// GroupProgress is a group's confirmed cursor for one shard.
+type GroupProgress struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The oldest root that the cursor needs, and when that was superseded, or 0.
+	Generation       uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	SupersededUnixMs int64  `protobuf:"varint,3,opt,name=superseded_unix_ms,json=supersededUnixMs,proto3" json:"superseded_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GroupProgress) Reset() {
+	*x = GroupProgress{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupProgress) ProtoMessage() {}
+
+func (x *GroupProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
+func (*GroupProgress) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GroupProgress) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *GroupProgress) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GroupProgress) GetSupersededUnixMs() int64 {
+	if x != nil {
+		return x.SupersededUnixMs
+	}
+	return 0
+}
+
+type GroupHeartbeats struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// One without a member only confirms cursors.
+	Heartbeats    []*v1.GroupHeartbeat `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupHeartbeats) Reset() {
+	*x = GroupHeartbeats{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupHeartbeats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupHeartbeats) ProtoMessage() {}
+
+func (x *GroupHeartbeats) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupHeartbeats.ProtoReflect.Descriptor instead.
+func (*GroupHeartbeats) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GroupHeartbeats) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *GroupHeartbeats) GetHeartbeats() []*v1.GroupHeartbeat {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return nil
+}
+
+type GroupAssignments struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each heartbeat.
+	Results       []*GroupResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupAssignments) Reset() {
+	*x = GroupAssignments{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupAssignments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupAssignments) ProtoMessage() {}
+
+func (x *GroupAssignments) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupAssignments.ProtoReflect.Descriptor instead.
+func (*GroupAssignments) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GroupAssignments) GetResults() []*GroupResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type GroupResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Assignment    *v1.GroupAssignment    `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	Error         *v1.Error              `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupResult) Reset() {
+	*x = GroupResult{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupResult) ProtoMessage() {}
+
+func (x *GroupResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
+func (*GroupResult) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GroupResult) GetAssignment() *v1.GroupAssignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
+func (x *GroupResult) GetError() *v1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 // MetadataEntry is a log entry of the metadata group.
 type MetadataEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +699,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +711,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +724,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MetadataEntry) GetFormatVersion() uint32 {
@@ -551,7 +780,7 @@ type MetadataSnapshot struct {
 
 func (x *MetadataSnapshot) Reset() {
 	*x = MetadataSnapshot{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +792,7 @@ func (x *MetadataSnapshot) String() string {
 func (*MetadataSnapshot) ProtoMessage() {}
 
 func (x *MetadataSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +805,7 @@ func (x *MetadataSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataSnapshot.ProtoReflect.Descriptor instead.
 func (*MetadataSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MetadataSnapshot) GetAppliedIndex() uint64 {
@@ -612,7 +841,7 @@ type MembershipFile struct {
 
 func (x *MembershipFile) Reset() {
 	*x = MembershipFile{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +853,7 @@ func (x *MembershipFile) String() string {
 func (*MembershipFile) ProtoMessage() {}
 
 func (x *MembershipFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +866,7 @@ func (x *MembershipFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipFile.ProtoReflect.Descriptor instead.
 func (*MembershipFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MembershipFile) GetNodeId() uint32 {
@@ -671,7 +900,7 @@ type NodeTarget struct {
 
 func (x *NodeTarget) Reset() {
 	*x = NodeTarget{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +912,7 @@ func (x *NodeTarget) String() string {
 func (*NodeTarget) ProtoMessage() {}
 
 func (x *NodeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +925,7 @@ func (x *NodeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTarget.ProtoReflect.Descriptor instead.
 func (*NodeTarget) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeTarget) GetClusterId() []byte {
@@ -723,7 +952,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +964,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +977,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IdentifyRequest) GetNodeId() uint32 {
@@ -775,7 +1004,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +1016,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +1029,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IdentifyResponse) GetClusterId() []byte {
@@ -850,7 +1079,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1091,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1104,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinRequest) GetNode() *v1.Node {
@@ -916,7 +1145,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1157,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1170,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinResponse) GetNodeId() uint32 {
@@ -977,7 +1206,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1218,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1231,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SyncRequest) GetClusterId() []byte {
@@ -1079,7 +1308,7 @@ type AgedConsumerReport struct {
 
 func (x *AgedConsumerReport) Reset() {
 	*x = AgedConsumerReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1320,7 @@ func (x *AgedConsumerReport) String() string {
 func (*AgedConsumerReport) ProtoMessage() {}
 
 func (x *AgedConsumerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1333,7 @@ func (x *AgedConsumerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgedConsumerReport.ProtoReflect.Descriptor instead.
 func (*AgedConsumerReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AgedConsumerReport) GetReport() *v1.ConsumerReport {
@@ -1141,7 +1370,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1382,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1395,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SyncResponse) GetDelta() *ClusterState {
@@ -1226,7 +1455,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1467,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1480,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForwardHeartbeatsRequest) GetClusterId() []byte {
@@ -1304,7 +1533,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1545,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1558,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
@@ -1372,7 +1601,7 @@ type FetchStateRequest struct {
 
 func (x *FetchStateRequest) Reset() {
 	*x = FetchStateRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1613,7 @@ func (x *FetchStateRequest) String() string {
 func (*FetchStateRequest) ProtoMessage() {}
 
 func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1626,7 @@ func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
 func (*FetchStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchStateRequest) GetClusterId() []byte {
@@ -1433,7 +1662,7 @@ type FetchStateResponse struct {
 
 func (x *FetchStateResponse) Reset() {
 	*x = FetchStateResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1674,7 @@ func (x *FetchStateResponse) String() string {
 func (*FetchStateResponse) ProtoMessage() {}
 
 func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1687,7 @@ func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
 func (*FetchStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FetchStateResponse) GetDelta() *ClusterState {
@@ -1488,7 +1717,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1729,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1742,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -1558,7 +1787,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1799,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1812,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -1681,7 +1910,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1922,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1935,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1804,7 +2033,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xb0\x04\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xb0\x04\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1837,10 +2066,31 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vTokenRecord\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.rootdiff.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
-	"secretHash\"o\n" +
+	"secretHash\"\xcf\x01\n" +
 	"\x0eConsumerRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12(\n" +
-	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\"\xd2\x02\n" +
+	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\x12!\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12;\n" +
+	"\bprogress\x18\x04 \x03(\v2\x1f.rootdiff.peer.v1.GroupProgressR\bprogress\"u\n" +
+	"\rGroupProgress\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12,\n" +
+	"\x12superseded_unix_ms\x18\x03 \x01(\x03R\x10supersededUnixMs\"m\n" +
+	"\x0fGroupHeartbeats\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12;\n" +
+	"\n" +
+	"heartbeats\x18\x02 \x03(\v2\x1b.rootdiff.v1.GroupHeartbeatR\n" +
+	"heartbeats\"K\n" +
+	"\x10GroupAssignments\x127\n" +
+	"\aresults\x18\x01 \x03(\v2\x1d.rootdiff.peer.v1.GroupResultR\aresults\"u\n" +
+	"\vGroupResult\x12<\n" +
+	"\n" +
+	"assignment\x18\x01 \x01(\v2\x1c.rootdiff.v1.GroupAssignmentR\n" +
+	"assignment\x12(\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\xd2\x02\n" +
 	"\rMetadataEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x124\n" +
@@ -1967,14 +2217,15 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\f \x01(\x04R\n" +
 	"generation\x12'\n" +
-	"\x0fhistory_problem\x18\x0f \x01(\tR\x0ehistoryProblem2\xcb\x04\n" +
+	"\x0fhistory_problem\x18\x0f \x01(\tR\x0ehistoryProblem2\xa6\x05\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +
 	"\x04Sync\x12\x1d.rootdiff.peer.v1.SyncRequest\x1a\x1e.rootdiff.peer.v1.SyncResponse\x12W\n" +
 	"\n" +
 	"FetchState\x12#.rootdiff.peer.v1.FetchStateRequest\x1a$.rootdiff.peer.v1.FetchStateResponse\x12l\n" +
-	"\x11ForwardHeartbeats\x12*.rootdiff.peer.v1.ForwardHeartbeatsRequest\x1a+.rootdiff.peer.v1.ForwardHeartbeatsResponse\x12G\n" +
+	"\x11ForwardHeartbeats\x12*.rootdiff.peer.v1.ForwardHeartbeatsRequest\x1a+.rootdiff.peer.v1.ForwardHeartbeatsResponse\x12Y\n" +
+	"\x10CoordinateGroups\x12!.rootdiff.peer.v1.GroupHeartbeats\x1a\".rootdiff.peer.v1.GroupAssignments\x12G\n" +
 	"\tGetReport\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a\x1c.rootdiff.peer.v1.NodeReport\x12M\n" +
 	"\vConfirmDisk\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
@@ -1990,7 +2241,7 @@ func file_internal_protocol_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*ClusterState)(nil),              // 0: rootdiff.peer.v1.ClusterState
 	(*NodeRecord)(nil),                // 1: rootdiff.peer.v1.NodeRecord
@@ -1998,82 +2249,96 @@ var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*TokenSet)(nil),                  // 3: rootdiff.peer.v1.TokenSet
 	(*TokenRecord)(nil),               // 4: rootdiff.peer.v1.TokenRecord
 	(*ConsumerRecord)(nil),            // 5: rootdiff.peer.v1.ConsumerRecord
-	(*MetadataEntry)(nil),             // 6: rootdiff.peer.v1.MetadataEntry
-	(*MetadataSnapshot)(nil),          // 7: rootdiff.peer.v1.MetadataSnapshot
-	(*MembershipFile)(nil),            // 8: rootdiff.peer.v1.MembershipFile
-	(*NodeTarget)(nil),                // 9: rootdiff.peer.v1.NodeTarget
-	(*IdentifyRequest)(nil),           // 10: rootdiff.peer.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),          // 11: rootdiff.peer.v1.IdentifyResponse
-	(*JoinRequest)(nil),               // 12: rootdiff.peer.v1.JoinRequest
-	(*JoinResponse)(nil),              // 13: rootdiff.peer.v1.JoinResponse
-	(*SyncRequest)(nil),               // 14: rootdiff.peer.v1.SyncRequest
-	(*AgedConsumerReport)(nil),        // 15: rootdiff.peer.v1.AgedConsumerReport
-	(*SyncResponse)(nil),              // 16: rootdiff.peer.v1.SyncResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 17: rootdiff.peer.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 18: rootdiff.peer.v1.ForwardHeartbeatsResponse
-	(*FetchStateRequest)(nil),         // 19: rootdiff.peer.v1.FetchStateRequest
-	(*FetchStateResponse)(nil),        // 20: rootdiff.peer.v1.FetchStateResponse
-	(*AddressHint)(nil),               // 21: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),                // 22: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),             // 23: rootdiff.peer.v1.ReplicaReport
-	(*v1.ClusterConfig)(nil),          // 24: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                   // 25: rootdiff.v1.Node
-	(v1.NodeState)(0),                 // 26: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),         // 27: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),                  // 28: rootdiff.v1.Token
-	(*v1.ConsumerReport)(nil),         // 29: rootdiff.v1.ConsumerReport
-	(*v1.ConfirmDiskResponse)(nil),    // 30: rootdiff.v1.ConfirmDiskResponse
+	(*GroupProgress)(nil),             // 6: rootdiff.peer.v1.GroupProgress
+	(*GroupHeartbeats)(nil),           // 7: rootdiff.peer.v1.GroupHeartbeats
+	(*GroupAssignments)(nil),          // 8: rootdiff.peer.v1.GroupAssignments
+	(*GroupResult)(nil),               // 9: rootdiff.peer.v1.GroupResult
+	(*MetadataEntry)(nil),             // 10: rootdiff.peer.v1.MetadataEntry
+	(*MetadataSnapshot)(nil),          // 11: rootdiff.peer.v1.MetadataSnapshot
+	(*MembershipFile)(nil),            // 12: rootdiff.peer.v1.MembershipFile
+	(*NodeTarget)(nil),                // 13: rootdiff.peer.v1.NodeTarget
+	(*IdentifyRequest)(nil),           // 14: rootdiff.peer.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 15: rootdiff.peer.v1.IdentifyResponse
+	(*JoinRequest)(nil),               // 16: rootdiff.peer.v1.JoinRequest
+	(*JoinResponse)(nil),              // 17: rootdiff.peer.v1.JoinResponse
+	(*SyncRequest)(nil),               // 18: rootdiff.peer.v1.SyncRequest
+	(*AgedConsumerReport)(nil),        // 19: rootdiff.peer.v1.AgedConsumerReport
+	(*SyncResponse)(nil),              // 20: rootdiff.peer.v1.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 21: rootdiff.peer.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 22: rootdiff.peer.v1.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),         // 23: rootdiff.peer.v1.FetchStateRequest
+	(*FetchStateResponse)(nil),        // 24: rootdiff.peer.v1.FetchStateResponse
+	(*AddressHint)(nil),               // 25: rootdiff.peer.v1.AddressHint
+	(*NodeReport)(nil),                // 26: rootdiff.peer.v1.NodeReport
+	(*ReplicaReport)(nil),             // 27: rootdiff.peer.v1.ReplicaReport
+	(*v1.ClusterConfig)(nil),          // 28: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                   // 29: rootdiff.v1.Node
+	(v1.NodeState)(0),                 // 30: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),         // 31: rootdiff.v1.ShardPlacement
+	(*v1.Token)(nil),                  // 32: rootdiff.v1.Token
+	(*v1.ConsumerReport)(nil),         // 33: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),         // 34: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),        // 35: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                  // 36: rootdiff.v1.Error
+	(*v1.ConfirmDiskResponse)(nil),    // 37: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
-	24, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	28, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
 	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
 	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
 	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
-	25, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	26, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	29, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
+	30, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 7: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	27, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	31, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
 	4,  // 9: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	28, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
-	29, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 12: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
-	5,  // 13: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	29, // 14: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 15: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
-	5,  // 16: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	0,  // 17: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	25, // 18: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 19: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	25, // 20: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	22, // 21: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	15, // 22: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	29, // 23: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 24: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	21, // 25: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	14, // 26: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 27: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 28: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	23, // 29: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	10, // 30: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	12, // 31: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	14, // 32: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	19, // 33: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	17, // 34: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	9,  // 35: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	9,  // 36: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	11, // 37: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	13, // 38: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	16, // 39: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	20, // 40: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	18, // 41: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	22, // 42: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	30, // 43: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	37, // [37:44] is the sub-list for method output_type
-	30, // [30:37] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	32, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
+	33, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	6,  // 12: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
+	34, // 13: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	9,  // 14: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
+	35, // 15: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	36, // 16: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 17: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
+	5,  // 18: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	33, // 19: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 20: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
+	5,  // 21: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	0,  // 22: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
+	29, // 23: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 24: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
+	29, // 25: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	26, // 26: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	19, // 27: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	33, // 28: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 29: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	25, // 30: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	18, // 31: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 32: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 33: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	27, // 34: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	14, // 35: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	16, // 36: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	18, // 37: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	23, // 38: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	21, // 39: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	7,  // 40: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
+	13, // 41: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	13, // 42: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	15, // 43: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	17, // 44: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	20, // 45: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	24, // 46: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	22, // 47: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	8,  // 48: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
+	26, // 49: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	37, // 50: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	43, // [43:51] is the sub-list for method output_type
+	35, // [35:43] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -2081,15 +2346,15 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	if File_internal_protocol_peerpb_placement_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_placement_proto_rawDesc), len(file_internal_protocol_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

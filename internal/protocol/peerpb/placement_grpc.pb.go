@@ -25,6 +25,7 @@ const (
 	Placement_Sync_FullMethodName              = "/rootdiff.peer.v1.Placement/Sync"
 	Placement_FetchState_FullMethodName        = "/rootdiff.peer.v1.Placement/FetchState"
 	Placement_ForwardHeartbeats_FullMethodName = "/rootdiff.peer.v1.Placement/ForwardHeartbeats"
+	Placement_CoordinateGroups_FullMethodName  = "/rootdiff.peer.v1.Placement/CoordinateGroups"
 	Placement_GetReport_FullMethodName         = "/rootdiff.peer.v1.Placement/GetReport"
 	Placement_ConfirmDisk_FullMethodName       = "/rootdiff.peer.v1.Placement/ConfirmDisk"
 )
@@ -47,6 +48,8 @@ type PlacementClient interface {
 	FetchState(ctx context.Context, in *FetchStateRequest, opts ...grpc.CallOption) (*FetchStateResponse, error)
 	// ForwardHeartbeats passes the heartbeats that a delegate has received to the metadata leader.
 	ForwardHeartbeats(ctx context.Context, in *ForwardHeartbeatsRequest, opts ...grpc.CallOption) (*ForwardHeartbeatsResponse, error)
+	// CoordinateGroups passes the heartbeats of consumer group members to the metadata leader.
+	CoordinateGroups(ctx context.Context, in *GroupHeartbeats, opts ...grpc.CallOption) (*GroupAssignments, error)
 	GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error)
 	ConfirmDisk(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*v1.ConfirmDiskResponse, error)
 }
@@ -109,6 +112,16 @@ func (c *placementClient) ForwardHeartbeats(ctx context.Context, in *ForwardHear
 	return out, nil
 }
 
+func (c *placementClient) CoordinateGroups(ctx context.Context, in *GroupHeartbeats, opts ...grpc.CallOption) (*GroupAssignments, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupAssignments)
+	err := c.cc.Invoke(ctx, Placement_CoordinateGroups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *placementClient) GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeReport)
@@ -147,6 +160,8 @@ type PlacementServer interface {
 	FetchState(context.Context, *FetchStateRequest) (*FetchStateResponse, error)
 	// ForwardHeartbeats passes the heartbeats that a delegate has received to the metadata leader.
 	ForwardHeartbeats(context.Context, *ForwardHeartbeatsRequest) (*ForwardHeartbeatsResponse, error)
+	// CoordinateGroups passes the heartbeats of consumer group members to the metadata leader.
+	CoordinateGroups(context.Context, *GroupHeartbeats) (*GroupAssignments, error)
 	GetReport(context.Context, *NodeTarget) (*NodeReport, error)
 	ConfirmDisk(context.Context, *NodeTarget) (*v1.ConfirmDiskResponse, error)
 	mustEmbedUnimplementedPlacementServer()
@@ -173,6 +188,9 @@ func (UnimplementedPlacementServer) FetchState(context.Context, *FetchStateReque
 }
 func (UnimplementedPlacementServer) ForwardHeartbeats(context.Context, *ForwardHeartbeatsRequest) (*ForwardHeartbeatsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForwardHeartbeats not implemented")
+}
+func (UnimplementedPlacementServer) CoordinateGroups(context.Context, *GroupHeartbeats) (*GroupAssignments, error) {
+	return nil, status.Error(codes.Unimplemented, "method CoordinateGroups not implemented")
 }
 func (UnimplementedPlacementServer) GetReport(context.Context, *NodeTarget) (*NodeReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReport not implemented")
@@ -291,6 +309,24 @@ func _Placement_ForwardHeartbeats_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_CoordinateGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GroupHeartbeats)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).CoordinateGroups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_CoordinateGroups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).CoordinateGroups(ctx, req.(*GroupHeartbeats))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Placement_GetReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NodeTarget)
 	if err := dec(in); err != nil {
@@ -353,6 +389,10 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ForwardHeartbeats",
 			Handler:    _Placement_ForwardHeartbeats_Handler,
+		},
+		{
+			MethodName: "CoordinateGroups",
+			Handler:    _Placement_CoordinateGroups_Handler,
 		},
 		{
 			MethodName: "GetReport",

@@ -4,12 +4,23 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 )
 
 const (
 	maxLabelBytes  = 80
 	labelHashBytes = 12
 )
+
+// DescribeInstance returns instance followed by the filter, so that each filter has its own entry in the list of consumers.
+func DescribeInstance(instance string, prefixes [][]byte) string {
+	prefixes = keyspace.NormalizePrefixes(prefixes)
+	if len(prefixes) == 0 {
+		return strings.Clone(instance)
+	}
+	return strings.TrimSpace(instance + " " + AbbreviateLabel(fmt.Sprintf("%q", prefixes)))
+}
 
 // AbbreviateLabel returns text if it is short, and otherwise its start and a hash of all of it, so
 // that different texts keep different labels.

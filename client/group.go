@@ -1,0 +1,203 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const groupRetryDelay = 20 * time.Millisecond
+
+var errReassigned = errors.New("the group assigned other shards")
+
+// ConfirmCursors tells the group with these prefixes that the batches up to cursors are applied. Only a
+// Follow with DeferConfirmation needs it. It fails with ErrNotFound if the group has never had a member.
+func (c *Client) ConfirmCursors(ctx context.Context, group string, prefixes [][]byte, cursors []Cursor) error {
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return err
+	}
+	request := &rootdiffv1.ConfirmCursorsRequest{Group: group, Prefixes: prefixes}
+	for _, cursor := range cursors {
+		request.Cursors = append(request.Cursors, string(cursor))
+	}
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	return cluster.retryGroupCall(ctx, func(address *string) *Error {
+		_, err := callGroups(ctx, cluster, address, rootdiffv1.GroupsClient.ConfirmCursors, request)
+		return err
+	})
+}
+
+// retryGroupCall repeats an idempotent call until it succeeds, is refused, or ctx ends.
+func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string) *Error) error {
+	var address string
+	for failureCount := 1; ; failureCount++ {
+		err := call(&address)
+		switch {
+		case err == nil:
+			return nil
+		case isPermanent(err.Code) || err.Code == apierror.NotFound:
+			return err
+		case !wait.Sleep(ctx, wait.GetBackoff(failureCount, groupRetryDelay, wire.GroupHeartbeatInterval)):
+			return newTimeoutError("group request", err, ctx.Err())
+		}
+	}
+}
+
+// callGroups makes one call to the node at *address, or to any node if that is empty. After a failure
+// *address names another node. method is a method expression of rootdiffv1.GroupsClient.
+func callGroups[Request, Response any](ctx context.Context, c *cluster, address *string,
+	method func(rootdiffv1.GroupsClient, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request) (*Response, *Error) {
+	if *address == "" {
+		*address = append(c.sampleAddresses(), c.client.config.Endpoints[0])[0]
+	}
+	connection, err := c.client.getConnection(*address)
+	if err != nil {
+		return nil, apierror.Convert(err)
+	}
+	callContext, cancel := context.WithTimeout(ctx, wire.GroupHeartbeatTimeout)
+	defer cancel()
+	response, err := method(rootdiffv1.NewGroupsClient(connection), callContext, request)
+	if err == nil {
+		return response, nil
+	}
+	if refusal := apierror.Convert(err); isPermanent(refusal.Code) || refusal.Code == apierror.NotFound {
+		return nil, refusal
+	}
+	failedAddress := *address
+	*address = append(slices.DeleteFunc(shuffle(c.routing.Load().addresses), func(other string) bool { return other == failedAddress }), failedAddress)[0]
+	c.client.refreshTopology()
+	return nil, convertStreamError(failedAddress, err)
+}
+
+// followGroup runs a member of options.Group on one cluster until it fails or ctx ends.
+//
+// Each assignment gets a new follower, once the handlers of the last have returned. Changing the shards of a
+// running follower would save one read per kept shard, but assignments change only when members do.
+func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error) error {
+	ctx, cancel := c.bindContext(ctx)
+	m := newGroupMember(c, options, selection.prefixes)
+	// The lease outlasts ctx until the last handler has returned.
+	leaseContext, endLease := context.WithCancel(context.WithoutCancel(ctx))
+	var heartbeats sync.WaitGroup
+	heartbeats.Go(func() { cancel(m.runHeartbeats(leaseContext)) })
+	defer func() {
+		endLease()
+		heartbeats.Wait()
+		m.leaveGroup()
+	}()
+	for hasLoaded := false; m.waitForAssignment(ctx); {
+		for err := errReassigned; errors.Is(err, errReassigned); {
+			shards := m.takeAssignment()
+			if options.OnAssign != nil {
+				options.OnAssign(slices.Clone(shards))
+			}
+			if len(shards) == 0 {
+				break
+			}
+			cursors, loadErr := m.loadInitialCursors(ctx, hasLoaded)
+			if loadErr != nil {
+				return loadErr
+			}
+			hasLoaded = true
+			err = m.followShards(ctx, selection, shards, cursors, handler)
+			if !errors.Is(err, errReassigned) {
+				return err
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// waitForAssignment sends the notifications of a member without shards. It returns false if ctx ends.
+func (m *groupMember) waitForAssignment(ctx context.Context) bool {
+	for {
+		select {
+		case <-m.isReassigned:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(wire.GroupHeartbeatInterval):
+			m.sendHeartbeatNotification(nil)
+		}
+	}
+}
+
+// sendHeartbeatNotification also reports a coordinator error, so that OnError never runs concurrently with itself.
+func (m *groupMember) sendHeartbeatNotification(staleShards []uint32) {
+	if err := m.takeCoordinatorError(); err != nil {
+		m.options.OnError(err)
+	}
+	if m.options.OnHeartbeat != nil {
+		m.options.OnHeartbeat(staleShards)
+	}
+}
+
+// loadInitialCursors fails at once on the first load, as Follow does without a group. Later ones are retried.
+func (m *groupMember) loadInitialCursors(ctx context.Context, hasLoaded bool) (map[uint32]Cursor, error) {
+	for failureCount := 1; ; failureCount++ {
+		cursors, err := m.loadCursors(ctx)
+		if err == nil {
+			return cursors, nil
+		}
+		err = fmt.Errorf("load cursors: %w", err)
+		if _, isStop := errors.AsType[stopError](err); isStop || !hasLoaded {
+			return nil, err
+		}
+		m.options.OnError(err)
+		if err := wait.SleepOrError(ctx, wait.GetBackoff(failureCount, initialReloadDelay, maxReloadDelay)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// followShards returns errReassigned after the assignment has changed. It lets the running handlers finish first.
+func (m *groupMember) followShards(ctx context.Context, selection *diffSelection, shards []uint32, cursors map[uint32]Cursor, handler func(context.Context, *Batch) error) error {
+	options := *m.options
+	options.Shards, options.ConsumerName, options.OnHeartbeat = shards, "", m.sendHeartbeatNotification
+	if options.LoadCursors != nil || options.StoreCursors {
+		options.LoadCursors = m.loadCursors
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var (
+		// handlers is held for reading during each handler call.
+		handlers sync.RWMutex
+		stopper  sync.WaitGroup
+	)
+	defer stopper.Wait()
+	defer cancel(nil)
+	stopper.Go(func() {
+		select {
+		case <-m.isReassigned:
+			handlers.Lock()
+			defer handlers.Unlock()
+			cancel(errReassigned)
+		case <-ctx.Done():
+		}
+	})
+	f := newFollower(ctx, m.cluster, &options, func(handlerContext context.Context, batch *Batch) error {
+		handlers.RLock()
+		defer handlers.RUnlock()
+		if ctx.Err() != nil {
+			return StopFollow(context.Cause(ctx))
+		}
+		shard, cursor := batch.Shard, batch.Cursor
+		if err := handler(handlerContext, batch); err != nil {
+			return err
+		}
+		m.recordCursor(shard, cursor)
+		return nil
+	})
+	return f.run(ctx, selection, cursors)
+}

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// heartbeatsPerConfirmation makes a member send its cursors every 2 s.
+	heartbeatsPerConfirmation = 4
+	// coordinatorErrorInterval is the time without a coordinator after which OnError is called, and between those calls.
+	coordinatorErrorInterval = 10 * time.Second
+)
+
+// groupMember is the lease of one Follow in a consumer group. It belongs to one cluster.
+//
+// Its heartbeats list the shards of the last assignment and those that a follower still reads. The
+// coordinator passes a shard on when a heartbeat omits it, and that heartbeat carries its last cursor.
+type groupMember struct {
+	cluster  *cluster
+	options  *FollowOptions
+	prefixes [][]byte
+	id       string
+	// isReassigned signals a change of assignedShards, and isReleased the end of the follower that read a shard.
+	isReassigned, isReleased chan struct{}
+
+	mutex sync.Mutex // Guards the fields below.
+	// The lists are sorted and immutable. assignmentCount is the number of answered heartbeats.
+	assignedShards, followedShards []uint32
+	assignmentCount                int
+	// cursors has the last handled or loaded cursor of each listed shard, and of each released one until
+	// the coordinator has it.
+	cursors map[uint32]Cursor
+	// coordinatorError awaits OnError.
+	coordinatorError error
+}
+
+func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte) *groupMember {
+	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: cmp.Or(options.GroupMember, rand.Text()),
+		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}}
+}
+
+// runHeartbeats renews the lease until ctx ends or a node refuses the member. It stays with one node while that answers.
+func (m *groupMember) runHeartbeats(ctx context.Context) error {
+	var address string
+	answeredAt := time.Now()
+	for heartbeatCount, failureCount := 0, 0; ; heartbeatCount++ {
+		startedAt := time.Now()
+		heartbeat := m.buildHeartbeat(heartbeatCount%heartbeatsPerConfirmation == 0)
+		assignment, err := m.sendHeartbeat(ctx, &address, heartbeat)
+		delay := wire.GroupHeartbeatInterval - time.Since(startedAt)
+		switch {
+		case err == nil:
+			m.adoptAssignment(heartbeat, assignment)
+			failureCount, answeredAt = 0, time.Now()
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case isPermanent(err.Code):
+			return err
+		default:
+			failureCount++
+			delay = wait.GetBackoff(failureCount, groupRetryDelay, wire.GroupHeartbeatInterval)
+			if time.Since(answeredAt) >= coordinatorErrorInterval {
+				answeredAt = time.Now()
+				m.mutex.Lock()
+				m.coordinatorError = fmt.Errorf("group %q cannot reach its coordinator, so this member keeps its %d shards: %w", heartbeat.Group, len(heartbeat.Shards), err)
+				m.mutex.Unlock()
+			}
+		}
+		select {
+		case <-time.After(delay):
+		case <-m.isReleased:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// leaveGroup confirms the last cursors, and passes the shards on unless the member has a fixed ID and may return.
+func (m *groupMember) leaveGroup() {
+	heartbeat := m.buildHeartbeat(true)
+	heartbeat.IsLeaving = m.options.GroupMember == ""
+	if !heartbeat.IsLeaving && len(heartbeat.Cursors) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(m.cluster.lifetime, wire.GroupHeartbeatTimeout)
+	defer cancel()
+	// If it fails, the lease expires.
+	_ = m.cluster.retryGroupCall(ctx, func(address *string) *Error {
+		_, err := m.sendHeartbeat(ctx, address, heartbeat)
+		return err
+	})
+}
+
+func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, *Error) {
+	return callGroups(ctx, m.cluster, address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
+}
+
+func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartbeat {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	heartbeat := &rootdiffv1.GroupHeartbeat{Group: m.options.Group, Prefixes: m.prefixes, Member: m.id,
+		Shards: slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.assignedShards, m.followedShards))))}
+	for shard, cursor := range m.cursors {
+		if cursor != "" && !m.options.DeferConfirmation && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {
+			heartbeat.Cursors = append(heartbeat.Cursors, string(cursor))
+		}
+	}
+	return heartbeat
+}
+
+func containsShard(sortedShards []uint32, shard uint32) bool {
+	_, found := slices.BinarySearch(sortedShards, shard)
+	return found
+}
+
+func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, assignment *rootdiffv1.GroupAssignment) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	maps.DeleteFunc(m.cursors, func(shard uint32, _ Cursor) bool { return !containsShard(heartbeat.Shards, shard) })
+	for _, cursor := range assignment.Cursors {
+		if info, err := ParseCursor(Cursor(cursor)); err == nil && m.options.StoreCursors {
+			m.cursors[info.Shard] = Cursor(cursor)
+		}
+	}
+	m.assignmentCount++
+	if m.assignmentCount == 1 || !slices.Equal(m.assignedShards, assignment.Shards) {
+		m.assignedShards = assignment.Shards
+		wait.Notify(m.isReassigned)
+	}
+}
+
+// takeAssignment returns the shards to follow, and releases the others. No handler may be running.
+func (m *groupMember) takeAssignment() []uint32 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if slices.ContainsFunc(m.followedShards, func(shard uint32) bool { return !containsShard(m.assignedShards, shard) }) {
+		wait.Notify(m.isReleased)
+	}
+	m.followedShards = m.assignedShards
+	return m.followedShards
+}
+
+func (m *groupMember) takeCoordinatorError() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	err := m.coordinatorError
+	m.coordinatorError = nil
+	return err
+}
+
+func (m *groupMember) recordCursor(shard uint32, cursor Cursor) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cursors[shard] = cursor
+}
+
+// loadCursors returns the cursors from which the followed shards continue.
+func (m *groupMember) loadCursors(ctx context.Context) (map[uint32]Cursor, error) {
+	if m.options.LoadCursors == nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return maps.Clone(m.cursors), nil
+	}
+	cursors, err := m.options.LoadCursors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, shard := range m.followedShards {
+		// With deferred confirmation the stored cursor of a kept shard trails the batches that were passed on.
+		if !m.options.DeferConfirmation || m.cursors[shard] == "" {
+			m.cursors[shard] = cursors[shard]
+		}
+	}
+	return maps.Clone(m.cursors), nil
+}
+
+// validateGroup refuses options that contradict the presence or absence of a group.
+func (o *FollowOptions) validateGroup() error {
+	switch {
+	case o.Group == "" && (o.GroupMember != "" || o.StoreCursors):
+		return apierror.New(apierror.InvalidArgument, "a group member or stored cursors are set: expected a group too")
+	case o.Group != "" && (len(o.Shards) > 0 || o.Partition != Partition{}):
+		return apierror.New(apierror.InvalidArgument, "a group is set together with shards or a partition: expected at most one")
+	case o.StoreCursors && o.LoadCursors != nil:
+		return apierror.New(apierror.InvalidArgument, "both StoreCursors and LoadCursors are set: expected at most one")
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package group
+
+import (
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+const (
+	maxMembersPerGroup = 10_000
+	// maxGroupCount and maxCursorCount bound what every metadata replica stores.
+	maxGroupCount  = 10_000
+	maxCursorCount = 250_000
+)
+
+// Coordinator holds every group during one term of metadata leadership. It is not safe for concurrent use.
+type Coordinator struct {
+	startedAt time.Time
+	// saved holds the records of the groups that have had no request in this term.
+	saved       map[ID]*peerpb.ConsumerRecord
+	groups      map[ID]*group
+	cursorCount int
+	generations timeline
+}
+
+// NewCoordinator continues from the groups among the replicated records.
+func NewCoordinator(records []*peerpb.ConsumerRecord, now time.Time) *Coordinator {
+	c := &Coordinator{startedAt: now, saved: map[ID]*peerpb.ConsumerRecord{}, groups: map[ID]*group{}}
+	for _, record := range records {
+		if len(record.Progress) > 0 {
+			c.saved[ID{record.Report.Name, record.Report.Instance}] = record
+			c.cursorCount += len(record.Progress)
+		}
+	}
+	return c
+}
+
+// Result is the answer to one heartbeat: an assignment or an error.
+type Result struct {
+	Assignment *rootdiffv1.GroupAssignment
+	Err        error
+}
+
+// ApplyHeartbeats answers heartbeats that ValidateHeartbeat returned. It plans each group once, so a burst of
+// joins costs one rebalance.
+func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) []Result {
+	results, groups := make([]Result, len(heartbeats)), make([]*group, len(heartbeats))
+	for index, heartbeat := range heartbeats {
+		groups[index], results[index].Err = c.recordHeartbeat(heartbeat, shardCount, now)
+	}
+	isPlanned := map[*group]bool{}
+	for index, heartbeat := range heartbeats {
+		g := groups[index]
+		if g == nil {
+			continue
+		}
+		// Only a renewal shows that members can reach this coordinator.
+		if !isPlanned[g] && g.renewedAt.Equal(now) {
+			isPlanned[g] = true
+			g.planTargets(now)
+		}
+		assignment := &rootdiffv1.GroupAssignment{}
+		for _, shardIndex := range g.grantShards(heartbeat.Member) {
+			shard := g.shards[shardIndex]
+			assignment.Shards = append(assignment.Shards, shard)
+			if cursor := g.progress[shardIndex].Cursor; cursor != "" && !containsShard(heartbeat.Shards, shard) {
+				assignment.Cursors = append(assignment.Cursors, cursor)
+			}
+		}
+		results[index].Assignment = assignment
+	}
+	return results
+}
+
+func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) (*group, error) {
+	g, err := c.openGroup(heartbeat, shardCount)
+	if err != nil {
+		return nil, err
+	}
+	g.contactAt = now
+	for _, cursor := range heartbeat.Cursors {
+		if info, err := client.ParseCursor(client.Cursor(cursor)); err == nil {
+			g.confirmCursor(heartbeat.Member, cursor, &info)
+		}
+	}
+	switch {
+	case heartbeat.Member == "":
+	case heartbeat.IsLeaving:
+		g.removeMember(heartbeat.Member)
+		g.hasDeparture = true
+	case g.members[heartbeat.Member] == nil && len(g.members) >= maxMembersPerGroup && now.Sub(g.renewedAt) < recoveryDuration:
+		return nil, apierror.New(apierror.Overloaded, "group %q has its limit of %d members", heartbeat.Group, maxMembersPerGroup)
+	default:
+		g.renewMember(heartbeat.Member, heartbeat.Shards, now)
+	}
+	return g, nil
+}
+
+func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32) (*group, error) {
+	id := getID(heartbeat)
+	if g := c.groups[id]; g != nil {
+		return g, nil
+	}
+	shards, err := listShards(heartbeat, shardCount)
+	if err != nil {
+		return nil, err
+	}
+	saved, groupCount := c.saved[id], len(c.groups)+len(c.saved)
+	switch {
+	case saved != nil:
+	case heartbeat.Member == "" || heartbeat.IsLeaving:
+		return nil, apierror.New(apierror.NotFound, "group %q with the prefixes %q does not exist; its first member creates it", heartbeat.Group, heartbeat.Prefixes)
+	case groupCount >= maxGroupCount || c.cursorCount+len(shards) > maxCursorCount:
+		return nil, apierror.New(apierror.TooLarge, `the cluster has %d groups with %d cursors, limits are %d and %d; run "rootdiff consumer remove" for retired groups`,
+			groupCount, c.cursorCount, maxGroupCount, maxCursorCount)
+	default:
+		c.cursorCount += len(shards)
+	}
+	g := newGroup(shards, saved)
+	if saved.GetMemberCount() > 0 {
+		g.waitUntil = c.startedAt.Add(recoveryDuration)
+	}
+	c.groups[id] = g
+	delete(c.saved, id)
+	return g, nil
+}
+
+// RemoveGroup forgets a group and its cursors, if id is one. Members that still run create it again.
+func (c *Coordinator) RemoveGroup(id ID) {
+	if g := c.groups[id]; g != nil {
+		c.cursorCount -= len(g.shards)
+	}
+	c.cursorCount -= len(c.saved[id].GetProgress())
+	delete(c.groups, id)
+	delete(c.saved, id)
+}
+
+// RecordGenerations takes ownership of the shards' present generations, in which 0 means unknown.
+func (c *Coordinator) RecordGenerations(generations []uint64, now time.Time) {
+	c.generations.addSample(now, generations)
+}
+
+// TakeRecords calls visit with the record of each group that has had a request since the last call.
+// isUrgent is true if a member has left, which will not confirm its cursors to a later coordinator.
+func (c *Coordinator) TakeRecords(now time.Time, visit func(record *peerpb.ConsumerRecord, isUrgent bool)) {
+	for id, g := range c.groups {
+		if g.contactAt.After(g.recordedAt) {
+			visit(g.buildRecord(id, c.generations, now), g.hasDeparture)
+			g.recordedAt, g.hasDeparture = g.contactAt, false
+		}
+	}
+}

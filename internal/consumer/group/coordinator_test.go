@@ -1,0 +1,244 @@
+package group
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	shardCount   = 512
+	stepInterval = 50 * time.Millisecond
+)
+
+type simulatedMember struct {
+	shards          []uint32
+	nextHeartbeatAt time.Time
+}
+
+// simulation runs members that follow the protocol, and fails the test if two of them have one shard.
+type simulation struct {
+	*testing.T
+	random      *rand.Rand
+	now         time.Time
+	coordinator *Coordinator // nil while it is away.
+	members     map[string]*simulatedMember
+	joinCount   int
+	// grantCount is the number of times that a member gained a shard.
+	grantCount int
+}
+
+func newSimulation(t *testing.T, seed uint64, memberCount int) *simulation {
+	s := &simulation{T: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), members: map[string]*simulatedMember{}}
+	s.coordinator = NewCoordinator(nil, s.now)
+	s.addMembers(memberCount)
+	s.run(3 * time.Second)
+	s.requireBalance()
+	s.grantCount = 0
+	return s
+}
+
+func (s *simulation) addMembers(count int) {
+	for range count {
+		s.joinCount++
+		s.members[fmt.Sprint(s.joinCount)] = &simulatedMember{nextHeartbeatAt: s.now.Add(time.Duration(s.random.Int64N(int64(wire.GroupHeartbeatInterval))))}
+	}
+}
+
+func (s *simulation) drawMemberID() string {
+	return slices.Sorted(maps.Keys(s.members))[s.random.IntN(len(s.members))]
+}
+
+func (s *simulation) run(duration time.Duration) {
+	ids := slices.Sorted(maps.Keys(s.members))
+	for range duration / stepInterval {
+		s.now = s.now.Add(stepInterval)
+		var heartbeats []*rootdiffv1.GroupHeartbeat
+		for _, id := range ids {
+			if m := s.members[id]; s.coordinator != nil && !m.nextHeartbeatAt.After(s.now) {
+				heartbeats = append(heartbeats, &rootdiffv1.GroupHeartbeat{Group: "billing", Member: id, Shards: m.shards})
+			}
+		}
+		if len(heartbeats) == 0 {
+			continue
+		}
+		for index, result := range s.coordinator.ApplyHeartbeats(heartbeats, shardCount, s.now) {
+			require.NoError(s, result.Err)
+			s.adoptShards(s.members[heartbeats[index].Member], result.Assignment.Shards)
+		}
+		s.listOwners()
+	}
+}
+
+func (s *simulation) adoptShards(m *simulatedMember, shards []uint32) {
+	m.nextHeartbeatAt = s.now.Add(wire.GroupHeartbeatInterval)
+	if slices.ContainsFunc(m.shards, func(shard uint32) bool { return !containsShard(shards, shard) }) {
+		m.nextHeartbeatAt = s.now
+	}
+	for _, shard := range shards {
+		if !containsShard(m.shards, shard) {
+			s.grantCount++
+		}
+	}
+	m.shards = shards
+}
+
+func (s *simulation) listOwners() map[uint32]string {
+	owners := map[uint32]string{}
+	for id, m := range s.members {
+		for _, shard := range m.shards {
+			if owners[shard] != "" {
+				s.Fatalf("shard %d has the members %s and %s", shard, owners[shard], id)
+			}
+			owners[shard] = id
+		}
+	}
+	return owners
+}
+
+func (s *simulation) requireBalance() {
+	s.Helper()
+	require.Len(s, s.listOwners(), shardCount)
+	for id, m := range s.members {
+		require.Contains(s, []int{shardCount / len(s.members), (shardCount-1)/len(s.members) + 1}, len(m.shards), "member %s", id)
+	}
+}
+
+func TestOnlyTheShardsThatMustMoveDo(t *testing.T) {
+	for seed := range uint64(5) {
+		s := newSimulation(t, seed, 2+int(seed)*9)
+		for range 20 {
+			s.grantCount = 0
+			if len(s.members) == 1 || s.random.IntN(2) == 0 {
+				s.addMembers(1)
+				s.run(2 * time.Second)
+				require.Equal(t, shardCount/len(s.members), s.grantCount)
+			} else {
+				id := s.drawMemberID()
+				expectedCount := len(s.members[id].shards)
+				delete(s.members, id)
+				s.run(wire.GroupLeaseDuration + wire.GroupHeartbeatInterval)
+				require.Equal(t, expectedCount, s.grantCount)
+			}
+			s.requireBalance()
+		}
+	}
+}
+
+func TestChurnNeverGivesAShardTwoMembers(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newSimulation(t, seed, 8)
+		for range 100 {
+			switch id := s.drawMemberID(); s.random.IntN(3) {
+			case 0:
+				s.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "billing", Member: id, IsLeaving: true}}, shardCount, s.now)
+				delete(s.members, id)
+			case 1:
+				delete(s.members, id)
+			}
+			s.addMembers(max(s.random.IntN(3), 2-len(s.members)))
+			s.run(time.Duration(s.random.IntN(20)) * stepInterval)
+		}
+		s.run(4 * time.Second)
+		s.requireBalance()
+	}
+}
+
+func TestMembersKeepTheirShardsAcrossAnAbsentCoordinator(t *testing.T) {
+	for name, isReplaced := range map[string]bool{"paused": false, "replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1, 30)
+			owners, coordinator := s.listOwners(), s.coordinator
+			s.coordinator = nil
+			s.run(time.Minute)
+			s.coordinator = coordinator
+			if isReplaced {
+				s.coordinator = NewCoordinator(nil, s.now)
+			}
+			for _, m := range s.members {
+				m.nextHeartbeatAt = s.now.Add(time.Duration(s.random.Int64N(int64(3 * time.Second))))
+			}
+			s.run(10 * time.Second)
+			require.Equal(t, owners, s.listOwners())
+			require.Zero(t, s.grantCount)
+		})
+	}
+}
+
+func TestThousandsOfMembersRejoin(t *testing.T) {
+	s := newSimulation(t, 1, 3000)
+	clear(s.members)
+	s.addMembers(3000)
+	s.run(3 * time.Second)
+	s.requireBalance()
+}
+
+func TestLagFollowsConfirmedCursorsAcrossCoordinators(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	coordinator := NewCoordinator(nil, now)
+	encodeCursor := func(generation uint64) string {
+		return string((&client.Doorbell{Position: client.Position{Epoch: 1, Generation: generation}}).Cursor())
+	}
+	sendHeartbeat := func(member string, shards []uint32, cursors ...string) Result {
+		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "billing", Member: member, Shards: shards, Cursors: cursors}}, 1, now)[0]
+	}
+	var record *peerpb.ConsumerRecord
+	advanceShard := func(fromGeneration, toGeneration uint64) {
+		for generation := fromGeneration; generation <= toGeneration; generation++ {
+			now = now.Add(time.Second)
+			sendHeartbeat("a", []uint32{0})
+			coordinator.RecordGenerations([]uint64{generation}, now)
+			coordinator.TakeRecords(now, func(taken *peerpb.ConsumerRecord, _ bool) { record = taken })
+		}
+	}
+	require.ErrorIs(t, sendHeartbeat("", nil, encodeCursor(1)).Err, apierror.NotFound)
+	advanceShard(1, 5000)
+	require.True(t, record.Report.IsLagUnknown)
+
+	sendHeartbeat("", nil, encodeCursor(4000))
+	sendHeartbeat("", nil, encodeCursor(3000))
+	sendHeartbeat("not the owner", nil, encodeCursor(5000))
+	advanceShard(5001, 5001)
+	require.False(t, record.Report.IsLagUnknown)
+	require.InEpsilon(t, 1_000_000, record.Report.LagMs, 0.1)
+
+	expectedLagMs := record.Report.LagMs + 10_000
+	coordinator = NewCoordinator([]*peerpb.ConsumerRecord{record}, now)
+	advanceShard(5002, 5011)
+	require.Equal(t, expectedLagMs, record.Report.LagMs)
+	require.False(t, record.Report.IsLagUnknown)
+	require.Equal(t, []string{encodeCursor(4000)}, sendHeartbeat("a", nil).Assignment.Cursors)
+
+	sendHeartbeat("a", []uint32{0}, encodeCursor(5011))
+	advanceShard(5011, 5011)
+	require.Zero(t, record.Report.LagMs)
+}
+
+func TestInvalidHeartbeatsAreRefused(t *testing.T) {
+	topology := &rootdiffv1.Topology{ClusterId: append(make([]byte, 15), 1), ShardCount: shardCount}
+	foreignCursor := string((&client.Doorbell{}).Cursor())
+	for expected, heartbeats := range map[apierror.Code][]*rootdiffv1.GroupHeartbeat{
+		apierror.InvalidArgument: {{}, {Group: "\xff"}, {Group: "g", Shards: []uint32{shardCount}}, {Group: "g", Cursors: []string{"damaged"}}},
+		apierror.TooLarge:        {{Group: "g", Prefixes: [][]byte{make([]byte, wire.MaxKeyBytes)}}},
+		apierror.Resnapshot:      {{Group: "g", Cursors: []string{foreignCursor}}},
+	} {
+		for _, heartbeat := range heartbeats {
+			_, err := ValidateHeartbeat(heartbeat, topology)
+			require.ErrorIs(t, err, expected)
+		}
+	}
+	valid, err := ValidateHeartbeat(&rootdiffv1.GroupHeartbeat{Group: "g", Member: "a", Cursors: []string{foreignCursor}}, topology)
+	require.NoError(t, err)
+	require.Empty(t, valid.Cursors)
+}

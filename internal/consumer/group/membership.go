@@ -1,0 +1,177 @@
+package group
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// recoveryDuration is how long a coordinator that has been out of contact with a group waits for
+	// its members. The nodes that forward their heartbeats find a new coordinator at different times.
+	recoveryDuration = 2 * wire.GroupLeaseDuration
+	// formationDuration lets members that start together join before the first of them is given every shard.
+	formationDuration = wire.GroupHeartbeatInterval / 2
+)
+
+type member struct {
+	joinIndex uint64
+	renewedAt time.Time
+}
+
+// lease is the state of one shard. It moves from owner to target only once the owner has released it or
+// has expired, so two members that follow the protocol in time never read it together.
+type lease struct {
+	// owner may be reading the shard, and target should. Each is nil or a current member.
+	owner, target *member
+}
+
+// membership holds the members and leases of one group.
+type membership struct {
+	shards    []uint32 // Sorted.
+	leases    []lease  // Parallel to shards.
+	members   map[string]*member
+	joinCount uint64
+	renewedAt time.Time
+	// Until waitUntil no member expires and no shard moves, unless every shard has been claimed.
+	waitUntil time.Time
+	// isUnbalanced is true from a change of the members until the next plan.
+	isUnbalanced bool
+}
+
+func newMembership(shards []uint32) membership {
+	return membership{shards: shards, leases: make([]lease, len(shards)), members: map[string]*member{}}
+}
+
+// mayWrite reports whether no other member than id owns the shard at index.
+func (m *membership) mayWrite(id string, index int) bool {
+	return m.leases[index].owner == nil || m.leases[index].owner == m.members[id]
+}
+
+// renewMember records a heartbeat that lists the sorted heldShards.
+func (m *membership) renewMember(id string, heldShards []uint32, now time.Time) {
+	if now.Sub(m.renewedAt) >= wire.GroupLeaseDuration {
+		// A member that still has shards shows that the silence may have been the coordinator's.
+		if len(heldShards) > 0 {
+			m.waitUntil = now.Add(recoveryDuration)
+		} else if now.After(m.waitUntil) {
+			m.expireMembers(now)
+			m.waitUntil = now.Add(formationDuration)
+		}
+	}
+	renewed := m.members[id]
+	if renewed == nil {
+		m.joinCount++
+		renewed = &member{joinIndex: m.joinCount}
+		m.members[id], m.isUnbalanced = renewed, true
+	}
+	renewed.renewedAt, m.renewedAt = now, now
+	for index := range m.leases {
+		if l := &m.leases[index]; l.owner == renewed && l.target != renewed && !containsShard(heldShards, m.shards[index]) {
+			l.owner = nil
+		}
+	}
+	for _, shard := range heldShards {
+		if index, found := slices.BinarySearch(m.shards, shard); found && m.leases[index].owner == nil {
+			m.leases[index], m.isUnbalanced = lease{owner: renewed, target: renewed}, true
+		}
+	}
+}
+
+func containsShard(sortedShards []uint32, shard uint32) bool {
+	_, found := slices.BinarySearch(sortedShards, shard)
+	return found
+}
+
+func (m *membership) removeMember(id string) {
+	removed := m.members[id]
+	if removed == nil {
+		return
+	}
+	delete(m.members, id)
+	m.isUnbalanced = true
+	for index := range m.leases {
+		l := &m.leases[index]
+		if l.owner == removed {
+			l.owner = nil
+		}
+		if l.target == removed {
+			l.target = l.owner
+		}
+	}
+}
+
+func (m *membership) expireMembers(now time.Time) {
+	for id, candidate := range m.members {
+		if now.Sub(candidate.renewedAt) >= wire.GroupLeaseDuration {
+			m.removeMember(id)
+		}
+	}
+}
+
+// planTargets expires members and rebalances, unless the group is waiting for members.
+func (m *membership) planTargets(now time.Time) {
+	if now.Before(m.waitUntil) && slices.ContainsFunc(m.leases, func(l lease) bool { return l.owner == nil || now.Sub(l.owner.renewedAt) >= wire.GroupLeaseDuration }) {
+		return
+	}
+	m.waitUntil = time.Time{}
+	m.expireMembers(now)
+	if m.isUnbalanced && len(m.members) > 0 {
+		m.balanceTargets()
+	}
+	m.isUnbalanced = false
+}
+
+// balanceTargets makes the members' shard counts differ by at most 1, and changes the fewest targets that do so.
+func (m *membership) balanceTargets() {
+	targetCounts := make(map[*member]int, len(m.members))
+	for _, l := range m.leases {
+		targetCounts[l.target]++
+	}
+	ranked := slices.SortedFunc(maps.Values(m.members), func(a, b *member) int {
+		return cmp.Or(cmp.Compare(targetCounts[b], targetCounts[a]), cmp.Compare(a.joinIndex, b.joinIndex))
+	})
+	vacancies := make(map[*member]int, len(ranked))
+	for rank, candidate := range ranked {
+		vacancies[candidate] = (len(m.leases) + len(ranked) - 1 - rank) / len(ranked)
+	}
+	// A member keeps the shards that it owns in preference to those that it is still waiting for.
+	var unplaced []*lease
+	for _, isOwned := range []bool{true, false} {
+		for index := range m.leases {
+			switch l := &m.leases[index]; {
+			case isOwned != (l.owner == l.target):
+			case vacancies[l.target] > 0:
+				vacancies[l.target]--
+			default:
+				unplaced = append(unplaced, l)
+			}
+		}
+	}
+	for _, l := range unplaced {
+		if vacancies[l.owner] > 0 {
+			l.target = l.owner
+		} else {
+			for vacancies[ranked[0]] == 0 {
+				ranked = ranked[1:]
+			}
+			l.target = ranked[0]
+		}
+		vacancies[l.target]--
+	}
+}
+
+// grantShards returns the indexes of the shards that member id should read now.
+func (m *membership) grantShards(id string) (indexes []int) {
+	grantee := m.members[id]
+	for index := range m.leases {
+		if l := &m.leases[index]; grantee != nil && l.target == grantee && (l.owner == nil || l.owner == grantee) {
+			l.owner = grantee
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}

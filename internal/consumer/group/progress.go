@@ -1,0 +1,84 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+// maxStoredCursorBytes bounds the cursors of one group, which share a log entry. A cursor that does not fit
+// is dropped, so its batches are repeated. Only the last keys in cursors from the middle of diffs can cause that.
+const maxStoredCursorBytes = 2 * maxCursorBytesPerGroup
+
+// group is one name with one filter.
+type group struct {
+	membership
+	// progress is parallel to shards. Its elements are replaced, never modified, because records share them.
+	progress    []*peerpb.GroupProgress
+	cursorBytes int
+	// contactAt is the last heartbeat or confirmation, and recordedAt the contactAt of the last record.
+	contactAt, recordedAt time.Time
+	// hasDeparture is true from the moment that a member leaves until the next record.
+	hasDeparture bool
+}
+
+func newGroup(shards []uint32, saved *peerpb.ConsumerRecord) *group {
+	g := &group{membership: newMembership(shards), progress: make([]*peerpb.GroupProgress, len(shards))}
+	copy(g.progress, saved.GetProgress())
+	for index, progress := range g.progress {
+		if progress == nil {
+			g.progress[index] = &peerpb.GroupProgress{}
+		}
+		g.cursorBytes += len(progress.GetCursor())
+	}
+	return g
+}
+
+// confirmCursor stores a cursor, unless it comes from a member that has lost the shard, or from no member and is older
+// than the stored one. An owner's cursor may move back, as after a restore of the consumer's database.
+func (g *group) confirmCursor(memberID, cursor string, info *client.CursorInfo) {
+	index, found := slices.BinarySearch(g.shards, info.Shard)
+	if !found {
+		return
+	}
+	stored, generation := g.progress[index], info.GetOldestGeneration()
+	cursorBytes := g.cursorBytes + len(cursor) - len(stored.Cursor)
+	if memberID != "" && !g.mayWrite(memberID, index) || memberID == "" && generation < stored.Generation || cursorBytes > maxStoredCursorBytes {
+		return
+	}
+	g.progress[index], g.cursorBytes = &peerpb.GroupProgress{Cursor: cursor, Generation: generation}, cursorBytes
+	if generation == stored.Generation {
+		g.progress[index].SupersededUnixMs = stored.SupersededUnixMs
+	}
+}
+
+// buildRecord returns the group as a consumer, with its lag at the last contact.
+func (g *group) buildRecord(id ID, generations timeline, now time.Time) *peerpb.ConsumerRecord {
+	report := &rootdiffv1.ConsumerReport{Name: id.Name, Instance: id.Instance, ShardCount: uint32(len(g.shards)), Shards: g.shards}
+	for index, progress := range g.progress {
+		report.Generations = append(report.Generations, progress.Generation)
+		supersededAt, isExact := time.UnixMilli(progress.SupersededUnixMs), true
+		if progress.SupersededUnixMs == 0 {
+			supersededAt, isExact = generations.findSupersededTime(g.shards[index], progress.Generation)
+			if isExact && !supersededAt.IsZero() {
+				// The time outlives this coordinator's timeline.
+				g.progress[index] = &peerpb.GroupProgress{Cursor: progress.Cursor, Generation: progress.Generation, SupersededUnixMs: supersededAt.UnixMilli()}
+			}
+		}
+		report.IsLagUnknown = report.IsLagUnknown || !isExact || progress.Cursor == ""
+		if !supersededAt.IsZero() {
+			report.BehindShardCount++
+			report.LagMs = max(report.LagMs, uint64(max(g.contactAt.Sub(supersededAt).Milliseconds(), 0)))
+		}
+	}
+	record := &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: g.contactAt.UnixMilli(), Progress: slices.Clone(g.progress)}
+	for _, candidate := range g.members {
+		if now.Sub(candidate.renewedAt) < recoveryDuration {
+			record.MemberCount++
+		}
+	}
+	return record
+}

@@ -1,0 +1,100 @@
+package group
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// InstancePrefix starts the instance of a group in the list of consumers.
+	InstancePrefix = "group"
+	maxNameBytes   = 128
+	// maxCursorBytesPerGroup bounds the sum of a group's cursors, each of which repeats its prefixes.
+	maxCursorBytesPerGroup = 1 << 20
+	// cursorOverheadBytes is the size of a cursor without prefixes.
+	cursorOverheadBytes = 96
+)
+
+// ID identifies a group. Members with other prefixes form another group, so a credential can affect only
+// the groups whose keys it may read.
+type ID struct{ Name, Instance string }
+
+func getID(heartbeat *rootdiffv1.GroupHeartbeat) ID {
+	return ID{heartbeat.Group, wire.DescribeInstance(InstancePrefix, heartbeat.Prefixes)}
+}
+
+func listShards(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32) ([]uint32, error) {
+	return wire.ShardSelection{Prefixes: heartbeat.Prefixes}.ListShards(shardCount)
+}
+
+// ValidateHeartbeat returns a copy of heartbeat that is within the limits and has sorted shards and normalized
+// prefixes. A heartbeat without a member only confirms cursors.
+func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv1.Topology) (*rootdiffv1.GroupHeartbeat, error) {
+	name, member := heartbeat.Group, heartbeat.Member
+	if name == "" || max(len(name), len(member)) > maxNameBytes || !utf8.ValidString(name) || !utf8.ValidString(member) {
+		return nil, apierror.New(apierror.InvalidArgument, "group name and member have %d and %d bytes, expected UTF-8 of 1 to %d bytes", len(name), len(member), maxNameBytes)
+	}
+	if err := wire.ValidatePrefixes(heartbeat.Prefixes); err != nil {
+		return nil, err
+	}
+	valid := &rootdiffv1.GroupHeartbeat{
+		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes), IsLeaving: heartbeat.IsLeaving,
+	}
+	if err := checkCursorBytes(valid, heartbeat.Cursors, topology.ShardCount); err != nil {
+		return nil, err
+	}
+	if len(heartbeat.Shards) > 0 {
+		var err error
+		valid.Shards, err = wire.SelectShards(heartbeat.Shards, topology.ShardCount)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, cursor := range heartbeat.Cursors {
+		// A member may have loaded a cursor that its next read replaces with a snapshot. That must not end its lease.
+		if err := validateCursor(cursor, valid.Prefixes, topology); err == nil {
+			valid.Cursors = append(valid.Cursors, strings.Clone(cursor))
+		} else if member == "" {
+			return nil, err
+		}
+	}
+	return valid, nil
+}
+
+func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, shardCount uint32) error {
+	shards, err := listShards(heartbeat, shardCount)
+	if err != nil {
+		return err
+	}
+	cursorBytes, sentBytes := cursorOverheadBytes, 0
+	for _, prefix := range heartbeat.Prefixes {
+		cursorBytes += (len(prefix) + 2) * 4 / 3
+	}
+	for _, cursor := range cursors {
+		sentBytes += len(cursor)
+	}
+	if err := wire.CheckSize(fmt.Sprintf("size in bytes of %d cursors with the group's prefixes", len(shards)), len(shards)*cursorBytes, maxCursorBytesPerGroup); err != nil {
+		return err
+	}
+	return wire.CheckSize("size in bytes of the cursors", sentBytes, len(shards)*(cursorBytes+2*wire.MaxKeyBytes))
+}
+
+func validateCursor(cursor string, prefixes [][]byte, topology *rootdiffv1.Topology) error {
+	info, err := client.ParseCursor(client.Cursor(cursor))
+	switch {
+	case err != nil:
+		return err
+	case info.ClusterID != client.ClusterID(topology.ClusterId):
+		return apierror.New(apierror.Resnapshot, "shard %d: cursor belongs to another cluster: expected cluster %x, actual %s", info.Shard, topology.ClusterId, info.ClusterID)
+	case !keyspace.CoversFilter(info.Prefixes, prefixes):
+		return apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the group's prefixes %q", info.Shard, info.Prefixes, prefixes)
+	}
+	return wire.ValidateShard(info.Shard, topology.ShardCount)
+}

@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+)
+
+// groupBatchWindow is how long a node collects the heartbeats of group members into one call to the coordinator.
+const groupBatchWindow = 20 * time.Millisecond
+
+// groupService implements the Groups service.
+type groupService struct {
+	rootdiffv1.UnimplementedGroupsServer
+	agent *Agent
+}
+
+func (s groupService) RenewMembership(ctx context.Context, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, error) {
+	if heartbeat.Member == "" {
+		return nil, apierror.New(apierror.InvalidArgument, "member is empty")
+	}
+	return s.agent.forwardGroupHeartbeat(ctx, heartbeat)
+}
+
+func (s groupService) ConfirmCursors(ctx context.Context, request *rootdiffv1.ConfirmCursorsRequest) (*rootdiffv1.ConfirmCursorsResponse, error) {
+	_, err := s.agent.forwardGroupHeartbeat(ctx, &rootdiffv1.GroupHeartbeat{Group: request.Group, Prefixes: request.Prefixes, Cursors: request.Cursors})
+	return &rootdiffv1.ConfirmCursorsResponse{}, err
+}
+
+// groupBatch is immutable once it has left its queue. response and err are set when done closes.
+type groupBatch struct {
+	request   peerpb.GroupHeartbeats
+	byteCount int
+	done      chan struct{}
+	response  *peerpb.GroupAssignments
+	err       error
+}
+
+// groupQueue holds the batch that the node is collecting.
+type groupQueue struct {
+	mutex sync.Mutex // Guards batch and its request. Precedes Agent.mutex.
+	batch *groupBatch
+}
+
+func (a *Agent) forwardGroupHeartbeat(ctx context.Context, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, error) {
+	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, heartbeat.Prefixes); err != nil {
+		return nil, err
+	}
+	current := a.view.Load()
+	if current.topology == nil {
+		return nil, apierror.New(apierror.Unavailable, "this node has no shard map yet")
+	}
+	if err := requireFormatVersion(current.state, wire.FormatVersion2, "a consumer group"); err != nil {
+		return nil, err
+	}
+	heartbeat, err := group.ValidateHeartbeat(heartbeat, current.topology)
+	if err != nil {
+		return nil, err
+	}
+	batch, index := a.enqueueGroupHeartbeat(heartbeat)
+	select {
+	case <-batch.done:
+	case <-ctx.Done():
+		return nil, apierror.Convert(ctx.Err())
+	case <-a.ctx.Done():
+		return nil, apierror.New(apierror.Unavailable, "this node is stopping")
+	}
+	if batch.err != nil {
+		return nil, apierror.New(apierror.Unavailable, "the metadata leader, which coordinates the groups, did not answer: %v", batch.err)
+	}
+	result := batch.response.Results[index]
+	if result.Error != nil {
+		return nil, apierror.New(apierror.Code(result.Error.Code), "%s", result.Error.Message)
+	}
+	return result.Assignment, nil
+}
+
+func (a *Agent) enqueueGroupHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat) (batch *groupBatch, index int) {
+	queue, byteCount := &a.groupQueue, proto.Size(heartbeat)
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	batch = queue.batch
+	if batch == nil || batch.byteCount+byteCount > rpc.MaxMessageBytes/2 {
+		batch = &groupBatch{done: make(chan struct{})}
+		queue.batch = batch
+		a.startWorker(func() { a.sendGroupBatch(batch) })
+	}
+	batch.byteCount += byteCount
+	batch.request.Heartbeats = append(batch.request.Heartbeats, heartbeat)
+	return batch, len(batch.request.Heartbeats) - 1
+}
+
+func (a *Agent) sendGroupBatch(batch *groupBatch) {
+	defer close(batch.done)
+	wait.Sleep(a.ctx, groupBatchWindow)
+	a.groupQueue.mutex.Lock()
+	if a.groupQueue.batch == batch {
+		a.groupQueue.batch = nil
+	}
+	a.groupQueue.mutex.Unlock()
+	batch.request.ClusterId = a.getState().ClusterId
+	batch.response, batch.err = tryLeader(a.ctx, a, wire.GroupHeartbeatTimeout, peerpb.Placement_CoordinateGroups_FullMethodName, &batch.request, (*leader).coordinateGroups)
+	if batch.err == nil && len(batch.response.Results) != len(batch.request.Heartbeats) {
+		batch.err = errors.New("its response lacks results")
+	}
+}
+
+func (l *leader) coordinateGroups(_ context.Context, request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
+	l.groupMutex.Lock()
+	results := l.groups.ApplyHeartbeats(request.Heartbeats, l.agent.getState().Config.ShardCount, time.Now())
+	l.groupMutex.Unlock()
+	response := &peerpb.GroupAssignments{Results: make([]*peerpb.GroupResult, len(results))}
+	for index, result := range results {
+		response.Results[index] = &peerpb.GroupResult{Assignment: result.Assignment}
+		if result.Err != nil {
+			refusal := apierror.Convert(result.Err)
+			response.Results[index].Error = &rootdiffv1.Error{Code: string(refusal.Code), Message: refusal.Message}
+		}
+	}
+	return response, nil
+}
+
+// collectGroupRecords queues the active groups as consumer records. It requires l.proposalMutex.
+func (l *leader) collectGroupRecords(generations []uint64, now time.Time) {
+	l.groupMutex.Lock()
+	defer l.groupMutex.Unlock()
+	if len(generations) > 0 {
+		l.groups.RecordGenerations(generations, now)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.groups.TakeRecords(now, func(record *peerpb.ConsumerRecord, isUrgent bool) {
+		key := getConsumerKey(record.Report)
+		l.unsavedConsumers[key] = record
+		if isUrgent {
+			l.urgentConsumers[key] = true
+		}
+	})
+}
+
+// listGenerations returns the published generation of each shard according to its leader, or 0.
+func listGenerations(state *peerpb.ClusterState, reports nodeReports) []uint64 {
+	generations := make([]uint64, len(state.Shards))
+	for _, report := range reports {
+		for _, replica := range report.Replicas {
+			if int64(replica.Group) < int64(len(generations)) {
+				generations[replica.Group] = max(generations[replica.Group], replica.Generation)
+			}
+		}
+	}
+	return generations
+}
