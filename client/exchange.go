@@ -21,14 +21,6 @@ const (
 	messageBytes = 1 << 20
 	// exchangeSilenceTicks is 600 to 700 ms; a node sends a message at least every 200 ms.
 	exchangeSilenceTicks = 7
-	// With at least pacingTransactionCount transactions in flight, messages are a quarter of the write
-	// latency apart, up to maxPacingInterval. Below that, nothing is delayed.
-	pacingTransactionCount = 32
-	maxPacingInterval      = 5 * time.Millisecond
-	// A larger cluster divides a client's writes among more streams. For every pacingNodeCount nodes, up to
-	// maxPacingFactor times, pacing starts at fewer transactions and may be longer. See journal/scale.md.
-	pacingNodeCount = 16
-	maxPacingFactor = 8
 )
 
 // The field numbers of rootdiffv1.Requests.
@@ -41,10 +33,10 @@ var (
 
 // pendingRequest is a read, or an attempt of a write batch, that was sent and is not answered.
 type pendingRequest struct {
-	read             *readCall
-	writer           *shardWriter
-	transactionCount int
-	sentAt           time.Duration
+	read      *readCall
+	writer    *shardWriter
+	byteCount int
+	sentAt    time.Duration
 }
 
 // exchange is one Exchange stream with a sending and a receiving goroutine. Whatever it accepts is
@@ -59,12 +51,11 @@ type exchange struct {
 	mutex sync.Mutex // Guards the fields below.
 	err   *Error     // Set once, when the stream fails.
 	// Writers hand over their batches only when a message is built, so batches grow until then.
-	queuedWriters            []*shardWriter
-	queuedReads              []*readCall
-	pending                  map[uint64]pendingRequest
-	inFlightTransactionCount int
-	writeLatency             time.Duration // A moving average.
-	silence                  silenceDetector
+	queuedWriters []*shardWriter
+	queuedReads   []*readCall
+	pending       map[uint64]pendingRequest
+	window        writeWindow
+	silence       silenceDetector
 	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
 	idleTickCount int
 	// isPrimary is true if the last request was a write, or a page request to its shard's primary replica.
@@ -102,7 +93,9 @@ func (e *exchange) register(id uint64, request pendingRequest) *Error {
 	defer e.mutex.Unlock()
 	if e.err == nil {
 		e.pending[id] = request
-		e.inFlightTransactionCount += request.transactionCount
+		if request.writer != nil {
+			e.window.recordSend(request.sentAt, request.byteCount)
+		}
 	}
 	return e.err
 }
@@ -115,7 +108,6 @@ func (e *exchange) runSender(ctx context.Context) {
 	}
 	go e.runReceiver(stream)
 	var (
-		writers []*shardWriter
 		reads   []*readCall
 		buffer  []byte
 		scratch rootdiffv1.ShardWrite
@@ -134,12 +126,17 @@ func (e *exchange) runSender(ctx context.Context) {
 			return
 		}
 		e.mutex.Lock()
-		writers, e.queuedWriters = e.queuedWriters, writers[:0]
+		writerCount := len(e.queuedWriters)
 		reads, e.queuedReads = e.queuedReads, reads[:0]
 		e.mutex.Unlock()
 		now, isBacklogged := getMonotonicTime(), false
-		for _, writer := range writers {
-			if buffer = writer.appendWrites(buffer, e, &scratch, now); len(buffer) >= messageBytes {
+		for range writerCount {
+			writer, earliestDeadline := e.takeWriter(now)
+			if writer == nil {
+				break
+			}
+			buffer = writer.appendWrites(buffer, e, &scratch, now, earliestDeadline)
+			if len(buffer) >= messageBytes {
 				isBacklogged = true
 				send()
 			}
@@ -156,25 +153,47 @@ func (e *exchange) runSender(ctx context.Context) {
 		if len(buffer) > 0 {
 			send()
 		}
+		e.mutex.Lock()
+		interval := e.window.getMessageInterval()
+		e.wakeIfSendable(now)
+		e.mutex.Unlock()
 		if !isBacklogged {
-			time.Sleep(e.getPacingInterval())
+			time.Sleep(interval)
 		}
 	}
 }
 
-func (e *exchange) getPacingInterval() time.Duration {
-	factor := min(max(len(e.node.cluster.routing.Load().nodeIDs)/pacingNodeCount, 1), maxPacingFactor)
+// takeWriter returns the writer that has waited longest, or nil while the window is full.
+func (e *exchange) takeWriter(now time.Duration) (writer *shardWriter, earliestDeadline time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.inFlightTransactionCount < pacingTransactionCount/factor {
-		return 0
+	if len(e.queuedWriters) == 0 || !e.window.admitSend(now) {
+		return nil, 0
 	}
-	return min(e.writeLatency/4, maxPacingInterval*time.Duration(factor))
+	writer, e.queuedWriters = e.queuedWriters[0], e.queuedWriters[1:]
+	return writer, e.window.getEarliestDeadline(now)
+}
+
+// wakeIfSendable wakes the sender for what it has left in the queues. It requires the mutex.
+func (e *exchange) wakeIfSendable(now time.Duration) {
+	if len(e.queuedReads) > 0 || len(e.queuedWriters) > 0 && e.window.admitSend(now) {
+		wait.Notify(e.wake)
+	}
+}
+
+func (e *exchange) getEarliestDeadline(now time.Duration) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.window.getEarliestDeadline(now)
 }
 
 func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Requests, rootdiffv1.Responses]) {
 	// A node checks the credential and the cluster ID, sends the header, and only then reads a request.
 	header, _ := stream.Header() // RecvMsg returns the error.
+	roundTripTime := e.node.cluster.client.pool.GetRoundTripTime(e.node.address)
+	e.mutex.Lock()
+	e.window.roundTripTime = roundTripTime
+	e.mutex.Unlock()
 	for {
 		var buffer rpc.Raw
 		var responses rootdiffv1.Responses
@@ -188,12 +207,18 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 			e.fail(convertStreamError(e.node.address, err), !wasRefused)
 			return
 		}
+		now := getMonotonicTime()
 		e.mutex.Lock()
 		e.silence.reset()
-		e.mutex.Unlock()
-		now := getMonotonicTime()
 		for _, result := range responses.Writes {
-			if request := e.takePending(result.Id, now); request.writer != nil {
+			if request := e.pending[result.Id]; request.writer != nil {
+				e.window.recordAnswer(now, request.sentAt, request.byteCount, result.Error != nil)
+			}
+		}
+		e.wakeIfSendable(now)
+		e.mutex.Unlock()
+		for _, result := range responses.Writes {
+			if request := e.takePending(result.Id); request.writer != nil {
 				request.writer.handleResult(result)
 			}
 		}
@@ -208,7 +233,7 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 
 func deliverReads[Result readResult](e *exchange, results []Result, buffer []byte) {
 	for _, result := range results {
-		if request := e.takePending(result.GetId(), 0); request.read != nil {
+		if request := e.takePending(result.GetId()); request.read != nil {
 			request.read.buffer = buffer
 			request.read.handleResult(result)
 		}
@@ -216,7 +241,7 @@ func deliverReads[Result readResult](e *exchange, results []Result, buffer []byt
 }
 
 // takePending returns the zero value if the stream has failed or id is unknown.
-func (e *exchange) takePending(id uint64, now time.Duration) pendingRequest {
+func (e *exchange) takePending(id uint64) pendingRequest {
 	if e.node.silenceCount.Load() != 0 {
 		e.node.silenceCount.Store(0)
 	}
@@ -224,10 +249,6 @@ func (e *exchange) takePending(id uint64, now time.Duration) pendingRequest {
 	defer e.mutex.Unlock()
 	request := e.pending[id]
 	delete(e.pending, id)
-	if request.writer != nil {
-		e.inFlightTransactionCount -= request.transactionCount
-		e.writeLatency += (now - request.sentAt - e.writeLatency) / 16
-	}
 	return request
 }
 
@@ -235,6 +256,7 @@ func (e *exchange) takePending(id uint64, now time.Duration) pendingRequest {
 func (e *exchange) handleTick(isLate bool) bool {
 	limit := exchangeSilenceTicks << min(e.node.silenceCount.Load(), 3)
 	e.mutex.Lock()
+	e.wakeIfSendable(getMonotonicTime())
 	isActive := len(e.pending)+len(e.queuedWriters)+len(e.queuedReads) > 0
 	if isActive {
 		e.idleTickCount = 0

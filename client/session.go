@@ -238,22 +238,45 @@ func (w *shardWriter) handleTick(now time.Duration) bool {
 	if slices.ContainsFunc(w.queue, func(batch *writeBatch) bool { return batch.attemptID != 0 && now-batch.sentAt > attemptTimeout }) {
 		w.failAllAttempts(apierror.New(apierror.Unavailable, "node %d did not answer within %s", w.nodeID, attemptTimeout), true)
 	}
+	if w.isScheduled && w.stream != nil {
+		w.refuseLateWrites(w.stream.getEarliestDeadline(now))
+	}
 	for _, batch := range w.queue {
-		if batch.earliestDeadline > now {
-			continue
-		}
-		err := w.newAbandonError(batch, context.DeadlineExceeded)
-		batch.earliestDeadline = math.MaxInt64
-		for index := range batch.transactions {
-			if pending := &batch.transactions[index]; pending.deadline <= now {
-				w.abandon(batch, pending, err)
-			} else {
-				batch.earliestDeadline = min(batch.earliestDeadline, pending.deadline)
-			}
+		if batch.earliestDeadline <= now {
+			w.abandonUntil(batch, now, w.newAbandonError(batch, context.DeadlineExceeded))
 		}
 	}
 	w.advance()
 	return true
+}
+
+// abandonUntil reports err for the transactions of batch with a deadline up to lastDeadline.
+func (w *shardWriter) abandonUntil(batch *writeBatch, lastDeadline time.Duration, err error) {
+	batch.earliestDeadline = math.MaxInt64
+	for index := range batch.transactions {
+		if pending := &batch.transactions[index]; pending.deadline <= lastDeadline {
+			w.abandon(batch, pending, err)
+		} else {
+			batch.earliestDeadline = min(batch.earliestDeadline, pending.deadline)
+		}
+	}
+}
+
+var errTooLate = fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "the shard's node is congested, and would not answer the write before its deadline"), context.DeadlineExceeded)
+
+// refuseLateWrites fails the unsent writes with a deadline up to earliestDeadline; see writeWindow.
+func (w *shardWriter) refuseLateWrites(earliestDeadline time.Duration) {
+	if earliestDeadline == 0 {
+		return
+	}
+	for _, batch := range w.queue {
+		if batch.sequence == 0 && batch.earliestDeadline <= earliestDeadline {
+			w.abandonUntil(batch, earliestDeadline, errTooLate)
+		}
+	}
+	if w.hasAbandoned {
+		w.discardAbandoned()
+	}
 }
 
 // abort fails every write because the cluster is closed.

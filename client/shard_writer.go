@@ -174,17 +174,19 @@ func (w *shardWriter) schedule() {
 	}
 }
 
-// appendWrites appends the batches that may be sent to stream's next message.
-func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *rootdiffv1.ShardWrite, now time.Duration) []byte {
+// appendWrites appends the batches that may be sent to stream's next message, after refusing the writes
+// whose deadline is before earliestDeadline.
+func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *rootdiffv1.ShardWrite, now, earliestDeadline time.Duration) []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.stream != stream || !w.isScheduled {
 		return buffer
 	}
 	w.isScheduled = false
+	w.refuseLateWrites(earliestDeadline)
 	for batch := w.getNextBatch(); batch != nil && len(buffer) < messageBytes; batch = w.getNextBatch() {
 		id := w.cluster.lastRequestID.Add(1)
-		if err := stream.register(id, pendingRequest{writer: w, transactionCount: batch.liveCount, sentAt: now}); err != nil {
+		if err := stream.register(id, pendingRequest{writer: w, byteCount: len(batch.data), sentAt: now}); err != nil {
 			w.startDrain(err)
 			break
 		}

@@ -40,9 +40,6 @@ type Consumer struct {
 // Submit, and may still run during or just after Close.
 func (s *Service) OpenConsumer(deliver func(id uint64, result Result)) *Consumer {
 	c := &Consumer{service: s, deliver: deliver, buffers: map[Result]*pageBuffer{}}
-	for class := range c.queues {
-		c.queues[class].consumer = c
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stats.ConsumerCount++

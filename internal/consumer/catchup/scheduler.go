@@ -1,65 +1,35 @@
 package catchup
 
 import (
-	"container/heap"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 )
 
-// class selects a task's pool.
-type class int
+// class selects a task's queue.
+type class = admission.Priority
 
 const (
-	live class = iota
-	bulk
-	classCount
+	live       = admission.Interactive
+	bulk       = admission.Bulk
+	classCount = 2
 )
 
-const (
-	// initialTaskCost is charged for a consumer's first page, whose cost is not known yet.
-	initialTaskCost = time.Millisecond
-	// sendCostPerByte estimates the CPU time that gRPC and the kernel spend on a result. It counts
-	// toward fairness and the throttle, since a cached page costs little else.
-	sendCostPerByte = time.Nanosecond
-)
+// sendCostPerByte estimates the CPU time that gRPC and the kernel spend on a result. A cached page costs little else.
+const sendCostPerByte = time.Nanosecond
 
-// queue holds one consumer's tasks of one class.
+// queue holds one consumer's tasks of one class. It has at most one turn waiting in the node's scheduler, and
+// picks the task only when that turn runs, because its window may have closed meanwhile.
 type queue struct {
-	consumer *Consumer
-	tasks    []*task
-	// virtualTime is the worker time that the queue has used. lastCost is that of its latest task.
-	virtualTime, lastCost time.Duration
-	isScheduled           bool
-}
-
-// queueHeap orders queues by virtual time.
-type queueHeap []*queue
-
-func (h queueHeap) Len() int           { return len(h) }
-func (h queueHeap) Less(i, j int) bool { return h[i].virtualTime < h[j].virtualTime }
-func (h queueHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *queueHeap) Push(value any)    { *h = append(*h, value.(*queue)) }
-func (h *queueHeap) Pop() any {
-	last := len(*h) - 1
-	value := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return value
-}
-
-// pool is a start-time fair queue with workers that exist only while there is work.
-type pool struct {
-	class                    class
-	workerCount, workerLimit int
-	queues                   queueHeap
-	// virtualTime is that of the latest task. An idle queue restarts here, so it saves no credit.
-	virtualTime time.Duration
-	// readaheads run only while no task is ready.
-	readaheads []pageQuery
+	flow        admission.Flow
+	tasks       []*task
+	isScheduled bool
 }
 
 // runOrEnqueue reads a live page on the caller's goroutine if the budgets allow it.
 func (s *Service) runOrEnqueue(t *task) {
 	s.mutex.Lock()
-	isInline := t.class == live && s.inlineCount < s.pools[live].workerLimit && t.consumer.hasWindow()
+	isInline := t.class == live && float64(s.inlineCount) < s.config.Scheduler.GetCoreLimit(live) && t.consumer.hasWindow()
 	if isInline {
 		s.inlineCount++
 		s.startRunning(t)
@@ -85,24 +55,47 @@ func (s *Service) enqueue(t *task) {
 	}
 }
 
-// schedule offers the queued tasks of c to the pools. The caller holds s.mutex, as for the functions
-// below except runWorker.
+// schedule asks for a turn for each queue of c that could use one. The caller holds s.mutex, as for the
+// functions below.
 func (s *Service) schedule(c *Consumer) {
-	for class := range c.queues {
-		queue, pool := &c.queues[class], &s.pools[class]
-		if len(queue.tasks) > 0 && !queue.isScheduled && c.hasWindow() {
-			queue.isScheduled, queue.virtualTime = true, max(queue.virtualTime, pool.virtualTime)
-			heap.Push(&pool.queues, queue)
-			s.startWorker(pool)
+	for index := range c.queues {
+		queue := &c.queues[index]
+		if len(queue.tasks) == 0 || queue.isScheduled || !c.hasWindow() {
+			continue
 		}
+		queue.isScheduled = true
+		s.submitTurn(class(index), &queue.flow, func() (read func() int) {
+			queue.isScheduled = false
+			if len(queue.tasks) == 0 || !c.hasWindow() {
+				return nil
+			}
+			t := queue.tasks[0]
+			queue.tasks[0], queue.tasks = nil, queue.tasks[1:]
+			s.stats.QueuedRequestCount--
+			s.startRunning(t)
+			s.schedule(c)
+			return func() int { return s.runTask(t) }
+		})
 	}
 }
 
-func (s *Service) startWorker(p *pool) {
-	if p.workerCount < p.workerLimit && !s.isClosed {
-		p.workerCount++
-		s.workers.Go(func() { s.runWorker(p) })
-	}
+// submitTurn has the scheduler call selectRead under s.mutex, and then the read that it returns, if any, without
+// the mutex. read returns the number of bytes that it delivered.
+func (s *Service) submitTurn(class class, flow *admission.Flow, selectRead func() (read func() int)) {
+	s.config.Scheduler.Submit(class, flow, func() time.Duration {
+		var read func() int
+		s.mutex.Lock()
+		if !s.isClosed {
+			read = selectRead()
+			s.turns.Add(1)
+			defer s.turns.Done()
+		}
+		s.mutex.Unlock()
+		if read == nil {
+			return 0
+		}
+		return time.Duration(read()) * sendCostPerByte
+	})
 }
 
 // getCommittedBytes returns what counts against Config.MaxUndeliveredBytes.
@@ -126,72 +119,15 @@ func (s *Service) stopRunning(t *task) {
 	}
 }
 
-// takeTask starts the next task of the queue with the least virtual time. It returns nil if none is ready.
-func (s *Service) takeTask(p *pool) (*task, *queue) {
-	for len(p.queues) > 0 {
-		queue := heap.Pop(&p.queues).(*queue)
-		queue.isScheduled = false
-		if len(queue.tasks) == 0 || !queue.consumer.hasWindow() {
-			continue
-		}
-		t := queue.tasks[0]
-		queue.tasks[0], queue.tasks = nil, queue.tasks[1:]
-		s.stats.QueuedRequestCount--
-		p.virtualTime = queue.virtualTime
-		if queue.lastCost == 0 {
-			queue.lastCost = initialTaskCost
-		}
-		queue.virtualTime += queue.lastCost
-		s.startRunning(t)
-		s.schedule(queue.consumer)
-		return t, queue
-	}
-	return nil, nil
-}
-
+// scheduleReadahead reads a page before it is requested, unless requested ones wait.
 func (s *Service) scheduleReadahead(query pageQuery) {
-	if p := &s.pools[bulk]; len(p.queues) == 0 && len(p.readaheads) < p.workerLimit {
-		p.readaheads = append(p.readaheads, query)
-		s.startWorker(p)
+	if s.config.Scheduler.HasBacklog(bulk) {
+		return
 	}
-}
-
-func (s *Service) runWorker(p *pool) {
-	// sendDelay is the send cost that a throttled worker has yet to sleep off.
-	var sendDelay time.Duration
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for !s.isClosed {
-		if p.class == bulk {
-			p.workerLimit = s.throttle.adjustLimit(p.workerLimit, time.Now(), s.config.GetCommitLatency)
+	s.submitTurn(bulk, &s.readaheadFlow, func() func() int {
+		if s.config.Scheduler.HasBacklog(bulk) {
+			return nil
 		}
-		if p.workerCount > p.workerLimit {
-			break
-		}
-		if t, queue := s.takeTask(p); t != nil {
-			p.readaheads = nil // They would be late.
-			if len(p.queues) > 0 {
-				s.startWorker(p)
-			}
-			isThrottled := p.class == bulk && p.workerLimit < s.throttle.maxWorkers
-			s.mutex.Unlock()
-			start := time.Now()
-			sendCost := time.Duration(s.runTask(t)) * sendCostPerByte
-			cost := time.Since(start) + sendCost
-			if isThrottled {
-				sendDelay = sleepIfDue(sendDelay + sendCost)
-			}
-			s.mutex.Lock()
-			queue.lastCost = cost
-		} else if len(p.readaheads) > 0 {
-			query := p.readaheads[0]
-			p.readaheads = p.readaheads[1:]
-			s.mutex.Unlock()
-			s.readPage(&query, nil)
-			s.mutex.Lock()
-		} else {
-			break
-		}
-	}
-	p.workerCount--
+		return func() int { return s.readPage(&query, nil) }
+	})
 }

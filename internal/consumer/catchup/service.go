@@ -3,11 +3,11 @@ package catchup
 import (
 	"cmp"
 	"log/slog"
-	"runtime"
 	"sync"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
@@ -35,8 +35,8 @@ type Shard interface {
 type Config struct {
 	// GetShard returns a serving replica, or the error with which to answer the request.
 	GetShard func(shard uint32) (Shard, error)
-	// GetCommitLatency returns the node's recent commit latency. It must not block.
-	GetCommitLatency func() time.Duration
+	// Scheduler runs the reads that are not inline.
+	Scheduler *admission.Scheduler
 	// CacheBytes bounds the page cache. 0 means 64 MiB.
 	CacheBytes int64
 	// MaxUndeliveredBytes is the node's budget for results that are not yet released. Beyond it, each
@@ -50,8 +50,8 @@ type Result = *rootdiffv1.PageReadResult
 
 // Stats is a snapshot of a Service's gauges and counters.
 type Stats struct {
-	ConsumerCount, QueuedRequestCount, BulkWorkerLimit int
-	UndeliveredBytes, CacheBytes                       int64
+	ConsumerCount, QueuedRequestCount int
+	UndeliveredBytes, CacheBytes      int64
 	// LivePages and BulkPages count delivered pages, and SharedPages those that needed no read of their
 	// own. ReadaheadPages counts pages that were read before they were requested.
 	LivePages, BulkPages, SharedPages, ReadaheadPages    uint64
@@ -61,17 +61,17 @@ type Stats struct {
 
 // Service answers the page requests of one node. When idle it has no goroutine and no timer.
 type Service struct {
-	config  Config
-	workers sync.WaitGroup
+	config Config
+	// turns counts the running tasks of the scheduler.
+	turns sync.WaitGroup
 
-	mutex    sync.Mutex // Guards the fields below.
-	isClosed bool
-	pools    [classCount]pool
+	mutex         sync.Mutex // Guards the fields below.
+	isClosed      bool
+	readaheadFlow admission.Flow
 	// inlineCount is the number of live pages that are being read on their callers' goroutines.
 	inlineCount int
 	// reservedBytes sums the page sizes of the running tasks, of which any number may wait for one read.
 	reservedBytes int64
-	throttle      throttle
 	cache         pageCache
 	stats         Stats
 }
@@ -82,9 +82,6 @@ func NewService(config Config) *Service {
 	config.MaxUndeliveredBytes = cmp.Or(config.MaxUndeliveredBytes, DefaultMaxUndeliveredBytes)
 	s := &Service{config: config}
 	s.cache = pageCache{entries: map[string]*cacheEntry{}, maxBytes: cmp.Or(config.CacheBytes, defaultCacheBytes)}
-	s.throttle.maxWorkers = max(2, runtime.GOMAXPROCS(0)/4)
-	s.pools[live] = pool{class: live, workerLimit: max(2, runtime.GOMAXPROCS(0)/2)}
-	s.pools[bulk] = pool{class: bulk, workerLimit: s.throttle.maxWorkers}
 	return s
 }
 
@@ -93,7 +90,7 @@ func (s *Service) Close() {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
-	s.workers.Wait()
+	s.turns.Wait()
 }
 
 // Stats returns the current gauges and counters.
@@ -101,6 +98,6 @@ func (s *Service) Stats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := s.stats
-	stats.BulkWorkerLimit, stats.CacheBytes = s.pools[bulk].workerLimit, s.cache.bytes
+	stats.CacheBytes = s.cache.bytes
 	return stats
 }

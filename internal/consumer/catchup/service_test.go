@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -33,7 +34,8 @@ type testShard struct {
 	random  *rand.ChaCha8
 	clockMs uint64
 	// isCutOff fails ReadCurrentRoot. catchUp, if set, runs while a request waits for a position.
-	isCutOff, failsReads, isCongested atomic.Bool
+	isCutOff, failsReads              atomic.Bool
+	controller                        admission.Controller
 	catchUp                           func()
 	confirmationDelay                 time.Duration
 	confirmationCount, readErrorCount atomic.Int64
@@ -81,12 +83,7 @@ func newTestShard(t testing.TB, config Config) *testShard {
 	require.NoError(t, err)
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.GetShard = func(uint32) (Shard, error) { return s, nil }
-	config.GetCommitLatency = func() time.Duration {
-		if s.isCongested.Load() {
-			return time.Second
-		}
-		return time.Millisecond
-	}
+	config.Scheduler = admission.NewScheduler(t.Context(), &s.controller, 8)
 	s.service = NewService(config)
 	t.Cleanup(func() {
 		s.service.Close()
@@ -332,10 +329,11 @@ func TestScenarioDiffSlotHog(t *testing.T) {
 		}
 		healthy := s.openConsumer()
 		healthy.requireDiff(t, &rootdiffv1.PageRead{From: from, To: to}, 3)
-		synctest.Wait()
+		time.Sleep(time.Second) // Workers stay occupied for the cost of sending.
 		stats := s.service.Stats()
 		require.NotZero(t, stats.QueuedRequestCount)
-		require.Zero(t, s.service.pools[bulk].workerCount, "a consumer that does not read holds no worker")
+		require.False(t, s.service.config.Scheduler.HasBacklog(bulk), "a consumer that does not read waits for no worker")
+		require.Zero(t, s.service.reservedBytes, "a consumer that does not read holds no worker")
 		require.Less(t, stats.UndeliveredBytes, int64(2*budgetBytes+hogCount*2*smallPageBytes))
 		healthy.requireDiff(t, &rootdiffv1.PageRead{To: to}, 2000)
 
@@ -377,12 +375,12 @@ func TestBulkWorkIsSharedFairlyAndYieldsToCommits(t *testing.T) {
 		})
 		modest := s.openConsumer()
 		modest.readPage(request)
-		s.isCongested.Store(true)
-		for range 10 {
-			time.Sleep(throttleInterval)
-			modest.readPage(request)
+		for range 500 {
+			time.Sleep(time.Millisecond)
+			s.controller.Observe(time.Now(), admission.CommitStage, time.Second)
 		}
-		require.Equal(t, 1, s.service.Stats().BulkWorkerLimit)
+		scheduler := s.service.config.Scheduler
+		require.LessOrEqual(t, scheduler.GetCoreLimit(bulk), 1.0)
 
 		for range 1000 {
 			greedy.Submit([]*rootdiffv1.PageRead{request})
@@ -394,10 +392,9 @@ func TestBulkWorkIsSharedFairlyAndYieldsToCommits(t *testing.T) {
 		}
 		require.InDelta(t, 10, greedyPageCount.Load()-countBefore, 5)
 
-		s.isCongested.Store(false)
-		time.Sleep(time.Second)
+		time.Sleep(time.Second + 20*time.Millisecond) // The signal expires after a second.
 		require.EqualValues(t, 1000, greedyPageCount.Load())
-		require.Greater(t, s.service.Stats().BulkWorkerLimit, 1)
+		require.Greater(t, scheduler.GetCoreLimit(bulk), 1.0)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -153,19 +152,6 @@ func TestCollectorDoesNotRenewConfirmation(t *testing.T) {
 		require.Equal(t, []uint32{0}, observed.staleShards)
 		for _, s := range subscribers {
 			require.EqualValues(t, 1, s.observeAfter(0).generations[0])
-		}
-	})
-}
-
-func TestAddedRelaysShareTheMessageBudget(t *testing.T) {
-	runCluster(t, 1, 1, func(t *testing.T, c *testCluster) {
-		relay := c.nodes[0].relay
-		relay.mutex.Lock()
-		defer relay.mutex.Unlock()
-		relay.stats.SubscriberCount = 400
-		for relayCount, expected := range map[int]time.Duration{3: 100 * time.Millisecond, 16: 200 * time.Millisecond, 25: pacing.MaxTickInterval} {
-			c.topology.RelayNodeIds = make([]uint32, relayCount)
-			require.Equal(t, expected, relay.getTickInterval())
 		}
 	})
 }

@@ -5,21 +5,10 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 )
 
 const (
-	// messageInterval is the inverse of a relay's message budget: 4,000 frames per second, which cost
-	// about a sixth of a core. The budget is exceeded where it would make a tick longer than
-	// the governor's maximum. See journal/doorbell-fan-out.md.
-	messageInterval = 250 * time.Microsecond
-	// A frame makes a consumer send a request to each node that has news for it, so a frame costs
-	// messageIntervalPerFeed more for each feed, and the tick may grow by tickIntervalPerFeed.
-	messageIntervalPerFeed = time.Microsecond
-	tickIntervalPerFeed    = time.Millisecond
-	// More relays than budgetedRelayCount share the budget of that many, because each frame also causes diff
-	// requests, which added relays do not serve. See journal/scale.md.
-	budgetedRelayCount = 8
 	// minTickCost and checkCost pace ticks that send few frames.
 	minTickCost = 2 * time.Millisecond
 	checkCost   = 5 * time.Microsecond
@@ -41,11 +30,7 @@ type cohort struct {
 
 // getTickInterval returns the tick when every subscriber gets a frame. The caller holds r.mutex.
 func (r *Relay) getTickInterval() time.Duration {
-	feedCount := time.Duration(r.sourceCount)
-	limit := max(r.config.Governor.GetMaxTickInterval(time.Now()), min(feedCount*tickIntervalPerFeed, pacing.MaxTickInterval))
-	interval := min(time.Duration(r.stats.SubscriberCount)*(messageInterval+feedCount*messageIntervalPerFeed), limit)
-	relayCount := max(len(r.config.GetTopology().GetRelayNodeIds()), budgetedRelayCount)
-	return min(interval*time.Duration(relayCount)/budgetedRelayCount, pacing.MaxTickInterval)
+	return r.config.Admission.GetInterval(time.Now(), admission.FrameCadence, r.stats.SubscriberCount)
 }
 
 // schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.
@@ -59,7 +44,7 @@ func (r *Relay) runDispatcher() {
 	poll := time.NewTimer(pollInterval)
 	poll.Stop()
 	defer poll.Stop()
-	var pacer pacer
+	var pacer admission.Pacer
 	for {
 		select {
 		case <-r.ctx.Done():
@@ -74,10 +59,10 @@ func (r *Relay) runDispatcher() {
 			if !hasCohort {
 				break
 			}
-			pacer.spend(r.ctx, cost, dispatchBurst)
+			wait.Sleep(r.ctx, pacer.AddCost(time.Now(), cost, dispatchBurst))
 			tickCost += cost
 		}
-		pacer.spend(r.ctx, max(0, minTickCost-tickCost), dispatchBurst)
+		wait.Sleep(r.ctx, pacer.AddCost(time.Now(), max(0, minTickCost-tickCost), dispatchBurst))
 
 		r.mutex.Lock()
 		r.cohorts = slices.DeleteFunc(r.cohorts, func(c *cohort) bool { return len(c.subscribers) == 0 })

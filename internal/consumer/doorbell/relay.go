@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -37,9 +37,9 @@ type Config struct {
 	GetReplicaStatus func(shard uint32) (status ReplicaStatus, hosted bool)
 	// Pool must not be shared, because the relay closes the connection of every feed that ends.
 	Pool *rpc.Pool
-	// Governor may be nil.
-	Governor *pacing.Governor
-	Logger   *slog.Logger
+	// Admission sets the tick. It may be nil.
+	Admission *admission.Controller
+	Logger    *slog.Logger
 }
 
 // Stats is a snapshot of a Relay's gauges and counters.

@@ -14,7 +14,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
-// Priority orders the reservations that wait for a Budget.
+// Priority orders the reservations that wait for a Budget, and selects the workers of a Scheduler.
 type Priority int
 
 const (
@@ -22,6 +22,7 @@ const (
 	Interactive Priority = iota
 	// Bulk is the priority of everything else. It leaves an eighth of the budget to Interactive.
 	Bulk
+	priorityCount
 )
 
 // maxInteractiveBytes is the size of the largest Interactive request or value.

@@ -21,16 +21,20 @@ import (
 // Config configures a Gateway.
 type Config struct {
 	Client *client.Client
-	// Budget is required.
-	Budget *admission.Budget
-	Logger *slog.Logger
+	// Budget and Scheduler are required, and Admission may be nil.
+	Budget    *admission.Budget
+	Scheduler *admission.Scheduler
+	Admission *admission.Controller
+	Logger    *slog.Logger
 }
 
 // Gateway is safe for concurrent use. Its streams end when their requests do, or when its client closes.
 type Gateway struct {
-	client *client.Client
-	budget *admission.Budget
-	logger *slog.Logger
+	client    *client.Client
+	budget    *admission.Budget
+	scheduler *admission.Scheduler
+	admission *admission.Controller
+	logger    *slog.Logger
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
 	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
@@ -39,7 +43,7 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{client: config.Client, budget: config.Budget, logger: cmp.Or(config.Logger, slog.Default())}
+	return &Gateway{client: config.Client, budget: config.Budget, scheduler: config.Scheduler, admission: config.Admission, logger: cmp.Or(config.Logger, slog.Default())}
 }
 
 // Register registers rootdiff.v1.Store with a server that has rpc.NewServerOptions.

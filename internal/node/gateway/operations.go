@@ -88,7 +88,17 @@ func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, r
 		return 0, err
 	}
 	options := client.ScanOptions{Prefix: request.Prefix, AfterKey: request.AfterKey, Limit: request.Limit, KeysOnly: request.KeysOnly}
-	return encoder.WriteRecords(g.client.Scan(ctx, options))
+	meter := bulkMeter{scheduler: g.scheduler}
+	return encoder.WriteRecords(func(yield func(client.Record, error) bool) {
+		for record, err := range g.client.Scan(ctx, options) {
+			if err == nil {
+				err = meter.admitBytes(ctx, len(record.Key)+len(record.Value))
+			}
+			if !yield(record, err) {
+				return
+			}
+		}
+	})
 }
 
 func (g *Gateway) listShards(ctx context.Context, shards []uint32) ([]client.ShardRoot, error) {
@@ -139,10 +149,16 @@ func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, requ
 	if options.From == "" {
 		priority = admission.Bulk
 	}
+	meter := bulkMeter{scheduler: g.scheduler}
 	return readWithinBudget(ctx, account, priority, shortDiffBytes, admission.NoTimeout, func(grow func(int) error) error {
 		return g.client.Diff(ctx, options, func(page client.Page) error {
 			if err := grow(getDiffBytes(&page)); err != nil {
 				return err
+			}
+			if !page.Done || priority == admission.Bulk {
+				if err := meter.admitBytes(ctx, len(page.Encoded)); err != nil {
+					return err
+				}
 			}
 			options.From = page.Cursor
 			return handle(page)
@@ -225,7 +241,13 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 				return err
 			}
 		}
+		meter := bulkMeter{scheduler: g.scheduler}
 		return g.client.Follow(rpc.WithPageQuota(ctx, sink.account), options, func(ctx context.Context, batch *client.Batch) error {
+			if !batch.CaughtUp || batch.SnapshotEnd {
+				if err := meter.admitChanges(ctx, batch.Changes); err != nil {
+					return client.StopFollow(err)
+				}
+			}
 			if err := outbox.appendData(ctx, func(buffer []byte) []byte { return encode(bulkencode.GrowForChanges(buffer, batch.Changes), batch) }); err != nil {
 				return client.StopFollow(err)
 			}

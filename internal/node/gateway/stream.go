@@ -17,10 +17,6 @@ const (
 	streamChunkBytes = 256 << 10
 	// heartbeatInterval also delays the first heartbeat, so that an early failure gets its HTTP status.
 	heartbeatInterval = 400 * time.Millisecond
-	// After a send, a stream pauses for pausePerStream per open stream, which keeps the node's
-	// streams to about 4,000 messages per second, but never for longer than maxPause.
-	pausePerStream = 250 * time.Microsecond
-	maxPause       = 100 * time.Millisecond
 )
 
 // sendPolicy describes a kind of response whose reader may be slow.
@@ -120,6 +116,7 @@ func (g *Gateway) runStream(ctx context.Context, sink streamSink, limitBytes int
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outbox := &outbox{account: sink.account, limitBytes: limitBytes, hasOutput: make(chan struct{}, 1), isFree: make(chan struct{}, 1), heartbeatAt: time.Now()}
+	var pacer admission.Pacer
 	produced := make(chan error, 1)
 	go func() { produced <- produce(ctx, outbox) }()
 	for {
@@ -137,7 +134,10 @@ func (g *Gateway) runStream(ctx context.Context, sink streamSink, limitBytes int
 			return err
 		}
 		if byteCount < streamChunkBytes {
-			time.Sleep(min(time.Duration(g.streamCount.Load())*pausePerStream, maxPause))
+			// The burst of a whole interval lets a stream that keeps to the cadence pass without delay.
+			now := time.Now()
+			interval := g.admission.GetInterval(now, admission.FrameCadence, int(g.streamCount.Load()))
+			time.Sleep(pacer.AddCost(now, interval, 2*interval))
 		}
 	}
 }

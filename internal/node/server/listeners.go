@@ -64,7 +64,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	}
 	limitedGRPC, limitedHTTP := limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)
 	grpcListener, httpListener, n.budget = limitedGRPC, limitedHTTP, n.newBudget(limitedGRPC, limitedHTTP)
-	publicAPI := gateway.New(gateway.Config{Client: l.client, Budget: n.budget, Logger: n.logger})
+	publicAPI := gateway.New(gateway.Config{Client: l.client, Budget: n.budget, Scheduler: n.scheduler, Admission: &n.admission, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
 	}

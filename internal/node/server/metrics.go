@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -68,6 +69,8 @@ func (n *node) collectReplication(output chan<- prometheus.Metric) {
 	emitGauge(output, "replicas_without_quorum", replicaCount-workingCount, "Shard replicas that are not serving or know no leader.")
 	emitGauge(output, "leaders", host.LeaderCount, "Raft groups that this node leads.")
 	emitGauge(output, "stalled_replicas", host.StalledCount, "Replicas that are recovering or being rebuilt.")
+	emitGauge(output, "queueing_delay_seconds", n.admission.GetQueueingDelay(time.Now()).Seconds(), "The overload signal: write path latency above its recent minimum.")
+	emitGauge(output, "bulk_core_limit", n.scheduler.GetCoreLimit(admission.Bulk), "Cores that long diffs and snapshots may use.")
 	emitGauge(output, "batch_window_seconds", host.BatchWindow.Seconds(), "Time for which writes are collected into one entry.")
 	emitGauge(output, "pending_write_bytes", n.shards.GetPendingBytes(), "Size of the writes that are queued or proposed.")
 	emitCounter(output, "proposals", host.ProposalCount, "Log entries proposed.")

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
-	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -54,7 +54,8 @@ type node struct {
 	// fs holds the data directory.
 	fs        *waitingFS
 	fullDisks fullDisks
-	governor  pacing.Governor
+	admission admission.Controller
+	scheduler *admission.Scheduler
 	gates     *startupGates
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
@@ -108,6 +109,7 @@ func runNode(parent context.Context, config Config) (err error) {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
 	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), fs: newWaitingFS(ctx, vfs.Default, config.Logger)}
+	n.scheduler = admission.NewScheduler(ctx, &n.admission, runtime.GOMAXPROCS(0))
 	defer func() {
 		n.isStopping.Store(true)
 		for _, closer := range slices.Backward(n.closers) {
@@ -223,11 +225,11 @@ func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
 	historyConfig.ScrubPeriod, historyConfig.IsDiskLow = n.config.ScrubPeriod, n.isDiskLow
 	historyConfig.GetFormatVersion = func() uint32 { return n.agent.GetTopology().GetFormatVersion() }
+	historyConfig.Yield = n.scheduler.Yield
 	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
-	n.governor.GetNodeCount = func() int { return len(n.agent.GetTopology().GetNodes()) }
 	n.shards, err = shard.NewManager(shard.Config{
-		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Governor: &n.governor,
+		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Admission: &n.admission,
 		GetRetention:     n.agent.GetRetention,
 		GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() }, IdempotencyIndexBytes: n.config.getIdempotencyIndexBytes(),
 		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,
@@ -258,7 +260,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	defer n.addCleanup(n.startRepairs())
 	n.host, err = multiraft.NewHost(multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
-		Governor: &n.governor, Logger: n.logger, OnFatal: n.fail, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
+		Admission: &n.admission, Logger: n.logger, OnFatal: n.fail, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
 	})
 	if err != nil {
 		return err
@@ -269,13 +271,13 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	n.addCleanup(feedPool.Close)
 	n.relay = doorbell.NewRelay(doorbell.Config{
 		NodeID: n.identity.NodeID, Slots: slots, GetTopology: n.agent.GetTopology, GetReplicaStatus: n.getReplicaStatus,
-		Pool: feedPool, Governor: &n.governor, Logger: n.logger,
+		Pool: feedPool, Admission: &n.admission, Logger: n.logger,
 	})
 	n.addCleanup(n.relay.Close)
 	n.catchup = catchup.NewService(catchup.Config{
-		GetShard:         func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
-		GetCommitLatency: func() time.Duration { return n.governor.GetRecentLatency(time.Now()) },
-		CacheBytes:       n.config.CacheBytes / 4, MaxUndeliveredBytes: n.config.getMaxUndeliveredBytes(), Logger: n.logger,
+		GetShard:   func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
+		Scheduler:  n.scheduler,
+		CacheBytes: n.config.CacheBytes / 4, MaxUndeliveredBytes: n.config.getMaxUndeliveredBytes(), Logger: n.logger,
 	})
 	n.addCleanup(n.catchup.Close)
 	return nil

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
-	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -33,9 +33,9 @@ type Config struct {
 	// Transport must not be started; NewHost starts it.
 	Transport transport.Transport
 	Machines  MachineFactory
-	// Governor bounds the batch window. It may be nil.
-	Governor *pacing.Governor
-	Logger   *slog.Logger
+	// Admission receives the queueing delays, and sets the batch window. It may be nil.
+	Admission *admission.Controller
+	Logger    *slog.Logger
 	// OnFatal is called at most once, on its own goroutine, when the node can no
 	// longer acknowledge writes. Every replica has then stopped or is stopping.
 	OnFatal func(error)

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
 const (
@@ -33,6 +35,8 @@ type leadership struct {
 	dispatchedCount    int
 	unappliedBytes     int
 	isProposalDeferred bool
+	// commitBaseline is per group, because each has its own distance to a quorum.
+	commitBaseline wait.Baseline
 	// wakeAt is the time that the machine asked for, or 0.
 	wakeAt timestamp
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 )
 
 // machineQueue runs one group's state machine calls in order, off the worker.
@@ -254,12 +256,15 @@ func (r *replica) applyEntries(m *pb.Message) {
 		}
 		entries, r.machineIndex = append(entries, converted), entry.GetIndex()
 	}
-	handle := r.machine
+	w, handle, startedAt := r.worker, r.machine, r.worker.now
 	r.slot.queue.push(func() {
 		if len(entries) > 0 && !handle.isFailed {
 			r.callApply(handle, entries)
 		}
-		r.worker.post(finish)
+		w.post(func() {
+			w.observeStage(admission.ApplyStage, &w.applyBaseline, startedAt)
+			finish()
+		})
 	})
 	r.activateLeaderIfApplied()
 	r.releaseReads()

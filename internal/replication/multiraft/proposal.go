@@ -6,24 +6,22 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 )
 
-// The batch window follows from a node-wide budget of proposals per second: a round
-// that takes k proposals delays the worker's next by k shares of the budget plus
-// proposalRoundCost. Below the budget a proposal is not delayed. Above it the rounds
-// grow until each busy group proposes once per window. See journal/replication.md.
+// A round that takes k proposals delays the worker's next by the admission interval of k messages and the
+// round itself. Short delays go through a token bucket, so a quiet node adds none. Longer ones end on a grid, so
+// that workers and nodes share fsyncs and packets, and each busy group then proposes once per window.
+var proposalCadence = admission.Cadence{Busy: 10 * time.Millisecond, Overloaded: 40 * time.Millisecond}
+
 const (
-	proposalsPerSecond = 4_000
-	// proposalRoundCost stands for a round's packets, fsyncs and thread wake-ups,
+	// roundMessageCount stands for a round's packets, fsyncs and thread wake-ups,
 	// which cost much more than a further proposal in the same round.
-	proposalRoundCost = time.Millisecond
-	// proposalBurst is the accumulated cost that causes no delay. Go timers are not finer.
-	proposalBurst = time.Millisecond
-	// Longer delays end on a grid of this or the governor's interval, so that workers and
-	// nodes share fsyncs and packets.
-	shortBatchWindow = 5 * time.Millisecond
-	// Larger rounds ignore the window of a large cluster, which would cap a shard's throughput.
-	smallRoundBytes = 256 << 10
+	roundMessageCount = 4
+	// The grids are minBatchWindow times a power of two, so those of all nodes coincide.
+	minBatchWindow = 5 * time.Millisecond
 
 	// A leader takes no proposal while this much of its group is unapplied.
 	maxUnappliedBytes     = 4 << 20
@@ -34,21 +32,23 @@ const noDeadline = timestamp(math.MaxInt64)
 
 // proposalState is the part of a worker that paces proposals.
 type proposalState struct {
-	// budgetSpentUntil is the time up to which the budget is spent.
-	budgetSpentUntil timestamp
-	nextProposalAt   timestamp
+	pacer          admission.Pacer
+	nextProposalAt timestamp
 	// batchingUntil is in the future while proposal rounds run on a grid.
 	batchingUntil timestamp
 	// earliestWakeAt is at most the earliest leadership.wakeAt; 0 means none.
 	earliestWakeAt timestamp
 	spareProposers []*replica
+
+	logBaseline, applyBaseline wait.Baseline
 }
 
 // pendingProposal is a proposal of this term that has not been applied.
 type pendingProposal struct {
-	index     uint64
-	sizeBytes int
-	context   any
+	index      uint64
+	sizeBytes  int
+	proposedAt timestamp
+	context    any
 }
 
 func (w *worker) postProposer(r *replica) {
@@ -105,10 +105,10 @@ func (w *worker) collectProposals() {
 	w.proposers = w.spareProposers
 	w.inboxMutex.Unlock()
 
-	proposalCount, sizeBytes := 0, 0
+	proposalCount := 0
 	for _, r := range proposers {
-		for proposalBytes := r.takeProposal(); proposalBytes > 0; proposalBytes = r.takeProposal() {
-			proposalCount, sizeBytes = proposalCount+1, sizeBytes+proposalBytes
+		for r.takeProposal() > 0 {
+			proposalCount++
 			// One entry per window would cap a shard at 1 MiB in 40 ms. See journal/scale.md.
 			if l := r.leadership; l == nil || l.wakeAt != w.now+timestamp(WakeAtOnce) || !r.canPropose() {
 				break
@@ -119,32 +119,33 @@ func (w *worker) collectProposals() {
 	w.spareProposers = proposers[:0]
 	if proposalCount > 0 {
 		w.host.counters.proposals.Add(uint64(proposalCount))
-		w.delayNextProposals(proposalCount, sizeBytes)
+		w.delayNextProposals(proposalCount)
 	} else if w.now >= w.batchingUntil {
 		w.batchWindow.Store(0)
 	}
 }
 
-func (w *worker) delayNextProposals(proposalCount, sizeBytes int) {
-	cost := proposalRoundCost + time.Duration(proposalCount*len(w.host.workers))*time.Second/proposalsPerSecond
-	governor, now := w.host.config.Governor, w.host.convertTimestamp(w.now)
-	window, largeClusterWindow := governor.GetBatchWindow(now), governor.GetLargeClusterWindow(now)
-	switch {
-	case largeClusterWindow > 0 && sizeBytes < smallRoundBytes:
-		w.nextProposalAt = w.now + timestamp(largeClusterWindow)
-		w.batchWindow.Store(int64(largeClusterWindow))
-		return
-	case cost < shortBatchWindow*7/10:
-		w.budgetSpentUntil = max(w.budgetSpentUntil, w.now) + timestamp(cost)
-		w.nextProposalAt = w.budgetSpentUntil - timestamp(proposalBurst)
-		w.batchWindow.Store(int64(max(0, w.nextProposalAt-w.now)))
-		return
-	case cost < 2*shortBatchWindow*7/10:
-		window = shortBatchWindow
+func (w *worker) delayNextProposals(proposalCount int) {
+	now := w.host.convertTimestamp(w.now)
+	interval := w.host.config.Admission.GetInterval(now, proposalCadence, roundMessageCount+proposalCount*len(w.host.workers))
+	var window time.Duration // The grid that is nearest to interval by ratio.
+	for next := minBatchWindow; next*7/10 <= interval; next *= 2 {
+		window = next
 	}
-	w.nextProposalAt = getNextMultiple(w.now, window)
-	w.budgetSpentUntil, w.batchingUntil = w.nextProposalAt, w.nextProposalAt+timestamp(window)
+	if window == 0 {
+		window = w.pacer.AddCost(now, interval, admission.TimerBurst)
+		w.nextProposalAt = w.now + timestamp(window)
+	} else {
+		w.nextProposalAt = getNextMultiple(w.now, window)
+		w.batchingUntil = w.nextProposalAt + timestamp(window)
+	}
 	w.batchWindow.Store(int64(window))
+}
+
+// observeStage reports one pass through stage that began at startedAt, and whose path has baseline.
+func (w *worker) observeStage(stage admission.Stage, baseline *wait.Baseline, startedAt timestamp) {
+	queueingDelay := baseline.Observe(time.Duration(w.now), time.Duration(w.now-startedAt))
+	w.host.config.Admission.Observe(w.host.convertTimestamp(w.now), stage, queueingDelay)
 }
 
 // takeProposal asks a woken machine for a proposal, and returns its size, or 0 if it had none.
@@ -176,7 +177,7 @@ func (r *replica) takeProposal() (sizeBytes int) {
 		r.startNodeIfPossible()
 		return 0
 	}
-	l.proposals = append(l.proposals, pendingProposal{r.lastEntry.index + 1, len(proposal.Data), proposal.Context})
+	l.proposals = append(l.proposals, pendingProposal{r.lastEntry.index + 1, len(proposal.Data), w.now, proposal.Context})
 	l.unappliedBytes += len(proposal.Data)
 	r.handleReady()
 	return len(proposal.Data)
@@ -215,6 +216,7 @@ func (r *replica) releaseProposals() {
 	count := 0
 	for ; count < l.dispatchedCount && l.proposals[count].index <= r.appliedIndex; count++ {
 		l.unappliedBytes -= l.proposals[count].sizeBytes
+		r.worker.observeStage(admission.CommitStage, &l.commitBaseline, l.proposals[count].proposedAt)
 	}
 	l.proposals = slices.Delete(l.proposals, 0, count)
 	l.dispatchedCount -= count

@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 )
 
 // pendingWrite is what one replica does once a log batch is durable.
@@ -86,12 +88,13 @@ func (w *worker) appendBatch() {
 	if w.batch.IsEmpty() && len(w.writes) == 0 {
 		return
 	}
-	writes := w.writes
+	writes, startedAt := w.writes, w.now
 	w.writes = make([]*pendingWrite, 0, len(writes))
 	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
 	w.host.appendToLog(&w.batch, func() {
 		w.post(func() {
 			w.writeStartTicks = w.writeStartTicks[1:]
+			w.observeStage(admission.LogStage, &w.logBaseline, startedAt)
 			for _, write := range writes {
 				write.replica.finishWrite(write)
 			}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -30,7 +30,8 @@ type Config struct {
 	Directory string
 	History   *history.Environment
 	Publisher Publisher
-	Governor  *pacing.Governor
+	// Admission sets the publish interval. It may be nil.
+	Admission *admission.Controller
 	// GetRetention runs on the commit path and must not block.
 	GetRetention func() wire.RetentionPolicy
 	// GetFormatVersion returns the cluster's format version, or 0 while it is unknown.
@@ -127,11 +128,10 @@ func (m *Manager) ListReplicas() iter.Seq2[uint32, *Replica] {
 // GetPendingBytes returns the size of the writes that are queued or proposed on this node.
 func (m *Manager) GetPendingBytes() int64 { return m.pendingBytes.Load() }
 
-func (m *Manager) recordCommit(writes []Write, now time.Time, latency time.Duration) {
+func (m *Manager) recordCommit(writes []Write, latency time.Duration) {
 	transactionCount := 0
 	for index := range writes {
 		transactionCount += writes[index].TransactionCount
 	}
-	m.config.Governor.ObserveCommit(now, latency)
 	m.config.ObserveCommit(latency, transactionCount)
 }

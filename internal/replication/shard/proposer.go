@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -22,6 +23,9 @@ const (
 	// maxEarlyPublishCount is how many roots a shard may publish within the publish interval after it was idle.
 	maxEarlyPublishCount = 2
 )
+
+// publishCadence bounds the time between two roots of a busy shard.
+var publishCadence = admission.Cadence{Busy: 25 * time.Millisecond, Overloaded: 100 * time.Millisecond}
 
 // Write is a validated Command and its completion.
 type Write struct {
@@ -94,9 +98,9 @@ func (r *Replica) Propose(write Write) {
 }
 
 func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Error) {
-	shardLimit, nodeLimit := maxShardPendingBytes, int64(maxNodePendingBytes)
+	shardLimit, nodeLimit, delayLimit := maxShardPendingBytes, int64(maxNodePendingBytes), admission.MaxWriteDelay
 	if write.IsWriteBack {
-		shardLimit, nodeLimit = shardLimit/4, nodeLimit/4
+		shardLimit, nodeLimit, delayLimit = shardLimit/4, nodeLimit/4, delayLimit/2
 	}
 	manager := p.replica.manager
 	p.mutex.Lock()
@@ -110,6 +114,11 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	if nodeBytes := manager.pendingBytes.Load(); p.pendingBytes > shardLimit || nodeBytes > nodeLimit {
 		return false, apierror.New(apierror.Overloaded, "shard %d has %d pending bytes (limit %d) and its node %d (limit %d)",
 			p.replica.shard, p.pendingBytes, shardLimit, nodeBytes, nodeLimit)
+	}
+	if len(p.proposals) > 0 {
+		if delay := time.Since(p.proposals[0].proposedAt); delay > delayLimit {
+			return false, apierror.New(apierror.Overloaded, "shard %d has a write pending for %s, limit is %s", p.replica.shard, delay.Round(time.Millisecond), delayLimit)
+		}
 	}
 	p.addPendingBytes(write.getSize())
 	p.queue = append(p.queue, write)
@@ -143,7 +152,7 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	if !p.isLeader {
 		return nil, header, 0
 	}
-	publishInterval := p.replica.manager.config.Governor.GetPublishInterval(now)
+	publishInterval := p.replica.manager.config.Admission.GetInterval(now, publishCadence, admission.ManyMessages)
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
 	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && len(p.queue) > 0
 	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention.Period/50, 10*time.Minute)
@@ -201,7 +210,7 @@ func (p *proposer) claimProposal(committed *proposal) bool {
 	if committed.isPublishPoint {
 		p.clock.recordPublishPoint(now, p.proposals, retention)
 	}
-	p.replica.manager.recordCommit(committed.writes, now, now.Sub(committed.proposedAt))
+	p.replica.manager.recordCommit(committed.writes, now.Sub(committed.proposedAt))
 	return true
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/pacing"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -54,7 +53,7 @@ func newFixtureOfVersion(t *testing.T, version uint32) *fixture {
 	environment := history.NewEnvironment(history.Config{FS: filesystem})
 	var err error
 	f.manager, err = NewManager(Config{
-		FS: filesystem, Directory: "/shards", History: environment, Publisher: f, Governor: &pacing.Governor{},
+		FS: filesystem, Directory: "/shards", History: environment, Publisher: f,
 		GetRetention: newConfirmedRetention(testRetention), ObserveCommit: func(time.Duration, int) {}, OnFatal: func(err error) { t.Error(err) },
 		GetFormatVersion: func() uint32 { return f.formatVersion }, IdempotencyIndexBytes: 1 << 20,
 	})
@@ -109,7 +108,7 @@ func (f *fixture) propose(command Command) *completion {
 
 func (f *fixture) execute(command Command) completion {
 	outcome := f.propose(command)
-	f.commitAfter(pacing.MinPublishInterval)
+	f.commitAfter(publishCadence.Busy)
 	return *outcome
 }
 

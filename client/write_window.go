@@ -1,0 +1,105 @@
+package client
+
+import (
+	"math"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+)
+
+const (
+	// targetWriteDelay is how long a stream lets a node take for its writes. It is not relative to the lowest
+	// latency, because a client that starts during an overload would take the standing queue for distance, and
+	// would displace the others.
+	targetWriteDelay = 150 * time.Millisecond
+	// minWriteWindowBytes is the additive term, through which competing clients converge on equal shares.
+	minWriteWindowBytes = 64 << 10
+	// A write stops counting one to two writeAgePeriods after it was sent, so that a stuck shard does not close
+	// the window for the node's other shards.
+	writeAgePeriod = 500 * time.Millisecond
+)
+
+// writeWindow is the flow control of one stream's writes. It keeps as many bytes in flight as the node has
+// answered within the network round trip plus targetWriteDelay, so it doubles with each round trip until writes queue.
+//
+// Under overload the excess therefore waits in the client. There it costs the node nothing, forms larger batches,
+// and can fail with a certain ErrOverloaded instead of ErrOutcomeUnknown. Times are those of getMonotonicTime.
+type writeWindow struct {
+	roundTripTime time.Duration
+	baseline      wait.Baseline
+	// queueingDelay is a moving average of the latency above baseline.
+	queueingDelay time.Duration
+	// answeredBytes is decayed exponentially until answeredAt.
+	answeredBytes float64
+	answeredAt    time.Duration
+	// inFlight holds the unanswered bytes of the last two writeAgePeriods.
+	inFlight [2]struct {
+		period    time.Duration
+		byteCount int
+	}
+	// congestedUntil is in the future if the window was recently full.
+	congestedUntil time.Duration
+}
+
+func (w *writeWindow) recordSend(now time.Duration, byteCount int) {
+	period := now / writeAgePeriod
+	slot := &w.inFlight[period%2]
+	if slot.period != period {
+		slot.period, slot.byteCount = period, 0
+	}
+	slot.byteCount += byteCount
+}
+
+// recordAnswer ends a recordSend. A refusal says nothing about the node's latency or throughput.
+func (w *writeWindow) recordAnswer(now, sentAt time.Duration, byteCount int, isRefused bool) {
+	period := sentAt / writeAgePeriod
+	if slot := &w.inFlight[period%2]; slot.period == period {
+		slot.byteCount -= byteCount
+	}
+	if !isRefused {
+		w.queueingDelay += (w.baseline.Observe(now, now-sentAt) - w.queueingDelay) / 16
+		// Answers come in bursts at the node's full rate, so without the discount for lateness every client
+		// would size its window for the whole node.
+		discount := float64(w.getTargetLatency()) / float64(max(now-sentAt, w.getTargetLatency()))
+		w.answeredBytes, w.answeredAt = w.getAnsweredBytes(now)+discount*float64(byteCount), now
+	}
+}
+
+func (w *writeWindow) getTargetLatency() time.Duration { return w.roundTripTime + targetWriteDelay }
+
+func (w *writeWindow) getAnsweredBytes(now time.Duration) float64 {
+	if now <= w.answeredAt {
+		return w.answeredBytes
+	}
+	return w.answeredBytes * math.Exp(float64(w.answeredAt-now)/float64(w.getTargetLatency()))
+}
+
+// admitSend reports whether another write may be sent.
+func (w *writeWindow) admitSend(now time.Duration) bool {
+	excessBytes := -minWriteWindowBytes
+	for _, slot := range w.inFlight {
+		if slot.period >= now/writeAgePeriod-1 {
+			excessBytes += slot.byteCount
+		}
+	}
+	if excessBytes < 0 || float64(excessBytes) < w.getAnsweredBytes(now) {
+		return true
+	}
+	w.congestedUntil = now + targetWriteDelay
+	return false
+}
+
+// getEarliestDeadline returns the deadline below which an unsent write should be refused, or 0 unless the
+// node is congested. Three times the mean latency covers its tail.
+func (w *writeWindow) getEarliestDeadline(now time.Duration) time.Duration {
+	if now >= w.congestedUntil {
+		return 0
+	}
+	return now + 3*(w.baseline.GetMinimum()+w.queueingDelay)
+}
+
+// getMessageInterval returns the pause after a message. While writes wait at the node anyway, fewer messages
+// cost little latency. Distance causes no pause.
+func (w *writeWindow) getMessageInterval() time.Duration {
+	return (min(w.queueingDelay, targetWriteDelay/3) / 4).Truncate(time.Millisecond)
+}

@@ -1,0 +1,144 @@
+package admission
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Below targetDelay a node counts as idle, and from fullDelay on as fully loaded.
+	targetDelay = 3 * time.Millisecond
+	fullDelay   = 28 * time.Millisecond
+	// MaxWriteDelay is the age of a shard's oldest pending write from which it refuses further ones.
+	MaxWriteDelay = 500 * time.Millisecond
+
+	// The signal moves halfway to the mean of each samplePeriod, and is 0 after signalLifetime without a sample.
+	samplePeriod   = 100 * time.Millisecond
+	signalLifetime = time.Second
+	// maxSample and minSampleCount keep the few commits that waited out a failover from dominating a mean.
+	maxSample      = 100 * time.Millisecond
+	minSampleCount = 4
+
+	// messageCost is the inverse of an idle node's budget for one kind of message, 4,000 per second, which take
+	// about a sixth of a core. At full load a message costs maxCostFactor times as much.
+	messageCost   = 250 * time.Microsecond
+	maxCostFactor = 32
+)
+
+// Stage is a part of the write path whose queueing delay a Controller observes.
+type Stage int
+
+const (
+	// CommitStage lasts from proposing an entry to applying it, on the leader. It includes the followers' queues.
+	CommitStage Stage = iota
+	// LogStage lasts from appending to the log until the Raft worker handles the fsync, on every replica.
+	LogStage
+	// ApplyStage lasts from an entry's commit until the Raft worker handles its result, on every replica.
+	ApplyStage
+	stageCount
+)
+
+type stageSamples struct {
+	sum   time.Duration
+	count int
+}
+
+func (s stageSamples) getMean() time.Duration {
+	return s.sum / time.Duration(max(s.count, minSampleCount))
+}
+
+// Controller holds a node's queueing delay: how much longer the write path takes than at its recent best.
+// A shortage of CPU or disk raises it on any hardware, whether or not the node leads a shard. Distance and
+// slow hardware do not, because each path subtracts its own wait.Baseline.
+//
+// The zero value and nil report an idle node. It is safe for concurrent use, and reading takes no lock.
+type Controller struct {
+	delay, updatedAtUnixMs atomic.Int64
+
+	mutex   sync.Mutex // Guards samples, and serializes the updates of the fields above.
+	samples [stageCount]stageSamples
+}
+
+// Observe records the queueing delay of one pass through stage.
+func (c *Controller) Observe(now time.Time, stage Stage, queueingDelay time.Duration) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.getAge(now) > signalLifetime {
+		clear(c.samples[:])
+	}
+	c.samples[stage].sum += min(queueingDelay, maxSample)
+	c.samples[stage].count++
+	if c.getAge(now) < samplePeriod {
+		return
+	}
+	mean := max(c.samples[CommitStage].getMean(), c.samples[LogStage].getMean()+c.samples[ApplyStage].getMean())
+	c.delay.Store(int64(c.GetQueueingDelay(now)+mean) / 2)
+	c.updatedAtUnixMs.Store(now.UnixMilli())
+	clear(c.samples[:])
+}
+
+// getAge is absolute, so that a step of the wall clock cannot freeze the signal.
+func (c *Controller) getAge(now time.Time) time.Duration {
+	return (time.Duration(now.UnixMilli()-c.updatedAtUnixMs.Load()) * time.Millisecond).Abs()
+}
+
+// GetQueueingDelay returns the overload signal.
+func (c *Controller) GetQueueingDelay(now time.Time) time.Duration {
+	if c == nil || c.getAge(now) > signalLifetime {
+		return 0
+	}
+	return time.Duration(c.delay.Load())
+}
+
+// getPressure maps the signal to 0 for an idle node, up to 1 for a fully loaded one.
+func (c *Controller) getPressure(now time.Time) float64 {
+	return min(max(float64(c.GetQueueingDelay(now)-targetDelay)/float64(fullDelay-targetDelay), 0), 1)
+}
+
+// Cadence bounds the interval of something that has a high fixed cost, such as a log entry or a frame.
+type Cadence struct {
+	// Busy is the longest interval on a node without queueing delay, and Overloaded that at full load.
+	Busy, Overloaded time.Duration
+}
+
+// FrameCadence is that of whatever a consumer receives periodically. Overloaded is within its heartbeat interval.
+var FrameCadence = Cadence{Busy: 100 * time.Millisecond, Overloaded: 230 * time.Millisecond}
+
+// ManyMessages makes GetInterval return the longest interval that the load allows.
+const ManyMessages = math.MaxInt32
+
+// GetInterval returns the time between two rounds of messageCount messages: what the budget requires, within
+// cadence. Longer intervals free CPU and disk, so the feedback is negative.
+func (c *Controller) GetInterval(now time.Time, cadence Cadence, messageCount int) time.Duration {
+	pressure := c.getPressure(now)
+	cost := float64(messageCount) * float64(messageCost) * (1 + pressure*(maxCostFactor-1))
+	return time.Duration(min(cost, float64(cadence.Busy)+pressure*float64(cadence.Overloaded-cadence.Busy)))
+}
+
+// getBulkShare returns the share of its idle-time cores that bulk work may use. It halves with each further
+// targetDelay. Unlike an additive controller it has no state, and it does not fall to its minimum under a steady
+// delay that the writes cause themselves.
+func (c *Controller) getBulkShare(now time.Time) float64 {
+	return math.Exp2(min(1-float64(c.GetQueueingDelay(now))/float64(targetDelay), 0))
+}
+
+// Pacer is a token bucket whose tokens are time. Work that follows an idle period is not delayed.
+type Pacer struct{ readyAt time.Time }
+
+// AddCost takes cost from the bucket and returns the delay until the next work. At most burst of idle time, or of a
+// late timer, counts as credit.
+func (p *Pacer) AddCost(now time.Time, cost, burst time.Duration) time.Duration {
+	if earliest := now.Add(-burst); p.readyAt.Before(earliest) {
+		p.readyAt = earliest
+	}
+	p.readyAt = p.readyAt.Add(cost)
+	return max(p.readyAt.Sub(now), 0)
+}
+
+// TimerBurst is the burst that makes up for a late timer.
+const TimerBurst = time.Millisecond
