@@ -37,7 +37,6 @@ func TestWorkloadsEndWithExactCopies(t *testing.T) {
 	for _, commandLine := range []string{
 		"peak --consumers 20",
 		"hot-shard --consumers 20",
-		"offline-hour --consumers 1",
 		"storm --consumers 20",
 		"catch-up --consumers 2 --history-multiple 0",
 		"catch-up --consumers 2 --history-multiple 0 --catch-up-by-range",

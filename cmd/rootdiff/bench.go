@@ -27,7 +27,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 			"consumer's copy. The exit code is 0 if the run passed. At scale 1 a workload needs about 32 cores.\n" +
 			"On an existing cluster a run adds keys of its own, changes no others, and does not delete them.\n\n" +
 			"Workloads:\n" + bench.DescribeWorkloads(),
-		Example:     "  rootdiff bench peak --scale 0.05\n  rootdiff bench peak --find-capacity -o json\n  rootdiff bench catch-up --incompressible",
+		Example:     "  rootdiff bench peak --scale 0.05\n  rootdiff bench peak --find-capacity -o json\n  rootdiff bench real-size --shards 1 --hours 28",
 		Args:        cobra.ExactArgs(1),
 		ValidArgs:   bench.ListWorkloads(),
 		Annotations: map[string]string{ownClusterAnnotation: "true"},
@@ -39,9 +39,14 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 				if config.Client, err = global.loadClientConfig(); err != nil {
 					return err
 				}
-				options.RunID = uint32(time.Now().UnixMilli())
-				if !options.StartTime.IsZero() {
+				switch {
+				case command.Flags().Changed("run-id"):
+				case !options.StartTime.IsZero():
 					options.RunID = uint32(options.StartTime.UnixMilli())
+				case options.WorkerCount > 1 || options.HasOperator:
+					return newUsageError("--worker-count and --operator need --run-id or --start-time")
+				default:
+					options.RunID = uint32(time.Now().UnixMilli())
 				}
 			} else if options.WorkerCount > 1 {
 				return newUsageError("--worker-count %d needs --endpoints", options.WorkerCount)

@@ -35,6 +35,7 @@ const (
 	// doorbellObserverBudget bounds the pairs of a consumer and a shard whose doorbell latency is
 	// measured. With 3,000 consumers, each samples 8 shards and each of 512 shards has about 47 samplers.
 	doorbellObserverBudget  = 24_000
+	writeBackDetail         = "write_back_count"
 	receiptInterval         = 100
 	convergencePollInterval = 2 * time.Millisecond
 )
@@ -44,7 +45,7 @@ type consumerSpec struct {
 	class consumerClass
 	// watches adds a subscription to the doorbells of every shard that has keys.
 	watches bool
-	// table is the copy of the keys of group on shards; nil for a consumer that keeps none.
+	// table is the copy of the keys of group on shards. real-size needs none.
 	table  *fingerprintTable
 	group  dataset.Group
 	shards []uint32
@@ -80,9 +81,9 @@ func (r *run) addConsumer(spec consumerSpec) *consumer {
 			c.watcher.states[shard].observer = r.recorder.addObserver(classDoorbell, dataset.AllKeys, shard)
 		}
 	}
-	if spec.table != nil && len(spec.shards) > 0 {
+	if len(spec.shards) > 0 {
 		c.follower = &follower{
-			run: r, name: c.name, group: spec.group, shards: spec.shards, oldValues: spec.class == classBilling,
+			run: r, index: index, name: c.name, group: spec.group, shards: spec.shards, oldValues: spec.class == classBilling,
 			arrivals: r.recorder.addArrivalQueue(), table: spec.table, copies: map[uint32]*shardCopy{},
 		}
 		for _, shard := range spec.shards {
@@ -247,10 +248,7 @@ func findLaggingCopy(c *consumer, generations []uint64) (uint32, bool) {
 
 // waitForConsumers waits until no consumer lags behind generations.
 func (r *run) waitForConsumers(ctx context.Context, consumers []*consumer, generations []uint64, findLag lagCheck) error {
-	return waitForConsumersWithin(ctx, r.options.ConvergenceTimeout, consumers, generations, findLag)
-}
-
-func waitForConsumersWithin(ctx context.Context, timeout time.Duration, consumers []*consumer, generations []uint64, findLag lagCheck) error {
+	timeout := r.options.ConvergenceTimeout
 	deadline := time.Now().Add(timeout)
 	for _, c := range consumers {
 		for shard, lags := findLag(c, generations); lags; shard, lags = findLag(c, generations) {
@@ -283,9 +281,7 @@ func (r *run) startConsumers(ctx context.Context, consumers []*consumer) error {
 	if err := connectConsumers(ctx, consumers); err != nil {
 		return err
 	}
-	// The snapshots take time in proportion to the records.
-	timeout := r.options.ConvergenceTimeout * time.Duration(max(r.options.RecordCount/peakRecordCount, 1))
-	if err := waitForConsumersWithin(ctx, timeout, consumers, r.recorder.getLastGenerations(), findLaggingCopy); err != nil {
+	if err := r.waitForConsumers(ctx, consumers, r.recorder.getLastGenerations(), findLaggingCopy); err != nil {
 		return fmt.Errorf("snapshots: %w", err)
 	}
 	return r.synchronizeConsumers(ctx, consumers)

@@ -122,3 +122,16 @@ type Cluster interface {
 	// ListDataDirectories returns the directories whose files a cold start evicts from the page cache.
 	ListDataDirectories() []string
 }
+
+// RootReader is the part of client.Client that real-size needs of a Connection.
+type RootReader interface {
+	ListShards(ctx context.Context, shards ...uint32) ([]client.ShardRoot, error)
+	Diff(ctx context.Context, options client.DiffOptions, handler func(client.Page) error) error
+}
+
+// Administrator is what real-size needs of a Store for expiry and faults.
+type Administrator interface {
+	SetRetention(ctx context.Context, retention time.Duration) error
+	// CountIncompleteShards returns the number of shards that lack a current replica.
+	CountIncompleteShards(ctx context.Context) (int, error)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,6 +21,8 @@ type shardCopy struct {
 	isComplete bool
 	// digest is the sum of the fingerprints of the copy's records.
 	digest uint64
+	// diff is real-size's replacement for digest and the follower's table.
+	diff diffInProgress
 	// observer is nil if the shard's apply latency is not measured.
 	observer *observer
 }
@@ -27,6 +30,7 @@ type shardCopy struct {
 // follower keeps one consumer's copy of a group's keys on some shards, and checks each change against it.
 type follower struct {
 	run       *run
+	index     int
 	name      string
 	group     dataset.Group
 	shards    []uint32
@@ -45,6 +49,9 @@ type follower struct {
 // followChanges runs until ctx ends. afterBatch may be nil.
 func (f *follower) followChanges(ctx context.Context, connection Connection, afterBatch func(context.Context, *client.Batch)) error {
 	options := client.FollowOptions{Shards: f.shards, OldValues: f.oldValues, LoadCursors: f.loadCursors}
+	if f.run.definition.isRealSize {
+		options.Concurrency = runtime.GOMAXPROCS(0)
+	}
 	if f.group != dataset.AllKeys {
 		options.Prefixes = [][]byte{f.run.data.GetPrefix(f.group)}
 	}
@@ -74,13 +81,17 @@ func (f *follower) reportViolation(batch *client.Batch, format string, arguments
 }
 
 func (f *follower) applyBatch(batch *client.Batch) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	state := f.copies[batch.Shard]
 	if state == nil {
 		f.reportViolation(batch, "the consumer does not follow this shard")
 		return
 	}
+	// Only this shard's handler changes its state, so it reads that without the lock.
+	if f.run.definition.isRealSize {
+		f.digestBatch(state, batch)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if batch.PreviousCursor != state.cursor {
 		f.reportViolation(batch, "expected previous cursor %q, actual %q", state.cursor, batch.PreviousCursor)
 	}
@@ -88,6 +99,19 @@ func (f *follower) applyBatch(batch *client.Batch) {
 	if batch.Done && batch.Position.Compare(state.position) < 0 {
 		f.reportViolation(batch, "the copy is at %s already", state.position)
 	}
+	if !f.run.definition.isRealSize {
+		f.applyChanges(state, batch)
+	}
+	state.cursor = batch.Cursor
+	if batch.Done {
+		state.position, state.isComplete = batch.Position, true
+		if state.observer != nil {
+			f.arrivals.push(arrival{state.observer, batch.Position.Generation, f.run.recorder.getTimeUs()})
+		}
+	}
+}
+
+func (f *follower) applyChanges(state *shardCopy, batch *client.Batch) {
 	f.loadEntries(batch.Changes)
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
@@ -96,13 +120,6 @@ func (f *follower) applyBatch(batch *client.Batch) {
 		}
 		if problem := f.applyChange(state, change, f.entries[index]); problem != "" {
 			f.reportViolation(batch, "%s of key %q: %s", change.Kind, change.Key, problem)
-		}
-	}
-	state.cursor = batch.Cursor
-	if batch.Done {
-		state.position, state.isComplete = batch.Position, true
-		if state.observer != nil {
-			f.arrivals.push(arrival{state.observer, batch.Position.Generation, f.run.recorder.getTimeUs()})
 		}
 	}
 }
@@ -173,5 +190,15 @@ func (f *follower) copyStateFrom(source *follower) {
 		ownObserver := state.observer
 		*state = *source.copies[shard]
 		state.observer = ownObserver
+	}
+}
+
+// startFrom gives an offline follower without a table the cursors of roots, which may be nil. It accepts a nil follower.
+func (f *follower) startFrom(roots shardRoots) {
+	if f == nil || roots == nil {
+		return
+	}
+	for shard, state := range f.copies {
+		state.cursor, state.position, state.isComplete = roots[shard].Cursor, roots[shard].Position, true
 	}
 }

@@ -14,7 +14,7 @@ import (
 // BenchmarkApplyBatch checks one shard's changes against copies that are not in the CPU's caches, as in catch-up.
 func BenchmarkApplyBatch(b *testing.B) {
 	const shardCount, recordCount, followerCount = 512, 200_000, 300
-	r := &run{plan: plan{data: dataset.New(dataset.Config{ShardCount: shardCount, DepotCount: 1})}}
+	r := &run{plan: plan{definition: &catchUpWorkload, data: dataset.New(dataset.Config{ShardCount: shardCount, DepotCount: 1})}}
 	batches := make([]client.Batch, shardCount)
 	for number := range uint32(recordCount) {
 		batch := &batches[r.data.LocateNumber(number)]

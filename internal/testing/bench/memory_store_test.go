@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"strconv"
@@ -95,7 +96,9 @@ func (s *memoryStore) BatchAsync(_ context.Context, operations []client.Operatio
 		}
 	}
 	result.Position.Generation = uint64(len(s.histories[result.Shard]))
-	done(result, nil)
+	if done != nil {
+		done(result, nil)
+	}
 	return nil
 }
 
@@ -190,4 +193,17 @@ func (s *memoryStore) Follow(ctx context.Context, options client.FollowOptions, 
 		}
 	}
 	return err
+}
+
+func (s *memoryStore) ListShards(_ context.Context, shards ...uint32) (roots []client.ShardRoot, _ error) {
+	for _, shard := range shards {
+		length := len(s.getHistory(shard))
+		roots = append(roots, client.ShardRoot{Shard: shard, Position: client.Position{Generation: uint64(length)}, Cursor: client.Cursor(strconv.Itoa(length))})
+	}
+	return roots, nil
+}
+
+// Diff is used only by steps that need a cluster.
+func (s *memoryStore) Diff(context.Context, client.DiffOptions, func(client.Page) error) error {
+	return errors.ErrUnsupported
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Merge combines the results of all workers of one run, which it modifies. It also checks each
@@ -34,8 +35,8 @@ func Merge(results []*Result) (*Result, error) {
 	return summarizeMeasurement(merged)
 }
 
-// addWorker keeps m's details, which describe the servers that all workers share, except the time to the
-// latest root, which is the maximum over the workers.
+// addWorker keeps m's details, which describe the servers that all workers share, except that it takes the
+// longest of the workers' times and the sum of their keys.
 func (m *Measurement) addWorker(other *Measurement) {
 	for index, phase := range other.Phases {
 		if index < len(m.Phases) {
@@ -44,9 +45,14 @@ func (m *Measurement) addWorker(other *Measurement) {
 			m.Phases = append(m.Phases, phase)
 		}
 	}
-	if seconds, found := other.Details[zoneLatestRootDetail]; found {
-		m.Details[zoneLatestRootDetail] = max(m.Details[zoneLatestRootDetail], seconds)
+	for name, value := range other.Details {
+		if _, found := m.Details[name]; !found || strings.HasSuffix(name, "_seconds") {
+			m.Details[name] = max(m.Details[name], value)
+		} else if strings.HasSuffix(name, keyCountFigure) || name == writeBackDetail {
+			m.Details[name] += value
+		}
 	}
+	m.VerifiedDiffCount += other.VerifiedDiffCount
 	m.ConsumerCount += other.ConsumerCount
 	m.VerifiedCopyCount += other.VerifiedCopyCount
 	m.DoorbellCount += other.DoorbellCount

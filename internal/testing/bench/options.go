@@ -4,6 +4,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -33,10 +34,18 @@ type Options struct {
 	// KeyDistribution is a key of zipfShares, or empty for the workload's.
 	KeyDistribution string
 	// HTTPShare is negative for the workload's.
-	HTTPShare       float64
-	OverloadRate    float64
-	HistoryMultiple int
-	Faults          []string
+	HTTPShare    float64
+	OverloadRate float64
+	// HasUniformBacklog ignores KeyDistribution in the unscheduled writes. It has no flag.
+	HasUniformBacklog bool
+	HistoryMultiple   int
+	Faults            []string
+
+	Hours         int
+	Steps         []string
+	PeakRate      float64
+	CapacityRates []float64
+	HasOperator   bool
 
 	FindCapacity     bool
 	ProfileDirectory string
@@ -63,7 +72,7 @@ var zipfShares = map[string]float64{"uniform": 0, "mixed": 0.5, "zipf": 1}
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Scale, "scale", 1, "multiplies the workload's rates, keys and consumers")
 	flags.Float64Var(&o.Rate, "rate", 0, "writes per second (default: the workload's, scaled)")
-	flags.DurationVar(&o.Duration, "duration", 0, "length of the measured phase (default 30s; peak and storm 60s), or of the missed history in catch-up and offline-hour (20s)")
+	flags.DurationVar(&o.Duration, "duration", 0, "length of the measured phase (default 30s; peak and storm 60s), or of the missed history in catch-up (20s)")
 	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "unmeasured load before the first measured phase")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the keys, values and schedule")
 	flags.IntVar(&o.RecordCount, "records", 0, "initial number of records (default: the workload's, scaled)")
@@ -82,9 +91,15 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.OverloadRate, "overload-rate", 0, "peak: offer this many writes per second, such as twice the capacity, between two periods at --rate")
 	flags.IntVar(&o.HistoryMultiple, "history-multiple", 10, "catch-up: repeat with this many times the writes; 0 skips it")
 	flags.StringSliceVar(&o.Faults, "faults", faultNames, "failover: the faults to inject")
+	flags.IntVar(&o.Hours, "hours", 1, "real-size: hours of writes that age the shards; beyond 24, history expires")
+	flags.StringSliceVar(&o.Steps, "steps", nil, "real-size: any of "+strings.Join(listRealSizeSteps(), ", ")+" (default: all that are possible)")
+	flags.Float64Var(&o.PeakRate, "peak-rate", 0, "real-size: writes per second in the steps steady, node-loss and restart (default: --rate)")
+	flags.Float64SliceVar(&o.CapacityRates, "capacity-rates", nil, "real-size: rates that the step capacity offers in turn")
+	flags.BoolVar(&o.HasOperator, "operator", false, "real-size with --endpoints: announce evictions and faults, which you carry out; see docs/benchmarks.md")
+	flags.Uint32Var(&o.RunID, "run-id", o.RunID, "number in the run's keys, which all workers of real-size must share (default: from the time)")
 	flags.BoolVar(&o.FindCapacity, "find-capacity", false, "peak: search for the highest rate that passes, starting at --rate")
 	flags.StringVar(&o.ProfileDirectory, "profile-dir", "", "save CPU profiles of the nodes and the load generator here")
-	flags.DurationVar(&o.ConvergenceTimeout, "convergence-timeout", 2*time.Minute, "longest wait for consumers to catch up or the cluster to recover")
+	flags.DurationVar(&o.ConvergenceTimeout, "convergence-timeout", 5*time.Minute, "longest wait for consumers to catch up or the cluster to recover")
 	flags.DurationVar(&o.RunTimeout, "run-timeout", 0, "fail a run after this long, and report its figures so far (default: none)")
 	flags.IntVar(&o.WorkerIndex, "worker-index", 0, "which of the --worker-count load processes this is, from 0")
 	flags.IntVar(&o.WorkerCount, "worker-count", 1, "number of processes that share the load")
@@ -111,6 +126,8 @@ func (o *Options) validate() error {
 		{"consumers", float64(o.ConsumerCount), 0, dataset.MaxDepotCount},
 		{"writers", float64(o.WriterCount), 0, 4096},
 		{"http-displays", o.HTTPShare, -1, 1},
+		{"hours", float64(o.Hours), 0, 100},
+		{"peak-rate", o.PeakRate, 0, 1e8},
 		{"overload-rate", o.OverloadRate, 0, 1e8},
 		{"nodes", float64(o.NodeCount), 0, 2000},
 		{"shards", float64(o.ShardCount), 0, wire.MaxShardCount},
@@ -131,6 +148,14 @@ func (o *Options) validate() error {
 	if o.OverloadRate > 0 && (o.Workload != "peak" || o.FindCapacity) {
 		return newOptionError("--overload-rate applies to peak without --find-capacity")
 	}
+	for _, step := range o.Steps {
+		if !slices.Contains(listRealSizeSteps(), step) {
+			return newOptionError("--steps has %q, expected any of %v", step, listRealSizeSteps())
+		}
+	}
+	if slices.ContainsFunc(o.CapacityRates, func(rate float64) bool { return !(rate > 0 && rate <= 1e8) }) {
+		return newOptionError("--capacity-rates is %v, expected rates above 0 and up to 1e+08", o.CapacityRates)
+	}
 	for _, fault := range o.Faults {
 		if !slices.Contains(faultNames, fault) {
 			return newOptionError("--faults has %q, expected any of %v", fault, faultNames)
@@ -139,8 +164,9 @@ func (o *Options) validate() error {
 	if !o.HealTime.IsZero() && (o.Workload != "large-cluster" || o.StartTime.IsZero() || !o.HealTime.After(o.StartTime)) {
 		return newOptionError("--heal-time needs the workload large-cluster and an earlier --start-time")
 	}
-	if o.WorkerCount > 1 && (o.StartTime.IsZero() || o.FindCapacity || o.Workload != "peak" && o.Workload != "large-cluster") {
-		return newOptionError("--worker-count %d needs --start-time and the workload peak or large-cluster, without --find-capacity", o.WorkerCount)
+	isTimed := !o.StartTime.IsZero() && !o.FindCapacity && (o.Workload == "peak" || o.Workload == "large-cluster")
+	if o.WorkerCount > 1 && !isTimed && o.Workload != "real-size" {
+		return newOptionError("--worker-count %d needs the workload real-size, or --start-time and peak or large-cluster, without --find-capacity", o.WorkerCount)
 	}
 	if o.FindCapacity && o.Workload != "peak" {
 		return newOptionError("--find-capacity applies to peak, not to %s", o.Workload)

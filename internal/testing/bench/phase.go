@@ -26,6 +26,8 @@ type phaseSpec struct {
 	IsSteady bool `json:"is_steady"`
 	// HasFault is true if nodes are down, so that a full client buffer may hold up the generator.
 	HasFault bool `json:"has_fault"`
+	// IsTrial is true if the phase tests whether a rate is within the sync-capacity bounds, and may fail that test.
+	IsTrial bool `json:"is_trial,omitempty"`
 	// OverloadRate, if positive, replaces the run's rate. The requests then have a deadline, and may fail.
 	OverloadRate float64 `json:"overload_rate,omitempty"`
 	// IsMain marks the phase that gives the result's top-level figures.
@@ -96,10 +98,14 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 	phase := &phaseMeasurement{phaseSpec: spec, index: r.recorder.addPhase()}
 	r.measurement.Phases = append(r.measurement.Phases, phase)
 	var profiler errgroup.Group
-	if spec.IsMain && r.options.ProfileDirectory != "" {
-		profiler.Go(func() error { return r.captureProfiles(ctx) })
+	if directory := r.options.ProfileDirectory; directory != "" && r.definition.isRealSize {
+		if spec.Name != livePhaseName && !spec.HasFault {
+			profiler.Go(func() error { return r.captureProfiles(ctx, filepath.Join(directory, spec.Name)) })
+		}
+	} else if directory != "" && spec.IsMain {
+		profiler.Go(func() error { return r.captureProfiles(ctx, directory) })
 	}
-	startUs, err := r.switchLoad(LoadRequest{phase.index, cmp.Or(spec.OverloadRate, r.options.Rate), spec.OverloadRate > 0})
+	startUs, err := r.switchLoad(LoadRequest{phase.index, cmp.Or(spec.OverloadRate, r.rate), spec.OverloadRate > 0})
 	if err != nil {
 		return errors.Join(err, profiler.Wait())
 	}
@@ -109,7 +115,7 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 	generatorTime := r.readGeneratorCPUTime()
 	err = action()
 	phase.startUs, phase.Seconds = startUs, float64(r.recorder.getTimeUs()-startUs)/1e6
-	_, switchErr := r.switchLoad(LoadRequest{Rate: r.options.Rate})
+	_, switchErr := r.switchLoad(LoadRequest{Rate: r.rate})
 	startUsage := <-usage
 	phase.ServerCPUSeconds = subtractCPUTime(r.readUsage(ctx), startUsage).Seconds()
 	phase.GeneratorCPUSeconds = (r.readGeneratorCPUTime() - generatorTime).Seconds()
@@ -124,14 +130,14 @@ func (r *run) runTimedPhase(ctx context.Context, spec phaseSpec, duration time.D
 // warmUp sends unmeasured load.
 func (r *run) warmUp(ctx context.Context) error {
 	r.setStage("warming up")
-	if _, err := r.switchLoad(LoadRequest{Rate: r.options.Rate}); err != nil {
+	if _, err := r.switchLoad(LoadRequest{Rate: r.rate}); err != nil {
 		return err
 	}
 	return wait.SleepOrError(ctx, r.options.WarmUp)
 }
 
-func (r *run) captureProfiles(ctx context.Context) error {
-	directory, duration := r.options.ProfileDirectory, min(profileDuration, r.options.Duration)
+func (r *run) captureProfiles(ctx context.Context, directory string) error {
+	duration := min(profileDuration, r.options.Duration)
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
+// maxRecordCount leaves room for inserts in the 32 bits of a key's number.
+const maxRecordCount = 3_000_000_000
+
 // plan is what the writers' and the consumers' processes both derive from a run's options. It is immutable.
 type plan struct {
 	// options has the workload's defaults filled in.
@@ -24,9 +27,12 @@ func newPlan(definition *workload, options Options, info StoreInfo) (plan, error
 	if options.WorkerCount > info.ShardCount {
 		return p, newOptionError("--worker-count is %d, expected at most %d, the number of shards", options.WorkerCount, info.ShardCount)
 	}
+	if options.RecordCount > maxRecordCount {
+		return p, newOptionError("the run has %d records, expected at most %d", options.RecordCount, maxRecordCount)
+	}
 	config := dataset.Config{
 		Seed: options.Seed, RunID: options.RunID, ShardCount: uint32(info.ShardCount), DepotCount: p.population.displayCount,
-		BinaryKeys: options.BinaryKeys, Incompressible: options.Incompressible || definition.incompressible, ValueBytes: options.ValueBytes,
+		BinaryKeys: options.BinaryKeys, Incompressible: options.Incompressible, ValueBytes: options.ValueBytes, HasEvenDepots: definition.isRealSize,
 	}
 	if definition.usesOneShard && info.ShardCount > 1 {
 		config.Tag = "{hot}"

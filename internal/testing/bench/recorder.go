@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -134,17 +135,20 @@ type recorder struct {
 	// doorbellTimelines start at the acknowledgement and are indexed by shard.
 	doorbellTimelines     []timeline
 	lastAcknowledgementUs []int64
-	phases                []*phaseLatencies
+	// firstAcknowledgementUs has, by shard, the first since watchFirstWrites, or 0.
+	firstAcknowledgementUs []int64
+	phases                 []*phaseLatencies
 }
 
 func newRecorder(shardCount, depotCount int, fetchReport func() WriterReport) *recorder {
 	indexer := timelineIndexer{shardCount, depotCount}
 	return &recorder{
 		clock: clock{time.Now()}, timelineIndexer: indexer, fetchReport: fetchReport,
-		applyTimelines:        make([]timeline, indexer.countTimelines()),
-		doorbellTimelines:     make([]timeline, shardCount),
-		lastAcknowledgementUs: make([]int64, shardCount),
-		phases:                []*phaseLatencies{nil},
+		applyTimelines:         make([]timeline, indexer.countTimelines()),
+		doorbellTimelines:      make([]timeline, shardCount),
+		lastAcknowledgementUs:  make([]int64, shardCount),
+		firstAcknowledgementUs: make([]int64, shardCount),
+		phases:                 []*phaseLatencies{nil},
 	}
 }
 
@@ -222,6 +226,7 @@ func (r *recorder) collectOutcomes() {
 			}
 			if next.kind == outcomeWrite {
 				acknowledgedCount++
+				r.firstAcknowledgementUs[shard] = cmp.Or(r.firstAcknowledgementUs[shard], next.endUs)
 				r.lastAcknowledgementUs[shard] = max(r.lastAcknowledgementUs[shard], next.endUs)
 			}
 			if next.changesState {
@@ -301,4 +306,21 @@ func (r *recorder) getLastGenerations() []uint64 {
 		generations[index] = r.applyTimelines[index].lastGeneration
 	}
 	return generations
+}
+
+// watchFirstWrites returns a function that tells when the last of shards first acknowledged a write after
+// the last collection, and whether all of them have.
+func (r *recorder) watchFirstWrites() func(shards []uint32) (lastTime time.Time, isComplete bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	clear(r.firstAcknowledgementUs)
+	return func(shards []uint32) (time.Time, bool) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		lastUs, isComplete := int64(0), true
+		for _, shard := range shards {
+			lastUs, isComplete = max(lastUs, r.firstAcknowledgementUs[shard]), isComplete && r.firstAcknowledgementUs[shard] != 0
+		}
+		return r.origin.Add(time.Duration(lastUs) * time.Microsecond), isComplete
+	}
 }

@@ -34,7 +34,9 @@ type Setup struct {
 type Totals struct {
 	ConsumerCount int `json:"consumer_count"`
 	// VerifiedCopyCount counts the pairs of a consumer and a shard whose copy was found exact.
-	VerifiedCopyCount int    `json:"verified_copy_count"`
+	VerifiedCopyCount int `json:"verified_copy_count"`
+	// VerifiedDiffCount counts real-size's diffs and snapshots that were found exact.
+	VerifiedDiffCount int    `json:"verified_diff_count,omitempty"`
 	DoorbellCount     uint64 `json:"doorbell_count"`
 	ViolationCount    uint64 `json:"violation_count"`
 	// Violations describes the first wrong answers.
@@ -206,6 +208,21 @@ func (r *Result) addFailureIf(condition bool, format string, arguments ...any) {
 	}
 }
 
+// listExceededBounds describes the conditions of a passing run that the phase has not met.
+func (p *PhaseResult) listExceededBounds() (failures []string) {
+	if p.OverloadRate == 0 && (p.UnsentCount > 0 || !p.HasFault && p.GeneratorLag.P99Ms > maxGeneratorLagMs) {
+		failures = append(failures, fmt.Sprintf("%s: the load generator was saturated, or blocked by a full client buffer: lag p99 %.0f ms, limit %d ms, about %d writes unsent",
+			p.Name, p.GeneratorLag.P99Ms, maxGeneratorLagMs, p.UnsentCount))
+	}
+	if (p.IsSteady || p.IsTrial) && p.ApplyP99Ms >= syncBoundMs {
+		failures = append(failures, fmt.Sprintf("%s: apply p99 is %.0f ms, expected under %d", p.Name, p.ApplyP99Ms, syncBoundMs))
+	}
+	if (p.IsSteady || p.IsTrial) && p.Doorbell.P999Ms >= syncBoundMs {
+		failures = append(failures, fmt.Sprintf("%s: doorbell p99.9 is %.0f ms, expected under %d", p.Name, p.Doorbell.P999Ms, syncBoundMs))
+	}
+	return failures
+}
+
 func summarizeMeasurement(m *Measurement) (*Result, error) {
 	definition, err := findWorkload(m.Workload)
 	if err != nil {
@@ -222,11 +239,9 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 		if phase.IsMain {
 			r.setMainFigures(&phase)
 		}
-		r.addFailureIf(phase.OverloadRate == 0 && (phase.UnsentCount > 0 || !phase.HasFault && phase.GeneratorLag.P99Ms > maxGeneratorLagMs),
-			"%s: the load generator was saturated, or blocked by a full client buffer: lag p99 %.0f ms, limit %d ms, about %d writes unsent",
-			phase.Name, phase.GeneratorLag.P99Ms, maxGeneratorLagMs, phase.UnsentCount)
-		r.addFailureIf(phase.IsSteady && phase.ApplyP99Ms >= syncBoundMs, "%s: apply p99 is %.0f ms, expected under %d", phase.Name, phase.ApplyP99Ms, syncBoundMs)
-		r.addFailureIf(phase.IsSteady && phase.Doorbell.P999Ms >= syncBoundMs, "%s: doorbell p99.9 is %.0f ms, expected under %d", phase.Name, phase.Doorbell.P999Ms, syncBoundMs)
+		if !phase.IsTrial {
+			r.Failures = append(r.Failures, phase.listExceededBounds()...)
+		}
 	}
 	r.Passed = len(r.Failures) == 0
 	r.Targets = slices.DeleteFunc(definition.listTargets(r), func(target Target) bool { return target.isUnmeasured })

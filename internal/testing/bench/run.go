@@ -22,6 +22,14 @@ type run struct {
 	// abort ends the run as failed.
 	abort context.CancelCauseFunc
 
+	// rate is that of the next phase, in writes per second.
+	rate float64
+	// In real-size, control is the connection of the workload itself, and barrierCount counts the calls of waitForWorkers.
+	control      Connection
+	barrierCount int
+	// diffDigests has real-size's diffs since the last checkDiffs.
+	diffDigests       queue[DiffDigest]
+	deliveredKeyCount atomic.Uint64
 	// writers is the client of the writerPool, and writerTotals has the cumulative fields of its last report.
 	writers      *rpc.Client
 	writerTotals atomic.Pointer[WriterReport]
@@ -59,16 +67,23 @@ func (o *Options) resolveDefaults() (*workload, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	o.Rate = cmp.Or(o.Rate, definition.rate*o.Scale)
+	if !definition.isRealSize {
+		o.scaleDefaults(definition, o.Scale)
+	}
 	o.Duration = cmp.Or(o.Duration, definition.duration)
-	o.RecordCount = cmp.Or(o.RecordCount, scaleCount(definition.recordCount, o.Scale))
-	o.ConsumerCount = cmp.Or(o.ConsumerCount, scaleCount(definition.consumerCount, o.Scale))
+	o.HasUniformBacklog = definition.isRealSize && o.KeyDistribution == ""
 	o.WriterCount = cmp.Or(o.WriterCount, definition.writerCount)
 	o.KeyDistribution = cmp.Or(o.KeyDistribution, definition.keyDistribution)
 	if o.HTTPShare < 0 {
 		o.HTTPShare = definition.httpShare
 	}
 	return definition, nil
+}
+
+func (o *Options) scaleDefaults(definition *workload, factor float64) {
+	o.Rate = cmp.Or(o.Rate, definition.rate*factor)
+	o.RecordCount = cmp.Or(o.RecordCount, scaleCount(definition.recordCount, factor))
+	o.ConsumerCount = cmp.Or(o.ConsumerCount, scaleCount(definition.consumerCount, factor))
 }
 
 func runOnce(parent context.Context, definition *workload, options Options, driver Driver) (result *Result, err error) {
@@ -84,11 +99,14 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	if definition.needsCluster && store.GetCluster() == nil {
 		return nil, newOptionError("%s stops and starts nodes, so it cannot run against an existing cluster", definition.name)
 	}
+	if definition.isRealSize {
+		options.scaleDefaults(definition, options.Scale*float64(store.GetInfo().ShardCount)/fullShardCount)
+	}
 	runPlan, err := newPlan(definition, options, store.GetInfo())
 	if err != nil {
 		return nil, err
 	}
-	r := &run{plan: runPlan, store: store}
+	r := &run{plan: runPlan, store: store, rate: options.Rate}
 	r.recorder = newRecorder(r.info.ShardCount, r.data.DepotCount, r.fetchWriterReport)
 	r.writerTotals.Store(&WriterReport{})
 	r.measurement.Details = map[string]float64{}
@@ -141,7 +159,7 @@ func (r *run) completeMeasurement(definition *workload, runErr error) {
 	m.DisconnectCount, m.ResubscribeCount = r.disconnectCount.Load(), r.resubscribeCount.Load()
 	r.violations.addProblems(r.writerTotals.Load().Violations)
 	r.failedWrites.addProblems(r.writerTotals.Load().FailedWrites)
-	m.Details["write_back_count"] = float64(r.writeBackCount.Load())
+	m.Details[writeBackDetail] = float64(r.writeBackCount.Load())
 	m.ViolationCount, m.Violations = r.violations.count.Load(), r.violations.listExamples()
 	m.FailedWriteCount = r.failedWrites.count.Load()
 	for _, err := range []error{runErr, r.failedWrites.toError("failed requests")} {

@@ -38,7 +38,7 @@ func runOnMemoryStore(t *testing.T, store *memoryStore, options Options) *Result
 func TestCorrectStoreHasNoViolation(t *testing.T) {
 	for _, commandLine := range []string{
 		"peak", "peak --delete-heavy --binary-keys --partitioned-writers --value-size 16", "quiet", "hot-shard --rate 200",
-		"catch-up --consumers 3 --records 200", "offline-hour --consumers 1", "large-cluster",
+		"catch-up --consumers 3 --records 200", "real-size --hours 6 --writers 1", "large-cluster",
 	} {
 		t.Run(commandLine, func(t *testing.T) {
 			t.Parallel()

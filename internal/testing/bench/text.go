@@ -73,8 +73,8 @@ func (r *Result) WriteText(destination io.Writer) error {
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s %s %s\t%s\n", target.Name, formatFigure(target.Actual), target.Comparison, formatFigure(target.Limit), target.Unit, verdict)
 	}
-	fmt.Fprintf(output, "\nChecked %d shard copies and %d doorbells: %d violations, %d failed writes, %d disconnects, %d resubscriptions.\n",
-		r.VerifiedCopyCount, r.DoorbellCount, r.ViolationCount, r.FailedWriteCount, r.DisconnectCount, r.ResubscribeCount)
+	fmt.Fprintf(output, "\nChecked %d shard copies, %d digests of diffs and %d doorbells: %d violations, %d failed writes, %d disconnects, %d resubscriptions.\n",
+		r.VerifiedCopyCount, r.VerifiedDiffCount, r.DoorbellCount, r.ViolationCount, r.FailedWriteCount, r.DisconnectCount, r.ResubscribeCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintln(output, "Violation:", violation)
 	}

@@ -17,9 +17,13 @@ type workload struct {
 	recordCount, consumerCount int
 	duration                   time.Duration
 	trafficShape
-	httpShare      float64
-	incompressible bool
-	usesOneShard   bool
+	httpShare float64
+	// isRealSize means that the rate and counts are those of fullShardCount shards, and that the consumers keep
+	// digests of their diffs instead of copies.
+	isRealSize bool
+	// defaultSteps is empty for all of realSizeSteps.
+	defaultSteps []string
+	usesOneShard bool
 	// needsCluster is true if the workload cannot run without controlling the nodes' processes.
 	needsCluster bool
 
@@ -47,7 +51,7 @@ var (
 
 	workloads = []*workload{
 		&peakWorkload, &quietWorkload, &hotShardWorkload, &catchUpWorkload,
-		&offlineHourWorkload, &stormWorkload, &failoverWorkload, &largeClusterWorkload,
+		&realSizeWorkload, &offlineHourWorkload, &stormWorkload, &failoverWorkload, &largeClusterWorkload,
 	}
 )
 

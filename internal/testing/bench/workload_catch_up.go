@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -12,8 +11,6 @@ const (
 	catchUpWritesPerRecord = 10
 	historyBurstCount      = 50
 	historyDuration        = 20 * time.Second
-	// A real shard takes 2.1 million writes an hour.
-	offlineHourRecordCount, offlineHourWriteCount = 3_900_000, 2_100_000
 	// RetainedBytesCounter is the entry of Store.ReadCounters with the bytes that all replicas keep on disk.
 	RetainedBytesCounter = "retained_bytes"
 	// catchUpDetail is the detail that becomes Result.CatchUpSeconds.
@@ -34,21 +31,6 @@ var catchUpWorkload = workload{
 			result.newDetailCeiling(catchUpDetail, 9),
 			newLatencyCeiling("write p99", result.WriteP99Ms, 50),
 			result.newDetailCeiling("long_history_time_ratio", 1.2),
-		}
-	},
-}
-
-var offlineHourWorkload = workload{
-	name: "offline-hour", description: "a consumer returns to a shard of 3.9 million keys after an hour's writes",
-	rate: peakRate / 512, recordCount: offlineHourRecordCount, consumerCount: 1, duration: historyDuration, incompressible: true, usesOneShard: true,
-	trafficShape: trafficShape{keyDistribution: "zipf", writerCount: 8},
-	getCluster:   func(*Options) ClusterSpec { return ClusterSpec{NodeCount: 3, ShardCount: 1, MaxRSSBytes: 512 << 20} },
-	execute:      (*run).runOfflineHour,
-	listTargets: func(result *Result) []Target {
-		return []Target{
-			result.newDetailCeiling(catchUpDetail, 2),
-			result.newDetailCeiling("retained_bytes_per_write_per_replica", 700),
-			result.newDetailCeiling("restart_seconds", 3),
 		}
 	},
 }
@@ -144,33 +126,4 @@ func (r *run) runCatchUp(ctx context.Context) error {
 	details := r.measurement.Details
 	details["long_history_time_ratio"] = details["long_history_"+catchUpDetail] / details["single_"+catchUpDetail]
 	return nil
-}
-
-func (r *run) runOfflineHour(ctx context.Context) error {
-	consumers, err := r.prepareOfflineConsumers(ctx, 2*r.options.ConsumerCount)
-	if err != nil {
-		return err
-	}
-	warm, cold := consumers[:r.options.ConsumerCount], consumers[r.options.ConsumerCount:]
-	writeCount := scaleCount(offlineHourWriteCount, float64(r.options.RecordCount)/offlineHourRecordCount)
-	if err := r.writeHistory(ctx, "backlog_", writeCount); err != nil {
-		return err
-	}
-	if bytes, found := r.measurement.Details["backlog_"+RetainedBytesCounter]; found {
-		r.measurement.Details["retained_bytes_per_write_per_replica"] = bytes / float64(writeCount*r.info.ReplicaCount)
-	}
-	if err := r.measureCatchUp(ctx, phaseSpec{Name: "warm", IsMain: true}, "", warm); err != nil || r.store.GetCluster() == nil {
-		return err
-	}
-	r.setStage("restarting every node")
-	r.killNodes(r.listNodes())
-	for _, directory := range r.store.GetCluster().ListDataDirectories() {
-		if err := evictFromPageCache(directory); err != nil {
-			return fmt.Errorf("evicting %s from the page cache: %w", directory, err)
-		}
-	}
-	if err := r.restartAllNodes(ctx); err != nil {
-		return err
-	}
-	return r.measureCatchUp(ctx, phaseSpec{Name: "cold"}, "cold_", cold)
 }

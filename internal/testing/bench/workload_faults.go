@@ -185,7 +185,7 @@ func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error
 			if err := r.waitForConsumers(ctx, consumers, r.recorder.getLastGenerations(), findLaggingDoorbell); err != nil {
 				return err
 			}
-			r.recordSeconds(name+"_latest_root_seconds", healed)
+			r.recordSeconds(formatDetailName(name, "latest_root_seconds"), healed)
 			if r.store.GetCluster() == nil {
 				return r.synchronizeConsumers(ctx, consumers)
 			}
@@ -195,7 +195,7 @@ func (r *run) runFaultPhase(ctx context.Context, name string, fault func() error
 			if err := r.waitForCluster(ctx, Cluster.WaitUntilReplicated); err != nil {
 				return err
 			}
-			r.recordSeconds(name+"_recovery_seconds", healed)
+			r.recordSeconds(formatDetailName(name, "recovery_seconds"), healed)
 			return r.synchronizeConsumers(ctx, consumers)
 		})
 	})

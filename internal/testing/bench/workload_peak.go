@@ -87,7 +87,7 @@ func (r *run) addFleet(class consumerClass, memberCount, fleetSize int) (members
 
 // addPeakConsumers adds this worker's share of the population.
 func (r *run) addPeakConsumers() (healthy, stalled []*consumer) {
-	p := r.population
+	p, firstIndex := r.population, len(r.consumers)
 	displayTable := &fingerprintTable{stride: dataset.FirstDepotGroup.GetStride()}
 	for depot := range p.displayCount {
 		group := dataset.FirstDepotGroup + dataset.Group(depot)
@@ -103,16 +103,24 @@ func (r *run) addPeakConsumers() (healthy, stalled []*consumer) {
 		r.addFleet(classIndexer, p.fleetSize, p.fleetSize)
 	}
 	r.addFleet(classBilling, p.fleetSize, p.fleetSize)
-	for index := r.options.WorkerIndex; index < p.customsCount; index += r.options.WorkerCount {
-		table := &fingerprintTable{stride: dataset.CustomsGroup.GetStride()}
-		r.addConsumer(consumerSpec{class: classCustoms, watches: true, table: table, group: dataset.CustomsGroup, shards: r.activeShards})
+	for index := range p.customsCount {
+		spec := consumerSpec{class: classCustoms, watches: index%r.options.WorkerCount == r.options.WorkerIndex, group: dataset.CustomsGroup, shards: r.activeShards}
+		if r.definition.isRealSize {
+			// Only a shard's worker can check its diffs, so each worker runs its part of each consumer.
+			spec.shards = r.ownedShards
+			r.addConsumer(spec)
+		} else if spec.watches {
+			spec.table = &fingerprintTable{stride: dataset.CustomsGroup.GetStride()}
+			r.addConsumer(spec)
+		}
 	}
-	healthy = slices.Clip(r.consumers)
+	healthy = slices.Clip(r.consumers[firstIndex:])
 	return healthy, r.addFleet(classStalled, p.stalledCount, p.fleetSize)
 }
 
+// listHealthyConsumers leaves out the consumers that are offline or stalled.
 func (r *run) listHealthyConsumers() []*consumer {
-	return slices.DeleteFunc(slices.Clone(r.consumers), func(c *consumer) bool { return c.class == classStalled })
+	return slices.DeleteFunc(slices.Clone(r.consumers), func(c *consumer) bool { return c.class == classStalled || c.disconnect == nil })
 }
 
 // runPeakTraffic writes the records, starts peak's consumers, warms up, runs the phases, and checks
@@ -121,24 +129,15 @@ func (r *run) runPeakTraffic(ctx context.Context, runPhases func() error) error 
 	if err := r.writeRecords(); err != nil {
 		return err
 	}
-	healthy, stalled := r.addPeakConsumers()
+	healthy, _ := r.addPeakConsumers()
 	if err := r.startConsumers(ctx, r.consumers); err != nil {
 		return err
 	}
 	if err := r.waitForStartTime(ctx); err != nil {
 		return err
 	}
-	stallContext, endStalls := context.WithCancel(ctx)
-	if r.info.Retention > 0 {
-		// A longer stall would rightly end with resnapshot.
-		defer time.AfterFunc(r.info.Retention/2, endStalls).Stop()
-	}
-	var stalls sync.WaitGroup
-	defer stalls.Wait()
+	endStalls := r.stallConsumers(ctx, r.consumers)
 	defer endStalls()
-	for _, c := range stalled {
-		stalls.Go(func() { c.gate.stallUntil(stallContext) })
-	}
 	if err := r.warmUp(ctx); err != nil {
 		return err
 	}
@@ -155,6 +154,25 @@ func (r *run) runPeakTraffic(ctx context.Context, runPhases func() error) error 
 		}
 	}
 	return r.verifyCopies(ctx, r.consumers)
+}
+
+// stallConsumers freezes those of consumers that are of classStalled, until endStalls.
+func (r *run) stallConsumers(ctx context.Context, consumers []*consumer) (endStalls func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	if r.info.Retention > 0 {
+		// A longer stall would rightly end with resnapshot.
+		time.AfterFunc(r.info.Retention/2, cancel)
+	}
+	var stalls sync.WaitGroup
+	for _, c := range consumers {
+		if c.gate != nil {
+			stalls.Go(func() { c.gate.stallUntil(ctx) })
+		}
+	}
+	return func() {
+		cancel()
+		stalls.Wait()
+	}
 }
 
 func (r *run) waitForStartTime(ctx context.Context) error {

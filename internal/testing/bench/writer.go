@@ -108,6 +108,7 @@ func (p *pendingWrite) recordFailure(err error) {
 	for _, operation := range p.operations {
 		w.divergedKeys[operation.Number] = true
 	}
+	w.pool.shards[shard].hasFailedWrite.Store(true)
 	if p.segment == nil || !p.segment.IsOverload {
 		w.pool.failedWrites.report("write to shard %d: %v", shard, err)
 	} else if errors.Is(err, client.ErrOutcomeUnknown) {

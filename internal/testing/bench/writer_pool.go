@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,6 +34,9 @@ type writerPool struct {
 	// shards is indexed by shard.
 	shards                   []shardOutcomes
 	violations, failedWrites problemLog
+	// In real-size, initialDigests describes the initial records by timeline index, and hasJournal is set once they are written.
+	initialDigests []RangeDigests
+	hasJournal     bool
 
 	// segments are those of the scheduled load that is running, if any.
 	segments []*loadSegment
@@ -46,6 +50,9 @@ type shardOutcomes struct {
 	// Unscheduled writes are only counted, and raise the last generation of their group.
 	bulkWriteCount  uint64
 	bulkGenerations map[dataset.Group]uint64
+	// These are kept for the whole run.
+	journal        []journalEntry
+	hasFailedWrite atomic.Bool
 }
 
 // newWriterPool returns a pool that works until ctx ends. Call closeConnections, also after an error.
@@ -105,6 +112,11 @@ func (p *writerPool) recordWrite(write *pendingWrite, generation uint64, changes
 	shard := &p.shards[write.operations[0].Shard]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
+	if p.hasJournal && changesState {
+		for _, operation := range write.operations {
+			shard.journal = append(shard.journal, journalEntry{uint32(generation), operation.Number, operation.PreviousVersion, operation.Version})
+		}
+	}
 	if write.segment == nil {
 		shard.bulkWriteCount++
 		if group := write.operations[0].Group; changesState && generation > shard.bulkGenerations[group] {
@@ -162,16 +174,31 @@ func (p *writerPool) TakeReport(_ bool, report *WriterReport) error {
 
 // WriteRecords writes the initial records, which are in no order of their keys.
 func (p *writerPool) WriteRecords(_ bool, _ *bool) error {
-	return p.forEachWriter(func(w *writer) error { return w.sendBulk(p.ctx, w.generator.ListRecords()) })
+	if !p.definition.isRealSize {
+		return p.forEachWriter(func(w *writer) error { return w.sendBulk(p.ctx, w.generator.ListRecords()) })
+	}
+	p.initialDigests = make([]RangeDigests, p.countTimelines())
+	if err := p.forEachWriter(func(w *writer) error { return w.sendBulk(p.ctx, w.digestRecords(w.generator.ListRecords())) }); err != nil {
+		return err
+	}
+	p.hasJournal = true
+	return nil
 }
 
 // WriteBacklog sends this worker's share of writeCount single-key writes, without a schedule or conditions.
 func (p *writerPool) WriteBacklog(writeCount int, _ *bool) error {
 	mix := p.mix
-	mix.Conditional, mix.Batch = 0, 0
+	if p.definition.isRealSize {
+		mix = agingMix
+	}
+	mix.Conditional, mix.Batch, mix.IsUniform = 0, 0, p.options.HasUniformBacklog
 	return p.forEachWriter(func(w *writer) error {
+		share := w.generator.Share
+		if mix.IsUniform {
+			share = w.generator.UniformShare
+		}
 		return w.sendBulk(p.ctx, func(yield func(dataset.Operation) bool) {
-			for range int(math.Round(float64(writeCount) * w.generator.Share)) {
+			for range int(math.Round(float64(writeCount) * share)) {
 				w.operations = w.generator.DrawWrite(&mix, w.operations)
 				if !yield(w.operations[0]) {
 					return

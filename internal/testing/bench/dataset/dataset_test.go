@@ -116,7 +116,7 @@ func TestOperationsFollowTheMixAndMatchTheRecord(t *testing.T) {
 				kind = "revert"
 			}
 			counts[kind]++
-			counts[[]string{"other", "customs", "depot"}[min(operation.Group, FirstDepotGroup)]]++
+			counts[[]string{"other", "customs", "gate", "depot"}[min(operation.Group, FirstDepotGroup)]]++
 			for _, next := range operations {
 				if int(next.Shard)%4 != index || next.Shard != operation.Shard || next.PreviousVersion != versions[next.Number] || len(operations) > 5 {
 					t.Fatalf("generator %d drew %+v at version %d", index, operations, versions[next.Number])

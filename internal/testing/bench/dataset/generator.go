@@ -34,6 +34,8 @@ type Mix struct {
 	Conditional int
 	// Batch atomically updates a key and 1 to 4 uniformly chosen keys of its shard.
 	Batch int
+	// IsUniform ignores the keys' popularity. A generator's fraction of such writes is its UniformShare.
+	IsUniform bool
 }
 
 // Operation takes one key from PreviousVersion to Version. Version 0 is an absent key.
@@ -62,8 +64,8 @@ func (s *slot) toOperation(previousVersion uint32) Operation {
 // Generator produces the writes to the keys that it owns, and is the record of their state. No two
 // generators own a key, so each key's writes have one order. It is not safe for concurrent use.
 type Generator struct {
-	// Share is the generator's fraction of all writes.
-	Share float64
+	// Share is the generator's fraction of all writes, and UniformShare its fraction of the initial keys.
+	Share, UniformShare float64
 
 	dataset *Dataset
 	// The generator owns the numbers nextNumber+i*stride, and the lower ones in that sequence, on the shards of ownsShard.
@@ -151,6 +153,7 @@ func (g *Generator) addInitialKeys(bands []band) {
 			g.bandStarts, g.cumulativeWeights = append(g.bandStarts, len(g.slots)), append(g.cumulativeWeights, g.Share)
 		}
 	}
+	g.UniformShare = float64(len(g.slots)) / float64(bands[len(bands)-1].end)
 	if len(g.slots) > 0 {
 		g.random = newRandomSource(g.dataset.Seed+2, uint64(g.slots[0].number))
 		g.scheduleRandom = newRandomSource(g.dataset.Seed+3, uint64(g.slots[0].number))
@@ -185,6 +188,13 @@ func (g *Generator) drawPopularSlot(random *randomSource) int {
 	return (rank + rankCount - drift) % rankCount
 }
 
+func (g *Generator) drawSlot(mix *Mix) int {
+	if mix.IsUniform {
+		return g.random.nextIndex(len(g.slots))
+	}
+	return g.drawPopularSlot(&g.random)
+}
+
 // DrawWrite applies the next write to the record, and returns its operations in buffer: one, or an atomic batch.
 func (g *Generator) DrawWrite(mix *Mix, buffer []Operation) []Operation {
 	g.writeCount++
@@ -204,18 +214,18 @@ func (g *Generator) DrawWrite(mix *Mix, buffer []Operation) []Operation {
 		case isWithin(mix.Revert):
 			operation, ok = g.revertKey()
 		case isWithin(mix.Rewrite):
-			record := &g.slots[g.drawPopularSlot(&g.random)]
+			record := &g.slots[g.drawSlot(mix)]
 			operation, ok = record.toOperation(record.version), record.version != 0
 		case isWithin(mix.Conditional):
-			operation, ok = g.updateKey(g.drawPopularSlot(&g.random))
+			operation, ok = g.updateKey(g.drawSlot(mix))
 			operation.IsConditional = true
 		case isWithin(mix.Batch):
-			operation, ok = g.updateKey(g.drawPopularSlot(&g.random))
+			operation, ok = g.updateKey(g.drawSlot(mix))
 			if ok {
 				return g.extendBatch(append(buffer[:0], operation))
 			}
 		default:
-			operation, ok = g.updateKey(g.drawPopularSlot(&g.random))
+			operation, ok = g.updateKey(g.drawSlot(mix))
 		}
 		if ok {
 			return append(buffer[:0], operation)

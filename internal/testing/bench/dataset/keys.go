@@ -20,6 +20,8 @@ type Config struct {
 	ShardCount uint32
 	// DepotCount is the number of {depot} tags, at least 1.
 	DepotCount int
+	// HasEvenDepots names the depots so that the shards get them in turn. It excludes Tag.
+	HasEvenDepots bool
 	// Tag, if set, starts every key, which puts all of them on one shard.
 	Tag            string
 	BinaryKeys     bool
@@ -36,6 +38,8 @@ const (
 	// AllKeys as a key's group means that the key is in no narrower one.
 	AllKeys Group = iota
 	CustomsGroup
+	// GateGroup has about 300 keys on a shard of 3.9 million.
+	GateGroup
 	FirstDepotGroup
 
 	MaxDepotCount = 60_000
@@ -46,6 +50,7 @@ const (
 const (
 	depotStride, depotResidue     = 5, 1
 	customsStride, customsResidue = 50, 10
+	gateStride, gateResidue       = 13_000, 12_998
 )
 
 // A key ends with its scrambled number and the run ID, in base 32.
@@ -82,9 +87,13 @@ type Dataset struct {
 func New(config Config) *Dataset {
 	d := &Dataset{Config: config, words: newVocabulary(config.Seed)}
 	d.runSuffix = string(appendDigits(nil, uint64(config.RunID), runIDDigits))
-	d.prefixes = []string{config.Tag, config.Tag + "customs/"}
+	d.prefixes = []string{config.Tag, config.Tag + "customs/", config.Tag + "gate/"}
 	for depot := range config.DepotCount {
-		d.prefixes = append(d.prefixes, fmt.Sprintf("%s{depot-%04d}/", config.Tag, depot))
+		prefix := fmt.Sprintf("%s{depot-%04d}/", config.Tag, depot)
+		for attempt := 0; config.HasEvenDepots && keyspace.LocateKey([]byte(prefix), config.ShardCount) != uint32(depot)%config.ShardCount; attempt++ {
+			prefix = fmt.Sprintf("{depot-%04d-%d}/", depot, attempt)
+		}
+		d.prefixes = append(d.prefixes, prefix)
 	}
 	return d
 }
@@ -125,6 +134,8 @@ func (d *Dataset) GetGroup(number uint32) Group {
 		return FirstDepotGroup + Group(number/depotStride%uint32(d.DepotCount))
 	case number%customsStride == customsResidue:
 		return CustomsGroup
+	case number%gateStride == gateResidue:
+		return GateGroup
 	}
 	return AllKeys
 }
@@ -154,7 +165,7 @@ func (d *Dataset) AppendKey(buffer []byte, number uint32) []byte {
 		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, choice), random.nextBits())
 	case group >= FirstDepotGroup:
 		buffer = append(buffer, "dock/"...)
-	case group == CustomsGroup:
+	case group != AllKeys:
 		buffer = append(append(buffer, countries[choice&15]...), '/')
 	case choice>>8&7 == 0:
 		buffer = append(append(buffer, "container/"...), containerOwners[choice&3]...)

@@ -26,6 +26,7 @@ var counterNames = map[string]string{
 	"rootdiff_history_checkpoints_total":      "checkpoints",
 	"rootdiff_history_compactions_total":      "compactions",
 	"rootdiff_history_disk_bytes":             bench.RetainedBytesCounter,
+	"rootdiff_incomplete_replicas":            bench.MissingHistoryCounter,
 	"rootdiff_log_written_bytes_total":        "log_written_bytes",
 	"rootdiff_proposals_total":                "proposals",
 	"rootdiff_elections_total":                "elections",

@@ -1,0 +1,294 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
+)
+
+const (
+	// The production size has 512 shards, each with 3.9 million records and 2.1 million writes an hour.
+	fullShardCount, shardRecordCount, shardHourWriteCount = 512, 3_900_000, 2_100_000
+	retentionHours                                        = 24
+	// rootCount is the number of different roots that consumers return from.
+	rootCount = 20
+	// closeRootHours separates the roots of the step different-roots, which are all nearly an hour old.
+	closeRootHours = 0.002
+)
+
+// agingMix keeps the number of records constant.
+var agingMix = dataset.Mix{Insert: 2, Delete: 2, Revert: 1}
+
+var realSizeWorkload = workload{
+	name: "real-size", description: "shards of 3.9 million records, aged by --hours: catch-ups, snapshots and faults",
+	rate: peakRate, recordCount: fullShardCount * shardRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration,
+	trafficShape: peakTraffic, isRealSize: true,
+	getCluster:  func(*Options) ClusterSpec { return ClusterSpec{NodeCount: 3, ShardCount: 4} },
+	execute:     (*run).runRealSize,
+	listTargets: listRealSizeTargets,
+}
+
+var offlineHourWorkload = func() workload {
+	definition := realSizeWorkload
+	definition.name, definition.description = "offline-hour", "real-size's catch-ups on one shard, with nodes of 512 MiB"
+	definition.defaultSteps = []string{"one-shard", "cold", "restart"}
+	definition.getCluster = func(*Options) ClusterSpec { return ClusterSpec{NodeCount: 3, ShardCount: 1, MaxRSSBytes: 512 << 20} }
+	return definition
+}()
+
+// realSizeStep is one measurement on the aged shards.
+type realSizeStep struct {
+	name    string
+	execute func(s *realSizeRun, ctx context.Context, name string) error
+	// needsControl is true if the step acts on the nodes' machines, by itself or through --operator.
+	needsControl bool
+	minHours     int
+}
+
+// realSizeSteps is in the order of execution. The oldest roots come first, and the faults last.
+var realSizeSteps = []realSizeStep{
+	{"one-shard", (*realSizeRun).measureOneShard, false, 1},
+	{"old-values", (*realSizeRun).measureOldValues, false, 1},
+	{"six-hours", func(s *realSizeRun, ctx context.Context, name string) error { return s.measureOutage(ctx, name, 6) }, false, 6},
+	{"twenty-three-hours", func(s *realSizeRun, ctx context.Context, name string) error { return s.measureOutage(ctx, name, 23) }, false, 23},
+	{"snapshot", (*realSizeRun).measureSnapshot, false, 0},
+	{"display", (*realSizeRun).measureColdDisplay, true, 1},
+	{"cold", (*realSizeRun).measureColdShard, true, 1},
+	{"all-shards", (*realSizeRun).measureFleetHour, false, 1},
+	{"different-roots", (*realSizeRun).measureDifferentRoots, false, 1},
+	{"fleet-snapshot", (*realSizeRun).measureFleetSnapshot, false, 0},
+	{"storm", (*realSizeRun).measureStorm, true, 1},
+	{steadyPhaseName, (*realSizeRun).measureSteadyState, false, 0},
+	{"node-loss", (*realSizeRun).measureNodeLoss, true, 0},
+	{"restart", (*realSizeRun).measureRestart, true, 0},
+	{"wipe", (*realSizeRun).measureWipe, true, 0},
+	{"capacity", (*realSizeRun).measureCapacity, false, 0},
+}
+
+func listRealSizeSteps() (names []string) {
+	for _, step := range realSizeSteps {
+		names = append(names, step.name)
+	}
+	return names
+}
+
+// shardRoots has a root of each of a worker's shards.
+type shardRoots map[uint32]client.ShardRoot
+
+// realSizeRun is a run of real-size.
+type realSizeRun struct {
+	*run
+	reader RootReader
+	// rootsByAge has the roots from a number of whole hours before the end of the aging, for up to retentionHours.
+	rootsByAge map[int]shardRoots
+	// closeRoots are rootCount roots from nearly an hour before the end. spreadRoots divide that hour evenly.
+	closeRoots, spreadRoots []shardRoots
+	// nextShardIndex rotates the steps on one shard over the shards, so that none warms another's caches.
+	nextShardIndex int
+	// peakConsumers is nil until a step needs them.
+	peakConsumers []*consumer
+	isAtPeak      bool
+	endStalls     func()
+}
+
+func (r *run) runRealSize(ctx context.Context) (err error) {
+	r.control, err = r.store.Connect(ConnectOptions{})
+	if err != nil {
+		return err
+	}
+	defer r.control.Close()
+	reader, ok := r.control.(RootReader)
+	if !ok {
+		return fmt.Errorf("%s needs diffs between roots, which %s does not have", r.definition.name, r.info.Name)
+	}
+	s := &realSizeRun{run: r, reader: reader, rootsByAge: map[int]shardRoots{}, endStalls: func() {}}
+	defer func() { s.endStalls() }()
+	steps, err := s.selectSteps()
+	if err != nil {
+		return err
+	}
+	if err := s.loadAndAge(ctx); err != nil {
+		return err
+	}
+	for _, step := range steps {
+		if err := r.waitForWorkers(ctx); err != nil {
+			return err
+		}
+		if err := step.execute(s, ctx, step.name); err != nil {
+			// The diffs so far are still worth checking.
+			return errors.Join(fmt.Errorf("%s: %w", step.name, err), r.stopLoad(), r.checkDiffs())
+		}
+	}
+	s.endStalls()
+	return r.verifyCopies(ctx, s.peakConsumers)
+}
+
+// selectSteps returns the steps of --steps, or else all that the run can do.
+func (s *realSizeRun) selectSteps() (steps []realSizeStep, err error) {
+	hasControl := s.store.GetCluster() != nil || s.options.HasOperator
+	for _, step := range realSizeSteps {
+		isPossible := (hasControl || !step.needsControl) && s.options.Hours >= step.minHours
+		isRequested := slices.Contains(s.options.Steps, step.name)
+		isDefault := len(s.options.Steps) == 0 && (len(s.definition.defaultSteps) == 0 || slices.Contains(s.definition.defaultSteps, step.name))
+		if isRequested && !isPossible {
+			return nil, fmt.Errorf("step %s needs --hours %d or more, and a fault or an eviction on an existing cluster needs --operator", step.name, step.minHours)
+		}
+		if isRequested || isDefault && isPossible {
+			steps = append(steps, step)
+		}
+	}
+	return steps, nil
+}
+
+func (s *realSizeRun) listRoots(ctx context.Context) (shardRoots, error) {
+	list, err := s.reader.ListShards(ctx, s.ownedShards...)
+	roots := shardRoots{}
+	for _, root := range list {
+		roots[root.Shard] = root
+	}
+	return roots, err
+}
+
+func (s *realSizeRun) countHourWrites() float64 {
+	return float64(s.options.RecordCount) * shardHourWriteCount / shardRecordCount
+}
+
+// loadAndAge writes the records and the hours, and leaves the live load running.
+func (s *realSizeRun) loadAndAge(ctx context.Context) error {
+	if err := s.writeRecords(); err != nil {
+		return err
+	}
+	if err := s.waitForWorkers(ctx); err != nil {
+		return err
+	}
+	loadedBytes := s.readRetainedBytes(ctx)
+	if err := s.ageShards(ctx); err != nil {
+		return err
+	}
+	if err := s.warmUp(ctx); err != nil {
+		return err
+	}
+	if err := s.runTimedPhase(ctx, phaseSpec{Name: livePhaseName, IsMain: true}, s.options.Duration/6); err != nil {
+		return err
+	}
+	if agedBytes := s.readRetainedBytes(ctx); loadedBytes > 0 && agedBytes > 0 {
+		details, replicaCount := s.measurement.Details, float64(s.info.ReplicaCount)
+		details["loaded_bytes_per_record_per_replica"] = loadedBytes / float64(s.options.RecordCount) / replicaCount
+		details["retained_mb_per_replica"] = agedBytes / 1e6 / float64(s.info.ShardCount) / replicaCount
+		if s.options.Hours > 0 {
+			details[retainedBytesDetail] = (agedBytes - loadedBytes) / (s.countHourWrites() * float64(min(s.options.Hours, retentionHours))) / replicaCount
+		}
+	}
+	s.recordFileCount()
+	return nil
+}
+
+// readRetainedBytes returns 0 if they are unknown, as they are to every worker but the first.
+func (s *realSizeRun) readRetainedBytes(ctx context.Context) float64 {
+	if s.options.WorkerIndex != 0 {
+		return 0
+	}
+	counters, err := s.store.ReadCounters(ctx)
+	if err != nil {
+		return 0
+	}
+	return counters[RetainedBytesCounter]
+}
+
+// ageShards writes the hours as fast as the store takes them. On the run's own cluster it sets the retention
+// period to the time that the last retentionHours took, and restores it at the end so that the roots stay.
+func (s *realSizeRun) ageShards(ctx context.Context) error {
+	administrator, canExpire := s.store.(Administrator)
+	canExpire = canExpire && s.store.GetCluster() != nil && s.options.Hours > retentionHours
+	start := time.Now()
+	var hourStarts []time.Time
+	for hour := range s.options.Hours {
+		hourStarts = append(hourStarts, time.Now())
+		if canExpire && hour >= retentionHours {
+			if err := administrator.SetRetention(ctx, time.Since(hourStarts[hour-retentionHours])); err != nil {
+				return err
+			}
+		}
+		usage := s.readUsage(ctx)
+		if err := s.writeHour(ctx, s.options.Hours-hour); err != nil {
+			return err
+		}
+		if err := s.waitForWorkers(ctx); err != nil {
+			return err
+		}
+		if cpuTime := subtractCPUTime(s.readUsage(ctx), usage); cpuTime > 0 && (hour == 0 || hour >= retentionHours-1 || hour == s.options.Hours-1) {
+			name := fmt.Sprintf("aging_hour_%02d_cpu_us_per_write_per_replica", hour+1)
+			s.measurement.Details[name] = 1e6 * cpuTime.Seconds() / s.countHourWrites() / float64(s.info.ReplicaCount)
+		}
+	}
+	s.recordSeconds("aging_seconds", start)
+	if canExpire {
+		return administrator.SetRetention(ctx, s.info.Retention)
+	}
+	return nil
+}
+
+// writeHour writes the hour that begins ageHours before the end of the aging, and keeps its roots.
+func (s *realSizeRun) writeHour(ctx context.Context, ageHours int) (err error) {
+	s.rootsByAge[ageHours], err = s.listRoots(ctx)
+	if err != nil {
+		return err
+	}
+	writtenHours := 0.0
+	advanceTo := func(hours float64) error {
+		writeCount := int((hours - writtenHours) * s.countHourWrites())
+		writtenHours = hours
+		return s.writeBacklog(writeCount)
+	}
+	if ageHours > 1 {
+		return advanceTo(1)
+	}
+	s.closeRoots, s.spreadRoots = []shardRoots{s.rootsByAge[1]}, []shardRoots{s.rootsByAge[1]}
+	for _, series := range []struct {
+		roots     *[]shardRoots
+		stepHours float64
+	}{{&s.closeRoots, closeRootHours}, {&s.spreadRoots, 1.0 / rootCount}} {
+		for index := 1; index < rootCount; index++ {
+			if err := advanceTo(float64(index) * series.stepHours); err != nil {
+				return err
+			}
+			roots, err := s.listRoots(ctx)
+			if err != nil {
+				return err
+			}
+			*series.roots = append(*series.roots, roots)
+		}
+	}
+	return advanceTo(1)
+}
+
+// recordFileCount records the most files of any node of the run's own cluster.
+func (s *realSizeRun) recordFileCount() {
+	if s.store.GetCluster() == nil {
+		return
+	}
+	for _, directory := range s.store.GetCluster().ListDataDirectories() {
+		fileCount := 0.0
+		// The node deletes files meanwhile, so errors are expected.
+		_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				fileCount++
+			}
+			return nil
+		})
+		s.measurement.Details[fileCountDetail] = max(s.measurement.Details[fileCountDetail], fileCount)
+	}
+}
+
+// formatDetailName returns the name of a step's figure in a result's details.
+func formatDetailName(step, figure string) string {
+	return strings.ReplaceAll(step, "-", "_") + "_" + figure
+}
