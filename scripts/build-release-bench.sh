@@ -6,7 +6,7 @@ set -euo pipefail
 commit=$1
 output_file=$(realpath -m "$2")
 cd "$(dirname "$0")/.."
-source_directory=${3:-$(mktemp -d)}
+source_directory=$(realpath -m "${3:-$(mktemp -d)}")
 [[ $# -eq 3 ]] || trap 'rm -rf "$source_directory"' EXIT
 mkdir -p "$source_directory"
 git archive "$commit" | tar -x -C "$source_directory"
@@ -19,10 +19,11 @@ cp cmd/rootdiff/bench*.go "$source_directory/cmd/rootdiff/"
 rm "$source_directory/internal/testing/bench/rootdiffdriver/client_options.go"
 
 # The packages of internal/ were not grouped in the first release.
-cd "$source_directory"
-if [[ -d internal/wire ]]; then
+if [[ -d $source_directory/internal/wire ]]; then
+  cp internal/security/certificate/create.go "$source_directory/internal/certificate/" # For the local clusters.
+  cd "$source_directory"
   mv internal/testing/bench internal/tools/localcluster internal/
-  grep -rlE 'rootdiff/internal/[a-z]+/' internal/bench internal/localcluster cmd/rootdiff/bench*.go |
+  grep -rlE 'rootdiff/internal/[a-z]+/' internal/{bench,localcluster,certificate} cmd/rootdiff/bench*.go |
     xargs sed -i -E 's#rootdiff/internal/(base|node|protocol|security|testing|tools)/#rootdiff/internal/#'
 fi
-go build -o "$output_file" ./cmd/rootdiff
+go build -C "$source_directory" -o "$output_file" ./cmd/rootdiff

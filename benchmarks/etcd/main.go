@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"slices"
 	"syscall"
 	"time"
 
@@ -51,7 +50,7 @@ func newCommand() *cobra.Command {
 				return fmt.Errorf("--clusters, --batch-size and --lanes are %d, %d and %d, expected at least 1", settings.clusterCount, settings.batchSize, settings.laneCount)
 			}
 			settings.Workload = arguments[0]
-			if settings.Workload == "failover" && slices.Contains(settings.Faults, "isolate") && !localcluster.IsInOwnNetwork() {
+			if settings.Workload == "failover" && settings.HasNetworkFault() && !localcluster.IsInOwnNetwork() {
 				exitCode, err := localcluster.RunInOwnNetwork(command.Context())
 				if err != nil {
 					return fmt.Errorf("run in a network namespace (--faults kill,pause needs none): %w", err)

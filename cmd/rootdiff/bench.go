@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,7 +53,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 			if isolation != "packets" && isolation != "proxies" {
 				return newUsageError("--isolation is %q, expected packets or proxies", isolation)
 			}
-			if options.Workload == "failover" && slices.Contains(options.Faults, "isolate") && !command.Flags().Changed("endpoints") {
+			if options.Workload == "failover" && options.HasNetworkFault() && !command.Flags().Changed("endpoints") {
 				if config.Local.PacketFilter = isolation == "packets"; config.Local.PacketFilter && !localcluster.IsInOwnNetwork() {
 					exitCode, err := localcluster.RunInOwnNetwork(command.Context())
 					if err != nil {

@@ -27,8 +27,10 @@ type ClusterSpec struct {
 	RepairGrace time.Duration
 	// MaxRSSBytes, if positive, is a memory limit that the workload defines for each node.
 	MaxRSSBytes int64
-	// NeedsIsolation is true if the workload calls Cluster.Isolate.
+	// NeedsIsolation is true if the workload calls Cluster.Isolate or Degrader.LosePackets.
 	NeedsIsolation bool
+	// SlowDiskNodes are those that Degrader.SetSyncDelay applies to.
+	SlowDiskNodes []int
 	// Endpoints, if set, is StoreInfo.Endpoints of a store that another process controls. The driver
 	// starts nothing, and only GetInfo, Connect and Close are called.
 	Endpoints []string
@@ -134,4 +136,12 @@ type Administrator interface {
 	SetRetention(ctx context.Context, retention time.Duration) error
 	// CountIncompleteShards returns the number of shards that lack a current replica.
 	CountIncompleteShards(ctx context.Context) (int, error)
+}
+
+// Degrader is what failover needs of a Cluster for a slow disk and for packet loss. Without it, those faults are left out.
+type Degrader interface {
+	SetSyncDelay(delay time.Duration)
+	CanLosePackets() bool
+	// LosePackets lasts until Cluster.Heal.
+	LosePackets(node, lossPercent int) error
 }

@@ -183,8 +183,10 @@ func (f *follower) findLaggingShard(generations []uint64) (shard uint32, found b
 	return 0, false
 }
 
-// copyStateFrom makes f's copy and cursors those of source. Both must be offline and follow the same keys.
+// copyStateFrom makes f's copy and cursors those of source. f must be offline and follow the same keys.
 func (f *follower) copyStateFrom(source *follower) {
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
 	f.table = source.table.cloneTable()
 	for shard, state := range f.copies {
 		ownObserver := state.observer

@@ -20,61 +20,56 @@ const (
 )
 
 var catchUpWorkload = workload{
-	name: "catch-up", description: "1 consumer, then 300, return after 2 million writes to 200,000 keys",
+	name: "catch-up", description: "1 consumer, then 300 from different roots, return after up to 2 million writes to 200,000 keys",
 	rate: 2000, recordCount: 200_000, consumerCount: 300, duration: historyDuration,
 	trafficShape: trafficShape{keyDistribution: "uniform", writerCount: 8},
 	getCluster:   getPeakCluster,
 	execute:      (*run).runCatchUp,
 	listTargets: func(result *Result) []Target {
 		return []Target{
-			result.newDetailCeiling("single_catch_up_seconds", 0.2),
-			result.newDetailCeiling(catchUpDetail, 9),
-			newLatencyCeiling("write p99", result.WriteP99Ms, 50),
+			result.newDetailCeiling("single_catch_up_seconds", 0.1),
+			result.newDetailCeiling(catchUpDetail, 5),
+			newLatencyCeiling("write p99", result.WriteP99Ms, 40),
 			result.newDetailCeiling("long_history_time_ratio", 1.2),
 		}
 	},
 }
 
-// prepareOfflineConsumers writes the records and returns count offline consumers of every key whose
-// copies are current. One reads a snapshot, and the others start from a clone of its state.
-func (r *run) prepareOfflineConsumers(ctx context.Context, count int) ([]*consumer, error) {
-	if err := r.writeRecords(); err != nil {
-		return nil, err
-	}
-	for range count {
-		r.addConsumer(consumerSpec{class: classIndexer, table: &fingerprintTable{stride: 1}, shards: r.activeShards})
-	}
-	first := r.consumers[:1]
-	start := time.Now()
-	if err := r.startConsumers(ctx, first); err != nil {
-		return nil, err
-	}
-	r.recordSeconds("snapshot_seconds", start)
-	disconnectConsumers(first)
-	for _, c := range r.consumers {
-		c.stopMeasuring()
-	}
-	for _, c := range r.consumers[1:] {
-		c.follower.copyStateFrom(first[0].follower)
-	}
-	return r.consumers, nil
+// dropOutAtDifferentRoots sends writeCount writes in one burst for each of consumers, which are offline. Before
+// each burst, that consumer gets a clone of the state of scout, which follows the writes.
+func (r *run) dropOutAtDifferentRoots(ctx context.Context, scout *consumer, consumers []*consumer, writeCount int) error {
+	defer disconnectConsumers([]*consumer{scout})
+	return r.sendBursts(ctx, writeCount, len(consumers), func(burst int) error {
+		if err := r.synchronizeConsumers(ctx, []*consumer{scout}); err != nil {
+			return err
+		}
+		consumers[burst].follower.copyStateFrom(scout.follower)
+		return nil
+	})
 }
 
-// writeHistory sends the count writes that the consumers miss, and records the store's counters under
-// prefix. It spreads them over at least Duration, because one short burst would span no checkpoint
-// and leave the consumers only recent changes in memory to read.
-func (r *run) writeHistory(ctx context.Context, prefix string, count int) error {
-	return r.recordCounters(ctx, prefix, func() error {
-		start := time.Now()
-		for burst := range historyBurstCount {
-			if err := wait.SleepOrError(ctx, r.options.Duration*time.Duration(burst)/(historyBurstCount-1)-time.Since(start)); err != nil {
-				return err
-			}
-			if err := r.writeBacklog(count*(burst+1)/historyBurstCount - count*burst/historyBurstCount); err != nil {
-				return err
-			}
+// sendBursts spreads writeCount writes over at least half of Duration, because one short burst would span
+// no checkpoint and leave the consumers only recent changes in memory to read.
+func (r *run) sendBursts(ctx context.Context, writeCount, burstCount int, beforeBurst func(burst int) error) error {
+	start := time.Now()
+	for burst := range burstCount {
+		if err := wait.SleepOrError(ctx, r.options.Duration/2*time.Duration(burst)/time.Duration(burstCount)-time.Since(start)); err != nil {
+			return err
 		}
-		return nil
+		if err := beforeBurst(burst); err != nil {
+			return err
+		}
+		if err := r.writeBacklog(writeCount*(burst+1)/burstCount - writeCount*burst/burstCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeHistory sends writeCount writes that every consumer misses, and records the store's counters under prefix.
+func (r *run) writeHistory(ctx context.Context, prefix string, writeCount int) error {
+	return r.recordCounters(ctx, prefix, func() error {
+		return r.sendBursts(ctx, writeCount, historyBurstCount, func(int) error { return nil })
 	})
 }
 
@@ -102,13 +97,25 @@ func (r *run) measureCatchUp(ctx context.Context, spec phaseSpec, prefix string,
 }
 
 func (r *run) runCatchUp(ctx context.Context) error {
-	consumers, err := r.prepareOfflineConsumers(ctx, 1+r.options.ConsumerCount)
-	if err != nil {
+	if err := r.writeRecords(); err != nil {
 		return err
 	}
-	single, group := consumers[:1], consumers[1:]
+	for range 2 + r.options.ConsumerCount {
+		r.addConsumer(consumerSpec{class: classIndexer, table: &fingerprintTable{stride: 1}, shards: r.activeShards}).stopMeasuring()
+	}
+	scout, single, group := r.consumers[0], r.consumers[1:2], r.consumers[2:]
+	start := time.Now()
+	if err := r.startConsumers(ctx, []*consumer{scout}); err != nil {
+		return err
+	}
+	r.recordSeconds("snapshot_seconds", start)
+	single[0].follower.copyStateFrom(scout.follower)
+	// Even the last to drop out misses five writes per key, so that nearly every key has changed for each.
 	writeCount := catchUpWritesPerRecord * r.options.RecordCount
-	if err := r.writeHistory(ctx, "backlog_", writeCount); err != nil {
+	if err := r.dropOutAtDifferentRoots(ctx, scout, group, writeCount/2); err != nil {
+		return err
+	}
+	if err := r.writeHistory(ctx, "backlog_", writeCount/2); err != nil {
 		return err
 	}
 	if err := r.measureCatchUp(ctx, phaseSpec{Name: "one consumer"}, "single_", single); err != nil {

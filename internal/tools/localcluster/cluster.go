@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,6 +61,8 @@ type member struct {
 // Cluster is a running local cluster. It is safe for concurrent use, except that calls that start
 // or end the same node, and Stop, must not overlap.
 type Cluster struct {
+	// syncDelay is in nanoseconds; see SetSyncDelay.
+	syncDelay atomic.Int64
 	// Network injects network faults. It is nil without Config.Proxies.
 	Network *Network
 
@@ -241,7 +244,16 @@ func (c *Cluster) startProcess(index int, hasSeeds bool) error {
 		coreCount = 1 // A second thread would only spin for work; see journal/idle-cost.md.
 	}
 	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount), fmt.Sprintf("ROOTDIFF_MEMORY_PERCENT=%d", goheap.DefaultMemoryPercent/len(c.members))}, c.config.Environment...)
-	started, err := launchProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, isOversubscribed, func(cause error) { c.recordExit(index, cause) })
+	prepareThread := func() error {
+		if isOversubscribed {
+			prepareOversubscribedThread()
+		}
+		if slices.Contains(c.config.SlowDiskNodes, index) {
+			return interceptSyncs(&c.syncDelay)
+		}
+		return nil
+	}
+	started, err := launchProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, prepareThread, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
 		return fmt.Errorf("starting the node at %s: %w", node.GRPCAddress, err)
 	}
@@ -348,6 +360,9 @@ func (c *Cluster) Terminate(index int) error { return c.getProcess(index).termin
 
 // Pause sends SIGSTOP to the node.
 func (c *Cluster) Pause(index int) error { return c.getProcess(index).Pause() }
+
+// SetSyncDelay makes the syncs of Config.SlowDiskNodes wait for delay each, one after the other on a node.
+func (c *Cluster) SetSyncDelay(delay time.Duration) { c.syncDelay.Store(int64(delay)) }
 
 // Resume sends SIGCONT to the node.
 func (c *Cluster) Resume(index int) error { return c.getProcess(index).Resume() }

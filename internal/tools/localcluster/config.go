@@ -59,6 +59,8 @@ type Config struct {
 	PacketFilter bool
 	// TLS gives a temporary cluster certificates, so that it requires a credential on every request.
 	TLS bool
+	// SlowDiskNodes are subject to Cluster.SetSyncDelay. Each of their syncs passes through this process. It needs Linux.
+	SlowDiskNodes []int
 	// OnExit, if set, is called when a node exits other than through Kill, Terminate or Stop.
 	OnExit func(index int, err error)
 }

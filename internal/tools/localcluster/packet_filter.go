@@ -11,20 +11,30 @@ const packetFilterTable = "ip rootdiff"
 
 // DropPackets makes the kernel discard all gRPC packets to and from the node, on arrival, so that no
 // sender gets an error. It needs Config.PacketFilter.
-func (c *Cluster) DropPackets(index int) error {
+func (c *Cluster) DropPackets(index int) error { return c.addDropRules(index, "") }
+
+// LosePackets is DropPackets for a random lossPercent of the packets, from 0 to 99.
+func (c *Cluster) LosePackets(index, lossPercent int) error {
+	return c.addDropRules(index, fmt.Sprintf("numgen random mod 100 < %d", lossPercent))
+}
+
+// addDropRules gives each packet of the node one trial of condition.
+func (c *Cluster) addDropRules(index int, condition string) error {
 	address, err := netip.ParseAddrPort(c.Nodes()[index].ListenAddress)
 	if err != nil {
 		return err
 	}
 	return runPacketFilter(fmt.Sprintf(`add table %[1]s
 add chain %[1]s input { type filter hook input priority 0; }
-add rule %[1]s input ip saddr %[2]s drop
-add rule %[1]s input ip daddr %[2]s drop
-add rule %[1]s input tcp sport %[3]d drop
-add rule %[1]s input tcp dport %[3]d drop`, packetFilterTable, getSourceAddress(index), address.Port()))
+add chain %[1]s faulty
+add rule %[1]s faulty %[4]s drop
+add rule %[1]s input ip saddr %[2]s goto faulty
+add rule %[1]s input ip daddr %[2]s goto faulty
+add rule %[1]s input tcp sport %[3]d goto faulty
+add rule %[1]s input tcp dport %[3]d goto faulty`, packetFilterTable, getSourceAddress(index), address.Port(), condition))
 }
 
-// RestorePackets ends every DropPackets.
+// RestorePackets ends every DropPackets and LosePackets.
 func (c *Cluster) RestorePackets() error {
 	return runPacketFilter(fmt.Sprintf("add table %[1]s\ndelete table %[1]s", packetFilterTable))
 }

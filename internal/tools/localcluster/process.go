@@ -41,11 +41,11 @@ func GetEnvironment() []string {
 // StartProcess runs argv with its output appended to logPath. If the exit was not requested,
 // onUnexpectedExit is called before the process counts as exited.
 func StartProcess(argv, environment []string, logPath string, onUnexpectedExit func(error)) (*Process, error) {
-	return launchProcess(argv, environment, logPath, false, onUnexpectedExit)
+	return launchProcess(argv, environment, logPath, func() error { return nil }, onUnexpectedExit)
 }
 
-// launchProcess is StartProcess. isOversubscribed is true if the machine has many more nodes than cores.
-func launchProcess(argv, environment []string, logPath string, isOversubscribed bool, onUnexpectedExit func(error)) (*Process, error) {
+// launchProcess is StartProcess. prepareThread sets what the process inherits from the thread that starts it.
+func launchProcess(argv, environment []string, logPath string, prepareThread func() error, onUnexpectedExit func(error)) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
 		return nil, err
@@ -61,10 +61,10 @@ func launchProcess(argv, environment []string, logPath string, isOversubscribed 
 		// It stays locked, and ends with this goroutine.
 		runtime.LockOSThread()
 		defer close(p.exited)
-		if isOversubscribed {
-			prepareOversubscribedThread()
+		err := prepareThread()
+		if err == nil {
+			err = p.command.Start()
 		}
-		err := p.command.Start()
 		started <- err
 		if err != nil {
 			return

@@ -2,7 +2,11 @@
 
 package localcluster
 
-import "syscall"
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+)
 
 // markerParentDirectory is empty, which means the system's temporary directory.
 const markerParentDirectory = ""
@@ -11,3 +15,5 @@ const markerParentDirectory = ""
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 func prepareOversubscribedThread() {}
+
+func interceptSyncs(*atomic.Int64) error { return errors.New("delaying syncs needs Linux") }

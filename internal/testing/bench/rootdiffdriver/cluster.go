@@ -27,3 +27,5 @@ func (c cluster) ListDataDirectories() (directories []string) {
 	}
 	return directories
 }
+
+func (c cluster) CanLosePackets() bool { return c.Network == nil }

@@ -66,7 +66,7 @@ func New(config Config) bench.Driver {
 
 func (s *store) startLocalCluster(ctx context.Context, config localcluster.Config, spec bench.ClusterSpec) (err error) {
 	config.Temporary, config.NodeCount, config.ShardCount, config.Proxies = true, spec.NodeCount, spec.ShardCount, spec.NeedsIsolation && !config.PacketFilter
-	config.RepairGrace = spec.RepairGrace
+	config.RepairGrace, config.SlowDiskNodes = spec.RepairGrace, spec.SlowDiskNodes
 	for zone := range spec.ZoneCount {
 		config.Zones = append(config.Zones, fmt.Sprintf("zone%d", zone))
 	}
