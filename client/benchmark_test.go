@@ -47,16 +47,18 @@ func BenchmarkPutAsync(b *testing.B) {
 // BenchmarkFrame applies a frame of 512 doorbells and collects them for one Watch.
 func BenchmarkFrame(b *testing.B) {
 	const shardCount = 512
-	cluster := &cluster{shardCount: shardCount}
-	hub, feed := &cluster.hub, new(relayFeed)
-	hub.feed, hub.roots, hub.depths = feed, make([]wire.Root, shardCount), make([]uint8, shardCount)
-	hub.isKnown, hub.isStale = make([]bool, shardCount), make([]bool, shardCount)
-	hub.subscriptions = []*subscription{{hub: hub, marks: make([]uint8, shardCount)}}
+	cluster := &cluster{shardCount: shardCount, lifetime: b.Context()}
+	cluster.isMonitorArmed.Store(true)
+	hub := &cluster.hub
+	hub.cluster = cluster
+	subscription, newSet := hub.subscribe(nil, false, nil), func() shardSet { return newShardSet(shardCount) }
+	source := &relaySource{delivered: newSet(), stale: newSet(), confirmed: newSet(), stream: new(relayStream)}
 	w := &watcher{cluster: cluster, roots: make([]wire.Root, shardCount), sources: make([]rootSource, shardCount)}
 	var frames [256][]byte
 	for generation := range frames {
 		for shard := range uint32(shardCount) {
 			frames[generation] = wire.AppendDoorbell(frames[generation], &wire.Doorbell{Shard: shard, Root: wire.Root{Position: Position{Generation: uint64(generation + 1)}}})
+			subscription.shards.addShard(shard)
 		}
 	}
 	doorbells := make([]Doorbell, 0, shardCount)
@@ -66,8 +68,9 @@ func BenchmarkFrame(b *testing.B) {
 			clear(hub.roots)
 			clear(w.roots)
 		}
-		hub.applyFrame(feed, frames[index%len(frames)], nil)
-		if doorbells, _ = w.collectDoorbells(hub.subscriptions[0], doorbells[:0]); len(doorbells) != shardCount {
+		source.stream.frame.doorbells = frames[index%len(frames)]
+		hub.applyFrame(hub.feed, source, source.stream)
+		if doorbells, _ = w.collectDoorbells(subscription, doorbells[:0]); len(doorbells) != shardCount {
 			b.Fatalf("expected %d doorbells, actual %d", shardCount, len(doorbells))
 		}
 	}

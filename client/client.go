@@ -178,9 +178,9 @@ func (c *Client) resetSilentConnection(address string, connection *grpc.ClientCo
 }
 
 // closeUnreachableConnection follows a failed request to a node that the client will not need again soon. gRPC
-// would redial for seconds, and in a large cluster the next request goes to yet another node.
+// would redial for seconds, while the next request goes to yet another node.
 func (c *Client) closeUnreachableConnection(address string, connection *grpc.ClientConn) {
-	if current := c.cluster.Load(); current != nil && current.routing.Load().isLarge() && connection.GetState() == connectivity.TransientFailure {
+	if connection.GetState() == connectivity.TransientFailure {
 		c.pool.Reset(address, connection)
 	}
 }

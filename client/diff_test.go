@@ -202,13 +202,12 @@ func TestScanRequestsThePageSizeThatANodeReadsAhead(t *testing.T) {
 	}
 }
 
-func TestLaggingReplicaIsAskedAgainOnlyInLargeCluster(t *testing.T) {
+func TestLaggingReplicaIsAskedAgainBeforeAnotherIsDialled(t *testing.T) {
 	t.Parallel()
-	for extraNodeCount, expected := range map[int][]uint32{0: {2, 3}, wire.LargeClusterNodeCount: {2, 2, 2, 2, 3}} {
+	for isNextConnected, expected := range map[bool][]uint32{true: {2, 3}, false: {2, 2, 3}} {
 		fake := startFakeCluster(t, 1)
 		var nodeIDs []uint32
 		fake.runLocked(func() {
-			fake.extraNodeCount = extraNodeCount
 			fake.pageFault = func(node *fakeNode, _ *rootdiffv1.PageRead) *Error {
 				if nodeIDs = append(nodeIDs, node.id); node.id == 2 {
 					return apierror.New(apierror.Unavailable, "this replica is behind")
@@ -218,6 +217,10 @@ func TestLaggingReplicaIsAskedAgainOnlyInLargeCluster(t *testing.T) {
 		})
 		cluster, err := fake.newClient(t, Config{}).getCluster(t.Context())
 		require.NoError(t, err)
+		if isNextConnected {
+			_, refusal := cluster.getNode(3).getExchange(pageLane)
+			require.Nil(t, refusal)
+		}
 		call := cluster.newRead(t.Context(), 0, pagesField)
 		_, err = waitForRead[*rootdiffv1.PageReadResult](t.Context(), call.start(&rootdiffv1.PageRead{Id: call.id}))
 		require.NoError(t, err)

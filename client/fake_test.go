@@ -46,8 +46,8 @@ type fakeCluster struct {
 	token    string
 	// moveCount is the number of address changes.
 	moveCount uint64
-	// extraNodeCount nodes without replicas exist only in the topology.
-	extraNodeCount int
+	// confirmsGradually makes frame i of a stream omit the shards above i.
+	confirmsGradually bool
 	// frameRelayIDs are the relays that frames name.
 	frameRelayIDs []uint32
 	// unlistedFrameCount is how many first frames of a stream list no stale shard. listingStreamCount streams got past them.
@@ -204,9 +204,6 @@ func (n *fakeNode) GetTopology(ctx context.Context, request *rootdiffv1.GetTopol
 	if request.KnownVersion < topology.Version {
 		for _, node := range f.nodes {
 			topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: node.id, GrpcAddress: node.address})
-		}
-		for index := range f.extraNodeCount {
-			topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: uint32(fakeNodeCount + 1 + index), GrpcAddress: f.nodes[0].address})
 		}
 		topology.Shards = slices.Repeat([]*rootdiffv1.ShardPlacement{{NodeIds: []uint32{1, 2, 3}}}, len(f.shards))
 	}
@@ -434,7 +431,7 @@ func (n *fakeNode) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream gr
 			for index, shard := range f.shards {
 				switch current := shard.getCurrent(); {
 				case len(request.Shards) > 0 && !slices.Contains(request.Shards, uint32(index)):
-				case n.isStale && frameIndex < f.unlistedFrameCount:
+				case n.isStale && frameIndex < f.unlistedFrameCount, f.confirmsGradually && index > frameIndex:
 				case n.isStale || index < n.staleShardCount:
 					frame.StaleShards = append(frame.StaleShards, uint32(index))
 				default:

@@ -53,7 +53,7 @@ func (f *follower) buildReport(currentAt []time.Duration) *rootdiffv1.ConsumerRe
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	isStale := f.cluster.hub.copyStaleFlags()
+	confirmed := f.cluster.hub.copyConfirmedShards()
 	f.collectDoorbells()
 	wait.Notify(f.subscription.wake)
 	now := getMonotonicTime()
@@ -63,24 +63,17 @@ func (f *follower) buildReport(currentAt []time.Duration) *rootdiffv1.ConsumerRe
 			since = shard.behindSince
 		}
 		switch {
-		case !isStale[shardID] && !shard.needsCurrentRoot:
+		case confirmed.hasShard(shardID) && !shard.needsCurrentRoot:
 			currentAt[index] = since
 		case currentAt[index] != 0:
 			since = min(since, currentAt[index])
 		case shard.cursor != "" || !shard.isBehind:
 			report.IsLagUnknown = true // No answer has given the age of the cursor, or no doorbell has arrived.
 		}
-		if shard.isBehind || isStale[shardID] {
+		if shard.isBehind || !confirmed.hasShard(shardID) {
 			report.BehindShardCount++
 			report.LagMs = max(report.LagMs, uint64((now - since).Milliseconds()))
 		}
 	}
 	return report
-}
-
-// copyStaleFlags returns, by shard, whether doorbells may be missing. It requires a subscription.
-func (h *doorbellHub) copyStaleFlags() []bool {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return append([]bool(nil), h.isStale...)
 }

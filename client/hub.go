@@ -9,20 +9,16 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// A subscription has one mark per shard: one of these, or the minimum depth of undelivered doorbells.
 const (
-	// markUnconfirmed is a root that the hub cached before the subscription began. It may be arbitrarily
-	// old, so it is held back while the shard is stale.
-	markUnconfirmed = 0xfd + iota
-	markClean
-	markUnsubscribed
+	heartbeatTicks = 3
+	// startTicks is how long a new subscription may wait for its first confirmations. Until then it gets no
+	// heartbeat that would list a shard.
+	startTicks = 10
 )
 
-const heartbeatTicks = 3
-
-// doorbellHub shares one WatchFrames stream among all subscriptions of a Client. It keeps the highest
-// root per shard, and each subscription only marks which shards it has yet to read, so a slow
-// subscriber costs no memory and delays nobody.
+// doorbellHub shares one relayFeed among all subscriptions of a Client. It keeps the highest root per
+// shard, and each subscription only marks which shards it has yet to read, so a slow subscriber costs
+// no memory and delays nobody.
 type doorbellHub struct {
 	cluster *cluster
 
@@ -31,13 +27,14 @@ type doorbellHub struct {
 	subscriptions []*subscription
 	// feed is nil while there is no subscription.
 	feed *relayFeed
-	// The rest is indexed by shard. isKnown tells the root at position (0, 0) from no root.
-	roots            []wire.Root
-	depths           []uint8
-	isKnown, isStale []bool
-	staleCount       int
-	advancedShards   []uint16
-	tickCount        int
+	// roots and depths are indexed by shard. known tells the root at position (0, 0) from no root.
+	roots  []wire.Root
+	depths []uint8
+	// confirmed holds the shards that a relay currently confirms. The others are stale.
+	known, confirmed shardSet
+	// advanced and writtenBack hold the shards that the last frame advanced, and those among them with a depth above 0.
+	advanced, writtenBack, buffer shardSet
+	tickCount                     int
 }
 
 // subscription is read by one goroutine at a time.
@@ -48,33 +45,43 @@ type subscription struct {
 	cancel        context.CancelCauseFunc
 	hasHeartbeats bool
 
-	marks                                   []uint8
-	isDirty, hasUnconfirmed, isHeartbeatDue bool
+	// dirty holds the shards with an undelivered doorbell. The minimum depth of those in writtenBack is in
+	// depths, and that of the others is 0.
+	shards, dirty, writtenBack shardSet
+	depths                     []uint8
+	// heldBack holds the shards whose root the hub cached before they were subscribed. It may be arbitrarily
+	// old, so it is not delivered while the shard is stale.
+	heldBack       shardSet
+	startTick      int
+	isHeartbeatDue bool
 }
 
-// subscribe requires sorted shards. An empty list subscribes to nothing but heartbeats.
+// subscribe returns a subscription to shards. An empty list subscribes to nothing but heartbeats.
 func (h *doorbellHub) subscribe(shards []uint32, hasHeartbeats bool, cancel context.CancelCauseFunc) *subscription {
 	shardCount := h.cluster.shardCount
+	newSet := func() shardSet { return newShardSet(shardCount) }
 	s := &subscription{hub: h, wake: make(chan struct{}, 1), cancel: cancel, hasHeartbeats: hasHeartbeats,
-		marks: slices.Repeat([]uint8{markUnsubscribed}, int(shardCount)), hasUnconfirmed: true}
+		shards: newShardSet(shardCount, shards...), dirty: newSet(), writtenBack: newSet(), heldBack: newSet(), depths: make([]uint8, shardCount)}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.feed == nil {
-		h.roots, h.depths, h.isKnown = make([]wire.Root, shardCount), make([]uint8, shardCount), make([]bool, shardCount)
-		h.isStale, h.staleCount = slices.Repeat([]bool{true}, int(shardCount)), int(shardCount)
-		h.feed = startRelayFeed(h, shards)
-	} else if !h.feed.coversShards(shards) {
+		h.roots, h.depths = make([]wire.Root, shardCount), make([]uint8, shardCount)
+		h.known, h.confirmed, h.advanced, h.writtenBack, h.buffer = newSet(), newSet(), newSet(), newSet(), newSet()
+		h.feed = newRelayFeed(h, newSet())
+	}
+	h.subscriptions, s.startTick = append(h.subscriptions, s), h.tickCount
+	copy(s.heldBack, s.shards)
+	s.heldBack.retainAll(h.known)
+	s.releaseHeldRoots()
+	s.wakeIfDue()
+	if feedShards := h.feed.planner.shards; !feedShards.hasAll(s.shards) {
 		// Widening to all shards restarts the stream once, however many subscriptions follow.
-		h.feed.cancel()
-		h.feed = startRelayFeed(h, nil)
-	}
-	for _, shard := range shards {
-		if s.marks[shard] = markClean; h.isKnown[shard] {
-			s.marks[shard] = markUnconfirmed
+		if !feedShards.isEmpty() {
+			shards, _ = wire.SelectShards(nil, shardCount)
 		}
+		feedShards.addAll(newShardSet(shardCount, shards...))
+		h.feed.planSources()
 	}
-	s.confirmMarks()
-	h.subscriptions = append(h.subscriptions, s)
 	h.cluster.armMonitor()
 	return s
 }
@@ -90,129 +97,118 @@ func (s *subscription) close() {
 	}
 }
 
-// failSubscriptions ends every subscription with a refusal that feed received.
-func (h *doorbellHub) failSubscriptions(feed *relayFeed, err *Error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.feed == feed {
-		for _, s := range h.subscriptions {
-			s.cancel(err)
+// failSubscriptions ends every subscription with a refusal of a relay. The caller holds the write lock.
+func (h *doorbellHub) failSubscriptions(err *Error) {
+	for _, s := range h.subscriptions {
+		s.cancel(err)
+	}
+	h.feed.cancel()
+	h.feed, h.subscriptions = nil, nil
+}
+
+// markDirty records the latest doorbells of the subscribed ones among shards. writtenBack must include those of
+// shards whose depth is above 0. It works on whole words, because a gateway has thousands of subscriptions.
+func (s *subscription) markDirty(shards, writtenBack shardSet) {
+	for index, word := range shards {
+		word &= s.shards[index]
+		if word == 0 {
+			continue
 		}
-		feed.cancel()
-		h.feed, h.subscriptions = nil, nil
+		// A shard with an undelivered doorbell of depth 0 keeps that depth.
+		deep := word & writtenBack[index] & (s.writtenBack[index] | ^s.dirty[index])
+		for bit := range (shardSet{deep}).iterateShards {
+			shard := uint32(index*64) + bit
+			if !s.dirty.hasShard(shard) || s.hub.depths[shard] < s.depths[shard] {
+				s.depths[shard] = s.hub.depths[shard]
+			}
+		}
+		s.writtenBack[index] = s.writtenBack[index]&^word | deep
+		s.dirty[index] |= word
+		s.heldBack[index] &^= word
 	}
 }
 
-func (s *subscription) confirmMarks() {
-	s.hasUnconfirmed = false
-	for shard, mark := range s.marks {
-		if mark == markUnconfirmed && s.hub.isStale[shard] {
-			s.hasUnconfirmed = true
-		} else if mark == markUnconfirmed {
-			s.marks[shard], s.isDirty = s.hub.depths[shard], true
-		}
+func (s *subscription) releaseHeldRoots() {
+	if h := s.hub; s.heldBack.hasAny(h.confirmed) {
+		copy(h.buffer, s.heldBack)
+		h.buffer.retainAll(h.confirmed)
+		s.markDirty(h.buffer, h.buffer)
 	}
 }
 
-// applyFrame records a frame of feed and wakes the subscribers that it concerns.
-func (h *doorbellHub) applyFrame(feed *relayFeed, doorbells []byte, staleShards []uint32) {
+func (s *subscription) wakeIfDue() {
+	if s.isHeartbeatDue || !s.dirty.isEmpty() {
+		wait.Notify(s.wake)
+	}
+}
+
+func (s *subscription) scheduleHeartbeat() {
+	h := s.hub
+	if s.hasHeartbeats && (h.tickCount-s.startTick >= startTicks || h.confirmed.hasAll(s.shards)) {
+		s.isHeartbeatDue = true
+	}
+}
+
+// applyFrame records the latest frame of stream, and wakes the subscribers that it concerns.
+func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *relayStream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.feed != feed {
+	if h.feed != feed || source.stream != stream {
 		return
 	}
-	feed.silence.reset()
-	if feed.hasStreamFrame = true; feed.firstFrameAt == 0 {
-		feed.firstFrameAt = getMonotonicTime()
+	source.silence.reset()
+	h.recordDoorbells(source, stream.frame.doorbells)
+	clear(source.stale)
+	for _, shard := range stream.frame.staleShards {
+		if shard < h.cluster.shardCount {
+			source.stale.addShard(shard)
+		}
 	}
-	h.recordDoorbells(doorbells, h.updateStaleShards(feed, doorbells, staleShards))
+	feed.planner.recordFrame(source)
+	isStalenessChanged := h.updateConfirmedShards()
+	for _, s := range h.subscriptions {
+		s.markDirty(h.advanced, h.writtenBack)
+		s.releaseHeldRoots()
+		if isStalenessChanged {
+			s.scheduleHeartbeat()
+		}
+		s.wakeIfDue()
+	}
 }
 
-// applyDoorbells records the doorbells of a relay that feed is trying.
-func (h *doorbellHub) applyDoorbells(feed *relayFeed, doorbells []byte) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.feed == feed {
-		h.recordDoorbells(doorbells, false)
-	}
-}
-
-// recordDoorbells requires the write lock.
-func (h *doorbellHub) recordDoorbells(doorbells []byte, isStalenessChanged bool) {
-	advanced := h.advancedShards[:0]
+func (h *doorbellHub) recordDoorbells(source *relaySource, doorbells []byte) {
+	clear(h.advanced)
+	clear(h.writtenBack)
 	var doorbell wire.Doorbell
 	for ; len(doorbells) >= wire.DoorbellBytes; doorbells = doorbells[wire.DoorbellBytes:] {
 		doorbell.Decode(doorbells)
-		if shard := doorbell.Shard; int(shard) < len(h.roots) && (doorbell.Root.Compare(h.roots[shard].Position) > 0 || !h.isKnown[shard]) {
-			h.roots[shard], h.depths[shard], h.isKnown[shard] = doorbell.Root, min(doorbell.Depth, wire.MaxDepth), true
-			advanced = append(advanced, uint16(shard))
+		shard := doorbell.Shard
+		if int(shard) >= len(h.roots) {
+			continue
 		}
-	}
-	h.advancedShards = advanced
-	for _, s := range h.subscriptions {
-		for _, shard := range advanced {
-			if mark := s.marks[shard]; mark != markUnsubscribed {
-				s.marks[shard], s.isDirty = min(mark, h.depths[shard]), true
+		source.delivered.addShard(shard)
+		if doorbell.Root.Compare(h.roots[shard].Position) > 0 || !h.known.hasShard(shard) {
+			h.roots[shard], h.depths[shard] = doorbell.Root, min(doorbell.Depth, wire.MaxDepth)
+			h.advanced.addShard(shard)
+			if doorbell.Depth > 0 {
+				h.writtenBack.addShard(shard)
 			}
 		}
-		if s.hasUnconfirmed {
-			s.confirmMarks()
-		}
-		if s.isHeartbeatDue = s.isHeartbeatDue || isStalenessChanged && s.hasHeartbeats; s.isDirty || s.isHeartbeatDue {
-			wait.Notify(s.wake)
-		}
 	}
+	h.known.addAll(h.advanced)
 }
 
-// updateStaleShards reports whether the number of stale shards changed.
-func (h *doorbellHub) updateStaleShards(feed *relayFeed, doorbells []byte, staleShards []uint32) bool {
-	previousCount := h.staleCount
-	if previousCount == 0 && len(staleShards) == 0 && feed.hasFrame {
-		return false
+// updateConfirmedShards reports whether they changed. The caller holds the write lock.
+func (h *doorbellHub) updateConfirmedShards() bool {
+	clear(h.buffer)
+	for _, source := range h.feed.planner.sources {
+		h.buffer.addAll(source.confirmed)
 	}
-	switch feed.hasFrame = true; {
-	case !feed.isStaleListComplete():
-		// A relay sends only confirmed roots, so only a doorbell shows that an unlisted shard is current.
-		var doorbell wire.Doorbell
-		for ; len(doorbells) >= wire.DoorbellBytes; doorbells = doorbells[wire.DoorbellBytes:] {
-			if doorbell.Decode(doorbells); int(doorbell.Shard) < len(h.isStale) {
-				h.isStale[doorbell.Shard] = false
-			}
-		}
-	case feed.shards == nil:
-		clear(h.isStale)
-	default: // The shards outside the feed stay stale.
-		for _, shard := range feed.shards {
-			h.isStale[shard] = false
-		}
-	}
-	for _, shard := range staleShards {
-		if int(shard) < len(h.isStale) {
-			h.isStale[shard] = true
-		}
-	}
-	h.staleCount = 0
-	for shard, isStale := range h.isStale {
-		if isStale && feed.coversShards([]uint32{uint32(shard)}) {
-			h.staleCount++
-		}
-	}
-	return h.staleCount != previousCount
+	h.confirmed, h.buffer = h.buffer, h.confirmed
+	return !slices.Equal(h.confirmed, h.buffer)
 }
 
-// markDisconnected makes every shard stale.
-func (h *doorbellHub) markDisconnected(feed *relayFeed) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if feed.abortStream = nil; h.feed == feed {
-		for shard := range h.isStale {
-			h.isStale[shard] = true
-		}
-		h.staleCount = len(h.isStale)
-	}
-}
-
-// handleTick leaves a silent relay and schedules heartbeats. It reports whether there are subscriptions.
+// handleTick plans the feed and schedules heartbeats. It reports whether there are subscriptions.
 func (h *doorbellHub) handleTick(isLate bool) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -220,32 +216,38 @@ func (h *doorbellHub) handleTick(isLate bool) bool {
 		return false
 	}
 	h.feed.handleTick(isLate)
-	if h.tickCount++; h.tickCount%heartbeatTicks == 0 {
+	h.updateConfirmedShards()
+	h.tickCount++
+	if h.tickCount%heartbeatTicks == 0 {
 		for _, s := range h.subscriptions {
-			if s.hasHeartbeats {
-				s.isHeartbeatDue = true
-				wait.Notify(s.wake)
-			}
+			s.scheduleHeartbeat()
+			s.wakeIfDue()
 		}
 	}
 	return true
+}
+
+// copyConfirmedShards returns the shards that are not stale.
+func (h *doorbellHub) copyConfirmedShards() shardSet {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return slices.Clone(h.confirmed)
 }
 
 // takeDoorbells calls visit, under the hub's read lock, for each shard that advanced since the last call.
 func (s *subscription) takeDoorbells(visit func(shard uint32, depth uint8, root *wire.Root)) {
 	s.hub.mutex.RLock()
 	defer s.hub.mutex.RUnlock()
-	if !s.isDirty {
-		return
-	}
-	s.isDirty = false
 	roots := s.hub.roots
-	for shard, mark := range s.marks {
-		if mark < markUnconfirmed {
-			s.marks[shard] = markClean
-			visit(uint32(shard), mark, &roots[shard])
+	for shard := range s.dirty.iterateShards {
+		var depth uint8
+		if s.writtenBack.hasShard(shard) {
+			depth = s.depths[shard]
 		}
+		visit(shard, depth, &roots[shard])
 	}
+	clear(s.dirty)
+	clear(s.writtenBack)
 }
 
 // takeHeartbeat returns the subscription's stale shards, in the capacity of buffer, if a heartbeat is due.
@@ -256,9 +258,9 @@ func (s *subscription) takeHeartbeat(buffer []uint32) (staleShards []uint32, isD
 		return buffer, false
 	}
 	s.isHeartbeatDue, staleShards = false, buffer[:0]
-	for shard, mark := range s.marks {
-		if mark != markUnsubscribed && s.hub.isStale[shard] {
-			staleShards = append(staleShards, uint32(shard))
+	for shard := range s.shards.iterateShards {
+		if !s.hub.confirmed.hasShard(shard) {
+			staleShards = append(staleShards, shard)
 		}
 	}
 	return staleShards, true

@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func TestShardStaysStaleOnARelayThatDoesNotListItYet(t *testing.T) {
@@ -27,10 +31,54 @@ func TestShardStaysStaleOnARelayThatDoesNotListItYet(t *testing.T) {
 	runInBackground(t, func(ctx context.Context) error {
 		return client.Watch(ctx, options, func(context.Context, []Doorbell) error { return nil })
 	})
-	waitUntil(t, "the client has read three streams", func() (isDone bool) {
+	waitUntil(t, "the client has read three streams and sent a heartbeat", func() (isDone bool) {
 		fake.runLocked(func() { isDone = fake.listingStreamCount >= 3 })
-		return isDone
+		return isDone && heartbeatCount.Load() > 0
 	})
-	assert.Positive(t, heartbeatCount.Load())
 	assert.Zero(t, freshCount.Load())
+}
+
+func TestStartOnAHealthyClusterListsNoStaleShard(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 8)
+	// As a relay that is starting, the node confirms one more shard in each frame.
+	fake.runLocked(func() { fake.confirmsGradually = true })
+	start := time.Now()
+	watch := startWatch(t, fake.newClient(t, Config{}), WatchOptions{})
+	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
+	watch.mutex.Lock()
+	defer watch.mutex.Unlock()
+	assert.False(t, watch.hadStaleShards && time.Since(start) < (startTicks-1)*monitorInterval)
+}
+
+func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {
+	const shardCount = 70
+	random := rand.New(rand.NewPCG(1, 2))
+	hub := &doorbellHub{roots: make([]wire.Root, shardCount), depths: make([]uint8, shardCount)}
+	s := &subscription{hub: hub, shards: newShardSet(shardCount, 0, 63, 64, 69), depths: make([]uint8, shardCount),
+		dirty: newShardSet(shardCount), writtenBack: newShardSet(shardCount), heldBack: newShardSet(shardCount)}
+	for range 200 {
+		expected, actual := map[uint32]uint8{}, map[uint32]uint8{}
+		for range random.IntN(4) {
+			advanced, writtenBack := newShardSet(shardCount), newShardSet(shardCount)
+			for shard := range uint32(shardCount) {
+				if random.IntN(2) == 0 {
+					continue
+				}
+				depth := uint8(random.IntN(4))
+				hub.depths[shard] = depth
+				advanced.addShard(shard)
+				if depth > 0 {
+					writtenBack.addShard(shard)
+				}
+				earlier, found := expected[shard]
+				if s.shards.hasShard(shard) && (!found || depth < earlier) {
+					expected[shard] = depth
+				}
+			}
+			s.markDirty(advanced, writtenBack)
+		}
+		s.takeDoorbells(func(shard uint32, depth uint8, _ *wire.Root) { actual[shard] = depth })
+		assert.Equal(t, expected, actual)
+	}
 }

@@ -53,21 +53,6 @@ func TestCutOffWatcherOfLargeClusterDialsAtABoundedRate(t *testing.T) {
 	})
 }
 
-func TestStaleTimeoutOfLargeClusterGrowsAsFewerShardsAreStale(t *testing.T) {
-	runCutOffClient(t, func(t *testing.T, client *Client, _ *atomic.Int64) {
-		cluster := client.cluster.Load()
-		feed := &relayFeed{hub: &cluster.hub}
-		for staleCount, expected := range map[int]time.Duration{512: time.Second, 200: time.Second, 64: 7 * time.Second, 1: 10 * time.Second} {
-			require.Equal(t, expected, feed.getStaleTimeout(1, staleCount))
-		}
-		feed.shards = []uint32{3}
-		require.Equal(t, time.Second, feed.getStaleTimeout(1, 1))
-		cluster.routing.Store(&routingTable{})
-		feed.shards = nil
-		require.Equal(t, time.Second, feed.getStaleTimeout(1, 1))
-	})
-}
-
 func TestFramesUpdateTheRelaysOfTheRoutingTable(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)

@@ -165,5 +165,5 @@ func (n *node) runProbe() {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.downError, n.isProbing, n.nextProbe = err, false, startedAt+wait.AddJitter(cluster.routing.Load().getMaxRetryDelay())
+	n.downError, n.isProbing, n.nextProbe = err, false, startedAt+wait.AddJitter(maxRetryTicks*monitorInterval)
 }

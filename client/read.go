@@ -20,10 +20,10 @@ import (
 // fallbackLifetime is how long reads of a shard avoid a replica that failed one.
 const fallbackLifetime = 5 * time.Second
 
-// In a large cluster, a page request that a lagging replica refused is retried there before the client
-// dials another. When disks are slow many replicas lag, and each consumer would treble its connections.
+// A page request that a lagging replica refused is retried there before the client dials
+// another. When disks are slow many replicas lag, and each consumer would treble its connections.
 const (
-	maxSameReplicaRetries = 3
+	maxSameReplicaRetries = 1
 	sameReplicaRetryDelay = 200 * time.Millisecond
 )
 
@@ -163,7 +163,7 @@ func (r *readCall) handleResult(result readResult) {
 func (r *readCall) shouldRetrySameReplica() bool {
 	cluster := r.cluster
 	routing := cluster.routing.Load()
-	if !routing.isLarge() || r.field != pagesField || r.isFallback || r.sameReplicaRetryCount >= maxSameReplicaRetries || r.ctx.Err() != nil {
+	if r.field != pagesField || r.isFallback || r.sameReplicaRetryCount >= maxSameReplicaRetries || r.ctx.Err() != nil {
 		return false
 	}
 	replicas := routing.getReplicas(r.shard)

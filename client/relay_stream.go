@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -26,45 +25,25 @@ var errMalformedFrame = apierror.New(apierror.Internal, "doorbell frame is malfo
 // relayStream is one WatchFrames stream. One goroutine at a time uses it, but any may call abort.
 type relayStream struct {
 	client  *Client
-	relayID uint32
 	address string
-	shards  []uint32
-	ctx     context.Context
-	abort   context.CancelCauseFunc
-
-	// connection and stream are set by the first receiveFrame at the latest.
+	// connection is nil if address is unknown.
 	connection *grpc.ClientConn
-	stream     grpc.ClientStream
-	message    rpc.Reused
+	// shards is nil for all shards.
+	shards []uint32
+	ctx    context.Context
+	abort  context.CancelCauseFunc
+
+	// stream is opened by the first receiveFrame.
+	stream  grpc.ClientStream
+	message rpc.Reused
 	// frame is the latest one, and aliases message.
 	frame frame
 }
 
-// newStream returns nil if the routing table lacks relayID. It does not dial.
-func (f *relayFeed) newStream(ctx context.Context, relayID uint32) *relayStream {
-	address, isKnown := f.hub.cluster.routing.Load().findAddress(relayID)
-	if !isKnown {
-		return nil
-	}
-	s := &relayStream{client: f.hub.cluster.client, relayID: relayID, address: address, shards: f.shards}
-	s.ctx, s.abort = context.WithCancelCause(ctx)
-	return s
-}
-
-// acquireConnection sets s.connection unless it is set, and reports whether it is open already.
-func (s *relayStream) acquireConnection() (isOpen bool, err error) {
-	if s.connection == nil {
-		s.connection, err = s.client.getConnection(s.address)
-	}
-	return err == nil && s.connection.GetState() == connectivity.Ready, err
-}
-
 func (s *relayStream) receiveFrame() (err error) {
 	if s.stream == nil {
-		if _, err = s.acquireConnection(); err != nil {
-			return err
-		}
-		if s.stream, err = rootdiffv1.NewReplicaClient(s.connection).WatchFrames(s.ctx, &rootdiffv1.WatchFramesRequest{Shards: s.shards}); err != nil {
+		s.stream, err = rootdiffv1.NewReplicaClient(s.connection).WatchFrames(s.ctx, &rootdiffv1.WatchFramesRequest{Shards: s.shards})
+		if err != nil {
 			return err
 		}
 	}

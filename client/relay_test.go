@@ -1,13 +1,9 @@
 package client
 
 import (
-	"context"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strconv"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -25,12 +20,11 @@ func TestAllClientsFallBackToTheSameRelays(t *testing.T) {
 		table.nodeIDs = append(table.nodeIDs, id+1)
 	}
 	for range 100 {
-		relays := table.listRelays(rand.Uint64(), 1)
-		require.Len(t, relays, 6)
-		require.Equal(t, []uint32{2, 1}, []uint32{relays[0], relays[5]})
-		require.ElementsMatch(t, []uint32{3, 253, 503, 753}, relays[1:5])
+		relays := table.rankRelays(rand.Uint64())
+		require.ElementsMatch(t, []uint32{1, 2}, relays[:2])
+		require.ElementsMatch(t, []uint32{3, 253, 503, 753}, relays[2:])
 	}
-	require.ElementsMatch(t, []uint32{1, 2}, (&routingTable{nodeIDs: []uint32{1, 2}, relayIDs: []uint32{1, 2}}).listRelays(0, 0))
+	require.ElementsMatch(t, []uint32{1, 2}, (&routingTable{nodeIDs: []uint32{1, 2}, relayIDs: []uint32{1, 2}}).rankRelays(0))
 }
 
 func TestWatchesSpreadOverAddedRelay(t *testing.T) {
@@ -49,7 +43,7 @@ func TestWatchesSpreadOverAddedRelay(t *testing.T) {
 		watches = append(watches, watch)
 		hub := &client.cluster.Load().hub
 		hub.mutex.Lock()
-		expectedCounts[(wire.ChooseRelay(hub.feed.seed, []uint32{1, 2, 3})-1)%2]++
+		expectedCounts[(wire.ChooseRelay(hub.feed.planner.seed, []uint32{1, 2, 3})-1)%2]++
 		hub.mutex.Unlock()
 	}
 
@@ -92,24 +86,6 @@ func TestStaleRelayIsReadUntilReplacementAnswers(t *testing.T) {
 	})
 }
 
-func TestStaleRelayIsNotLeftForOneWithMoreStaleShards(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 2)
-	watch := startWatch(t, fake.newClient(t, Config{}), WatchOptions{})
-	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
-	fake.runLocked(func() { fake.nodes[0].staleShardCount, fake.nodes[1].isStale, fake.nodes[2].isStale = 1, true, true })
-	for _, expectedTrialCount := range []int{1, 0} {
-		waitUntil(t, "a trial starts and ends", func() (isReached bool) {
-			var currentCount int
-			fake.runLocked(func() {
-				currentCount, isReached = fake.nodes[0].watchCount, fake.nodes[1].watchCount+fake.nodes[2].watchCount == expectedTrialCount
-			})
-			require.Positive(t, currentCount)
-			return isReached
-		})
-	}
-}
-
 func TestUnknownRelayInAFrameRefreshesTheTopology(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
@@ -123,7 +99,7 @@ func TestUnknownRelayInAFrameRefreshesTheTopology(t *testing.T) {
 	}
 	hub := &client.cluster.Load().hub
 	hub.mutex.Lock()
-	seed := hub.feed.seed
+	seed := hub.feed.planner.seed
 	hub.mutex.Unlock()
 	// The feed must not prefer the added relay, since a move refreshes the topology too.
 	relayIDs := []uint32{1, fakeNodeCount + 1}
@@ -135,75 +111,38 @@ func TestUnknownRelayInAFrameRefreshesTheTopology(t *testing.T) {
 	waitUntil(t, "the topology is refreshed", func() bool { return getNextRefresh() != previousRefresh })
 }
 
-func TestSecondFailoverTriesTheRelaysBeforeOtherNodes(t *testing.T) {
+func TestFailedMoveFindsTheNewAddressOfTheRelay(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
+	fake.runLocked(func() { fake.frameRelayIDs = []uint32{1} })
 	client := fake.newClient(t, Config{})
 	watch := startWatch(t, client, WatchOptions{})
-	// forceFailover makes only current stale, once it has been healthy for trialDuration, and returns its replacement.
-	forceFailover := func(current *fakeNode) (replacement *fakeNode) {
-		watch.waitForWrite(t, putValue(t, client, "key", "before"))
-		time.Sleep(trialDuration)
-		watch.waitForWrite(t, putValue(t, client, "key", "after"))
-		waitUntil(t, "the stale relay is left", func() bool {
-			fake.runLocked(func() {
-				for _, node := range fake.nodes {
-					if node.isStale = node == current; current.watchCount == 0 && node.watchCount == 1 {
-						replacement = node
-					}
-				}
-			})
-			return replacement != nil
-		})
-		return replacement
-	}
-	relay := fake.nodes[0]
-	require.Equal(t, relay.id, forceFailover(forceFailover(relay)).id)
+	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
+	previous, moved := fake.nodes[0], fake.startNode(t, 1)
+	fake.runLocked(func() { fake.nodes[0], fake.moveCount = moved, 1 })
+	previous.server.Stop()
+	waitUntil(t, "the routing table has the new address", func() bool {
+		address, _ := client.cluster.Load().routing.Load().findAddress(1)
+		return address == moved.address
+	})
 }
 
-func TestProbeLeavesOnlyUnreachableRelay(t *testing.T) {
+func TestShardsOfTwoSidesComeFromTwoRelays(t *testing.T) {
 	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	var isUnreachable atomic.Bool
-	client := fake.newClient(t, Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		if isUnreachable.Load() {
-			return nil, syscall.EHOSTUNREACH
-		}
-		return rpc.NewDialer(nil)(ctx, address)
-	}})
+	fake := startFakeCluster(t, 4)
+	client := fake.newClient(t, Config{})
 	watch := startWatch(t, client, WatchOptions{})
 	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
-	for _, expected := range []error{nil, errSilentRelay} {
-		var actual error
-		feed := &relayFeed{hub: &doorbellHub{cluster: client.cluster.Load()}, address: fake.nodes[0].address,
-			abortStream: func(cause error) { actual = cause }, silence: silenceDetector{relaySilenceTicks}}
-		isUnreachable.Store(expected != nil)
-		feed.probeRelay(feed.address)
-		require.Equal(t, expected, actual)
+	fake.runLocked(func() { fake.nodes[0].staleShardCount, fake.nodes[1].isStale = 1, true })
+	for index := range 20 {
+		watch.waitForWrite(t, putValue(t, client, strconv.Itoa(index), "value"))
 	}
-}
-
-func TestSilentRelaysRaiseTheLimitOnlyInLargeCluster(t *testing.T) {
-	for nodeCount, expected := range map[int][]int{5: {9, 9, 9, 9, 9, 9, 9}, wire.LargeClusterNodeCount: {9, 18, 27, 27, 45, 9, 9}} {
-		c := &cluster{client: &Client{pool: rpc.NewPool()}}
-		c.routing.Store(&routingTable{nodeIDs: make([]uint32, nodeCount)})
-		feed := &relayFeed{hub: &doorbellHub{cluster: c}}
-		countTicksUntilAbort := func(hasFrame bool) (tickCount int) {
-			feed.abortStream, feed.hasStreamFrame = func(error) {}, hasFrame
-			for feed.silence.reset(); feed.abortStream != nil; tickCount++ {
-				feed.handleTick(false)
-			}
-			return tickCount
-		}
-		var actual []int
-		for _, hasFrame := range []bool{true, true, true, true, false} {
-			actual = append(actual, countTicksUntilAbort(hasFrame))
-		}
-		feed.isConnectionReused = true
-		actual = append(actual, countTicksUntilAbort(false))
-		for range switchResetTicks {
-			feed.handleTick(false)
-		}
-		require.Equal(t, expected, append(actual, countTicksUntilAbort(true)))
-	}
+	watch.waitUntil(t, "no shard is stale", func() bool { return watch.staleCount == 0 })
+	fake.runLocked(func() { fake.nodes[0].staleShardCount = 0 })
+	waitUntil(t, "only the preferred relay is read", func() (isReached bool) {
+		fake.runLocked(func() {
+			isReached = fake.nodes[0].watchCount == 1 && fake.nodes[1].watchCount+fake.nodes[2].watchCount == 0
+		})
+		return isReached
+	})
 }

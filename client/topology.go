@@ -60,16 +60,6 @@ func (t *routingTable) getReplicas(shard uint32) []uint32 {
 	return t.replicaIDs[t.offsets[shard]:t.offsets[shard+1]]
 }
 
-func (t *routingTable) isLarge() bool { return len(t.nodeIDs) >= wire.LargeClusterNodeCount }
-
-// getMaxRetryDelay returns the longest delay between two attempts to reach a relay, or a node that is down.
-func (t *routingTable) getMaxRetryDelay() time.Duration {
-	if t.isLarge() {
-		return 400 * time.Millisecond
-	}
-	return 100 * time.Millisecond
-}
-
 func (t *routingTable) findAddress(nodeID uint32) (string, bool) {
 	index, found := slices.BinarySearch(t.nodeIDs, nodeID)
 	if !found {

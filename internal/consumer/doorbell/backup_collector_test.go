@@ -12,7 +12,7 @@ import (
 var eightRelayIDs = []uint32{93, 94, 95, 96, 97, 98, 99, 100}
 
 func TestOneBackupCollectorReplacesASilentCollector(t *testing.T) {
-	runCluster(t, wire.LargeClusterNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
+	runCluster(t, largeNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
 		subscribers := c.startRelays(eightRelayIDs)
 		collector := c.nodes[wire.ChooseRelay(0, eightRelayIDs)-1]
 		collector.isCutOff.Store(true)
@@ -35,7 +35,7 @@ func TestRelayOfOneShardAsksTheLeaderWhenNoOtherRelayAnswers(t *testing.T) {
 		"refusing": func(node *testNode) { _ = node.listener.Close() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runCluster(t, wire.LargeClusterNodeCount, 1, func(t *testing.T, c *testCluster) {
+			runCluster(t, largeNodeCount, 1, func(t *testing.T, c *testCluster) {
 				c.topology.RelayNodeIds = eightRelayIDs
 				for _, id := range eightRelayIDs {
 					stopNode(c.nodes[id-1])
@@ -52,16 +52,16 @@ func TestRelayOfOneShardAsksTheLeaderWhenNoOtherRelayAnswers(t *testing.T) {
 	}
 }
 
-func TestLaggingRelayOpensFewerSubstituteFeeds(t *testing.T) {
-	runCluster(t, wire.LargeClusterNodeCount, 90, func(t *testing.T, c *testCluster) {
+func TestLaggingRelayOpensFewerFeeds(t *testing.T) {
+	runCluster(t, largeNodeCount, 90, func(t *testing.T, c *testCluster) {
 		c.topology.RelayNodeIds = []uint32{100}
 		c.subscribe(99)
 		time.Sleep(time.Second)
 		relay := c.nodes[98].relay
 		relay.mutex.Lock()
 		defer relay.mutex.Unlock()
-		relay.recordFeedFailure(relay.feeds[feedKey{100, true}])
-		for frameDelay, expected := range map[time.Duration]int{0: 16, substituteLagUnit: 8, time.Second: 1} {
+		relay.feeds[feedKey{100, true}].isFailing = true
+		for frameDelay, expected := range map[time.Duration]int{0: 16, feedLagUnit: 8, time.Second: 1} {
 			earlierFeedCount := len(relay.feeds)
 			relay.frameDelay = frameDelay
 			relay.planFeeds(time.Now())

@@ -10,14 +10,14 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-const collectedShardCount = 12
+const largeNodeCount, collectedShardCount = 100, 12
 
 // The relays have no replicas.
 var testRelayIDs = []uint32{98, 99, 100}
 
 // runLargeCluster subscribes to all shards on each relay.
 func runLargeCluster(t *testing.T, test func(*testing.T, *testCluster, []*testSubscriber)) {
-	runCluster(t, wire.LargeClusterNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
+	runCluster(t, largeNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
 		test(t, c, c.startRelays(testRelayIDs))
 	})
 }
@@ -120,10 +120,9 @@ func TestCutOffRelayRecoversThroughCollectorsWithinOneConnectTimeout(t *testing.
 	})
 }
 
-func TestCutOffRelayRarelyRedialsItsSubstituteFeeds(t *testing.T) {
+func TestCutOffRelayRarelyRedialsItsFeeds(t *testing.T) {
 	const nodeCount, shardCount = 300, 290
 	runCluster(t, nodeCount, shardCount, func(t *testing.T, c *testCluster) {
-		// With 25 relays, about 60 feeds are not substitutes, and each of those is dialled 10 times.
 		for index := range uint32(25) {
 			c.topology.RelayNodeIds = append(c.topology.RelayNodeIds, nodeCount-index)
 		}

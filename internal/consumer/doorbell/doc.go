@@ -5,9 +5,8 @@
 //	commit path -> Slots -> feed (one per node and relay) -> root table -> frame -> subscriber
 //
 // The commit path overwrites a slot and shares no lock with the other stages. A relay requests a
-// shard from its own replica and from the shard's leader, or from all replicas while it does not
-// hear a leader. Its table keeps the highest position, so duplicates and reordering are harmless.
-// In a large cluster one relay collects each shard in this way, and feeds it to the other relays.
+// shard from its own replica and from a ranked list of sources; see ranking.go. Its table keeps the
+// highest position, so duplicates and reordering are harmless.
 //
 // One dispatcher goroutine per relay visits the subscribers in cohorts, at a rate that follows a
 // message budget. A subscriber's state is the table version of its last frame. Subscribers of one

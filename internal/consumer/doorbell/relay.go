@@ -62,8 +62,7 @@ type Relay struct {
 	outboundFeedCount atomic.Int64
 	// silenceTimeout is the present timeout of a feed. Each plan sets it.
 	silenceTimeout atomic.Int64
-	// Substitute feeds have their own dial budget, so that the others never wait behind them.
-	replicaDials, substituteDials *dialBudget
+	redials        rpc.DialLimiter
 
 	// mutex guards the remaining fields. It is never held during I/O, and the commit path never takes it.
 	mutex      sync.Mutex
@@ -74,8 +73,9 @@ type Relay struct {
 	visit          uint64
 	doorbellBuffer []byte
 	feeds          map[feedKey]*feed
-	// collectorIDs are the relays among which the table's entries were last divided.
-	collectorIDs []uint32
+	// relayIDs are the relays among which the table's entries were last divided.
+	relayIDs, shardBuffer []uint32
+	keyBuffer             []feedKey
 	// sourceCount is the number of nodes whose roots the relay gets, directly or not.
 	sourceCount int
 	// frameDelay is a moving average of the time from sending a feed's frame to applying it.
@@ -89,7 +89,6 @@ type Relay struct {
 func NewRelay(config Config) *Relay {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	r := &Relay{config: config, clockOrigin: time.Now(), wake: newSignal(), selections: map[string]*selection{}, feeds: map[feedKey]*feed{}}
-	r.replicaDials, r.substituteDials = newDialBudget(0, 0), newDialBudget(substituteSlotDuration, substituteSlotDurationAfterFailure)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runDispatcher)
 	return r

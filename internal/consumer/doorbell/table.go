@@ -35,6 +35,8 @@ type tableEntry struct {
 	depths  depthHistory
 	// confirmedAt is a time at which root was not yet superseded. While it is zero, no subscriber has a root of the shard.
 	confirmedAt time.Time
+	// collectedAt is the confirmation that other relays get. It leaves out those of peerRank.
+	collectedAt time.Time
 
 	// selectionCount is the number of selections that contain the shard.
 	selectionCount int
@@ -42,13 +44,7 @@ type tableEntry struct {
 	collectedCount        int
 	isRequested           bool
 	requestedAt, neededAt time.Time
-	// leader is the node that last reported itself as leader, with its confirmation time.
-	leader            uint32
-	leaderConfirmedAt time.Time
-	// collector is zero in a small cluster, and backup unless collector is late.
-	collector, backup collectorState
-	// isCollected is true while no replica is asked.
-	isCollected bool
+	sources               shardSources
 }
 
 // decodeDoorbells calls visit for each packed doorbell, whose shard is below shardCount.

@@ -18,7 +18,7 @@ import (
 type Pool struct {
 	dial    Dialer
 	options []grpc.DialOption
-	redials redialPacer
+	redials DialLimiter
 
 	mutex       sync.Mutex
 	connections map[string]*pooledConnection // nil after Close.

@@ -67,11 +67,11 @@ func TestUnneededFeedLeavesSharedConnectionOpen(t *testing.T) {
 	runLargeCluster(t, func(t *testing.T, c *testCluster, _ []*testSubscriber) {
 		relay, collector := c.nodes[testRelayIDs[0]-1].relay, c.nodes[testRelayIDs[1]-1]
 		earlierDialCount := c.dials.Load()
-		// The next plan ends this substitute feed before its first frame.
+		// The next plan ends this feed before its first frame.
 		relay.mutex.Lock()
 		key := feedKey{nodeID: collector.id}
-		relay.planRequest(key, 0)
-		relay.feeds[key].plannedShards, relay.feeds[key].isFailing = nil, true
+		relay.getFeed(key)
+		relay.feeds[key].isFailing = true
 		relay.planFeeds(time.Now())
 		relay.mutex.Unlock()
 		time.Sleep(time.Second)

@@ -63,7 +63,7 @@ func (n *refusingNodes) requireReconnection(t *testing.T, listeningCount int64, 
 func TestRefusingAddressesShareOneRedialRate(t *testing.T) {
 	runOutage(t, 8, time.Second, func(t *testing.T, nodes *refusingNodes) {
 		nodes.dialCount.Store(0)
-		time.Sleep(100 * redialInterval)
+		time.Sleep(100 * maxRedialInterval)
 		require.InDelta(t, 100, nodes.dialCount.Load(), 15)
 		nodes.requireReconnection(t, 8, maxGRPCBackoff)
 	})
@@ -71,7 +71,7 @@ func TestRefusingAddressesShareOneRedialRate(t *testing.T) {
 
 func TestOnlyTheFirstListeningAddressIsDialledLate(t *testing.T) {
 	runOutage(t, 40, 5*time.Second, func(t *testing.T, nodes *refusingNodes) {
-		nodes.requireReconnection(t, 1, maxGRPCBackoff+maxRedialDelay)
+		nodes.requireReconnection(t, 1, maxGRPCBackoff+redialCycle)
 		nodes.requireReconnection(t, 2, maxGRPCBackoff)
 	})
 }

@@ -1,0 +1,323 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// The times are in monitor ticks, so a pause of this process counts as one.
+const (
+	// relaySilenceTicks is 800 to 900 ms; a relay sends a frame at least every 250 ms.
+	relaySilenceTicks = 9
+	// Relays that fall silent one after another are short of CPU, and thousands of clients that dial every
+	// second would keep them so. Each therefore extends the next silence limit. A new connection that is not
+	// refused shows that the network works, so it may wait long. An older one may instead be in TCP's
+	// retransmission backoff, which resumes within the 2 s promise only up to the second limit.
+	maxNewConnectionSilenceTicks = 8 * relaySilenceTicks
+	maxOpenStreamSilenceTicks    = 2 * relaySilenceTicks
+	// maxRetryTicks bounds the time between two attempts that get no frame, and so cost a relay nothing.
+	maxRetryTicks = 3
+	// Hedges that reach a relay are spaced by a backoff, because a shard without a quorum is stale on all of them.
+	minHedgeTicks, maxHedgeTicks = 5, 80
+	// The delay before a return to the preferred relay spreads the moves of many clients.
+	minMoveTicks, maxMoveTicks = 60, 3000
+	// backoffResetTicks without a silent relay, or without a hedge, reset the respective count.
+	backoffResetTicks = 150
+	// fallbackRelayCount is the number of other nodes that rank after the relays.
+	fallbackRelayCount = 4
+)
+
+// relaySource is a relay from which a client has requested doorbells.
+type relaySource struct {
+	relayID    uint32
+	openedTick int
+	requested  shardSet
+	// delivered holds the shards for which it has sent a doorbell, and stale those that its last frame listed.
+	// confirmed is the difference. A requested shard that is in neither is undecided, as on a relay that is starting.
+	delivered, stale, confirmed shardSet
+	hasFrame                    bool
+	// isConnectionReused is true if the source began on an open connection.
+	isConnectionReused bool
+
+	// The planner does not use these.
+	stream  *relayStream
+	silence silenceDetector
+}
+
+// relayEffects carries out a relayPlanner's decisions. Its methods must not call the planner.
+type relayEffects interface {
+	// startStream requests source.requested, in place of the source's earlier stream.
+	startStream(source *relaySource)
+	stopStream(source *relaySource)
+	refreshTopology()
+}
+
+// relayPlanner decides which relays a client reads. It has no I/O and no clock.
+//
+// The client ranks the relays by rendezvous hashing, and gets each shard from the best-ranked source that
+// confirms it. One rule covers failover, partitions and rebalancing: a source is asked for the shards that no
+// better one confirms, and is closed if it confirms none of them while another is open. New sources come from
+// three causes: there is none; shards are stale on all (a hedge); or the preferred relay is not among them
+// (a move). The old source stays until the new one confirms, so neither a hedge nor a move delays a doorbell.
+type relayPlanner struct {
+	effects relayEffects
+	random  *rand.Rand
+	seed    uint64
+	shards  shardSet
+	routing *routingTable
+	// ranking lists the relays of routing and then the fallbacks. sources is in its order.
+	ranking []uint32
+	sources []*relaySource
+	// triedIDs have been opened in the current pass over ranking.
+	triedIDs []uint32
+
+	tick                            int
+	retry, hedge, move, silentRelay backoff
+	// uncovered and listed are buffers.
+	uncovered, listed shardSet
+}
+
+// backoff counts recent events.
+type backoff struct{ count, lastTick, dueTick int }
+
+// recordEvent counts an event at tick, and schedules the next after minTicks, doubled for each earlier one, less jitter.
+func (b *backoff) recordEvent(random *rand.Rand, tick, minTicks, maxTicks int) {
+	delay := min(minTicks<<min(b.count, 16), maxTicks)
+	b.count, b.lastTick, b.dueTick = b.count+1, tick, tick+delay-random.IntN(delay/2+1)
+}
+
+func newRelayPlanner(effects relayEffects, seed uint64, shards shardSet) *relayPlanner {
+	return &relayPlanner{effects: effects, random: rand.New(rand.NewPCG(seed, 0)), seed: seed, shards: shards,
+		uncovered: slices.Clone(shards), listed: slices.Clone(shards)}
+}
+
+// rankRelays returns the relays and then a few other nodes, each in the order that seed prefers. All clients
+// choose the same other nodes, because every node that relays opens feeds of its own.
+func (t *routingTable) rankRelays(seed uint64) []uint32 {
+	others := slices.DeleteFunc(slices.Clone(t.nodeIDs), func(id uint32) bool { return slices.Contains(t.relayIDs, id) })
+	fallbacks := make([]uint32, min(len(others), fallbackRelayCount))
+	for index := range fallbacks {
+		fallbacks[index] = others[index*len(others)/len(fallbacks)]
+	}
+	order := wire.OrderRelays(seed)
+	return append(slices.SortedFunc(slices.Values(t.relayIDs), order), slices.SortedFunc(slices.Values(fallbacks), order)...)
+}
+
+func (p *relayPlanner) adoptRouting(routing *routingTable) {
+	if routing == p.routing {
+		return
+	}
+	ranking := routing.rankRelays(p.seed)
+	if !slices.Equal(ranking, p.ranking) {
+		p.move = backoff{}
+	}
+	p.routing, p.ranking = routing, ranking
+	p.sortSources()
+}
+
+func (p *relayPlanner) sortSources() {
+	// A node that has left the ranking has index -1, and sorts last.
+	getRank := func(source *relaySource) uint { return uint(slices.Index(p.ranking, source.relayID)) }
+	slices.SortStableFunc(p.sources, func(a, b *relaySource) int { return cmp.Compare(getRank(a), getRank(b)) })
+}
+
+// getSilenceLimit returns the number of ticks without a frame after which source has failed.
+func (p *relayPlanner) getSilenceLimit(source *relaySource) int {
+	limit := relaySilenceTicks * (1 + p.silentRelay.count)
+	switch {
+	case source.hasFrame:
+		return min(limit, maxOpenStreamSilenceTicks)
+	case source.isConnectionReused:
+		return relaySilenceTicks
+	}
+	return min(limit, maxNewConnectionSilenceTicks)
+}
+
+// recordFrame follows an update of source.delivered and source.stale.
+func (p *relayPlanner) recordFrame(source *relaySource) {
+	if !source.hasFrame && slices.ContainsFunc(p.sources, hasFrame) {
+		p.hedge.recordEvent(p.random, p.tick, 2*minHedgeTicks, maxHedgeTicks)
+	}
+	source.hasFrame = true
+	copy(source.confirmed, source.delivered)
+	source.confirmed.removeAll(source.stale)
+}
+
+func hasFrame(source *relaySource) bool { return source.hasFrame }
+
+// recordFailure removes a source whose stream has ended or is silent.
+func (p *relayPlanner) recordFailure(source *relaySource, isSilent bool) {
+	p.sources = slices.DeleteFunc(p.sources, func(other *relaySource) bool { return other == source })
+	p.markTried(source.relayID)
+	if isSilent && (source.hasFrame || !source.isConnectionReused) {
+		p.silentRelay.count, p.silentRelay.lastTick = p.silentRelay.count+1, p.tick
+	}
+	// The delay counts from the start of the attempt, so that none follows a connect timeout.
+	p.retry.dueTick = source.openedTick + p.retry.count - p.random.IntN(p.retry.count/2+1)
+	p.retry.count = min(p.retry.count+1, maxRetryTicks)
+	if !source.hasFrame && p.move.lastTick == source.openedTick && p.move.count > 1 {
+		p.effects.refreshTopology() // The preferred relay may have another address.
+	}
+}
+
+func (p *relayPlanner) markTried(relayID uint32) {
+	if !slices.Contains(p.triedIDs, relayID) {
+		p.triedIDs = append(p.triedIDs, relayID)
+	}
+}
+
+// advanceTick must precede the planSources of each monitor tick.
+func (p *relayPlanner) advanceTick() {
+	p.tick++
+	for _, counter := range []*backoff{&p.hedge, &p.silentRelay} {
+		if p.tick-counter.lastTick >= backoffResetTicks {
+			counter.count = 0
+		}
+	}
+}
+
+// planSources closes, adjusts and opens sources.
+func (p *relayPlanner) planSources(routing *routingTable) {
+	p.adoptRouting(routing)
+	if p.shards.isEmpty() {
+		return
+	}
+	p.reviseSources()
+	needed, hasLiveSource := p.uncovered, slices.ContainsFunc(p.sources, hasFrame)
+	if hasLiveSource {
+		needed.retainAll(p.listed)
+	}
+	switch {
+	case hasLiveSource && needed.isEmpty():
+		p.triedIDs, p.retry = p.triedIDs[:0], backoff{}
+		// A shard becomes stale for all clients at the same moment.
+		if p.hedge.dueTick <= p.tick {
+			p.hedge.dueTick = p.tick + 1 + p.random.IntN(minHedgeTicks)
+		}
+	case p.tick < p.retry.dueTick || hasLiveSource && p.tick < p.hedge.dueTick:
+	case !slices.ContainsFunc(p.sources, func(source *relaySource) bool { return source.mayConfirm(needed) }):
+		p.openSource(p.takeCandidate(needed, hasLiveSource), needed)
+	}
+	if hasLiveSource {
+		p.planMove()
+	}
+}
+
+// mayConfirm reports whether s has yet to answer for one of shards, and was asked for all of them.
+func (s *relaySource) mayConfirm(shards shardSet) bool {
+	return s.requested.hasAll(shards) && !s.stale.hasAll(shards)
+}
+
+// isUndecided reports whether s has neither confirmed nor listed one of the shards that it was asked for.
+func (s *relaySource) isUndecided() bool {
+	for index, word := range s.requested {
+		if word&^s.delivered[index]&^s.stale[index] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// reviseSources applies the rule to the open sources. It leaves the shards that none confirms in uncovered,
+// and those that one lists as stale in listed.
+func (p *relayPlanner) reviseSources() {
+	copy(p.uncovered, p.shards)
+	clear(p.listed)
+	for index := 0; index < len(p.sources); {
+		source := p.sources[index]
+		isUseful := source.confirmed.hasAny(p.uncovered)
+		isReplaceable := slices.ContainsFunc(p.sources, func(other *relaySource) bool {
+			return other != source && other.hasFrame && (!other.confirmed.isEmpty() || other.openedTick <= source.openedTick)
+		})
+		if p.uncovered.isEmpty() || !isUseful && isReplaceable && !source.isUndecided() {
+			p.effects.stopStream(source)
+			p.sources = slices.Delete(p.sources, index, index+1)
+			continue
+		}
+		if source.hasFrame && (isUseful || !isReplaceable) {
+			isOversized := 2*p.uncovered.countShards() < source.requested.countShards() && p.listed.hasAll(p.uncovered)
+			if isOversized || !source.requested.hasAll(p.uncovered) {
+				p.requestShards(source, p.uncovered)
+			}
+		}
+		p.uncovered.removeAll(source.confirmed)
+		p.listed.addAll(source.stale)
+		index++
+	}
+}
+
+// requestShards keeps what source has said of the shards that remain, so that they do not become stale.
+func (p *relayPlanner) requestShards(source *relaySource, shards shardSet) {
+	copy(source.requested, shards)
+	for _, set := range []shardSet{source.delivered, source.stale, source.confirmed} {
+		set.retainAll(shards)
+	}
+	p.effects.startStream(source)
+}
+
+func (p *relayPlanner) isOpen(relayID uint32) bool {
+	return slices.ContainsFunc(p.sources, func(source *relaySource) bool { return source.relayID == relayID })
+}
+
+// takeCandidate returns the next relay to ask for shards, or 0. A pass that ends refreshes the topology.
+// A hedge prefers relays that host many of the shards, since a shard's quorum is on their side of a partition.
+func (p *relayPlanner) takeCandidate(shards shardSet, isHedge bool) (bestID uint32) {
+	const scoreLevelCount = 4
+	hostedCounts, shardCount := map[uint32]int{}, max(1, shards.countShards())
+	if isHedge {
+		for shard := range shards.iterateShards {
+			for _, nodeID := range p.routing.getReplicas(shard) {
+				hostedCounts[nodeID]++
+			}
+		}
+	}
+	for range 2 {
+		bestScore := -1
+		for rank, id := range p.ranking {
+			score := 0
+			if rank < len(p.routing.relayIDs) {
+				score = scoreLevelCount * hostedCounts[id] / shardCount
+			}
+			if score > bestScore && !p.isOpen(id) && !slices.Contains(p.triedIDs, id) {
+				bestID, bestScore = id, score
+			}
+		}
+		if bestID != 0 || len(p.triedIDs) == 0 && len(p.ranking) > 0 {
+			break
+		}
+		p.triedIDs = p.triedIDs[:0]
+		p.effects.refreshTopology()
+	}
+	return bestID
+}
+
+func (p *relayPlanner) openSource(relayID uint32, shards shardSet) {
+	if relayID == 0 {
+		return
+	}
+	newSet := func() shardSet { return make(shardSet, len(shards)) }
+	source := &relaySource{relayID: relayID, openedTick: p.tick, requested: newSet(), delivered: newSet(), stale: newSet(), confirmed: newSet()}
+	p.sources = append(p.sources, source)
+	p.sortSources()
+	p.markTried(relayID)
+	p.requestShards(source, shards)
+}
+
+// planMove opens the preferred relay when that is due. The first event of the backoff is its absence.
+func (p *relayPlanner) planMove() {
+	switch first := p.sources[0]; {
+	case len(p.routing.relayIDs) == 0:
+	case first.relayID == p.ranking[0]:
+		if !first.confirmed.isEmpty() {
+			p.move = backoff{}
+		}
+	case p.tick >= p.move.dueTick:
+		if p.move.count > 0 {
+			p.openSource(p.ranking[0], p.shards)
+		}
+		p.move.recordEvent(p.random, p.tick, minMoveTicks, maxMoveTicks)
+	}
+}
