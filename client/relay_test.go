@@ -43,7 +43,7 @@ func TestWatchesSpreadOverAddedRelay(t *testing.T) {
 		watches = append(watches, watch)
 		hub := &client.cluster.Load().hub
 		hub.mutex.Lock()
-		expectedCounts[(wire.ChooseRelay(hub.feed.planner.seed, []uint32{1, 2, 3})-1)%2]++
+		expectedCounts[(slices.MinFunc([]uint32{1, 2, 3}, wire.OrderRelays(hub.feed.planner.seed))-1)%2]++
 		hub.mutex.Unlock()
 	}
 
@@ -103,7 +103,7 @@ func TestUnknownRelayInAFrameRefreshesTheTopology(t *testing.T) {
 	hub.mutex.Unlock()
 	// The feed must not prefer the added relay, since a move refreshes the topology too.
 	relayIDs := []uint32{1, fakeNodeCount + 1}
-	for wire.ChooseRelay(seed, relayIDs) != 1 {
+	for slices.MinFunc(relayIDs, wire.OrderRelays(seed)) != 1 {
 		relayIDs[1]++
 	}
 	previousRefresh := getNextRefresh()

@@ -20,13 +20,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
 )
 
 var (
-	largeNodeCount       = flag.Int("large-nodes", wire.LargeClusterNodeCount, "the number of nodes of the large cluster")
+	largeNodeCount       = flag.Int("large-nodes", 100, "the number of nodes of the large cluster")
 	largeShardCount      = flag.Int("large-shards", 64, "its number of shards")
 	largeSubscriberCount = flag.Int("large-subscribers", 100, "its number of subscribers, each of all shards")
 	largeOutages         = flag.String("large-outages", "1.5s,3.2s,10s,20s", "the durations of its partitions")

@@ -25,11 +25,11 @@ var hookPatches = []Patch{
 	{"$GOROOT/src/time/time.go", "\nfunc unixTime(", "\nvar WallOffsetSeconds atomic.Int64\n\nfunc unixTime("},
 }
 
-// LargeCluster makes four nodes and their clients behave as a hundred do: relays collect shards for each other,
+// LargeCluster makes four nodes and their clients behave as a hundred do: two relays collect shards for each other,
 // and clients close idle streams and connections. The patched binary
 // must also run the check, since that holds the clients.
 var LargeCluster = []Patch{
-	{"internal/protocol/wire/relay.go", "LargeClusterNodeCount = 100", "LargeClusterNodeCount = 4"},
+	{"internal/node/placement/planner/roles.go", "minimumRelayCount      = 8", "minimumRelayCount = 2"},
 	{"internal/protocol/rpc/pool_sweep.go", "keptConnectionCount = 16", "keptConnectionCount = 1"},
 	{"client/node.go", "keptStreamCount        = 16", "keptStreamCount = 0"},
 	{"client/node.go", "idleStreamTicks        = 30", "idleStreamTicks = 2"},

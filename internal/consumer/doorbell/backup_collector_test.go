@@ -1,6 +1,7 @@
 package doorbell
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ var eightRelayIDs = []uint32{93, 94, 95, 96, 97, 98, 99, 100}
 func TestOneBackupCollectorReplacesASilentCollector(t *testing.T) {
 	runCluster(t, largeNodeCount, collectedShardCount, func(t *testing.T, c *testCluster) {
 		subscribers := c.startRelays(eightRelayIDs)
-		collector := c.nodes[wire.ChooseRelay(0, eightRelayIDs)-1]
+		collector := c.nodes[slices.MinFunc(eightRelayIDs, wire.OrderRelays(0))-1]
 		collector.isCutOff.Store(true)
 		c.publishAll(2, 0)
 		requireAllShards(700*time.Millisecond, 2, subscribers)

@@ -143,7 +143,7 @@ func TestCollectorDoesNotRenewConfirmation(t *testing.T) {
 		for _, node := range c.nodes[:3] {
 			node.freeze()
 		}
-		other := testRelayIDs[slices.IndexFunc(testRelayIDs, func(id uint32) bool { return id != wire.ChooseRelay(0, testRelayIDs) })]
+		other := testRelayIDs[slices.IndexFunc(testRelayIDs, func(id uint32) bool { return id != slices.MinFunc(testRelayIDs, wire.OrderRelays(0)) })]
 		time.Sleep(2 * time.Second)
 		c.nodes[0].slots.Publish(0, makeRoot(0, 2), 0)
 		observed := c.subscribe(other, 0).observeAfter(time.Second)

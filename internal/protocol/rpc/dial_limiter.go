@@ -48,7 +48,9 @@ func (l *DialLimiter) WaitToRedial(ctx context.Context, weight int) error {
 	case <-waiter.admitted:
 		return nil
 	case <-ctx.Done():
-		l.updateQueue(func() { l.waiters = slices.DeleteFunc(l.waiters, func(other *redialWaiter) bool { return other == waiter }) })
+		l.updateQueue(func() {
+			l.waiters = slices.DeleteFunc(l.waiters, func(other *redialWaiter) bool { return other == waiter })
+		})
 		return ctx.Err()
 	}
 }
