@@ -60,6 +60,8 @@ type consumer struct {
 	follower    *follower  // May be nil.
 	gate        *stallGate // Set for classStalled.
 	updateCount atomic.Uint64
+	// consumerGroup is empty unless the store assigns the follower its shards.
+	consumerGroup string
 	// disconnect is set while the consumer is online.
 	disconnect func()
 }
@@ -101,7 +103,7 @@ func (r *run) addConsumer(spec consumerSpec) *consumer {
 func (c *consumer) connect(ctx context.Context) error {
 	r := c.run
 	ctx, cancel := context.WithCancel(ctx)
-	options := ConnectOptions{UsesHTTP: c.class == classHTTPDisplay, OnStreamEnd: func(byServer bool) {
+	options := ConnectOptions{Group: c.consumerGroup, UsesHTTP: c.class == classHTTPDisplay, OnStreamEnd: func(byServer bool) {
 		if c.gate != nil || ctx.Err() != nil {
 			return
 		}

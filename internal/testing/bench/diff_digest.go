@@ -80,7 +80,7 @@ func (d *diffInProgress) addChanges(data *dataset.Dataset, changes []client.Chan
 	return keyCount, misplacedKey
 }
 
-// digestBatch must not run concurrently for one shard.
+// digestBatch needs state.mutex.
 func (f *follower) digestBatch(state *shardCopy, batch *client.Batch) {
 	keyCount, misplacedKey := state.diff.addChanges(f.run.data, batch.Changes, f.oldValues)
 	f.run.deliveredKeyCount.Add(keyCount)

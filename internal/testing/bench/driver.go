@@ -73,6 +73,8 @@ type StoreInfo struct {
 
 // ConnectOptions configures a Connection.
 type ConnectOptions struct {
+	// Group makes Follow join this consumer group, and ignore its Shards. It needs a GroupStore.
+	Group string
 	// UsesHTTP asks for a connection that has only Follow and Close, and uses the HTTP API.
 	UsesHTTP bool
 	// Dial, if set, must open all of the connection's sockets.
@@ -145,3 +147,6 @@ type Degrader interface {
 	// LosePackets lasts until Cluster.Heal.
 	LosePackets(node, lossPercent int) error
 }
+
+// GroupStore is a Store that may have consumer groups.
+type GroupStore interface{ HasGroups() bool }

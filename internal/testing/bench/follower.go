@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -13,8 +14,10 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
-// shardCopy is a follower's state of one shard.
+// shardCopy is a follower's state of one shard. The members of a consumer group share theirs.
 type shardCopy struct {
+	// mutex guards the fields below, and the shard's entries in the table. It is taken after follower.mutex.
+	mutex  sync.Mutex
 	cursor client.Cursor
 	// position is that of the last completed diff, if isComplete.
 	position   client.Position
@@ -37,9 +40,12 @@ type follower struct {
 	oldValues bool
 	arrivals  *queue[arrival]
 
-	mutex  sync.Mutex // Guards the copy.
-	table  *fingerprintTable
-	copies map[uint32]*shardCopy
+	// isGroupMember is true if the store assigns the shards. shards are then only those that this member answers for in the checks.
+	isGroupMember bool
+	table         *fingerprintTable
+	copies        map[uint32]*shardCopy
+
+	mutex sync.Mutex // Guards the fields below, and is held while a batch changes the table.
 	// entries has the table entry of each change of the current batch, or nil if it must have none.
 	entries []*uint64
 	// loadedSum keeps the compiler from removing the reads of loadEntries.
@@ -52,11 +58,16 @@ func (f *follower) followChanges(ctx context.Context, connection Connection, aft
 	if f.run.definition.isRealSize {
 		options.Concurrency = runtime.GOMAXPROCS(0)
 	}
+	if f.isGroupMember {
+		options.OnError = func(error) {} // A fenced member reloads its cursors.
+	}
 	if f.group != dataset.AllKeys {
 		options.Prefixes = [][]byte{f.run.data.GetPrefix(f.group)}
 	}
 	return connection.Follow(ctx, options, func(ctx context.Context, batch *client.Batch) error {
-		f.applyBatch(batch)
+		if err := f.applyBatch(batch); err != nil {
+			return err
+		}
 		if afterBatch != nil {
 			afterBatch(ctx, batch)
 		}
@@ -65,13 +76,13 @@ func (f *follower) followChanges(ctx context.Context, connection Connection, aft
 }
 
 func (f *follower) loadCursors(context.Context) (map[uint32]client.Cursor, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	cursors := make(map[uint32]client.Cursor, len(f.copies))
 	for shard, state := range f.copies {
+		state.mutex.Lock()
 		if state.cursor != "" {
 			cursors[shard] = state.cursor
 		}
+		state.mutex.Unlock()
 	}
 	return cursors, nil
 }
@@ -80,26 +91,34 @@ func (f *follower) reportViolation(batch *client.Batch, format string, arguments
 	f.run.violations.report("%s, shard %d, diff to %s: %s", f.name, batch.Shard, batch.Position, fmt.Sprintf(format, arguments...))
 }
 
-func (f *follower) applyBatch(batch *client.Batch) {
+// errCursorMoved fences a member of a consumer group whose shard another member has advanced.
+var errCursorMoved = errors.New("another member has advanced the shard's cursor")
+
+func (f *follower) applyBatch(batch *client.Batch) error {
 	state := f.copies[batch.Shard]
 	if state == nil {
 		f.reportViolation(batch, "the consumer does not follow this shard")
-		return
+		return nil
 	}
-	// Only this shard's handler changes its state, so it reads that without the lock.
-	if f.run.definition.isRealSize {
-		f.digestBatch(state, batch)
+	if !f.run.definition.isRealSize {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
 	if batch.PreviousCursor != state.cursor {
+		if f.isGroupMember {
+			return errCursorMoved
+		}
 		f.reportViolation(batch, "expected previous cursor %q, actual %q", state.cursor, batch.PreviousCursor)
 	}
 	// Over HTTP, only the last batch of a diff has a position.
 	if batch.Done && batch.Position.Compare(state.position) < 0 {
 		f.reportViolation(batch, "the copy is at %s already", state.position)
 	}
-	if !f.run.definition.isRealSize {
+	if f.run.definition.isRealSize {
+		f.digestBatch(state, batch)
+	} else {
 		f.applyChanges(state, batch)
 	}
 	state.cursor = batch.Cursor
@@ -109,6 +128,7 @@ func (f *follower) applyBatch(batch *client.Batch) {
 			f.arrivals.push(arrival{state.observer, batch.Position.Generation, f.run.recorder.getTimeUs()})
 		}
 	}
+	return nil
 }
 
 func (f *follower) applyChanges(state *shardCopy, batch *client.Batch) {
@@ -173,10 +193,12 @@ func (f *follower) applyChange(state *shardCopy, change *client.Change, entry *u
 
 // findLaggingShard returns a shard whose copy is before its entry in generations, by timeline index.
 func (f *follower) findLaggingShard(generations []uint64) (shard uint32, found bool) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	for _, shard := range f.shards {
-		if state := f.copies[shard]; !state.isComplete || state.position.Generation < generations[f.run.recorder.getTimelineIndex(f.group, shard)] {
+		state := f.copies[shard]
+		state.mutex.Lock()
+		isLagging := !state.isComplete || state.position.Generation < generations[f.run.recorder.getTimelineIndex(f.group, shard)]
+		state.mutex.Unlock()
+		if isLagging {
 			return shard, true
 		}
 	}
@@ -189,9 +211,8 @@ func (f *follower) copyStateFrom(source *follower) {
 	defer source.mutex.Unlock()
 	f.table = source.table.cloneTable()
 	for shard, state := range f.copies {
-		ownObserver := state.observer
-		*state = *source.copies[shard]
-		state.observer = ownObserver
+		original := source.copies[shard]
+		state.cursor, state.position, state.isComplete, state.digest = original.cursor, original.position, original.isComplete, original.digest
 	}
 }
 

@@ -24,7 +24,7 @@ func BenchmarkApplyBatch(b *testing.B) {
 	for index := range followers {
 		followers[index] = &follower{run: r, table: &fingerprintTable{stride: 1}, copies: map[uint32]*shardCopy{0: {}}}
 		for shard := range batches {
-			followers[index].applyBatch(&batches[shard])
+			require.NoError(b, followers[index].applyBatch(&batches[shard]))
 		}
 	}
 	for shard := range batches {
@@ -37,7 +37,7 @@ func BenchmarkApplyBatch(b *testing.B) {
 	changeCount := 0
 	for index := 0; b.Loop(); index++ {
 		batch := &batches[index/followerCount%shardCount]
-		followers[index%followerCount].applyBatch(batch)
+		_ = followers[index%followerCount].applyBatch(batch)
 		changeCount += len(batch.Changes)
 	}
 	require.Empty(b, r.violations.listExamples())

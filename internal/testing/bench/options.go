@@ -31,6 +31,7 @@ type Options struct {
 	ValueBytes                              int
 	Incompressible, BinaryKeys              bool
 	DeleteHeavy, PartitionedWriters         bool
+	PartitionedFleets                       bool
 	// KeyDistribution is a key of zipfShares, or empty for the workload's.
 	KeyDistribution string
 	// HTTPShare is negative for the workload's.
@@ -87,6 +88,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.BinaryKeys, "binary-keys", false, "use random binary keys")
 	flags.BoolVar(&o.DeleteHeavy, "delete-heavy", false, "make 40% of the writes deletes and 40% inserts")
 	flags.BoolVar(&o.PartitionedWriters, "partitioned-writers", false, "let the writers divide the shards, which makes batches larger")
+	flags.BoolVar(&o.PartitionedFleets, "partitioned-fleets", false, "peak and failover: give the fleets' members fixed shards instead of a consumer group")
 	flags.Float64Var(&o.HTTPShare, "http-displays", -1, "fraction of the displays that follow over HTTP; -1 is 0.1 in storm and otherwise 0")
 	flags.Float64Var(&o.OverloadRate, "overload-rate", 0, "peak: offer this many writes per second, such as twice the capacity, between two periods at --rate")
 	flags.IntVar(&o.HistoryMultiple, "history-multiple", 10, "catch-up: repeat with this many times the writes; 0 skips it")

@@ -119,10 +119,9 @@ func (s *realSizeRun) measureColdDisplay(ctx context.Context, name string) error
 	options := client.DiffOptions{Shard: shard, From: f.copies[shard].cursor, Prefixes: [][]byte{s.data.GetPrefix(dataset.GateGroup)}}
 	start := time.Now()
 	err := s.reader.Diff(ctx, options, func(page client.Page) error {
-		f.applyBatch(&client.Batch{
+		return f.applyBatch(&client.Batch{
 			Shard: shard, Changes: page.Changes, PreviousCursor: f.copies[shard].cursor, Cursor: page.Cursor, Done: page.Done, Position: page.Position,
 		})
-		return nil
 	})
 	s.recordSeconds(formatDetailName(name, "seconds"), start)
 	return err

@@ -66,7 +66,7 @@ type CopyDigest struct {
 	Digest     uint64 `json:"digest,string"`
 }
 
-// describeDifference names a key on which a wrong copy of shard differs. It needs f.mutex.
+// describeDifference names a key on which a wrong copy of shard differs. It needs the copy's mutex.
 func (r *run) describeDifference(f *follower, shard uint32) string {
 	fingerprints, err := callWriters[map[uint32]uint64](r, "ListFingerprints", KeySet{shard, f.group})
 	if err != nil {
@@ -127,10 +127,9 @@ func (r *run) verifyCopies(ctx context.Context, consumers []*consumer) error {
 }
 
 func (r *run) verifyCopy(f *follower, expected []uint64) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	for _, shard := range f.shards {
 		state, index := f.copies[shard], r.recorder.getTimelineIndex(f.group, shard)
+		state.mutex.Lock()
 		switch {
 		case !r.isOwnedShard(shard):
 			name := fmt.Sprintf("%s of worker %d", f.name, r.options.WorkerIndex)
@@ -142,5 +141,6 @@ func (r *run) verifyCopy(f *follower, expected []uint64) {
 		default:
 			r.violations.count.Add(1)
 		}
+		state.mutex.Unlock()
 	}
 }

@@ -18,6 +18,8 @@ type workload struct {
 	duration                   time.Duration
 	trafficShape
 	httpShare float64
+	// hasGroups runs the fleets as consumer groups instead of fixed partitions.
+	hasGroups bool
 	// isRealSize means that the rate and counts are those of fullShardCount shards, and that the consumers keep
 	// digests of their diffs instead of copies.
 	isRealSize bool

@@ -40,7 +40,8 @@ func (o *Options) HasNetworkFault() bool {
 
 var failoverWorkload = workload{
 	name: "failover", description: "peak's traffic while a node is killed, paused or isolated, and while one is slow",
-	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration, trafficShape: peakTraffic, needsCluster: true,
+	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration, trafficShape: peakTraffic,
+	hasGroups: true, needsCluster: true,
 	getCluster: func(options *Options) ClusterSpec {
 		spec := getPeakCluster(options)
 		spec.NeedsIsolation = options.HasNetworkFault()

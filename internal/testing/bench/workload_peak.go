@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +21,7 @@ const (
 
 var peakWorkload = workload{
 	name: "peak", description: "300,000 writes/s on 512 shards, followed by 3,000 consumers",
-	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, trafficShape: peakTraffic,
+	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, trafficShape: peakTraffic, hasGroups: true,
 	getCluster: getPeakCluster,
 	execute: func(r *run, ctx context.Context) error {
 		if r.options.OverloadRate > 0 {
@@ -85,6 +86,22 @@ func (r *run) addFleet(class consumerClass, memberCount, fleetSize int) (members
 	return members
 }
 
+// formGroup makes a fleet a consumer group with shared cursors, if the run uses groups. Several workers do
+// not, since each can check only its own shards.
+func (r *run) formGroup(members []*consumer) {
+	store, ok := r.store.(GroupStore)
+	if !ok || !store.HasGroups() || !r.definition.hasGroups || r.options.PartitionedFleets || r.options.WorkerCount > 1 {
+		return
+	}
+	name, copies := fmt.Sprintf("bench-%d-%d", r.options.RunID, len(r.consumers)), map[uint32]*shardCopy{}
+	for _, member := range members {
+		if member.follower != nil {
+			maps.Copy(copies, member.follower.copies)
+			member.consumerGroup, member.follower.isGroupMember, member.follower.copies = name, true, copies
+		}
+	}
+}
+
 // addPeakConsumers adds this worker's share of the population.
 func (r *run) addPeakConsumers() (healthy, stalled []*consumer) {
 	p, firstIndex := r.population, len(r.consumers)
@@ -100,9 +117,9 @@ func (r *run) addPeakConsumers() (healthy, stalled []*consumer) {
 		}
 	}
 	for range indexerFleetCount {
-		r.addFleet(classIndexer, p.fleetSize, p.fleetSize)
+		r.formGroup(r.addFleet(classIndexer, p.fleetSize, p.fleetSize))
 	}
-	r.addFleet(classBilling, p.fleetSize, p.fleetSize)
+	r.formGroup(r.addFleet(classBilling, p.fleetSize, p.fleetSize))
 	for index := range p.customsCount {
 		spec := consumerSpec{class: classCustoms, watches: index%r.options.WorkerCount == r.options.WorkerIndex, group: dataset.CustomsGroup, shards: r.activeShards}
 		if r.definition.isRealSize {

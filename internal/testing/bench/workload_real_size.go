@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
@@ -18,6 +19,8 @@ const (
 	// The production size has 512 shards, each with 3.9 million records and 2.1 million writes an hour.
 	fullShardCount, shardRecordCount, shardHourWriteCount = 512, 3_900_000, 2_100_000
 	retentionHours                                        = 24
+	// settledCoresPerNode is the CPU use below which the nodes are taken to have no background work left.
+	settledCoresPerNode = 0.25
 	// rootCount is the number of different roots that consumers return from.
 	rootCount = 20
 	// closeRootHours separates the roots of the step different-roots, which are all nearly an hour old.
@@ -169,8 +172,14 @@ func (s *realSizeRun) loadAndAge(ctx context.Context) error {
 	if err := s.waitForWorkers(ctx); err != nil {
 		return err
 	}
+	if err := s.waitUntilSettled(ctx); err != nil {
+		return err
+	}
 	loadedBytes := s.readRetainedBytes(ctx)
 	if err := s.ageShards(ctx); err != nil {
+		return err
+	}
+	if err := s.waitUntilSettled(ctx); err != nil {
 		return err
 	}
 	if err := s.warmUp(ctx); err != nil {
@@ -189,6 +198,22 @@ func (s *realSizeRun) loadAndAge(ctx context.Context) error {
 	}
 	s.recordFileCount()
 	return nil
+}
+
+// waitUntilSettled lets the nodes finish the merges and compactions that an hour written in seconds has left
+// behind, as they would have within a real hour. It waits for at most the run's duration.
+func (s *realSizeRun) waitUntilSettled(ctx context.Context) error {
+	s.setStage("settling")
+	start, interval := time.Now(), min(time.Second, s.options.Duration/6)
+	for before := s.readUsage(ctx); before.CPUTime > 0 && time.Since(start) < s.options.Duration && wait.Sleep(ctx, interval); {
+		after := s.readUsage(ctx)
+		if subtractCPUTime(after, before).Seconds() < settledCoresPerNode*float64(s.info.NodeCount)*interval.Seconds() {
+			break
+		}
+		before = after
+	}
+	s.measurement.Details["settling_seconds"] += time.Since(start).Seconds()
+	return s.waitForWorkers(ctx)
 }
 
 // readRetainedBytes returns 0 if they are unknown, as they are to every worker but the first.

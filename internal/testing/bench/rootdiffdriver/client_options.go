@@ -16,5 +16,10 @@ func (c connection) Watch(ctx context.Context, options client.WatchOptions, hand
 
 func (c connection) Follow(ctx context.Context, options client.FollowOptions, handler func(context.Context, *client.Batch) error) error {
 	options.ReuseBytes = true
+	if c.options.Group != "" {
+		options.Group, options.Shards = c.options.Group, nil
+	}
 	return c.Client.Follow(ctx, options, handler)
 }
+
+func (s *store) HasGroups() bool { return true }

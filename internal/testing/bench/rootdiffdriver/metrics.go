@@ -25,6 +25,7 @@ var counterNames = map[string]string{
 	"rootdiff_diff_sent_bytes_total":          "diff_sent_bytes",
 	"rootdiff_history_checkpoints_total":      "checkpoints",
 	"rootdiff_history_compactions_total":      "compactions",
+	"rootdiff_history_merges_total":           "merges",
 	"rootdiff_history_disk_bytes":             bench.RetainedBytesCounter,
 	"rootdiff_incomplete_replicas":            bench.MissingHistoryCounter,
 	"rootdiff_log_written_bytes_total":        "log_written_bytes",

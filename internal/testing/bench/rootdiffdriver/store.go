@@ -118,7 +118,7 @@ func (s *store) Connect(options bench.ConnectOptions) (bench.Connection, error) 
 		config.DialOptions = append(config.DialOptions, grpc.WithChainStreamInterceptor(newWatchInterceptor(options.OnStreamEnd)))
 	}
 	opened, err := client.New(config)
-	return connection{opened}, err
+	return connection{opened, options}, err
 }
 
 // newWatchInterceptor reports the end of every watch stream that had delivered a frame.
