@@ -116,8 +116,7 @@ func TestScrubReportsDamageUntilItIsRepaired(t *testing.T) {
 }
 
 func TestDamagedLeaderDoesNotBlockARebuild(t *testing.T) {
-	// At this rate the leader's own repair never ends.
-	c := startParallel(t, localcluster.Config{ShardCount: 1, ExtraArguments: []string{"--repair-rate", "1KiB"}})
+	c := startParallel(t, localcluster.Config{ShardCount: 1})
 	roots := writeFlushedHistory(c)
 	leader, followers := c.FindRoles(0)
 	flipBit(t, listLargeFiles(c, leader)[0], 0.1)

@@ -314,7 +314,7 @@ type emptyShards struct{}
 
 func (emptyShards) Open(*multiraft.Group) (multiraft.StateMachine, error) { return emptyShards{}, nil }
 func (emptyShards) Destroy(multiraft.GroupID) error                       { return nil }
-func (emptyShards) Restore(_ multiraft.GroupID, snapshot io.Reader) error {
+func (emptyShards) Restore(_ context.Context, _ multiraft.GroupID, snapshot io.Reader) error {
 	_, err := io.Copy(io.Discard, snapshot)
 	return err
 }

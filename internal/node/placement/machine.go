@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -45,9 +46,9 @@ func (f machineFactory) Open(group *multiraft.Group) (multiraft.StateMachine, er
 	return m, nil
 }
 
-func (f machineFactory) Restore(group multiraft.GroupID, input io.Reader) error {
+func (f machineFactory) Restore(ctx context.Context, group multiraft.GroupID, input io.Reader) error {
 	if group != multiraft.MetadataGroup {
-		return f.shards.Restore(group, input)
+		return f.shards.Restore(ctx, group, input)
 	}
 	data, err := io.ReadAll(input)
 	if err != nil {

@@ -183,9 +183,11 @@ func (x *HistoryQuery) GetFile() *HistoryFile {
 }
 
 type HistoryFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Bytes int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Of the file's metadata.
+	Checksum      uint32 `protobuf:"varint,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *HistoryFile) GetName() string {
 func (x *HistoryFile) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *HistoryFile) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -344,10 +353,11 @@ const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\fKIND_RECORDS\x10\x04\x12\x0e\n" +
 	"\n" +
 	"KIND_FILES\x10\x05\x12\x16\n" +
-	"\x12KIND_FILE_CONTENTS\x10\x06\"7\n" +
+	"\x12KIND_FILE_CONTENTS\x10\x06\"S\n" +
 	"\vHistoryFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xcd\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xcd\x01\n" +
 	"\rHistoryAnswer\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12\x19\n" +

@@ -9,34 +9,65 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
 // ErrRootMismatch means that the versions from the sources do not produce their root. The store must be discarded.
 var ErrRootMismatch = errors.New("the replayed contents have another root")
 
-// resumableState is the state of a flush at a real root, before Finish. No shard state begins with a zero byte.
-var resumableState = []byte{0}
-
 // Builder is the writer of a store that is not in service yet. What it has flushed survives a restart.
 type Builder struct {
 	store *history.Store
-	// isAtRealRoot is false before the end of Seed, and after a change set that was applied in part or wrongly.
-	isAtRealRoot bool
+	// seed is non-nil from StartAt until the store has reached that root.
+	seed *seedProgress
+	// isResumable is false before StartAt, and while the store holds writes that no source can continue from.
+	isResumable  bool
 	hasUnflushed bool
 }
 
-// OpenBuilder opens or creates the store in directory.
+type seedProgress struct {
+	root    wire.Root
+	lastKey []byte
+}
+
+// encodeProgress returns the state of a flush before Finish. No shard state begins with a zero byte.
+func (b *Builder) encodeProgress() []byte {
+	if b.seed == nil {
+		return []byte{0}
+	}
+	return wire.AppendBytes(append(wire.AppendUvarints([]byte{0}, b.seed.root.Epoch, b.seed.root.Generation), b.seed.root.Hash[:]...), b.seed.lastKey)
+}
+
+// OpenBuilder opens or creates the store in directory, which may also be a copy of a replica's.
 func OpenBuilder(environment *history.Environment, directory string) (*Builder, error) {
 	store, state, err := environment.Open(directory)
 	if err != nil {
 		return nil, err
 	}
-	return &Builder{store: store, isAtRealRoot: state != nil && !isSeedRoot(store.GetCurrentRoot().Position)}, nil
+	b := &Builder{store: store, isResumable: state != nil}
+	if len(state) > 1 && state[0] == 0 {
+		decoder := wire.NewDecoder(state[1:])
+		b.seed = &seedProgress{root: wire.Root{Position: wire.Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}}}
+		copy(b.seed.root.Hash[:], decoder.ReadFixed(tree.HashSize))
+		b.seed.lastKey, b.isResumable = decoder.ReadBytes(), decoder.Err() == nil
+	}
+	return b, nil
 }
 
-// GetRoot returns the root from which Advance would continue. Without one, the store needs Seed, and must be empty for that.
+// GetRoot returns the root from which Advance would replay. Without one, the store must be empty and needs StartAt.
 func (b *Builder) GetRoot() (root wire.Root, found bool) {
-	return b.store.GetCurrentRoot(), b.isAtRealRoot
+	if b.seed != nil {
+		return b.seed.root, b.isResumable
+	}
+	return b.store.GetCurrentRoot(), b.isResumable
+}
+
+// StartAt makes root the first of an empty store. Advance loads its contents.
+func (b *Builder) StartAt(root wire.Root) {
+	b.isResumable = true
+	if root.Position != (wire.Position{}) {
+		b.seed = &seedProgress{root: root}
+	}
 }
 
 // runPipeline overlaps the fetching of each part with the application of the previous one.
@@ -65,61 +96,70 @@ func runPipeline[Part any](ctx context.Context, fetch func(context.Context, func
 	return group.Wait()
 }
 
-// Seed loads the contents of root into an empty store.
-func (b *Builder) Seed(ctx context.Context, fetcher *Fetcher, root wire.Root) error {
+func (b *Builder) finishSeed(ctx context.Context, fetcher *Fetcher) error {
 	var set changeSet
-	var seedPosition wire.Position
-	fetch := func(ctx context.Context, emit func([]byte) error) error {
-		if root.Position == (wire.Position{}) {
-			return nil
-		}
-		return fetcher.fetchRecords(ctx, root, emit)
+	root, afterKey := b.seed.root, b.seed.lastKey
+	fetch := func(ctx context.Context, emit func(recordPage) error) error {
+		return fetcher.fetchRecords(ctx, root, afterKey, emit)
 	}
-	err := runPipeline(ctx, fetch, func(page []byte) error {
+	err := runPipeline(ctx, fetch, func(page recordPage) error {
 		set.writes, set.depths = set.writes[:0], set.depths[:0]
-		reader := wire.NewChangeReader(page)
+		reader := wire.NewChangeReader(page.changes)
 		for record := (wire.Change{}); reader.Next(&record); {
 			set.writes, set.depths = append(set.writes, history.Write{Key: record.Key, Value: record.Value}), append(set.depths, record.Depth)
 		}
-		// Generations must ascend up to that of root. A page has no fewer records than a log entry, so they rarely run out.
-		if err := errors.Join(reader.Err(), b.stageChanges(set)); err != nil || seedPosition.Generation+1 >= root.Generation {
+		// Generations must ascend up to that of root. A page is larger than a log entry, so they rarely run out.
+		generation := b.store.GetCurrentRoot().Generation + 1
+		if err := errors.Join(reader.Err(), b.stageChanges(set)); err != nil || generation >= root.Generation {
 			return err
 		}
-		seedPosition.Generation++
-		_, _, err := b.store.Publish(seedPosition, 0)
-		b.flushIfDue()
-		return err
+		if _, _, err := b.store.Publish(wire.Position{Generation: generation}, 0); err != nil {
+			return err
+		}
+		b.seed.lastKey = page.lastKey
+		b.markResumable()
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return b.publishRoot(root, 0)
+	b.seed, b.isResumable = nil, false
+	return b.publishRoot(history.RootRecord{Root: root}, 0)
 }
 
 // Advance replays the change sets from the store's root to target.
 func (b *Builder) Advance(ctx context.Context, fetcher *Fetcher, target wire.Root) error {
-	from := b.store.GetCurrentRoot()
+	from, _ := b.GetRoot()
 	if from.Compare(target.Position) > 0 {
 		return fmt.Errorf("expected a target at or after %s, actual %s", from.Position, target.Position)
+	}
+	if b.seed != nil {
+		if err := b.finishSeed(ctx, fetcher); err != nil {
+			return err
+		}
 	}
 	fetch := func(ctx context.Context, emit func(*span) error) error {
 		return fetcher.fetchSpans(ctx, from, target, emit)
 	}
-	return runPipeline(ctx, fetch, func(next *span) error {
+	err := runPipeline(ctx, fetch, func(next *span) error {
 		for index, set := range next.changes {
 			if err := b.stageChanges(set); err != nil {
 				return err
 			}
-			if err := b.publishRoot(next.roots[index+1].Root, next.roots[index].SupersededMs); err != nil {
+			if err := b.publishRoot(next.roots[index+1], next.roots[index].SupersededMs); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+	if actual := b.store.GetCurrentRoot(); err == nil && actual != target {
+		return fmt.Errorf("%w: expected %s, actual %s", ErrRootMismatch, target, actual)
+	}
+	return err
 }
 
 func (b *Builder) stageChanges(set changeSet) error {
-	b.isAtRealRoot = false
+	b.isResumable = false
 	if err := b.store.Prepare(set.writes); err != nil {
 		return err
 	}
@@ -129,23 +169,26 @@ func (b *Builder) stageChanges(set changeSet) error {
 	return nil
 }
 
-func (b *Builder) publishRoot(expected wire.Root, clockMs uint64) error {
+// publishRoot accepts another hash for an expired root. Between held roots, a source may have dropped the versions
+// of a root that another still lists. No reader can name the result, and the next retained root is checked.
+func (b *Builder) publishRoot(expected history.RootRecord, clockMs uint64) error {
 	actual, _, err := b.store.Publish(expected.Position, clockMs)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case actual == expected.Root:
+		b.markResumable()
+	case !expected.IsExpired:
+		return fmt.Errorf("%w: expected %s, actual %s", ErrRootMismatch, expected.Root, actual)
 	}
-	if actual != expected {
-		return fmt.Errorf("%w: expected %s, actual %s", ErrRootMismatch, expected, actual)
-	}
-	b.isAtRealRoot, b.hasUnflushed = true, true
-	b.flushIfDue()
 	return nil
 }
 
-// flushIfDue ignores the result, because the next flush repeats a failed one, and Finish reports that.
-func (b *Builder) flushIfDue() {
+// markResumable ignores the result of a flush, because the next repeats a failed one, and Finish reports that.
+func (b *Builder) markResumable() {
+	b.isResumable, b.hasUnflushed = true, true
 	if b.store.ShouldFlush() {
-		b.store.Flush(resumableState, func(error) {})
+		b.store.Flush(b.encodeProgress(), func(error) {})
 	}
 }
 
@@ -161,8 +204,8 @@ func (b *Builder) Finish(state []byte) error { return errors.Join(b.flush(state)
 
 // Close saves the progress, and closes the store. It may be called again.
 func (b *Builder) Close() (err error) {
-	if b.isAtRealRoot && b.hasUnflushed {
-		err = b.flush(resumableState)
+	if b.isResumable && b.hasUnflushed {
+		err = b.flush(b.encodeProgress())
 	}
 	return errors.Join(err, b.store.Close())
 }

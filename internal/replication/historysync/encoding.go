@@ -25,33 +25,40 @@ var (
 	})
 )
 
+func appendFlag(value uint64, flag bool) uint64 {
+	if flag {
+		return 2*value + 1
+	}
+	return 2 * value
+}
+
+func splitFlag(combined uint64) (value uint64, flag bool) { return combined / 2, combined%2 == 1 }
+
 func appendRoot(buffer []byte, root history.RootRecord) []byte {
-	return append(wire.AppendUvarints(buffer, root.Epoch, root.Generation, root.SupersededMs), root.Hash[:]...)
+	return append(wire.AppendUvarints(buffer, root.Epoch, root.Generation, appendFlag(root.SupersededMs, root.IsExpired)), root.Hash[:]...)
 }
 
 func decodeRoots(data []byte) (roots []history.RootRecord, err error) {
 	decoder := wire.NewDecoder(data)
 	for decoder.Len() > 0 {
 		var root history.RootRecord
-		root.Epoch, root.Generation, root.SupersededMs = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
+		root.Epoch, root.Generation = decoder.ReadUvarint(), decoder.ReadUvarint()
+		root.SupersededMs, root.IsExpired = splitFlag(decoder.ReadUvarint())
 		copy(root.Hash[:], decoder.ReadFixed(tree.HashSize))
 		roots = append(roots, root)
 	}
 	return roots, decoder.Err()
 }
 
-// appendVersion appends the generation, twice the depth plus 1 for a delete, the key and the value.
 func appendVersion(buffer []byte, version *history.Version) []byte {
-	tag := 2 * uint64(version.Depth)
-	if version.IsDelete {
-		tag++
-	}
-	return wire.AppendBytes(wire.AppendBytes(wire.AppendUvarints(buffer, version.Generation, tag), version.Key), version.Value)
+	buffer = wire.AppendUvarints(buffer, version.Generation, appendFlag(uint64(version.Depth), version.IsDelete))
+	return wire.AppendBytes(wire.AppendBytes(buffer, version.Key), version.Value)
 }
 
 func readVersion(decoder *wire.Decoder) (version history.Version) {
-	generation, tag := decoder.ReadUvarint(), decoder.ReadUvarint()
-	version.Generation, version.Depth, version.IsDelete = generation, uint8(tag/2), tag%2 == 1
+	version.Generation = decoder.ReadUvarint()
+	depth, isDelete := splitFlag(decoder.ReadUvarint())
+	version.Depth, version.IsDelete = uint8(depth), isDelete
 	version.Key, version.Value = decoder.ReadBytes(), decoder.ReadBytes()
 	return version
 }

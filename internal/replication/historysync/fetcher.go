@@ -15,7 +15,7 @@ import (
 
 // Versions arrive in key order and are replayed in root order, so those of a span of roots are held in memory.
 // Each span is sized for spanBytes by the density of the previous one, and is shortened if it reaches twice that.
-var spanBytes = failpoint.SelectLimit(32<<20, 32<<10)
+var spanBytes = failpoint.SelectLimit(64<<20, 32<<10)
 
 const (
 	initialSpanRoots = 256
@@ -31,7 +31,7 @@ var ErrUnreadable = errors.New("no replica can read this part of the history")
 type Fetcher struct {
 	// Local may be nil. It goes first, so only what it cannot read travels.
 	Local *LocalSource
-	// Peers take turns, which spreads the load. An unreachable one is asked only if the others fail.
+	// Peers take turns, which spreads the load. An unreachable one leaves the list, and is asked only if the others fail.
 	Peers []Source
 	// Pace is called with the size of each page before the next is read. It may be nil.
 	Pace func(ctx context.Context, byteCount int) error
@@ -65,6 +65,8 @@ func (f *Fetcher) querySource(ctx context.Context, source Source, query *peerpb.
 	})
 	if index := slices.Index(f.Peers, source); err != nil && index >= 0 {
 		f.Peers, f.unreachablePeers = slices.Delete(f.Peers, index, index+1), append(f.unreachablePeers, source)
+	} else if index := slices.Index(f.unreachablePeers, source); err == nil && index >= 0 {
+		f.Peers, f.unreachablePeers = append(f.Peers, source), slices.Delete(f.unreachablePeers, index, index+1)
 	}
 	if err == nil && answer.Error != "" {
 		err = errors.New(answer.Error)
@@ -99,24 +101,32 @@ func (f *Fetcher) paceBytes(ctx context.Context, byteCount int) error {
 }
 
 // FindFirstRoot returns the latest root before which, by any source's word, all roots have expired. Expiry is
-// replicated and final, so the word of one suffices.
-func (f *Fetcher) FindFirstRoot(ctx context.Context) (first wire.Root, err error) {
-	errs, found := []error{ErrUnreadable}, false
+// replicated and final, so the word of one suffices. That of a partial source counts only if all are partial.
+func (f *Fetcher) FindFirstRoot(ctx context.Context) (wire.Root, error) {
+	errs := []error{ErrUnreadable}
+	var completeRoots, partialRoots []history.RootRecord
 	for _, source := range f.listSources() {
 		answer, err := f.querySource(ctx, source, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_FIRST_ROOT})
 		var roots []history.RootRecord
 		if err == nil {
 			roots, err = decodeRoots(answer.Data)
 		}
-		if err == nil && len(roots) == 1 && (!found || roots[0].Compare(first.Position) > 0) {
-			first, found = roots[0].Root, true
+		switch {
+		case err != nil:
+			errs = append(errs, err)
+		case answer.IsDone:
+			completeRoots = append(completeRoots, roots...)
+		default:
+			partialRoots = append(partialRoots, roots...)
 		}
-		errs = append(errs, err)
 	}
-	if !found {
-		return first, errors.Join(errs...)
+	if len(completeRoots) == 0 && len(f.unreachablePeers) == 0 {
+		completeRoots = partialRoots
 	}
-	return first, nil
+	if len(completeRoots) == 0 {
+		return wire.Root{}, errors.Join(errs...)
+	}
+	return slices.MaxFunc(completeRoots, func(a, b history.RootRecord) int { return a.Compare(b.Position) }).Root, nil
 }
 
 // fetchRoots returns from and at least one of its successors, none of them past target.
@@ -217,15 +227,18 @@ func (f *Fetcher) fetchSpans(ctx context.Context, from, target wire.Root, emit f
 	return nil
 }
 
-// fetchRecords passes on the records at root, in pages of packed changes.
-func (f *Fetcher) fetchRecords(ctx context.Context, root wire.Root, emit func([]byte) error) error {
-	query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_RECORDS, To: root.ToProto()}
+// recordPage holds packed changes, and the key at which the next page starts.
+type recordPage struct{ changes, lastKey []byte }
+
+// fetchRecords passes on the records at root that follow afterKey.
+func (f *Fetcher) fetchRecords(ctx context.Context, root wire.Root, afterKey []byte, emit func(recordPage) error) error {
+	query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_RECORDS, To: root.ToProto(), AfterKey: afterKey}
 	for {
 		answer, err := f.fetchPage(ctx, query, nil)
 		if err != nil {
 			return fmt.Errorf("records at %s: %w", root.Position, err)
 		}
-		if err := emit(answer.Data); err != nil || answer.IsDone {
+		if err := emit(recordPage{answer.Data, answer.LastKey}); err != nil || answer.IsDone {
 			return err
 		}
 		query.AfterKey = answer.LastKey

@@ -14,7 +14,7 @@ import (
 )
 
 // answerTimeout is the silence after which a peer counts as unreachable.
-const answerTimeout = 10 * time.Second
+const answerTimeout = 30 * time.Second
 
 // isCompressed reports whether the data of the answers travels compressed. Files are compressed already.
 func isCompressed(query *peerpb.HistoryQuery) bool {

@@ -28,8 +28,9 @@ type Source interface {
 // LocalSource is the Source of a replica on this node.
 type LocalSource struct {
 	*history.Frozen
-	// IsPartial is true if the store lacks older history that is still retained. IsDamaged is true if it has known damage.
-	IsPartial, IsDamaged bool
+	// PartialSince is the generation of the oldest root if the store may lack older history, and else 0.
+	PartialSince uint64
+	IsDamaged    bool
 }
 
 // Query implements Source. Its pages are not compressed.
@@ -66,16 +67,18 @@ func (s *LocalSource) Query(ctx context.Context, query *peerpb.HistoryQuery, rec
 }
 
 // findFirstRoot answers with a root before which all have expired. At a damaged root table that is the last readable one.
+// A partial store answers once its oldest root has expired, and without IsDone: a hold may still cover an older one.
 func (s *LocalSource) findFirstRoot(answer *peerpb.HistoryAnswer) error {
-	if s.IsPartial {
-		return errors.New("the replica's history is partial")
-	}
+	answer.IsDone = s.PartialSince == 0
 	for position := (wire.Position{}); ; {
 		roots, err := s.ListRoots(position, rootsPerPage)
 		for index, root := range roots {
 			precedesSeed := root.Position == wire.Position{} && index+1 < len(roots) && isSeedRoot(roots[index+1].Position)
 			if precedesSeed || isSeedRoot(root.Position) {
 				continue
+			}
+			if root.Generation <= s.PartialSince && !answer.IsDone && !root.IsExpired {
+				return errors.New("the replica's history is partial")
 			}
 			answer.Data = appendRoot(answer.Data[:0], root)
 			if !root.IsExpired {
@@ -151,17 +154,17 @@ func (s *LocalSource) readRecords(query *peerpb.HistoryQuery, answer *peerpb.His
 }
 
 func (s *LocalSource) listFiles(answer *peerpb.HistoryAnswer) error {
-	if s.IsPartial || s.IsDamaged {
+	if s.PartialSince > 0 || s.IsDamaged {
 		return errors.New("the replica's history is partial or damaged")
 	}
 	for _, file := range s.ListFiles() {
-		answer.Files = append(answer.Files, &peerpb.HistoryFile{Name: file.Name, Bytes: file.Bytes})
+		answer.Files = append(answer.Files, &peerpb.HistoryFile{Name: file.Name, Bytes: file.Bytes, Checksum: file.Checksum})
 	}
 	return nil
 }
 
 func (s *LocalSource) copyFile(requested *peerpb.HistoryFile, writer *answerWriter) error {
-	file := history.FileInfo{Name: requested.GetName(), Bytes: requested.GetBytes()}
+	file := parseFile(requested)
 	if !slices.Contains(s.ListFiles(), file) {
 		return fmt.Errorf("the store has no file %q of %d bytes", file.Name, file.Bytes)
 	}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -108,10 +109,10 @@ type MachineFactory interface {
 	// Open opens the group's machine, and creates an empty one if there is none.
 	// An error that wraps ErrDamaged has the replica rebuilt.
 	Open(group *Group) (StateMachine, error)
-	// Restore replaces the group's state with the output of WriteSnapshot,
-	// atomically and durably. It changes nothing if a read fails. The machine is
-	// closed before and opened after.
-	Restore(group GroupID, snapshot io.Reader) error
+	// Restore replaces the group's state with the one that the output of WriteSnapshot holds or names,
+	// atomically and durably. It changes nothing if a read fails. The machine is closed before and opened
+	// after. ctx ends when the replica closes, and not with the sender's connection or leadership.
+	Restore(ctx context.Context, group GroupID, snapshot io.Reader) error
 	// Destroy durably deletes the state of a closed machine, if there is any.
 	Destroy(group GroupID) error
 }

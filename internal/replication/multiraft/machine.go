@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -98,8 +97,8 @@ type applyState struct {
 	machine      *machineHandle
 	machineState machineState
 	damage       error
-	// snapshotBody is the incoming snapshot in state machineRestoring.
-	snapshotBody io.Closer
+	// cancelRestore aborts the incoming snapshot. It is nil without one.
+	cancelRestore func()
 	// machineIndex is the machine's index once its queue has drained.
 	machineIndex uint64
 	// appliedIndex is the index that Raft counts as applied. It is ahead of machineIndex during a replay.
@@ -167,8 +166,8 @@ func (r *replica) finishOpening(err error) {
 }
 
 func (r *replica) closeMachine() {
-	if r.snapshotBody != nil {
-		_ = r.snapshotBody.Close()
+	if r.cancelRestore != nil {
+		r.cancelRestore()
 	}
 	handle := r.machine
 	if handle == nil {

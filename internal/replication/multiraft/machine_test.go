@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -79,7 +80,7 @@ func (f *testFactory) Open(group *Group) (StateMachine, error) {
 	return machine, nil
 }
 
-func (f *testFactory) Restore(id GroupID, snapshot io.Reader) error {
+func (f *testFactory) Restore(_ context.Context, id GroupID, snapshot io.Reader) error {
 	f.checkClosed(id, "Restore")
 	var image machineImage
 	if err := binary.Read(snapshot, binary.LittleEndian, &image); err != nil {

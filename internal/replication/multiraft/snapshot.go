@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -79,7 +80,7 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFinish)
 		return
 	}
-	if !r.hasOpenMachine() || !r.hasCompleteHistory() || !r.isPeerLive(p) || p.reply.flags&flagRestoring != 0 ||
+	if !r.hasOpenMachine() || !r.isPeerLive(p) || p.reply.flags&flagRestoring != 0 ||
 		w.tickCount < p.snapshotRetryTick || !acquireSlot(&host.sendingSnapshots, maxSendingSnapshots) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
@@ -211,13 +212,18 @@ func (r *replica) beginRestore(header snapshotHeader, body io.ReadCloser, done f
 	r.publishStatus()
 	r.failReads(ErrNoLeader)
 	r.closeMachine()
-	r.snapshotBody, r.hasBegunRestore = body, true
+	ctx, cancel := context.WithCancel(context.Background())
+	r.cancelRestore = func() {
+		cancel()
+		_ = body.Close()
+	}
+	r.hasBegunRestore = true
 	r.saveRecord()
-	r.runWhenDurable(func() { r.restoreMachine(body, done) })
+	r.runWhenDurable(func() { r.restoreMachine(ctx, body, done) })
 	return nil
 }
 
-func (r *replica) restoreMachine(body io.Reader, done func(error)) {
+func (r *replica) restoreMachine(ctx context.Context, body io.Reader, done func(error)) {
 	host := r.worker.host
 	if r.isClosed {
 		host.receivingSnapshots.Add(-1)
@@ -226,7 +232,7 @@ func (r *replica) restoreMachine(body io.Reader, done func(error)) {
 	}
 	r.slot.queue.pushLong(func() {
 		reader := &snapshotReader{source: bufio.NewReaderSize(body, snapshotBufferBytes)}
-		err := host.config.Machines.Restore(r.slot.id, reader)
+		err := host.config.Machines.Restore(ctx, r.slot.id, reader)
 		if err == nil {
 			_, err = io.Copy(io.Discard, reader)
 		}
@@ -239,7 +245,7 @@ func (r *replica) restoreMachine(body io.Reader, done func(error)) {
 // After a crash before the log record, the machine is ahead of the log. That is harmless:
 // its state is committed, and the entries up to its index are stored but not applied.
 func (r *replica) finishRestore(trailer *snapshotTrailer, err error, done func(error)) {
-	r.snapshotBody = nil
+	r.cancelRestore = nil
 	if r.isClosed {
 		done(ErrClosed)
 		return

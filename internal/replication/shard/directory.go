@@ -3,23 +3,27 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"strings"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
-	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 )
 
-// A replica's directory is replaced and deleted by renames, so a crash leaves the old state or the
-// new one. A directory with temporarySuffix is garbage; one with restoredSuffix is a complete
-// snapshot that supersedes the directory without the suffix. One with repairSuffix is a replacement
-// under construction, and records that the directory without the suffix is damaged.
+// A replica's directory is replaced and deleted by renames, so a crash leaves the old state or the new one.
+// The directories beside it have these suffixes.
 const (
+	// temporarySuffix marks garbage.
 	temporarySuffix = ".tmp"
-	restoredSuffix  = ".restored"
-	repairSuffix    = ".repair"
+	// restoredSuffix marks a complete directory that supersedes the one without a suffix.
+	restoredSuffix = ".restored"
+	// fetchSuffix marks the state of a snapshot under construction.
+	fetchSuffix = ".fetch"
+	// repairSuffix marks a replacement with all history under construction. Unless the replica's history is
+	// partial, it also records that the replica is damaged.
+	repairSuffix = ".repair"
+	// copySuffix marks an unfinished copy of a peer's files, which then becomes the replacement.
+	copySuffix = ".copy"
 )
 
 func (m *Manager) getPath(shard uint32, suffix string) string {
@@ -82,21 +86,12 @@ func (m *Manager) removeDirectory(shard uint32, suffix string) error {
 	return m.config.FS.RemoveAll(garbagePath)
 }
 
-// Restore implements multiraft.MachineFactory.
-func (m *Manager) Restore(shard multiraft.GroupID, snapshot io.Reader) error {
-	m.getSlot(shard).detach()
-	temporaryPath := m.getPath(shard, temporarySuffix)
-	err := m.config.History.Import(temporaryPath, snapshot)
-	if err == nil {
-		err = idempotency.Import(m.config.FS, temporaryPath, snapshot)
+// resetDirectory leaves an empty directory.
+func (m *Manager) resetDirectory(shard uint32, suffix string) error {
+	if err := m.removeDirectory(shard, suffix); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("shard %d: import snapshot: %w", shard, errors.Join(err, m.config.FS.RemoveAll(temporaryPath)))
-	}
-	if err := m.installDirectory(shard, temporarySuffix); err != nil {
-		return classifyError(shard, err)
-	}
-	return classifyError(shard, m.removeDirectory(shard, repairSuffix))
+	return fsync.CreateDirectory(m.config.FS, m.getPath(shard, suffix))
 }
 
 // Destroy implements multiraft.MachineFactory.
@@ -108,7 +103,7 @@ func (m *Manager) Destroy(shard multiraft.GroupID) error {
 		}
 	}
 	// A failed Restore can leave a snapshot that would block the next one, or supersede it at a restart.
-	for _, suffix := range []string{restoredSuffix, repairSuffix, ""} {
+	for _, suffix := range []string{restoredSuffix, fetchSuffix, repairSuffix, copySuffix, ""} {
 		if err := m.removeDirectory(shard, suffix); err != nil {
 			return classifyError(shard, err)
 		}

@@ -40,7 +40,7 @@ func TestIdempotencyKeysLastTheirLifetimeInRunsAndSnapshots(t *testing.T) {
 	index, err := source.replica.WriteSnapshot(&snapshot)
 	require.NoError(t, err)
 	require.NoError(t, target.replica.Close())
-	require.NoError(t, target.manager.Restore(0, &snapshot))
+	require.NoError(t, target.manager.Restore(t.Context(), 0, &snapshot))
 	target.index = index
 	target.openAsLeader()
 

@@ -85,12 +85,17 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	replica := &Replica{shard: shard, manager: m, group: group, store: store}
 	replica.state, err = decodeState(data)
 	if err == nil {
+		replica.partialSince, err = m.readPartialMarker(m.getPath(shard, ""))
+	}
+	if err == nil {
 		err = replica.keys.Open(&m.idempotency, m.getPath(shard, ""))
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	if m.hasDirectory(shard, repairSuffix) {
+	if replica.partialSince > 0 {
+		store.MarkPartial()
+	} else if m.hasDirectory(shard, repairSuffix) {
 		store.RecordDamage(fmt.Errorf("%w: found before the last start", history.ErrCorrupt))
 	}
 	store.SetHorizon(replica.horizonMs)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ import (
 // blocks and, where those end, from the other replicas. It serves what it can read meanwhile. A replica whose
 // machine has closed, because it cannot apply entries, does the same, and still offers its files to the others.
 // The leader usually rebuilds that one sooner, but cannot while no replica is complete.
+//
+// A new replica, whose history is partial, builds its replacement from a copy of an intact replica's files.
 
 const (
 	repairPollInterval   = 250 * time.Millisecond
@@ -59,6 +62,8 @@ type repairSlot struct {
 	group *multiraft.Group
 	// isInUse is true while the store is open, opening or closing.
 	isInUse bool
+	// isCleanedUp is true once the replica has been current since its last Open.
+	isCleanedUp bool
 	// stopTask ends the running repair and waits for it. It is nil without one.
 	stopTask func()
 }
@@ -71,7 +76,7 @@ func (m *Manager) getSlot(shard uint32) *repairSlot {
 func (s *repairSlot) setState(group *multiraft.Group, isInUse bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.group, s.isInUse = group, isInUse
+	s.group, s.isInUse, s.isCleanedUp = group, isInUse, false
 }
 
 func (s *repairSlot) markUnused() {
@@ -96,6 +101,9 @@ func (r *Replica) getHistoryProblem() string {
 	if err := r.store.GetDamage(); err != nil {
 		return fmt.Sprintf("repairing a damaged file: %v", err)
 	}
+	if r.partialSince > 0 {
+		return fmt.Sprintf("fetching the history before generation %d", r.partialSince)
+	}
 	return ""
 }
 
@@ -112,26 +120,39 @@ func (m *Manager) OpenSource(shard uint32) (*historysync.LocalSource, error) {
 		slot.mutex.Lock()
 		defer slot.mutex.Unlock()
 		if slot.group != nil && !slot.isInUse && slot.group.GetStatus().IsRepairable {
-			frozen, err := m.config.History.OpenFrozen(m.getPath(shard, ""))
-			if err != nil {
-				return nil, err
-			}
-			return &historysync.LocalSource{Frozen: frozen, IsDamaged: true}, nil
+			return m.openClosedSource(shard)
 		}
 	}
 	return nil, fmt.Errorf("shard %d has no readable store on this node", shard)
 }
 
-func (r *Replica) openSource() *historysync.LocalSource {
-	return &historysync.LocalSource{Frozen: r.store.Freeze(), IsDamaged: r.store.GetDamage() != nil}
+func (m *Manager) openClosedSource(shard uint32) (*historysync.LocalSource, error) {
+	partialSince, err := m.readPartialMarker(m.getPath(shard, ""))
+	if err != nil {
+		return nil, err
+	}
+	frozen, err := m.config.History.OpenFrozen(m.getPath(shard, ""))
+	if err != nil {
+		return nil, err
+	}
+	return &historysync.LocalSource{Frozen: frozen, PartialSince: partialSince, IsDamaged: true}, nil
 }
 
-// newFetcher returns a fetcher that reads the other members of group.
-func (m *Manager) newFetcher(group *multiraft.Group) *historysync.Fetcher {
-	members, fetcher := group.GetMembers(), &historysync.Fetcher{}
-	for _, nodeID := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(members.Voters, members.Learners)))) {
-		if nodeID != m.repairs.config.NodeID {
-			fetcher.Peers = append(fetcher.Peers, m.repairs.config.NewPeerSource(nodeID, group.GetID()))
+func (r *Replica) openSource() *historysync.LocalSource {
+	return &historysync.LocalSource{Frozen: r.store.Freeze(), PartialSince: r.partialSince, IsDamaged: r.store.GetDamage() != nil}
+}
+
+func listMemberNodes(group *multiraft.Group) []uint32 {
+	members := group.GetMembers()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(members.Voters, members.Learners))))
+}
+
+// newFetcher returns a fetcher that reads the replicas of shard on other nodes, in random order.
+func (m *Manager) newFetcher(shard uint32, nodeIDs []uint32) *historysync.Fetcher {
+	fetcher := &historysync.Fetcher{}
+	for _, index := range rand.Perm(len(nodeIDs)) {
+		if nodeIDs[index] != m.repairs.config.NodeID {
+			fetcher.Peers = append(fetcher.Peers, m.repairs.config.NewPeerSource(nodeIDs[index], shard))
 		}
 	}
 	return fetcher
@@ -180,6 +201,10 @@ func (m *Manager) startRepairIfNeeded(ctx context.Context, shard uint32, slot *r
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	group := slot.group
+	// A replica that has caught up from the log after all will not continue an interrupted snapshot.
+	if group != nil && !slot.isCleanedUp && !group.GetStatus().ConfirmedAt.IsZero() {
+		slot.isCleanedUp = m.removeDirectory(shard, fetchSuffix) == nil
+	}
 	if group == nil || !m.needsRepair(group) || slot.stopTask != nil {
 		return
 	}
@@ -205,17 +230,24 @@ func (m *Manager) repairUntilDone(ctx context.Context, task *repairTask, permits
 		err := task.run(ctx, permits)
 		if err == nil {
 			m.repairs.completedCount.Add(1)
-			logger.Info("repaired the replica")
+			logger.Info("the replica has all history again")
 		}
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		logger.Warn("the repair of the replica has failed, and will be repeated", "error", err)
 		if errors.Is(err, errDiskLow) || errors.Is(err, historysync.ErrRootMismatch) || errors.Is(err, history.ErrCorrupt) {
-			_ = task.resetDirectory() // The next attempt reports a lasting failure.
+			// The next attempt reports a lasting failure.
+			_ = errors.Join(m.resetDirectory(task.shard, repairSuffix), m.removeDirectory(task.shard, copySuffix))
 		}
 		if !wait.Sleep(ctx, wait.GetBackoff(failureCount, repairPollInterval, maxRepairRetryDelay)) {
 			return
 		}
 	}
+}
+
+func (s *repairSlot) getGroup() *multiraft.Group {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.group
 }

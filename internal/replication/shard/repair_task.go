@@ -37,15 +37,6 @@ type repairTask struct {
 
 func (t *repairTask) getPath() string { return t.manager.getPath(t.shard, repairSuffix) }
 
-// resetDirectory discards the progress. The empty directory remains as the record of the damage.
-func (t *repairTask) resetDirectory() error {
-	filesystem := t.manager.config.FS
-	if err := t.manager.removeDirectory(t.shard, repairSuffix); err != nil {
-		return err
-	}
-	return fsync.CreateDirectory(filesystem, t.getPath())
-}
-
 func (t *repairTask) closeBuilder() (err error) {
 	if t.builder != nil {
 		err = t.builder.Close()
@@ -69,6 +60,9 @@ func (t *repairTask) run(ctx context.Context, permits chan struct{}) (err error)
 		return ctx.Err()
 	}
 	defer func() { err = errors.Join(err, t.closeBuilder()) }()
+	if err := t.copyFilesIfPartial(ctx); err != nil {
+		return err
+	}
 	t.waitForFlush(ctx)
 	for isLast := false; ; {
 		startedAt := time.Now()
@@ -97,6 +91,28 @@ func (t *repairTask) confirmDamage(ctx context.Context) error {
 		}
 	}
 	return errors.New("no file of the history is damaged, so the replica needs a rebuild")
+}
+
+// copyFilesIfPartial starts the replacement from a peer's files. Without an intact peer it leaves it to the replay.
+func (t *repairTask) copyFilesIfPartial(ctx context.Context) error {
+	m, replica := t.manager, t.manager.GetReplica(t.shard)
+	names, err := m.config.FS.List(t.getPath())
+	if err != nil || len(names) > 0 || replica == nil || replica.partialSince == 0 {
+		return err
+	}
+	fetcher := m.newFetcher(t.shard, listMemberNodes(t.group))
+	defer fetcher.Close()
+	fetcher.Pace = m.paceRepair
+	err = fetcher.CopyFiles(ctx, m.config.History, m.getPath(t.shard, copySuffix))
+	if errors.Is(err, historysync.ErrNoIntactPeer) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := errors.Join(fsync.SyncDirectory(m.config.FS, m.getPath(t.shard, copySuffix)), m.removeDirectory(t.shard, repairSuffix)); err != nil {
+		return err
+	}
+	return m.renameDurably(m.getPath(t.shard, copySuffix), t.getPath())
 }
 
 // waitForFlush makes the last flush recent, since the other replicas may no longer have the root of an old one.
@@ -132,7 +148,7 @@ func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
 		}
 		return err
 	}
-	fetcher := t.manager.newFetcher(t.group)
+	fetcher := t.manager.newFetcher(t.shard, listMemberNodes(t.group))
 	defer fetcher.Close()
 	fetcher.Local, fetcher.Pace = source, t.manager.paceRepair
 	if t.builder == nil {
@@ -144,6 +160,9 @@ func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
 		return err
 	}
 	if err := errors.Join(t.builder.Finish(state), t.closeBuilder()); err != nil {
+		return err
+	}
+	if err := t.manager.removeDirectory(t.shard, copySuffix); err != nil {
 		return err
 	}
 	return t.installDirectory(ctx)
@@ -162,17 +181,20 @@ func (t *repairTask) openBuilder(ctx context.Context, fetcher *historysync.Fetch
 	if err != nil {
 		return err
 	}
-	if root, found := t.builder.GetRoot(); found && root.Compare(first.Position) >= 0 && root.Compare(target.Position) <= 0 {
+	// A copy can be ahead of an open replica, which then flushes again before the next attempt.
+	root, found := t.builder.GetRoot()
+	if found && root.Compare(first.Position) >= 0 && (root.Compare(target.Position) <= 0 || t.manager.GetReplica(t.shard) != nil) {
 		return nil
 	}
-	if err := errors.Join(t.closeBuilder(), t.resetDirectory()); err != nil {
+	if err := errors.Join(t.closeBuilder(), t.manager.resetDirectory(t.shard, repairSuffix)); err != nil {
 		return err
 	}
 	t.builder, err = historysync.OpenBuilder(t.manager.config.History, t.getPath())
 	if err != nil {
 		return err
 	}
-	return t.builder.Seed(ctx, fetcher, first)
+	t.builder.StartAt(first)
+	return nil
 }
 
 // installDirectory waits for a leader to hand over first.

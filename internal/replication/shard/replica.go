@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"fmt"
-	"io"
 	"sync/atomic"
 
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -30,6 +28,8 @@ type Replica struct {
 	digests      digestRing
 	durableIndex atomic.Uint64
 	writeCount   atomic.Uint64
+	// partialSince is the generation of the oldest root if the replica lacks older history, and else 0.
+	partialSince uint64
 	// durableIndexLimit is set by pinDurableState.
 	durableIndexLimit atomic.Pointer[uint64]
 	// appliedVersion is a copy of the state's version.
@@ -66,24 +66,6 @@ func (r *Replica) pinDurableState() (release func()) {
 		releaseKeys()
 		r.durableIndexLimit.Store(nil)
 	}
-}
-
-// WriteSnapshot implements multiraft.StateMachine.
-func (r *Replica) WriteSnapshot(output io.Writer) (index uint64, err error) {
-	defer r.keys.Pin()()
-	data, err := r.store.Export(output)
-	if err != nil {
-		r.ReportReadError(err)
-		return 0, fmt.Errorf("shard %d: %w", r.shard, err)
-	}
-	exported, err := decodeState(data)
-	if err == nil {
-		err = r.keys.Export(output, exported.keys)
-	}
-	if err != nil {
-		return 0, classifyError(r.shard, err)
-	}
-	return exported.appliedIndex, nil
 }
 
 // Close implements multiraft.StateMachine.

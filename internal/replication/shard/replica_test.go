@@ -310,7 +310,7 @@ func TestSnapshotCarriesSessionsAndHistory(t *testing.T) {
 	index, err := source.replica.WriteSnapshot(&snapshot)
 	require.NoError(t, err)
 	require.NoError(t, target.replica.Close())
-	require.NoError(t, target.manager.Restore(0, &snapshot))
+	require.NoError(t, target.manager.Restore(t.Context(), 0, &snapshot))
 	target.index = index
 	target.openAsLeader()
 	require.Equal(t, first, target.execute(newCommand(1, 1, newPut("k", "1"))))

@@ -98,12 +98,14 @@ func (f *Frozen) ReadDiffPage(request DiffRequest) (DiffPage, error) {
 type FileInfo struct {
 	Name  string
 	Bytes int64
+	// Checksum covers the metadata. It tells apart the files of different stores that have the same name and size.
+	Checksum uint32
 }
 
 // ListFiles returns the files of the last durable Flush. A directory with exactly these files is a copy of the store.
 func (f *Frozen) ListFiles() (files []FileInfo) {
 	for _, file := range f.store.view.Load().listFiles() {
-		files = append(files, FileInfo{f.store.environment.config.FS.PathBase(file.GetPath()), file.fileBytes})
+		files = append(files, FileInfo{f.store.environment.config.FS.PathBase(file.GetPath()), file.fileBytes, file.GetMetadataChecksum()})
 	}
 	return files
 }

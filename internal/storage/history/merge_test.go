@@ -136,7 +136,7 @@ func TestDamagedOrMissingRunIsDetected(t *testing.T) {
 				} else {
 					require.ErrorIs(t, diffErr, ErrCorrupt)
 				}
-				err = frozen.CopyFile(new(strings.Builder), FileInfo{run.getFileName(), run.fileBytes})
+				err = frozen.CopyFile(new(strings.Builder), FileInfo{Name: run.getFileName(), Bytes: run.fileBytes})
 				frozen.Close()
 			}
 			require.ErrorIs(t, err, ErrCorrupt, "%s, offset %d", run.GetPath(), offset)

@@ -63,7 +63,7 @@ func (s *Store) read(operation func(*reader) error) error {
 			break
 		}
 		if err == nil || s.view.Load().compactionCount == current.compactionCount {
-			return err
+			return s.maskMissingRoot(err)
 		}
 	}
 	return ErrClosed

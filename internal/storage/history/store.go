@@ -20,6 +20,7 @@ type Store struct {
 	horizonMs         atomic.Uint64
 	holds             atomic.Pointer[holdList]
 	damage            atomic.Pointer[error]
+	isPartial         atomic.Bool
 	isClosed          atomic.Bool
 	closed            chan struct{} // closed by Close; ends the waits of background work
 	runningFlushCount atomic.Int32

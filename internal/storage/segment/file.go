@@ -96,6 +96,9 @@ type File struct {
 // GetPath returns the path that was passed to NewFile.
 func (f *File) GetPath() string { return f.path }
 
+// GetMetadataChecksum returns the CRC-32C of the metadata that was passed to NewFile.
+func (f *File) GetMetadataChecksum() uint32 { return f.metadataChecksum }
+
 // Close waits for running reads and releases the descriptor. Later reads return ErrClosed.
 func (f *File) Close() {
 	f.mutex.Lock()

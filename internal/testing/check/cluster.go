@@ -79,7 +79,7 @@ func startCluster(ctx context.Context, r *run) (_ *faultyCluster, err error) {
 		Binary: r.Binary, Directory: r.Directory, Temporary: true, Proxies: true, TLS: true,
 		NodeCount: r.NodeCount, ShardCount: r.ShardCount, ReplicaCount: r.ReplicaCount, Retention: r.Retention,
 		// A small cache makes diffs read segment files.
-		ExtraArguments: []string{"--cache-size=16MiB", "--memory-limit=1GiB"}, Environment: []string{"GOMAXPROCS=4"}, MaxRSSBytes: maxNodeMemoryBytes,
+		ExtraArguments: []string{"--cache-size=16MiB", "--memory-limit=1GiB"}, Environment: []string{"GOMAXPROCS=4", scrubEnvironment}, MaxRSSBytes: maxNodeMemoryBytes,
 		OnExit: func(index int, err error) {
 			if !c.isRetired(index) {
 				r.recordFailure("node%d exited by itself: %v", index+1, err)

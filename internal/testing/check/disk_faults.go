@@ -186,5 +186,5 @@ func (f *injection) flipBit(path string) error {
 	offset := f.random.IntN(usedBytes)
 	data[offset] ^= 1 << f.random.IntN(8)
 	f.addDetail("%s/%s at %d of %d", filepath.Base(filepath.Dir(path)), filepath.Base(path), offset, usedBytes)
-	return os.WriteFile(path, data, 0o600)
+	return writeByteInPlace(path, offset, data[offset])
 }

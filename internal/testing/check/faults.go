@@ -46,6 +46,7 @@ var faultKinds = []faultKind{
 	{name: "old_disk_election", inject: (*injection).electFromOldDisk, needsWrites: true, needsSettling: true},
 	{name: "empty_disk", inject: (*injection).eraseDisk, needsSettling: true},
 	{name: "damaged_segment", inject: func(f *injection) error { return f.damageFiles("shards") }, needsSettling: true},
+	{name: "bit_rot", inject: (*injection).injectBitRot, needsSettling: true},
 	{name: "damaged_log", inject: func(f *injection) error { return f.damageFiles("log") }, needsSettling: true},
 	{name: "damaged_catalog", inject: (*injection).damageCatalogs},
 	{name: "slow_sync", inject: (*injection).stallSyncs, needsHooks: true, needsWrites: true},

@@ -1,0 +1,289 @@
+package shard
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
+)
+
+// From format version 2 on, a snapshot holds only the shard state and the idempotency keys, and names the root. The
+// receiver fetches the contents from all replicas, because only it knows what it has already:
+//
+//   - A returning replica replays the change sets that it has missed, onto links to its own files.
+//   - A new replica loads the records at the root, and votes. Its history is then partial, until a repair has copied the rest.
+//
+// In version 1 the sender exports all its files. Either form ends with the idempotency keys.
+
+const (
+	referenceMagic = "RDHR"
+	// partialMarkerPrefix and a generation name an empty file in a directory whose history starts at that generation.
+	partialMarkerPrefix = "partial-since-"
+)
+
+// maxReplayedDiskBytes is the size up to which a new replica replays all history at once, which then takes less
+// time than installing a second directory.
+var maxReplayedDiskBytes = failpoint.SelectLimit[uint64](4<<20, 64<<10)
+
+// snapshotReference precedes the node IDs and the shard state. Its fields are exported for encoding/binary.
+type snapshotReference struct {
+	Magic                 [len(referenceMagic)]byte
+	Root                  wire.Root
+	DiskBytes             uint64
+	NodeCount, StateBytes uint32
+}
+
+// WriteSnapshot implements multiraft.StateMachine.
+func (r *Replica) WriteSnapshot(output io.Writer) (index uint64, err error) {
+	defer r.keys.Pin()()
+	var data []byte
+	if group := r.manager.getSlot(r.shard).getGroup(); group != nil && r.manager.config.GetFormatVersion() >= wire.FormatVersion2 {
+		data, err = r.writeReference(output, listMemberNodes(group))
+	} else if problem := r.getHistoryProblem(); problem != "" {
+		err = fmt.Errorf("cannot export the files while %s", problem)
+	} else {
+		data, err = r.store.Export(output)
+	}
+	if err != nil {
+		r.ReportReadError(err)
+		return 0, fmt.Errorf("shard %d: %w", r.shard, err)
+	}
+	exported, err := decodeState(data)
+	if err == nil {
+		err = r.keys.Export(output, exported.keys)
+	}
+	return exported.appliedIndex, classifyError(r.shard, err)
+}
+
+func (r *Replica) writeReference(output io.Writer, nodeIDs []uint32) (state []byte, err error) {
+	frozen := r.store.Freeze()
+	defer frozen.Close()
+	root, state, err := frozen.ReadDurableState()
+	if err != nil {
+		return nil, err
+	}
+	reference := snapshotReference{[4]byte([]byte(referenceMagic)), root, uint64(r.store.Stats().DiskBytes), uint32(len(nodeIDs)), uint32(len(state))}
+	for _, part := range []any{reference, nodeIDs, state} {
+		if err := binary.Write(output, binary.LittleEndian, part); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// Restore implements multiraft.MachineFactory.
+func (m *Manager) Restore(ctx context.Context, shard multiraft.GroupID, snapshot io.Reader) error {
+	m.getSlot(shard).detach()
+	input, restore := bufio.NewReader(snapshot), m.restoreExport
+	if magic, _ := input.Peek(len(referenceMagic)); string(magic) == referenceMagic {
+		restore = m.restoreReference
+	}
+	if err := errors.Join(restore(ctx, shard, input), m.config.FS.RemoveAll(m.getPath(shard, temporarySuffix))); err != nil {
+		return fmt.Errorf("shard %d: restore snapshot: %w", shard, err)
+	}
+	return nil
+}
+
+func (m *Manager) restoreExport(_ context.Context, shard uint32, input io.Reader) error {
+	temporaryPath := m.getPath(shard, temporarySuffix)
+	if err := m.config.History.Import(temporaryPath, input); err != nil {
+		return err
+	}
+	if err := idempotency.Import(m.config.FS, temporaryPath, input); err != nil {
+		return err
+	}
+	if err := m.installDirectory(shard, temporarySuffix); err != nil {
+		return err
+	}
+	return m.removeDirectory(shard, repairSuffix)
+}
+
+func (m *Manager) restoreReference(ctx context.Context, shard uint32, input io.Reader) error {
+	var reference snapshotReference
+	if err := binary.Read(input, binary.LittleEndian, &reference); err != nil {
+		return err
+	}
+	if reference.NodeCount > multiraft.MaxNodeID {
+		return fmt.Errorf("expected at most %d nodes, actual %d", multiraft.MaxNodeID, reference.NodeCount)
+	}
+	nodeIDs := make([]uint32, reference.NodeCount)
+	var state bytes.Buffer
+	if err := binary.Read(input, binary.LittleEndian, nodeIDs); err != nil {
+		return err
+	}
+	if _, err := io.CopyN(&state, input, int64(reference.StateBytes)); err != nil {
+		return err
+	}
+	// Once the input is read, the transfer no longer depends on the sender.
+	keysPath := m.getPath(shard, temporarySuffix)
+	if err := fsync.CreateDirectory(m.config.FS, keysPath); err != nil {
+		return err
+	}
+	if err := idempotency.Import(m.config.FS, keysPath, input); err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, input); err != nil {
+		return err
+	}
+	task := &fetchTask{manager: m, shard: shard, reference: reference, state: state.Bytes(), fetcher: m.newFetcher(shard, nodeIDs)}
+	defer task.fetcher.Close()
+	if err := task.run(ctx); err != nil {
+		return err
+	}
+	if err := linkSubdirectories(m.config.FS, keysPath, task.getPath()); err != nil {
+		return err
+	}
+	return m.installDirectory(shard, fetchSuffix)
+}
+
+// fetchTask builds the directory with fetchSuffix.
+type fetchTask struct {
+	manager   *Manager
+	shard     uint32
+	reference snapshotReference
+	state     []byte
+	fetcher   *historysync.Fetcher
+}
+
+func (t *fetchTask) getPath() string { return t.manager.getPath(t.shard, fetchSuffix) }
+
+// errNoStart means that the directory holds nothing to continue from.
+var errNoStart = errors.New("the directory has no usable root")
+
+// run tries the starting points in order of cost: an interrupted transfer, the replica's own files, and nothing.
+func (t *fetchTask) run(ctx context.Context) (err error) {
+	for _, prepare := range []func(context.Context) (*historysync.Builder, error){t.resumeTransfer, t.linkOwnFiles, t.startEmpty} {
+		var builder *historysync.Builder
+		builder, err = prepare(ctx)
+		if err == nil {
+			err = t.finishBuilder(ctx, builder)
+		}
+		// An unreachable replica may have the missing part, but the one that answered proves that there is another way.
+		isDeadEnd := errors.Is(err, errNoStart) || errors.Is(err, history.ErrCorrupt) || errors.Is(err, historysync.ErrRootMismatch) ||
+			errors.Is(err, historysync.ErrUnreadable) && len(t.fetcher.Peers) > 0
+		if !isDeadEnd {
+			return err
+		}
+		if !errors.Is(err, errNoStart) {
+			t.manager.repairs.config.Logger.Warn("fetching the state of a snapshot failed", "shard", t.shard, "error", err)
+		}
+		if err := t.manager.removeDirectory(t.shard, fetchSuffix); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (t *fetchTask) finishBuilder(ctx context.Context, builder *historysync.Builder) (err error) {
+	defer func() { err = errors.Join(err, builder.Close()) }()
+	if root, found := builder.GetRoot(); !found || root.Compare(t.reference.Root.Position) > 0 {
+		return errNoStart
+	}
+	if err := builder.Advance(ctx, t.fetcher, t.reference.Root); err != nil {
+		return err
+	}
+	return builder.Finish(t.state)
+}
+
+func (t *fetchTask) resumeTransfer(context.Context) (*historysync.Builder, error) {
+	if !t.manager.hasDirectory(t.shard, fetchSuffix) {
+		return nil, errNoStart
+	}
+	return historysync.OpenBuilder(t.manager.config.History, t.getPath())
+}
+
+// linkOwnFiles keeps the directory with repairSuffix, since any damage stays too.
+func (t *fetchTask) linkOwnFiles(ctx context.Context) (*historysync.Builder, error) {
+	m, livePath := t.manager, t.manager.getPath(t.shard, "")
+	source, err := m.openClosedSource(t.shard)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	if root, _, err := source.ReadDurableState(); err != nil || root.Position == (wire.Position{}) {
+		return nil, errors.Join(err, errNoStart)
+	}
+	partialSince, err := m.readPartialMarker(livePath)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, file := range source.ListFiles() {
+		names = append(names, file.Name)
+	}
+	if partialSince > 0 {
+		names = append(names, getPartialMarkerName(partialSince))
+	}
+	// A directory with only some of the links would pass as an older store.
+	const linkSuffix = fetchSuffix + temporarySuffix
+	if err := m.config.FS.RemoveAll(m.getPath(t.shard, linkSuffix)); err != nil {
+		return nil, err
+	}
+	if err := linkFiles(m.config.FS, livePath, m.getPath(t.shard, linkSuffix), names); err != nil {
+		return nil, err
+	}
+	if err := m.renameDurably(m.getPath(t.shard, linkSuffix), t.getPath()); err != nil {
+		return nil, err
+	}
+	return t.resumeTransfer(ctx)
+}
+
+func (t *fetchTask) startEmpty(ctx context.Context) (*historysync.Builder, error) {
+	m, start := t.manager, t.reference.Root
+	first, err := t.fetcher.FindFirstRoot(ctx)
+	isComplete := err == nil && (t.reference.DiskBytes <= maxReplayedDiskBytes || first.Compare(start.Position) >= 0)
+	if isComplete && first.Compare(start.Position) < 0 {
+		start = first
+	}
+	if err := errors.Join(m.resetDirectory(t.shard, fetchSuffix), m.removeDirectory(t.shard, repairSuffix)); err != nil {
+		return nil, err
+	}
+	if !isComplete && start.Generation > 0 {
+		if err := m.writePartialMarker(t.getPath(), start.Generation); err != nil {
+			return nil, err
+		}
+	}
+	builder, err := historysync.OpenBuilder(m.config.History, t.getPath())
+	if err == nil {
+		builder.StartAt(start)
+	}
+	return builder, err
+}
+
+func getPartialMarkerName(generation uint64) string {
+	return fmt.Sprint(partialMarkerPrefix, generation)
+}
+
+func (m *Manager) writePartialMarker(directory string, generation uint64) error {
+	file, err := m.config.FS.Create(m.config.FS.PathJoin(directory, getPartialMarkerName(generation)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), fsync.SyncDirectory(m.config.FS, directory))
+}
+
+// readPartialMarker returns 0 if the directory has none.
+func (m *Manager) readPartialMarker(directory string) (generation uint64, err error) {
+	names, err := m.config.FS.List(directory)
+	for _, name := range names {
+		if digits, found := strings.CutPrefix(name, partialMarkerPrefix); found {
+			return strconv.ParseUint(digits, 10, 64)
+		}
+	}
+	return 0, err
+}
