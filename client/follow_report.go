@@ -17,7 +17,8 @@ const consumerReportInterval = 5 * time.Second
 func (f *follower) runReporter(selection *diffSelection) {
 	// currentAt holds, like f.shards, the last report at which the copy was known to be current, or 0.
 	currentAt := make([]time.Duration, len(f.shards))
-	for delay := wait.AddJitter(time.Second); wait.Sleep(f.ctx, delay); delay = consumerReportInterval {
+	// The first report reopens a hold before the cursors move on, and the second has their age.
+	for delay, nextDelay := time.Duration(0), wait.AddJitter(time.Second); wait.Sleep(f.ctx, delay); delay, nextDelay = nextDelay, consumerReportInterval {
 		report := f.buildReport(currentAt)
 		report.Prefixes = selection.prefixes
 		addresses := f.cluster.sampleAddresses()
@@ -69,6 +70,10 @@ func (f *follower) buildReport(currentAt []time.Duration) *rootdiffv1.ConsumerRe
 			since = min(since, currentAt[index])
 		case shard.cursor != "" || !shard.isBehind:
 			report.IsLagUnknown = true // No answer has given the age of the cursor, or no doorbell has arrived.
+		}
+		if !f.options.DeferConfirmation {
+			info, _ := ParseCursor(shard.cursor) // Without a position the generation is 0, from which a hold keeps everything.
+			report.Shards, report.Generations = append(report.Shards, shardID), append(report.Generations, info.GetOldestGeneration())
 		}
 		if shard.isBehind || !confirmed.hasShard(shardID) {
 			report.BehindShardCount++

@@ -50,9 +50,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} consumers stopped reporting. Restart them, or run rootdiff consumer remove."}
       - alert: RootdiffCursorExpiring
-        expr: rootdiff_cluster_max_consumer_lag_seconds > 0.75 * rootdiff_retention_seconds
+        expr: rootdiff_cluster_max_unheld_consumer_lag_seconds > 0.75 * rootdiff_retention_seconds
         labels: {severity: page}
-        annotations: {summary: "A consumer has used 75% of the retention period. Restart it or raise the retention."}
+        annotations: {summary: "A consumer has used 75% of the retention period. Restart it, or run rootdiff consumer hold."}
+      - alert: RootdiffHoldEnding
+        expr: rootdiff_cluster_max_hold_usage_ratio > 0.75
+        labels: {severity: page}
+        annotations: {summary: "A consumer has used 75% of its hold's limit. Restart it, or raise the limit."}
       - alert: RootdiffDiskFilling
         expr: predict_linear(rootdiff_disk_free_bytes[1h], 6 * 3600) < rootdiff_disk_reserve_bytes
         for: 15m

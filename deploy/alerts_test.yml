@@ -15,7 +15,8 @@ tests:
       - {series: rootdiff_scrub_age_seconds, values: 0+60x130}
       - {series: rootdiff_scrub_period_seconds, values: 3600x130}
       - {series: rootdiff_diverged_replicas_total, values: 0x130}
-      - {series: rootdiff_cluster_max_consumer_lag_seconds, values: 0x9 70000x120}
+      - {series: rootdiff_cluster_max_unheld_consumer_lag_seconds, values: 0x9 70000x120}
+      - {series: rootdiff_cluster_max_hold_usage_ratio, values: 0.7x9 0.8x120}
       - {series: rootdiff_cluster_max_online_consumer_lag_seconds, values: 0x9 400x120}
       - {series: rootdiff_cluster_offline_consumers, values: 0x9 3x120}
       - {series: rootdiff_retention_seconds, values: 86400x130}
@@ -88,7 +89,13 @@ tests:
         eval_time: 2h
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "A consumer has used 75% of the retention period. Restart it or raise the retention."}
+            exp_annotations: {summary: "A consumer has used 75% of the retention period. Restart it, or run rootdiff consumer hold."}
+      - {alertname: RootdiffHoldEnding, eval_time: 9m}
+      - alertname: RootdiffHoldEnding
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A consumer has used 75% of its hold's limit. Restart it, or raise the limit."}
       - {alertname: RootdiffDiskFilling, eval_time: 9m}
       - alertname: RootdiffDiskFilling
         eval_time: 2h

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -15,7 +16,7 @@ func init() { addCommand(newConsumerCommand) }
 
 func newConsumerCommand(global *globalFlags) *cobra.Command {
 	return addSubcommands(&cobra.Command{Use: "consumer", Short: "Inspect and manage named consumers"},
-		newConsumerListCommand(global), newConsumerRemoveCommand(global))
+		newConsumerListCommand(global), newConsumerHoldCommand(global), newConsumerReleaseCommand(global), newConsumerRemoveCommand(global))
 }
 
 func newConsumerListCommand(global *globalFlags) *cobra.Command {
@@ -33,6 +34,51 @@ func newConsumerListCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			return printResponse(command, global, response, func(output io.Writer) { printConsumers(output, response.Consumers) })
+		},
+	}
+}
+
+func newConsumerHoldCommand(global *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "hold NAME",
+		Short: "Keep a consumer's cursors valid past the retention period",
+		Long: "Keep the cursors of a named consumer or a group valid while it is at most --limit behind, until \"consumer release\".\n\n" +
+			"The consumer may be running or already offline. The cluster keeps only the history around its cursors.\n" +
+			"A hold cannot bring back a cursor that has expired. Repeat the command to change the limit.",
+		Example: "  rootdiff consumer hold billing --limit 72h",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			limitMs, err := readMilliseconds(command, "limit")
+			if err != nil {
+				return err
+			}
+			if limitMs == 0 {
+				return newUsageError("expected --limit, such as 72h")
+			}
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.HoldConsumer, &rootdiffv1.HoldConsumerRequest{Name: arguments[0], LimitMs: limitMs})
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) { printConsumers(output, response.Consumers) })
+		},
+	}
+	command.Flags().Duration("limit", 0, "how far the consumer may fall behind; more than the retention (required)")
+	return command
+}
+
+func newConsumerReleaseCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "release NAME",
+		Short:   "End a consumer's hold",
+		Long:    "End a consumer's hold. Its cursors that are older than the retention period expire.",
+		Example: "  rootdiff consumer release billing",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ReleaseConsumer, &rootdiffv1.ReleaseConsumerRequest{Name: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return printResponse(command, global, response, func(output io.Writer) { fmt.Fprintf(output, "Released the hold of consumer %q.\n", arguments[0]) })
 		},
 	}
 }
@@ -67,7 +113,7 @@ func newConsumerRemoveCommand(global *globalFlags) *cobra.Command {
 }
 
 func printConsumers(output io.Writer, consumers []*rootdiffv1.ConsumerStatus) {
-	fmt.Fprintln(output, "NAME\tINSTANCE\tSTATE\tSHARDS\tBEHIND\tLAG\tEXPIRES IN\tLAST REPORT")
+	fmt.Fprintln(output, "NAME\tINSTANCE\tSTATE\tSHARDS\tBEHIND\tLAG\tEXPIRES IN\tLAST REPORT\tHOLD\tHOLD COST")
 	for _, consumer := range consumers {
 		state, expiry := "offline", "expired"
 		behind, lag := strconv.Itoa(int(consumer.BehindShardCount)), formatMilliseconds(consumer.LagMs)
@@ -80,13 +126,17 @@ func printConsumers(output io.Writer, consumers []*rootdiffv1.ConsumerStatus) {
 		if consumer.ExpiresInMs > 0 {
 			expiry = formatMilliseconds(consumer.ExpiresInMs)
 		}
+		hold := "-\t-"
+		if consumer.HoldLimitMs > 0 {
+			hold = formatMilliseconds(consumer.HoldLimitMs) + "\t" + humanize.IBytes(consumer.HeldBytes)
+		}
 		if consumer.IsLagUnknown {
 			behind, lag = "unknown", "unknown"
 			if consumer.ExpiresInMs > 0 {
 				expiry = "unknown"
 			}
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s ago\n", appendPrintable(nil, consumer.Name),
-			appendPrintable(nil, cmp.Or(consumer.Instance, "-")), state, consumer.ShardCount, behind, lag, expiry, formatMilliseconds(consumer.ReportAgeMs))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s ago\t%s\n", appendPrintable(nil, consumer.Name),
+			appendPrintable(nil, cmp.Or(consumer.Instance, "-")), state, consumer.ShardCount, behind, lag, expiry, formatMilliseconds(consumer.ReportAgeMs), hold)
 	}
 }

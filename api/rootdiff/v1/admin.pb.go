@@ -1298,7 +1298,7 @@ type ConsumerStatus struct {
 	BehindShardCount uint32                 `protobuf:"varint,5,opt,name=behind_shard_count,json=behindShardCount,proto3" json:"behind_shard_count,omitempty"`
 	// For an offline consumer an upper bound: the last reported lag plus the time since that report.
 	LagMs uint64 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	// The retention minus the lag. Negative if the oldest cursor may have expired.
+	// The retention, or the limit of a hold, minus the lag. Negative if the oldest cursor may have expired.
 	ExpiresInMs int64  `protobuf:"varint,7,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
 	ReportAgeMs uint64 `protobuf:"varint,8,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
 	// True if the consumer has not confirmed what it applied. lag_ms is then a lower bound, and
@@ -1306,7 +1306,11 @@ type ConsumerStatus struct {
 	IsLagUnknown bool `protobuf:"varint,9,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
 	IsGroup      bool `protobuf:"varint,10,opt,name=is_group,json=isGroup,proto3" json:"is_group,omitempty"`
 	// The live members of a group.
-	MemberCount   uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	MemberCount uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// The limit of the consumer's hold, or 0, and the disk space that one copy of all shards spends on it.
+	// Both are those of the name, not of the instance. Holds that cover the same history share its space.
+	HoldLimitMs   uint64 `protobuf:"varint,12,opt,name=hold_limit_ms,json=holdLimitMs,proto3" json:"hold_limit_ms,omitempty"`
+	HeldBytes     uint64 `protobuf:"varint,13,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1422,20 @@ func (x *ConsumerStatus) GetMemberCount() uint32 {
 	return 0
 }
 
+func (x *ConsumerStatus) GetHoldLimitMs() uint64 {
+	if x != nil {
+		return x.HoldLimitMs
+	}
+	return 0
+}
+
+func (x *ConsumerStatus) GetHeldBytes() uint64 {
+	if x != nil {
+		return x.HeldBytes
+	}
+	return 0
+}
+
 type ListConsumersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consumers     []*ConsumerStatus      `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"`
@@ -1462,6 +1480,183 @@ func (x *ListConsumersResponse) GetConsumers() []*ConsumerStatus {
 	return nil
 }
 
+type HoldConsumerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// How long a root of the consumer stays diffable after it was superseded. It must exceed the retention.
+	LimitMs       uint64 `protobuf:"varint,2,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldConsumerRequest) Reset() {
+	*x = HoldConsumerRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldConsumerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldConsumerRequest) ProtoMessage() {}
+
+func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldConsumerRequest.ProtoReflect.Descriptor instead.
+func (*HoldConsumerRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HoldConsumerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HoldConsumerRequest) GetLimitMs() uint64 {
+	if x != nil {
+		return x.LimitMs
+	}
+	return 0
+}
+
+type HoldConsumerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consumers     []*ConsumerStatus      `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldConsumerResponse) Reset() {
+	*x = HoldConsumerResponse{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldConsumerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldConsumerResponse) ProtoMessage() {}
+
+func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldConsumerResponse.ProtoReflect.Descriptor instead.
+func (*HoldConsumerResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *HoldConsumerResponse) GetConsumers() []*ConsumerStatus {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+type ReleaseConsumerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseConsumerRequest) Reset() {
+	*x = ReleaseConsumerRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseConsumerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseConsumerRequest) ProtoMessage() {}
+
+func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseConsumerRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseConsumerRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReleaseConsumerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ReleaseConsumerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseConsumerResponse) Reset() {
+	*x = ReleaseConsumerResponse{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseConsumerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseConsumerResponse) ProtoMessage() {}
+
+func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseConsumerResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseConsumerResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
 type RemoveConsumerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1475,7 +1670,7 @@ type RemoveConsumerRequest struct {
 
 func (x *RemoveConsumerRequest) Reset() {
 	*x = RemoveConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1682,7 @@ func (x *RemoveConsumerRequest) String() string {
 func (*RemoveConsumerRequest) ProtoMessage() {}
 
 func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1695,7 @@ func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveConsumerRequest) GetName() string {
@@ -1533,7 +1728,7 @@ type RemoveConsumerResponse struct {
 
 func (x *RemoveConsumerResponse) Reset() {
 	*x = RemoveConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1740,7 @@ func (x *RemoveConsumerResponse) String() string {
 func (*RemoveConsumerResponse) ProtoMessage() {}
 
 func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1753,7 @@ func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -1582,7 +1777,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1789,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1802,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Token) GetName() string {
@@ -1649,7 +1844,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1856,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1869,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -1709,7 +1904,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1916,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1929,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -1759,7 +1954,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1966,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1979,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type ListTokensResponse struct {
@@ -1796,7 +1991,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2003,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2016,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -1840,7 +2035,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2047,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2060,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -1885,7 +2080,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2092,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2105,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2022,7 +2217,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x10SetConfigRequest\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x04R\vretentionMs\x12&\n" +
 	"\x0frepair_grace_ms\x18\x02 \x01(\x04R\rrepairGraceMs\"\x16\n" +
-	"\x14ListConsumersRequest\"\xef\x02\n" +
+	"\x14ListConsumersRequest\"\xb2\x03\n" +
 	"\x0eConsumerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1b\n" +
@@ -2036,9 +2231,20 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x0eis_lag_unknown\x18\t \x01(\bR\fisLagUnknown\x12\x19\n" +
 	"\bis_group\x18\n" +
 	" \x01(\bR\aisGroup\x12!\n" +
-	"\fmember_count\x18\v \x01(\rR\vmemberCount\"R\n" +
+	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12\"\n" +
+	"\rhold_limit_ms\x18\f \x01(\x04R\vholdLimitMs\x12\x1d\n" +
+	"\n" +
+	"held_bytes\x18\r \x01(\x04R\theldBytes\"R\n" +
 	"\x15ListConsumersResponse\x129\n" +
-	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"|\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"D\n" +
+	"\x13HoldConsumerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\blimit_ms\x18\x02 \x01(\x04R\alimitMs\"Q\n" +
+	"\x14HoldConsumerResponse\x129\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\",\n" +
+	"\x16ReleaseConsumerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x19\n" +
+	"\x17ReleaseConsumerResponse\"|\n" +
 	"\x15RemoveConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\binstance\x18\x02 \x01(\tH\x00R\binstance\x88\x01\x01\x12!\n" +
@@ -2070,7 +2276,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x02\x12\x17\n" +
 	"\x13NODE_STATE_REMOVING\x10\x03\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x042\xe5\a\n" +
+	"\x12NODE_STATE_REMOVED\x10\x042\x98\t\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -2082,7 +2288,9 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\vConfirmDisk\x12\x1f.rootdiff.v1.ConfirmDiskRequest\x1a .rootdiff.v1.ConfirmDiskResponse\x12F\n" +
 	"\tSetConfig\x12\x1d.rootdiff.v1.SetConfigRequest\x1a\x1a.rootdiff.v1.ClusterConfig\x12V\n" +
 	"\rListConsumers\x12!.rootdiff.v1.ListConsumersRequest\x1a\".rootdiff.v1.ListConsumersResponse\x12Y\n" +
-	"\x0eRemoveConsumer\x12\".rootdiff.v1.RemoveConsumerRequest\x1a#.rootdiff.v1.RemoveConsumerResponse\x12P\n" +
+	"\x0eRemoveConsumer\x12\".rootdiff.v1.RemoveConsumerRequest\x1a#.rootdiff.v1.RemoveConsumerResponse\x12S\n" +
+	"\fHoldConsumer\x12 .rootdiff.v1.HoldConsumerRequest\x1a!.rootdiff.v1.HoldConsumerResponse\x12\\\n" +
+	"\x0fReleaseConsumer\x12#.rootdiff.v1.ReleaseConsumerRequest\x1a$.rootdiff.v1.ReleaseConsumerResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.rootdiff.v1.CreateTokenRequest\x1a .rootdiff.v1.CreateTokenResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.rootdiff.v1.ListTokensRequest\x1a\x1f.rootdiff.v1.ListTokensResponse\x12P\n" +
@@ -2101,39 +2309,43 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
-	(NodeState)(0),                 // 0: rootdiff.v1.NodeState
-	(*ClusterConfig)(nil),          // 1: rootdiff.v1.ClusterConfig
-	(*InitRequest)(nil),            // 2: rootdiff.v1.InitRequest
-	(*InitResponse)(nil),           // 3: rootdiff.v1.InitResponse
-	(*NodeStatus)(nil),             // 4: rootdiff.v1.NodeStatus
-	(*GroupStatus)(nil),            // 5: rootdiff.v1.GroupStatus
-	(*StatusRequest)(nil),          // 6: rootdiff.v1.StatusRequest
-	(*StatusResponse)(nil),         // 7: rootdiff.v1.StatusResponse
-	(*ListNodesRequest)(nil),       // 8: rootdiff.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 9: rootdiff.v1.ListNodesResponse
-	(*DrainRequest)(nil),           // 10: rootdiff.v1.DrainRequest
-	(*DrainResponse)(nil),          // 11: rootdiff.v1.DrainResponse
-	(*RemoveRequest)(nil),          // 12: rootdiff.v1.RemoveRequest
-	(*RemoveResponse)(nil),         // 13: rootdiff.v1.RemoveResponse
-	(*SafeToStopRequest)(nil),      // 14: rootdiff.v1.SafeToStopRequest
-	(*SafeToStopResponse)(nil),     // 15: rootdiff.v1.SafeToStopResponse
-	(*ConfirmDiskRequest)(nil),     // 16: rootdiff.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),    // 17: rootdiff.v1.ConfirmDiskResponse
-	(*SetConfigRequest)(nil),       // 18: rootdiff.v1.SetConfigRequest
-	(*ListConsumersRequest)(nil),   // 19: rootdiff.v1.ListConsumersRequest
-	(*ConsumerStatus)(nil),         // 20: rootdiff.v1.ConsumerStatus
-	(*ListConsumersResponse)(nil),  // 21: rootdiff.v1.ListConsumersResponse
-	(*RemoveConsumerRequest)(nil),  // 22: rootdiff.v1.RemoveConsumerRequest
-	(*RemoveConsumerResponse)(nil), // 23: rootdiff.v1.RemoveConsumerResponse
-	(*Token)(nil),                  // 24: rootdiff.v1.Token
-	(*CreateTokenRequest)(nil),     // 25: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 26: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),      // 27: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 28: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),     // 29: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),    // 30: rootdiff.v1.RevokeTokenResponse
+	(NodeState)(0),                  // 0: rootdiff.v1.NodeState
+	(*ClusterConfig)(nil),           // 1: rootdiff.v1.ClusterConfig
+	(*InitRequest)(nil),             // 2: rootdiff.v1.InitRequest
+	(*InitResponse)(nil),            // 3: rootdiff.v1.InitResponse
+	(*NodeStatus)(nil),              // 4: rootdiff.v1.NodeStatus
+	(*GroupStatus)(nil),             // 5: rootdiff.v1.GroupStatus
+	(*StatusRequest)(nil),           // 6: rootdiff.v1.StatusRequest
+	(*StatusResponse)(nil),          // 7: rootdiff.v1.StatusResponse
+	(*ListNodesRequest)(nil),        // 8: rootdiff.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 9: rootdiff.v1.ListNodesResponse
+	(*DrainRequest)(nil),            // 10: rootdiff.v1.DrainRequest
+	(*DrainResponse)(nil),           // 11: rootdiff.v1.DrainResponse
+	(*RemoveRequest)(nil),           // 12: rootdiff.v1.RemoveRequest
+	(*RemoveResponse)(nil),          // 13: rootdiff.v1.RemoveResponse
+	(*SafeToStopRequest)(nil),       // 14: rootdiff.v1.SafeToStopRequest
+	(*SafeToStopResponse)(nil),      // 15: rootdiff.v1.SafeToStopResponse
+	(*ConfirmDiskRequest)(nil),      // 16: rootdiff.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),     // 17: rootdiff.v1.ConfirmDiskResponse
+	(*SetConfigRequest)(nil),        // 18: rootdiff.v1.SetConfigRequest
+	(*ListConsumersRequest)(nil),    // 19: rootdiff.v1.ListConsumersRequest
+	(*ConsumerStatus)(nil),          // 20: rootdiff.v1.ConsumerStatus
+	(*ListConsumersResponse)(nil),   // 21: rootdiff.v1.ListConsumersResponse
+	(*HoldConsumerRequest)(nil),     // 22: rootdiff.v1.HoldConsumerRequest
+	(*HoldConsumerResponse)(nil),    // 23: rootdiff.v1.HoldConsumerResponse
+	(*ReleaseConsumerRequest)(nil),  // 24: rootdiff.v1.ReleaseConsumerRequest
+	(*ReleaseConsumerResponse)(nil), // 25: rootdiff.v1.ReleaseConsumerResponse
+	(*RemoveConsumerRequest)(nil),   // 26: rootdiff.v1.RemoveConsumerRequest
+	(*RemoveConsumerResponse)(nil),  // 27: rootdiff.v1.RemoveConsumerResponse
+	(*Token)(nil),                   // 28: rootdiff.v1.Token
+	(*CreateTokenRequest)(nil),      // 29: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 30: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),       // 31: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 32: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),      // 33: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),     // 34: rootdiff.v1.RevokeTokenResponse
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -2145,40 +2357,45 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	5,  // 6: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
 	4,  // 7: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
 	20, // 8: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 9: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	24, // 10: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
-	24, // 11: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
-	2,  // 12: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
-	6,  // 13: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
-	8,  // 14: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
-	10, // 15: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
-	12, // 16: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
-	14, // 17: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
-	16, // 18: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
-	18, // 19: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
-	19, // 20: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
-	22, // 21: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
-	25, // 22: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	27, // 23: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	29, // 24: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	3,  // 25: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	7,  // 26: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	9,  // 27: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	11, // 28: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	13, // 29: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	15, // 30: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	17, // 31: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	1,  // 32: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	21, // 33: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	23, // 34: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	26, // 35: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	28, // 36: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	30, // 37: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	25, // [25:38] is the sub-list for method output_type
-	12, // [12:25] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 9: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	20, // 10: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	28, // 11: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
+	28, // 12: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
+	2,  // 13: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
+	6,  // 14: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
+	8,  // 15: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
+	10, // 16: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
+	12, // 17: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
+	14, // 18: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
+	16, // 19: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
+	18, // 20: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
+	19, // 21: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
+	26, // 22: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
+	22, // 23: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
+	24, // 24: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
+	29, // 25: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	31, // 26: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	33, // 27: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	3,  // 28: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	7,  // 29: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	9,  // 30: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	11, // 31: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	13, // 32: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	15, // 33: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	17, // 34: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	1,  // 35: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	21, // 36: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	27, // 37: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	23, // 38: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	25, // 39: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	30, // 40: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	32, // 41: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	34, // 42: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	28, // [28:43] is the sub-list for method output_type
+	13, // [13:28] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_admin_proto_init() }
@@ -2186,14 +2403,14 @@ func file_api_rootdiff_v1_admin_proto_init() {
 	if File_api_rootdiff_v1_admin_proto != nil {
 		return
 	}
-	file_api_rootdiff_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

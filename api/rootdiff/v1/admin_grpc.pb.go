@@ -19,19 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Init_FullMethodName           = "/rootdiff.v1.Admin/Init"
-	Admin_Status_FullMethodName         = "/rootdiff.v1.Admin/Status"
-	Admin_ListNodes_FullMethodName      = "/rootdiff.v1.Admin/ListNodes"
-	Admin_Drain_FullMethodName          = "/rootdiff.v1.Admin/Drain"
-	Admin_Remove_FullMethodName         = "/rootdiff.v1.Admin/Remove"
-	Admin_SafeToStop_FullMethodName     = "/rootdiff.v1.Admin/SafeToStop"
-	Admin_ConfirmDisk_FullMethodName    = "/rootdiff.v1.Admin/ConfirmDisk"
-	Admin_SetConfig_FullMethodName      = "/rootdiff.v1.Admin/SetConfig"
-	Admin_ListConsumers_FullMethodName  = "/rootdiff.v1.Admin/ListConsumers"
-	Admin_RemoveConsumer_FullMethodName = "/rootdiff.v1.Admin/RemoveConsumer"
-	Admin_CreateToken_FullMethodName    = "/rootdiff.v1.Admin/CreateToken"
-	Admin_ListTokens_FullMethodName     = "/rootdiff.v1.Admin/ListTokens"
-	Admin_RevokeToken_FullMethodName    = "/rootdiff.v1.Admin/RevokeToken"
+	Admin_Init_FullMethodName            = "/rootdiff.v1.Admin/Init"
+	Admin_Status_FullMethodName          = "/rootdiff.v1.Admin/Status"
+	Admin_ListNodes_FullMethodName       = "/rootdiff.v1.Admin/ListNodes"
+	Admin_Drain_FullMethodName           = "/rootdiff.v1.Admin/Drain"
+	Admin_Remove_FullMethodName          = "/rootdiff.v1.Admin/Remove"
+	Admin_SafeToStop_FullMethodName      = "/rootdiff.v1.Admin/SafeToStop"
+	Admin_ConfirmDisk_FullMethodName     = "/rootdiff.v1.Admin/ConfirmDisk"
+	Admin_SetConfig_FullMethodName       = "/rootdiff.v1.Admin/SetConfig"
+	Admin_ListConsumers_FullMethodName   = "/rootdiff.v1.Admin/ListConsumers"
+	Admin_RemoveConsumer_FullMethodName  = "/rootdiff.v1.Admin/RemoveConsumer"
+	Admin_HoldConsumer_FullMethodName    = "/rootdiff.v1.Admin/HoldConsumer"
+	Admin_ReleaseConsumer_FullMethodName = "/rootdiff.v1.Admin/ReleaseConsumer"
+	Admin_CreateToken_FullMethodName     = "/rootdiff.v1.Admin/CreateToken"
+	Admin_ListTokens_FullMethodName      = "/rootdiff.v1.Admin/ListTokens"
+	Admin_RevokeToken_FullMethodName     = "/rootdiff.v1.Admin/RevokeToken"
 )
 
 // AdminClient is the client API for Admin service.
@@ -60,6 +62,9 @@ type AdminClient interface {
 	ListConsumers(ctx context.Context, in *ListConsumersRequest, opts ...grpc.CallOption) (*ListConsumersResponse, error)
 	// RemoveConsumer forgets a retired consumer. One that still runs is listed again after its next report.
 	RemoveConsumer(ctx context.Context, in *RemoveConsumerRequest, opts ...grpc.CallOption) (*RemoveConsumerResponse, error)
+	// HoldConsumer keeps the roots of a listed consumer diffable past the retention period, or changes the limit.
+	HoldConsumer(ctx context.Context, in *HoldConsumerRequest, opts ...grpc.CallOption) (*HoldConsumerResponse, error)
+	ReleaseConsumer(ctx context.Context, in *ReleaseConsumerRequest, opts ...grpc.CallOption) (*ReleaseConsumerResponse, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
@@ -173,6 +178,26 @@ func (c *adminClient) RemoveConsumer(ctx context.Context, in *RemoveConsumerRequ
 	return out, nil
 }
 
+func (c *adminClient) HoldConsumer(ctx context.Context, in *HoldConsumerRequest, opts ...grpc.CallOption) (*HoldConsumerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldConsumerResponse)
+	err := c.cc.Invoke(ctx, Admin_HoldConsumer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ReleaseConsumer(ctx context.Context, in *ReleaseConsumerRequest, opts ...grpc.CallOption) (*ReleaseConsumerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseConsumerResponse)
+	err := c.cc.Invoke(ctx, Admin_ReleaseConsumer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateTokenResponse)
@@ -229,6 +254,9 @@ type AdminServer interface {
 	ListConsumers(context.Context, *ListConsumersRequest) (*ListConsumersResponse, error)
 	// RemoveConsumer forgets a retired consumer. One that still runs is listed again after its next report.
 	RemoveConsumer(context.Context, *RemoveConsumerRequest) (*RemoveConsumerResponse, error)
+	// HoldConsumer keeps the roots of a listed consumer diffable past the retention period, or changes the limit.
+	HoldConsumer(context.Context, *HoldConsumerRequest) (*HoldConsumerResponse, error)
+	ReleaseConsumer(context.Context, *ReleaseConsumerRequest) (*ReleaseConsumerResponse, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
@@ -271,6 +299,12 @@ func (UnimplementedAdminServer) ListConsumers(context.Context, *ListConsumersReq
 }
 func (UnimplementedAdminServer) RemoveConsumer(context.Context, *RemoveConsumerRequest) (*RemoveConsumerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveConsumer not implemented")
+}
+func (UnimplementedAdminServer) HoldConsumer(context.Context, *HoldConsumerRequest) (*HoldConsumerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldConsumer not implemented")
+}
+func (UnimplementedAdminServer) ReleaseConsumer(context.Context, *ReleaseConsumerRequest) (*ReleaseConsumerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseConsumer not implemented")
 }
 func (UnimplementedAdminServer) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
@@ -482,6 +516,42 @@ func _Admin_RemoveConsumer_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_HoldConsumer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldConsumerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).HoldConsumer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_HoldConsumer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).HoldConsumer(ctx, req.(*HoldConsumerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ReleaseConsumer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseConsumerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ReleaseConsumer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ReleaseConsumer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ReleaseConsumer(ctx, req.(*ReleaseConsumerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateTokenRequest)
 	if err := dec(in); err != nil {
@@ -582,6 +652,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveConsumer",
 			Handler:    _Admin_RemoveConsumer_Handler,
+		},
+		{
+			MethodName: "HoldConsumer",
+			Handler:    _Admin_HoldConsumer_Handler,
+		},
+		{
+			MethodName: "ReleaseConsumer",
+			Handler:    _Admin_ReleaseConsumer_Handler,
 		},
 		{
 			MethodName: "CreateToken",

@@ -91,6 +91,14 @@ func (s adminService) RemoveConsumer(ctx context.Context, request *rootdiffv1.Re
 	return serveOnLeader(ctx, s, rootdiffv1.Admin_RemoveConsumer_FullMethodName, request, (*leader).removeConsumer)
 }
 
+func (s adminService) HoldConsumer(ctx context.Context, request *rootdiffv1.HoldConsumerRequest) (*rootdiffv1.HoldConsumerResponse, error) {
+	return serveOnLeader(ctx, s, rootdiffv1.Admin_HoldConsumer_FullMethodName, request, (*leader).holdConsumer)
+}
+
+func (s adminService) ReleaseConsumer(ctx context.Context, request *rootdiffv1.ReleaseConsumerRequest) (*rootdiffv1.ReleaseConsumerResponse, error) {
+	return serveOnLeader(ctx, s, rootdiffv1.Admin_ReleaseConsumer_FullMethodName, request, (*leader).releaseConsumer)
+}
+
 func (s adminService) CreateToken(ctx context.Context, request *rootdiffv1.CreateTokenRequest) (*rootdiffv1.CreateTokenResponse, error) {
 	return serveOnLeader(ctx, s, rootdiffv1.Admin_CreateToken_FullMethodName, request, (*leader).createToken)
 }

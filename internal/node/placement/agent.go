@@ -15,6 +15,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -23,6 +24,7 @@ type view struct {
 	state    *peerpb.ClusterState // nil until the node has an identity.
 	topology *rootdiffv1.Topology
 	tokens   tokenIndex
+	holds    wire.HoldTable
 	// superseded is closed when a newer view is published.
 	superseded chan struct{}
 }
@@ -180,9 +182,12 @@ func (a *Agent) publishState(state *peerpb.ClusterState) {
 	if state.GetVersion() <= old.state.GetVersion() {
 		return
 	}
-	next := &view{state: state, topology: buildTopology(state), tokens: old.tokens, superseded: make(chan struct{})}
+	next := &view{state: state, topology: buildTopology(state), tokens: old.tokens, holds: old.holds, superseded: make(chan struct{})}
 	if state.Tokens.GetVersion() != old.state.GetTokens().GetVersion() {
 		next.tokens = buildTokenIndex(state.Tokens)
+	}
+	if state.Holds.GetVersion() != old.holds.Version {
+		next.holds = buildHoldTable(state.Holds)
 	}
 	a.view.Store(next)
 	close(old.superseded)

@@ -24,6 +24,9 @@ type Config struct {
 	DialOptions []grpc.DialOption
 	// GetLoad is called after Start, about once per second.
 	GetLoad func() Load
+	// GetHeldBytes returns the disk space that the roots from a generation on take in a local replica beyond
+	// the retention period. It is called only while there are holds.
+	GetHeldBytes func(shard uint32, fromGeneration, toGeneration uint64) uint64
 	// OnFatal is called at most once, when the node must stop: it was removed, another live process
 	// has its node ID, or its replicas could not be bootstrapped. It must not wait for Close.
 	OnFatal func(error)
@@ -66,8 +69,11 @@ type Stats struct {
 	NodeCount, LiveNodeCount                                          int
 	LeaderlessShardCount, UnderReplicatedShardCount, MovingShardCount int
 	ConsumerCount, OfflineConsumerCount, UnknownLagConsumerCount      int
-	// MaxConsumerLag subtracted from the retention is the time until the first cursor may expire.
-	MaxConsumerLag time.Duration
+	// MaxUnheldConsumerLag subtracted from the retention is the time until the first cursor without a hold may expire.
+	MaxConsumerLag, MaxUnheldConsumerLag time.Duration
+	// MaxHoldUsage is the largest fraction of its limit that a held consumer's lag has reached.
+	MaxHoldUsage float64
+	MaxHeldBytes uint64
 	// MaxOnlineConsumerLag leaves out the consumers that have stopped reporting.
 	MaxOnlineConsumerLag time.Duration
 }

@@ -59,5 +59,6 @@ func (c *stateConfirmation) recordOffset(sentAt time.Time, offsetMs *int64) {
 // GetRetention returns the retention settings with their confirmation. It takes no lock.
 func (a *Agent) GetRetention() wire.RetentionPolicy {
 	confirmedAt := a.confirmation.getTime()
-	return wire.RetentionPolicy{Period: time.Duration(a.GetTopology().GetRetentionMs()) * time.Millisecond, ConfirmedAt: confirmedAt}
+	current := a.view.Load()
+	return wire.RetentionPolicy{Period: time.Duration(current.topology.GetRetentionMs()) * time.Millisecond, ConfirmedAt: confirmedAt, Holds: current.holds}
 }

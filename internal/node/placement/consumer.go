@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -26,6 +25,8 @@ const (
 	// consumerSaveInterval is how old a replicated report may get while a newer one exists. A metadata
 	// failover can overstate an offline consumer's lag by this much.
 	consumerSaveInterval = 10 * time.Second
+	// maxHeartbeatReportBytes lets a delegate forward its block's heartbeats in one message. Other reports wait for the next.
+	maxHeartbeatReportBytes = 400 << 10
 	// maxConsumerEntryBytes is exceeded by at most one record.
 	maxConsumerEntryBytes = 2 << 20
 	// An offline consumer stays listed for this long after its cursors may have expired.
@@ -47,13 +48,17 @@ func (t consumerTable) merge(records []*peerpb.ConsumerRecord) {
 	}
 }
 
-func (t consumerTable) forgetBefore(unixMs int64) {
+func (t consumerTable) forgetBefore(unixMs int64, state *peerpb.ClusterState) {
 	maps.DeleteFunc(t, func(_ consumerKey, record *peerpb.ConsumerRecord) bool {
-		return record.ReportedUnixMs < unixMs && !isGroup(record)
+		return record.ReportedUnixMs < unixMs && !isPermanent(record, state)
 	})
 }
 
-// isGroup reports whether record holds cursors. Those of an idle shard never expire, so only an operator removes it.
+// isPermanent reports whether only an operator removes record. A group's cursor of an idle shard never expires.
+func isPermanent(record *peerpb.ConsumerRecord, state *peerpb.ClusterState) bool {
+	return isGroup(record) || findHold(state, record.Report.Name) != nil
+}
+
 func isGroup(record *peerpb.ConsumerRecord) bool { return len(record.Progress) > 0 }
 
 // ReportConsumer queues a report for the next heartbeat. It never blocks.
@@ -68,10 +73,15 @@ func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
 	if err := wire.ValidatePrefixes(report.Prefixes); err != nil {
 		return err
 	}
+	if shardCount := a.GetTopology().GetShardCount(); len(report.Shards) != len(report.Generations) || len(report.Shards) > int(shardCount) ||
+		slices.ContainsFunc(report.Shards, func(shard uint32) bool { return shard >= shardCount }) {
+		return apierror.New(apierror.InvalidArgument, "the report has %d shards and %d generations, expected equal numbers, of shards below %d", len(report.Shards), len(report.Generations), shardCount)
+	}
 	// A clone would keep unknown fields of any size, and strings that alias the whole request.
 	report = &rootdiffv1.ConsumerReport{
 		Name: strings.Clone(report.Name), Instance: wire.DescribeInstance(report.Instance, report.Prefixes), ShardCount: report.ShardCount,
 		BehindShardCount: report.BehindShardCount, LagMs: min(report.LagMs, uint64(maximumDuration.Milliseconds())), IsLagUnknown: report.IsLagUnknown,
+		Shards: report.Shards, Generations: report.Generations,
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -93,7 +103,12 @@ func (a *Agent) listConsumerReports() []*peerpb.AgedConsumerReport {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var reports []*peerpb.AgedConsumerReport
+	byteCount := 0
 	for _, queued := range a.consumerReports {
+		byteCount += queued.report.SizeVT()
+		if byteCount > maxHeartbeatReportBytes {
+			break
+		}
 		reports = append(reports, &peerpb.AgedConsumerReport{Report: queued.report, AgeMs: time.Since(queued.receivedAt).Milliseconds()})
 	}
 	return reports
@@ -127,12 +142,15 @@ func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.
 func (l *leader) saveConsumers(now time.Time) {
 	l.proposalMutex.Lock() // A removal must not come between reading a record and proposing it.
 	defer l.proposalMutex.Unlock()
-	l.collectGroupRecords(listGenerations(l.agent.getState(), l.getReports(now)), now)
+	state := l.agent.getState()
+	generations := listGenerations(state, l.getReports(now))
+	l.collectGroupRecords(slices.Clone(generations), now)
+	l.recordEndGenerations(state, generations, now)
 	saved := l.machine.getConsumers()
 	entry, entryBytes := &peerpb.MetadataEntry{}, 0
 	l.mutex.Lock()
 	for key, record := range l.unsavedConsumers {
-		if savedUnixMs := saved[key].GetReportedUnixMs(); record.ReportedUnixMs <= savedUnixMs {
+		if savedUnixMs := saved[key].GetReportedUnixMs(); !isNewer(record, saved[key]) {
 			delete(l.unsavedConsumers, key)
 			delete(l.urgentConsumers, key)
 		} else if (l.urgentConsumers[key] || now.UnixMilli()-savedUnixMs > consumerSaveInterval.Milliseconds()) && entryBytes < maxConsumerEntryBytes {
@@ -144,11 +162,11 @@ func (l *leader) saveConsumers(now time.Time) {
 	l.mutex.Unlock()
 	var times []int64
 	for _, record := range saved {
-		if !isGroup(record) {
+		if !isPermanent(record, state) {
 			times = append(times, record.ReportedUnixMs)
 		}
 	}
-	horizon := now.Add(-expiredConsumerListing).UnixMilli() - int64(l.agent.getState().Config.RetentionMs)
+	horizon := now.Add(-expiredConsumerListing).UnixMilli() - int64(state.Config.RetentionMs)
 	if excess := len(times) - maxConsumerCount; excess > 0 {
 		slices.Sort(times)
 		horizon = max(horizon, times[excess-1]+1)
@@ -168,9 +186,13 @@ func (l *leader) removeConsumer(_ context.Context, request *rootdiffv1.RemoveCon
 	}
 	l.proposalMutex.Lock()
 	defer l.proposalMutex.Unlock()
-	removed := slices.DeleteFunc(l.listConsumers(time.Now()), func(consumer *rootdiffv1.ConsumerStatus) bool {
-		return consumer.Name != request.Name || request.Instance != nil && consumer.Instance != *request.Instance || request.OfflineOnly && consumer.IsOnline
+	instances := l.listInstances(request.Name)
+	removed := slices.DeleteFunc(slices.Clone(instances), func(consumer *rootdiffv1.ConsumerStatus) bool {
+		return request.Instance != nil && consumer.Instance != *request.Instance || request.OfflineOnly && consumer.IsOnline
 	})
+	if len(removed) == len(instances) && findHold(l.agent.getState(), request.Name) != nil {
+		return nil, apierror.New(apierror.ConditionFailed, `consumer %q has a hold; run "rootdiff consumer release" before removing its last instance`, request.Name)
+	}
 	entry := &peerpb.MetadataEntry{BaseVersion: l.machine.getVersion()}
 	l.groupMutex.Lock()
 	l.mutex.Lock()
@@ -191,40 +213,22 @@ func (l *leader) removeConsumer(_ context.Context, request *rootdiffv1.RemoveCon
 	return &rootdiffv1.RemoveConsumerResponse{Consumers: removed}, nil
 }
 
-func (l *leader) listConsumers(now time.Time) []*rootdiffv1.ConsumerStatus {
+// isNewer reports whether record replaces saved, which may be nil.
+func isNewer(record, saved *peerpb.ConsumerRecord) bool {
+	return record.ReportedUnixMs > saved.GetReportedUnixMs() ||
+		record.ReportedUnixMs == saved.GetReportedUnixMs() && len(record.EndGenerations) > 0 && !slices.Equal(record.EndGenerations, saved.GetEndGenerations())
+}
+
+// getConsumers returns the newest record of each consumer, replicated or not.
+func (l *leader) getConsumers() consumerTable {
 	// The machine is read under the lock so that no report moves from unsaved to saved unseen.
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	records := l.machine.getConsumers()
 	for key, record := range l.unsavedConsumers {
-		if record.ReportedUnixMs > records[key].GetReportedUnixMs() {
+		if isNewer(record, records[key]) {
 			records[key] = record
 		}
 	}
-	l.mutex.Unlock()
-	retentionMs := l.agent.getState().Config.RetentionMs
-	var consumers []*rootdiffv1.ConsumerStatus
-	for _, record := range records {
-		consumers = append(consumers, describeConsumer(record, retentionMs, now))
-	}
-	slices.SortFunc(consumers, func(a, b *rootdiffv1.ConsumerStatus) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Instance, b.Instance))
-	})
-	return consumers
-}
-
-func describeConsumer(record *peerpb.ConsumerRecord, retentionMs uint64, now time.Time) *rootdiffv1.ConsumerStatus {
-	report := record.Report
-	status := &rootdiffv1.ConsumerStatus{
-		Name: report.Name, Instance: report.Instance, ShardCount: report.ShardCount, BehindShardCount: report.BehindShardCount,
-		LagMs: report.LagMs, ReportAgeMs: uint64(max(now.UnixMilli()-record.ReportedUnixMs, 0)), IsLagUnknown: report.IsLagUnknown, IsGroup: isGroup(record),
-	}
-	status.IsOnline = status.ReportAgeMs < uint64(consumerOfflineTimeout.Milliseconds())
-	if !status.IsOnline {
-		status.LagMs += status.ReportAgeMs
-	}
-	if status.ReportAgeMs < uint64(consumerSaveInterval.Milliseconds()) {
-		status.MemberCount = record.MemberCount
-	}
-	status.ExpiresInMs = int64(retentionMs) - int64(status.LagMs)
-	return status
+	return records
 }

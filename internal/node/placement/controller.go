@@ -101,7 +101,11 @@ func (l *leader) runController() {
 			l.mutex.Unlock()
 		}
 		// A round that fails is superseded by the next one.
-		_ = l.submitMutation(l.ctx, mutation{edit: func(d *draft) error { l.planRound(d, time.Now()); return nil }})
+		_ = l.submitMutation(l.ctx, mutation{edit: func(d *draft) error {
+			l.planRound(d, time.Now())
+			l.refreshHolds(d, time.Now())
+			return nil
+		}})
 		l.saveConsumers(time.Now())
 	}
 }

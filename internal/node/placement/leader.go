@@ -45,10 +45,12 @@ type leader struct {
 	mutations chan mutation
 	// proposalMutex allows one entry in flight, so that each is computed from the state that it applies to.
 	proposalMutex sync.Mutex
-	proposals     chan multiraft.Proposal
-	joinCount     atomic.Int32
-	initCallCount atomic.Int32
-	hasMoves      atomic.Bool
+	// holdsChangedAt, which proposalMutex guards, is when refreshHolds last changed the holds.
+	holdsChangedAt time.Time
+	proposals      chan multiraft.Proposal
+	joinCount      atomic.Int32
+	initCallCount  atomic.Int32
+	hasMoves       atomic.Bool
 
 	// groupMutex guards groups. It follows proposalMutex and precedes mutex.
 	groupMutex sync.Mutex

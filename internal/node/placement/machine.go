@@ -134,7 +134,7 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 		delete(m.consumers, getConsumerKey(removed))
 	}
 	if command.ConsumerHorizonUnixMs > 0 {
-		m.consumers.forgetBefore(command.ConsumerHorizonUnixMs)
+		m.consumers.forgetBefore(command.ConsumerHorizonUnixMs, m.state)
 	}
 	return true, nil
 }

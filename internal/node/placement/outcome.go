@@ -19,6 +19,8 @@ var mutatingMethods = []string{
 	rootdiffv1.Admin_Remove_FullMethodName,
 	rootdiffv1.Admin_SetConfig_FullMethodName,
 	rootdiffv1.Admin_RemoveConsumer_FullMethodName,
+	rootdiffv1.Admin_HoldConsumer_FullMethodName,
+	rootdiffv1.Admin_ReleaseConsumer_FullMethodName,
 	rootdiffv1.Admin_CreateToken_FullMethodName,
 	rootdiffv1.Admin_RevokeToken_FullMethodName,
 	rootdiffv1.Admin_ConfirmDisk_FullMethodName,

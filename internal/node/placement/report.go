@@ -97,6 +97,7 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 		}
 		report.Replicas = append(report.Replicas, replica)
 	}
+	report.HeldBytes = a.measureHolds(report.Replicas)
 	return report
 }
 

@@ -30,7 +30,7 @@ func copyState(state *peerpb.ClusterState) *peerpb.ClusterState {
 		InitialNodeCount: state.InitialNodeCount, InitRequestId: state.InitRequestId,
 		Nodes: state.Nodes, Shards: state.Shards, Metadata: state.Metadata,
 		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens,
-		FormatVersion: state.FormatVersion, NextFormatVersion: state.NextFormatVersion,
+		FormatVersion: state.FormatVersion, NextFormatVersion: state.NextFormatVersion, Holds: state.Holds,
 	}
 }
 
@@ -51,6 +51,9 @@ func computeDelta(state *peerpb.ClusterState, baseVersion uint64) *peerpb.Cluste
 	delta.Shards = selectNewer(state.Shards, baseVersion)
 	if state.Tokens.GetVersion() <= baseVersion {
 		delta.Tokens = nil
+	}
+	if state.Holds.GetVersion() <= baseVersion {
+		delta.Holds = nil
 	}
 	return delta
 }
@@ -78,6 +81,9 @@ func mergeDelta(base, delta *peerpb.ClusterState) *peerpb.ClusterState {
 	state.Shards = mergeRecords(base.GetShards(), delta.Shards, func(r *peerpb.PlacementRecord) int { return int(r.Group) })
 	if delta.Tokens == nil {
 		state.Tokens = base.GetTokens()
+	}
+	if delta.Holds == nil {
+		state.Holds = base.GetHolds()
 	}
 	return state
 }

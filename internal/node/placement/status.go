@@ -179,6 +179,12 @@ func (l *leader) addStats(stats *Stats) {
 		} else {
 			stats.OfflineConsumerCount++
 		}
+		if consumer.HoldLimitMs > 0 {
+			stats.MaxHoldUsage = max(stats.MaxHoldUsage, 1-float64(consumer.ExpiresInMs)/float64(consumer.HoldLimitMs))
+			stats.MaxHeldBytes = max(stats.MaxHeldBytes, consumer.HeldBytes)
+		} else {
+			stats.MaxUnheldConsumerLag = max(stats.MaxUnheldConsumerLag, lag)
+		}
 		if consumer.IsLagUnknown {
 			stats.UnknownLagConsumerCount++
 		}

@@ -157,5 +157,8 @@ func (n *node) collectCluster(output chan<- prometheus.Metric) {
 	emitGauge(output, "cluster_offline_consumers", cluster.OfflineConsumerCount, "Named consumers that stopped reporting.")
 	emitGauge(output, "cluster_max_consumer_lag_seconds", cluster.MaxConsumerLag.Seconds(), "The largest lag of a named consumer.")
 	emitGauge(output, "cluster_max_online_consumer_lag_seconds", cluster.MaxOnlineConsumerLag.Seconds(), "The largest lag of a named consumer that still reports.")
+	emitGauge(output, "cluster_max_unheld_consumer_lag_seconds", cluster.MaxUnheldConsumerLag.Seconds(), "The largest lag of a named consumer without a hold.")
+	emitGauge(output, "cluster_max_hold_usage_ratio", cluster.MaxHoldUsage, "The largest fraction of its hold's limit that a consumer has used.")
+	emitGauge(output, "cluster_max_held_bytes", cluster.MaxHeldBytes, "Disk space of the most expensive hold, in one copy of all shards.")
 	emitGauge(output, "cluster_unknown_lag_consumers", cluster.UnknownLagConsumerCount, "Named consumers that have not confirmed what they applied.")
 }

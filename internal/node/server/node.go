@@ -165,7 +165,7 @@ func (n *node) start(ctx context.Context) (err error) {
 		FS: n.fs, Directory: n.getPath(placementDirectory),
 		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone, Release: config.Release,
 		JoinAddresses: config.JoinAddresses, DialOptions: n.dialOptions,
-		GetLoad: n.getLoad, OnFatal: n.fail, Logger: n.logger,
+		GetLoad: n.getLoad, GetHeldBytes: n.getHeldBytes, OnFatal: n.fail, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -294,6 +294,14 @@ func (n *node) getReplicaStatus(shardIndex uint32) (_ doorbell.ReplicaStatus, ho
 	}
 	status := replica.GetPublishedStatus()
 	return doorbell.ReplicaStatus{IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt}, status.Serving
+}
+
+func (n *node) getHeldBytes(shardIndex uint32, fromGeneration, toGeneration uint64) uint64 {
+	replica := n.shards.GetReplica(shardIndex)
+	if replica == nil {
+		return 0
+	}
+	return uint64(replica.GetStore().GetHeldBytes(history.Hold{FromGeneration: fromGeneration, ToGeneration: toGeneration}))
 }
 
 func (n *node) getLoad() placement.Load {

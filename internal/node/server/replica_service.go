@@ -76,6 +76,10 @@ func (s *replicaService) ReportConsumer(ctx context.Context, report *rootdiffv1.
 	if err := auth.GetPrincipal(ctx).CheckRight(auth.Read); err != nil {
 		return nil, err
 	}
+	// Progress moves a hold, so it needs the rights of the consumer that it claims to be.
+	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, report.Prefixes); err != nil && len(report.Shards) > 0 {
+		return nil, err
+	}
 	return &rootdiffv1.ReportConsumerResponse{}, s.node.agent.ReportConsumer(report)
 }
 

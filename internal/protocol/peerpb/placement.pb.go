@@ -39,8 +39,9 @@ type ClusterState struct {
 	RelayNodeIds []uint32           `protobuf:"varint,9,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
 	Tokens       *TokenSet          `protobuf:"bytes,10,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	// The version in use, and the one that the cluster is switching to. 0 means 1.
-	FormatVersion     uint32 `protobuf:"varint,11,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	NextFormatVersion uint32 `protobuf:"varint,12,opt,name=next_format_version,json=nextFormatVersion,proto3" json:"next_format_version,omitempty"`
+	FormatVersion     uint32   `protobuf:"varint,11,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	NextFormatVersion uint32   `protobuf:"varint,12,opt,name=next_format_version,json=nextFormatVersion,proto3" json:"next_format_version,omitempty"`
+	Holds             *HoldSet `protobuf:"bytes,13,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -157,6 +158,13 @@ func (x *ClusterState) GetNextFormatVersion() uint32 {
 		return x.NextFormatVersion
 	}
 	return 0
+}
+
+func (x *ClusterState) GetHolds() *HoldSet {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
 }
 
 type NodeRecord struct {
@@ -400,20 +408,206 @@ func (x *TokenRecord) GetSecretHash() []byte {
 	return nil
 }
 
+type HoldSet struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Sorted by name.
+	Records       []*HoldRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldSet) Reset() {
+	*x = HoldSet{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldSet) ProtoMessage() {}
+
+func (x *HoldSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldSet.ProtoReflect.Descriptor instead.
+func (*HoldSet) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HoldSet) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HoldSet) GetRecords() []*HoldRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// HoldRecord covers every instance of one consumer.
+type HoldRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	LimitMs uint64                 `protobuf:"varint,2,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
+	// Roots that were superseded before this time may have expired before the hold could keep them.
+	EffectiveUnixMs int64 `protobuf:"varint,3,opt,name=effective_unix_ms,json=effectiveUnixMs,proto3" json:"effective_unix_ms,omitempty"`
+	// Sorted by shard and generation, and disjoint.
+	Ranges        []*HeldRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldRecord) Reset() {
+	*x = HoldRecord{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldRecord) ProtoMessage() {}
+
+func (x *HoldRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
+func (*HoldRecord) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HoldRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HoldRecord) GetLimitMs() uint64 {
+	if x != nil {
+		return x.LimitMs
+	}
+	return 0
+}
+
+func (x *HoldRecord) GetEffectiveUnixMs() int64 {
+	if x != nil {
+		return x.EffectiveUnixMs
+	}
+	return 0
+}
+
+func (x *HoldRecord) GetRanges() []*HeldRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type HeldRange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FromGeneration uint64                 `protobuf:"varint,2,opt,name=from_generation,json=fromGeneration,proto3" json:"from_generation,omitempty"`
+	ToGeneration   uint64                 `protobuf:"varint,3,opt,name=to_generation,json=toGeneration,proto3" json:"to_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HeldRange) Reset() {
+	*x = HeldRange{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldRange) ProtoMessage() {}
+
+func (x *HeldRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldRange.ProtoReflect.Descriptor instead.
+func (*HeldRange) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HeldRange) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *HeldRange) GetFromGeneration() uint64 {
+	if x != nil {
+		return x.FromGeneration
+	}
+	return 0
+}
+
+func (x *HeldRange) GetToGeneration() uint64 {
+	if x != nil {
+		return x.ToGeneration
+	}
+	return 0
+}
+
 type ConsumerRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Report         *v1.ConsumerReport     `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	ReportedUnixMs int64                  `protobuf:"varint,2,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
 	// For a group only: its live members, and one element for each of the report's shards.
-	MemberCount   uint32           `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	Progress      []*GroupProgress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemberCount uint32           `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Progress    []*GroupProgress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
+	// For each of the consumer's shards, a generation that it cannot have passed before it stopped, or 0.
+	EndGenerations []uint64 `protobuf:"varint,5,rep,packed,name=end_generations,json=endGenerations,proto3" json:"end_generations,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConsumerRecord) Reset() {
 	*x = ConsumerRecord{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +619,7 @@ func (x *ConsumerRecord) String() string {
 func (*ConsumerRecord) ProtoMessage() {}
 
 func (x *ConsumerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +632,7 @@ func (x *ConsumerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerRecord.ProtoReflect.Descriptor instead.
 func (*ConsumerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConsumerRecord) GetReport() *v1.ConsumerReport {
@@ -469,6 +663,13 @@ func (x *ConsumerRecord) GetProgress() []*GroupProgress {
 	return nil
 }
 
+func (x *ConsumerRecord) GetEndGenerations() []uint64 {
+	if x != nil {
+		return x.EndGenerations
+	}
+	return nil
+}
+
 // GroupProgress is a group's confirmed cursor for one shard.
 type GroupProgress struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -482,7 +683,7 @@ type GroupProgress struct {
 
 func (x *GroupProgress) Reset() {
 	*x = GroupProgress{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +695,7 @@ func (x *GroupProgress) String() string {
 func (*GroupProgress) ProtoMessage() {}
 
 func (x *GroupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +708,7 @@ func (x *GroupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
 func (*GroupProgress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupProgress) GetCursor() string {
@@ -542,7 +743,7 @@ type GroupHeartbeats struct {
 
 func (x *GroupHeartbeats) Reset() {
 	*x = GroupHeartbeats{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +755,7 @@ func (x *GroupHeartbeats) String() string {
 func (*GroupHeartbeats) ProtoMessage() {}
 
 func (x *GroupHeartbeats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +768,7 @@ func (x *GroupHeartbeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeats.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeats) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupHeartbeats) GetClusterId() []byte {
@@ -594,7 +795,7 @@ type GroupAssignments struct {
 
 func (x *GroupAssignments) Reset() {
 	*x = GroupAssignments{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +807,7 @@ func (x *GroupAssignments) String() string {
 func (*GroupAssignments) ProtoMessage() {}
 
 func (x *GroupAssignments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +820,7 @@ func (x *GroupAssignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignments.ProtoReflect.Descriptor instead.
 func (*GroupAssignments) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupAssignments) GetResults() []*GroupResult {
@@ -639,7 +840,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +852,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +865,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupResult) GetAssignment() *v1.GroupAssignment {
@@ -699,7 +900,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +912,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +925,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MetadataEntry) GetFormatVersion() uint32 {
@@ -780,7 +981,7 @@ type MetadataSnapshot struct {
 
 func (x *MetadataSnapshot) Reset() {
 	*x = MetadataSnapshot{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +993,7 @@ func (x *MetadataSnapshot) String() string {
 func (*MetadataSnapshot) ProtoMessage() {}
 
 func (x *MetadataSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +1006,7 @@ func (x *MetadataSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataSnapshot.ProtoReflect.Descriptor instead.
 func (*MetadataSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MetadataSnapshot) GetAppliedIndex() uint64 {
@@ -841,7 +1042,7 @@ type MembershipFile struct {
 
 func (x *MembershipFile) Reset() {
 	*x = MembershipFile{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1054,7 @@ func (x *MembershipFile) String() string {
 func (*MembershipFile) ProtoMessage() {}
 
 func (x *MembershipFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1067,7 @@ func (x *MembershipFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipFile.ProtoReflect.Descriptor instead.
 func (*MembershipFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MembershipFile) GetNodeId() uint32 {
@@ -900,7 +1101,7 @@ type NodeTarget struct {
 
 func (x *NodeTarget) Reset() {
 	*x = NodeTarget{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1113,7 @@ func (x *NodeTarget) String() string {
 func (*NodeTarget) ProtoMessage() {}
 
 func (x *NodeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1126,7 @@ func (x *NodeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTarget.ProtoReflect.Descriptor instead.
 func (*NodeTarget) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeTarget) GetClusterId() []byte {
@@ -952,7 +1153,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1165,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1178,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IdentifyRequest) GetNodeId() uint32 {
@@ -1004,7 +1205,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1217,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1230,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IdentifyResponse) GetClusterId() []byte {
@@ -1079,7 +1280,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1292,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1305,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinRequest) GetNode() *v1.Node {
@@ -1145,7 +1346,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1358,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1371,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinResponse) GetNodeId() uint32 {
@@ -1206,7 +1407,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1419,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1432,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SyncRequest) GetClusterId() []byte {
@@ -1308,7 +1509,7 @@ type AgedConsumerReport struct {
 
 func (x *AgedConsumerReport) Reset() {
 	*x = AgedConsumerReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1521,7 @@ func (x *AgedConsumerReport) String() string {
 func (*AgedConsumerReport) ProtoMessage() {}
 
 func (x *AgedConsumerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1534,7 @@ func (x *AgedConsumerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgedConsumerReport.ProtoReflect.Descriptor instead.
 func (*AgedConsumerReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AgedConsumerReport) GetReport() *v1.ConsumerReport {
@@ -1370,7 +1571,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1583,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1596,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SyncResponse) GetDelta() *ClusterState {
@@ -1455,7 +1656,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1668,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1681,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForwardHeartbeatsRequest) GetClusterId() []byte {
@@ -1533,7 +1734,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1746,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1759,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
@@ -1601,7 +1802,7 @@ type FetchStateRequest struct {
 
 func (x *FetchStateRequest) Reset() {
 	*x = FetchStateRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1814,7 @@ func (x *FetchStateRequest) String() string {
 func (*FetchStateRequest) ProtoMessage() {}
 
 func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1827,7 @@ func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
 func (*FetchStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FetchStateRequest) GetClusterId() []byte {
@@ -1662,7 +1863,7 @@ type FetchStateResponse struct {
 
 func (x *FetchStateResponse) Reset() {
 	*x = FetchStateResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1875,7 @@ func (x *FetchStateResponse) String() string {
 func (*FetchStateResponse) ProtoMessage() {}
 
 func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1888,7 @@ func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
 func (*FetchStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FetchStateResponse) GetDelta() *ClusterState {
@@ -1717,7 +1918,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1930,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1943,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -1781,13 +1982,15 @@ type NodeReport struct {
 	// The highest format version that the program supports, and the one that its membership file requires. 0 means 1.
 	SupportedFormatVersion uint32 `protobuf:"varint,9,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
 	StoredFormatVersion    uint32 `protobuf:"varint,10,opt,name=stored_format_version,json=storedFormatVersion,proto3" json:"stored_format_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The disk space that each hold takes in the shards that the node leads, by name.
+	HeldBytes     map[string]uint64 `protobuf:"bytes,20,rep,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2002,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2015,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -1885,6 +2088,13 @@ func (x *NodeReport) GetStoredFormatVersion() uint32 {
 	return 0
 }
 
+func (x *NodeReport) GetHeldBytes() map[string]uint64 {
+	if x != nil {
+		return x.HeldBytes
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1910,7 +2120,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2132,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2145,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2033,7 +2243,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xb0\x04\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xe1\x04\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -2048,7 +2258,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06tokens\x18\n" +
 	" \x01(\v2\x1a.rootdiff.peer.v1.TokenSetR\x06tokens\x12%\n" +
 	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12.\n" +
-	"\x13next_format_version\x18\f \x01(\rR\x11nextFormatVersion\"\xde\x01\n" +
+	"\x13next_format_version\x18\f \x01(\rR\x11nextFormatVersion\x12/\n" +
+	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v1.HoldSetR\x05holds\"\xde\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
@@ -2066,12 +2277,26 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vTokenRecord\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.rootdiff.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
-	"secretHash\"\xcf\x01\n" +
+	"secretHash\"[\n" +
+	"\aHoldSet\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
+	"\arecords\x18\x02 \x03(\v2\x1c.rootdiff.peer.v1.HoldRecordR\arecords\"\x9c\x01\n" +
+	"\n" +
+	"HoldRecord\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\blimit_ms\x18\x02 \x01(\x04R\alimitMs\x12*\n" +
+	"\x11effective_unix_ms\x18\x03 \x01(\x03R\x0feffectiveUnixMs\x123\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x1b.rootdiff.peer.v1.HeldRangeR\x06ranges\"o\n" +
+	"\tHeldRange\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
+	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
+	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\xf8\x01\n" +
 	"\x0eConsumerRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12(\n" +
 	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12;\n" +
-	"\bprogress\x18\x04 \x03(\v2\x1f.rootdiff.peer.v1.GroupProgressR\bprogress\"u\n" +
+	"\bprogress\x18\x04 \x03(\v2\x1f.rootdiff.peer.v1.GroupProgressR\bprogress\x12'\n" +
+	"\x0fend_generations\x18\x05 \x03(\x04R\x0eendGenerations\"u\n" +
 	"\rGroupProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +
@@ -2184,7 +2409,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xc0\x03\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xca\x04\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -2198,7 +2423,12 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\arelease\x18\b \x01(\tR\arelease\x128\n" +
 	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x122\n" +
 	"\x15stored_format_version\x18\n" +
-	" \x01(\rR\x13storedFormatVersion\"\xa4\x03\n" +
+	" \x01(\rR\x13storedFormatVersion\x12J\n" +
+	"\n" +
+	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v1.NodeReport.HeldBytesEntryR\theldBytes\x1a<\n" +
+	"\x0eHeldBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2241,104 +2471,112 @@ func file_internal_protocol_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*ClusterState)(nil),              // 0: rootdiff.peer.v1.ClusterState
 	(*NodeRecord)(nil),                // 1: rootdiff.peer.v1.NodeRecord
 	(*PlacementRecord)(nil),           // 2: rootdiff.peer.v1.PlacementRecord
 	(*TokenSet)(nil),                  // 3: rootdiff.peer.v1.TokenSet
 	(*TokenRecord)(nil),               // 4: rootdiff.peer.v1.TokenRecord
-	(*ConsumerRecord)(nil),            // 5: rootdiff.peer.v1.ConsumerRecord
-	(*GroupProgress)(nil),             // 6: rootdiff.peer.v1.GroupProgress
-	(*GroupHeartbeats)(nil),           // 7: rootdiff.peer.v1.GroupHeartbeats
-	(*GroupAssignments)(nil),          // 8: rootdiff.peer.v1.GroupAssignments
-	(*GroupResult)(nil),               // 9: rootdiff.peer.v1.GroupResult
-	(*MetadataEntry)(nil),             // 10: rootdiff.peer.v1.MetadataEntry
-	(*MetadataSnapshot)(nil),          // 11: rootdiff.peer.v1.MetadataSnapshot
-	(*MembershipFile)(nil),            // 12: rootdiff.peer.v1.MembershipFile
-	(*NodeTarget)(nil),                // 13: rootdiff.peer.v1.NodeTarget
-	(*IdentifyRequest)(nil),           // 14: rootdiff.peer.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),          // 15: rootdiff.peer.v1.IdentifyResponse
-	(*JoinRequest)(nil),               // 16: rootdiff.peer.v1.JoinRequest
-	(*JoinResponse)(nil),              // 17: rootdiff.peer.v1.JoinResponse
-	(*SyncRequest)(nil),               // 18: rootdiff.peer.v1.SyncRequest
-	(*AgedConsumerReport)(nil),        // 19: rootdiff.peer.v1.AgedConsumerReport
-	(*SyncResponse)(nil),              // 20: rootdiff.peer.v1.SyncResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 21: rootdiff.peer.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 22: rootdiff.peer.v1.ForwardHeartbeatsResponse
-	(*FetchStateRequest)(nil),         // 23: rootdiff.peer.v1.FetchStateRequest
-	(*FetchStateResponse)(nil),        // 24: rootdiff.peer.v1.FetchStateResponse
-	(*AddressHint)(nil),               // 25: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),                // 26: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),             // 27: rootdiff.peer.v1.ReplicaReport
-	(*v1.ClusterConfig)(nil),          // 28: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                   // 29: rootdiff.v1.Node
-	(v1.NodeState)(0),                 // 30: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),         // 31: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),                  // 32: rootdiff.v1.Token
-	(*v1.ConsumerReport)(nil),         // 33: rootdiff.v1.ConsumerReport
-	(*v1.GroupHeartbeat)(nil),         // 34: rootdiff.v1.GroupHeartbeat
-	(*v1.GroupAssignment)(nil),        // 35: rootdiff.v1.GroupAssignment
-	(*v1.Error)(nil),                  // 36: rootdiff.v1.Error
-	(*v1.ConfirmDiskResponse)(nil),    // 37: rootdiff.v1.ConfirmDiskResponse
+	(*HoldSet)(nil),                   // 5: rootdiff.peer.v1.HoldSet
+	(*HoldRecord)(nil),                // 6: rootdiff.peer.v1.HoldRecord
+	(*HeldRange)(nil),                 // 7: rootdiff.peer.v1.HeldRange
+	(*ConsumerRecord)(nil),            // 8: rootdiff.peer.v1.ConsumerRecord
+	(*GroupProgress)(nil),             // 9: rootdiff.peer.v1.GroupProgress
+	(*GroupHeartbeats)(nil),           // 10: rootdiff.peer.v1.GroupHeartbeats
+	(*GroupAssignments)(nil),          // 11: rootdiff.peer.v1.GroupAssignments
+	(*GroupResult)(nil),               // 12: rootdiff.peer.v1.GroupResult
+	(*MetadataEntry)(nil),             // 13: rootdiff.peer.v1.MetadataEntry
+	(*MetadataSnapshot)(nil),          // 14: rootdiff.peer.v1.MetadataSnapshot
+	(*MembershipFile)(nil),            // 15: rootdiff.peer.v1.MembershipFile
+	(*NodeTarget)(nil),                // 16: rootdiff.peer.v1.NodeTarget
+	(*IdentifyRequest)(nil),           // 17: rootdiff.peer.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 18: rootdiff.peer.v1.IdentifyResponse
+	(*JoinRequest)(nil),               // 19: rootdiff.peer.v1.JoinRequest
+	(*JoinResponse)(nil),              // 20: rootdiff.peer.v1.JoinResponse
+	(*SyncRequest)(nil),               // 21: rootdiff.peer.v1.SyncRequest
+	(*AgedConsumerReport)(nil),        // 22: rootdiff.peer.v1.AgedConsumerReport
+	(*SyncResponse)(nil),              // 23: rootdiff.peer.v1.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 24: rootdiff.peer.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 25: rootdiff.peer.v1.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),         // 26: rootdiff.peer.v1.FetchStateRequest
+	(*FetchStateResponse)(nil),        // 27: rootdiff.peer.v1.FetchStateResponse
+	(*AddressHint)(nil),               // 28: rootdiff.peer.v1.AddressHint
+	(*NodeReport)(nil),                // 29: rootdiff.peer.v1.NodeReport
+	(*ReplicaReport)(nil),             // 30: rootdiff.peer.v1.ReplicaReport
+	nil,                               // 31: rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	(*v1.ClusterConfig)(nil),          // 32: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                   // 33: rootdiff.v1.Node
+	(v1.NodeState)(0),                 // 34: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),         // 35: rootdiff.v1.ShardPlacement
+	(*v1.Token)(nil),                  // 36: rootdiff.v1.Token
+	(*v1.ConsumerReport)(nil),         // 37: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),         // 38: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),        // 39: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                  // 40: rootdiff.v1.Error
+	(*v1.ConfirmDiskResponse)(nil),    // 41: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
-	28, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	32, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
 	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
 	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
 	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
-	29, // 5: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	30, // 6: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
-	2,  // 7: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	31, // 8: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
-	4,  // 9: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	32, // 10: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
-	33, // 11: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
-	6,  // 12: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
-	34, // 13: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
-	9,  // 14: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
-	35, // 15: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	36, // 16: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
-	0,  // 17: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
-	5,  // 18: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	33, // 19: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 20: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
-	5,  // 21: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	0,  // 22: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	29, // 23: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 24: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	29, // 25: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	26, // 26: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	19, // 27: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	33, // 28: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 29: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	25, // 30: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	18, // 31: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 32: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 33: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	27, // 34: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	14, // 35: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	16, // 36: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	18, // 37: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	23, // 38: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	21, // 39: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	7,  // 40: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
-	13, // 41: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	13, // 42: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	15, // 43: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	17, // 44: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	20, // 45: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	24, // 46: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	22, // 47: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	8,  // 48: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
-	26, // 49: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	37, // 50: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	43, // [43:51] is the sub-list for method output_type
-	35, // [35:43] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	5,  // 5: rootdiff.peer.v1.ClusterState.holds:type_name -> rootdiff.peer.v1.HoldSet
+	33, // 6: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
+	34, // 7: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	2,  // 8: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
+	35, // 9: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	4,  // 10: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
+	36, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
+	6,  // 12: rootdiff.peer.v1.HoldSet.records:type_name -> rootdiff.peer.v1.HoldRecord
+	7,  // 13: rootdiff.peer.v1.HoldRecord.ranges:type_name -> rootdiff.peer.v1.HeldRange
+	37, // 14: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	9,  // 15: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
+	38, // 16: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	12, // 17: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
+	39, // 18: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	40, // 19: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 20: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 21: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	37, // 22: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 23: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 24: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	0,  // 25: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
+	33, // 26: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 27: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
+	33, // 28: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	29, // 29: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	22, // 30: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	37, // 31: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 32: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	28, // 33: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	21, // 34: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 35: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 36: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	30, // 37: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	31, // 38: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	17, // 39: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	19, // 40: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	21, // 41: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	26, // 42: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	24, // 43: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	10, // 44: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
+	16, // 45: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	16, // 46: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	18, // 47: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	20, // 48: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	23, // 49: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	27, // 50: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	25, // 51: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	11, // 52: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
+	29, // 53: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	41, // 54: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	47, // [47:55] is the sub-list for method output_type
+	39, // [39:47] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -2346,15 +2584,15 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	if File_internal_protocol_peerpb_placement_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_placement_proto_rawDesc), len(file_internal_protocol_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

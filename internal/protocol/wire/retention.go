@@ -9,6 +9,19 @@ type RetentionPolicy struct {
 	// ConfirmedAt is the latest time at which the metadata group had committed no newer settings, or the
 	// zero time. A root may expire only if the policy had made it expirable by then.
 	ConfirmedAt time.Time
+	Holds       HoldTable
+}
+
+// HoldTable is immutable. Of two tables, that with the higher Version is newer; 0 means that there has been no hold.
+type HoldTable struct {
+	Version uint64
+	ByShard map[uint32][]Hold
+}
+
+// Hold extends the retention period to Limit for the roots with generations in a closed range.
+type Hold struct {
+	FromGeneration, ToGeneration uint64
+	Limit                        time.Duration
 }
 
 // GetRetentionMargin returns how much longer than retention a superseded root is kept. A root whose

@@ -70,10 +70,7 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 		r.appliedVersion.Store(uint32(r.version))
 	}
 	r.advanceClock(header.clockMs)
-	if header.horizonMs > r.horizonMs {
-		r.horizonMs = header.horizonMs
-		r.store.SetHorizon(r.horizonMs)
-	}
+	r.applyRetention(&header)
 
 	own, _ := entry.Context.(*proposal)
 	if own != nil && !r.proposer.claimProposal(own) {
@@ -99,7 +96,7 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 			return err
 		}
 	}
-	r.proposer.hasSupersededRoots.Store(r.store.HasSupersededRoots())
+	r.proposer.hasSupersededRoots.Store(r.store.HasSupersededRoots() || len(r.holdSet.holds) > 0)
 	return nil
 }
 

@@ -64,6 +64,11 @@ func (c *leaderClock) recordPublishPoint(now time.Time, uncommitted []*proposal,
 	}
 }
 
+// getExpiryAge returns how long before now a root must have been superseded to have outlived period when policy was confirmed.
+func getExpiryAge(period time.Duration, now time.Time, policy wire.RetentionPolicy) time.Duration {
+	return period + wire.GetRetentionMargin(policy.Period) + maxCountedCommitDelay + max(now.Sub(policy.ConfirmedAt), 0)
+}
+
 // advanceHorizon returns the horizon for the next entry, and drops the samples that it covers. It may be
 // below an earlier result; replicas keep the highest.
 //
@@ -74,8 +79,7 @@ func (c *leaderClock) advanceHorizon(now time.Time, policy wire.RetentionPolicy)
 	if policy.Period <= 0 || policy.ConfirmedAt.IsZero() {
 		return 0
 	}
-	unconfirmedTime := max(now.Sub(policy.ConfirmedAt), 0)
-	expiryAge := policy.Period + wire.GetRetentionMargin(policy.Period) + maxCountedCommitDelay + unconfirmedTime
+	expiryAge := getExpiryAge(policy.Period, now, policy)
 	horizon := c.value - expiryAge
 	if failpoint.IsActive("early_expiry") {
 		horizon += expiryAge / 3

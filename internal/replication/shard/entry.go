@@ -14,6 +14,7 @@ import (
 const (
 	flagPublish        = 1 << 0
 	flagCompressed     = 1 << 1
+	flagHolds          = 1 << 7
 	minCompressedBytes = 1 << 10
 )
 
@@ -36,6 +37,7 @@ type entryHeader struct {
 	publish bool
 	// clockMs is the shard clock. Roots superseded before horizonMs expire.
 	clockMs, horizonMs uint64
+	holds              holdSet
 }
 
 const (
@@ -63,6 +65,9 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 	if header.publish {
 		flags |= flagPublish
 	}
+	if header.holds.version > 0 {
+		flags |= flagHolds
+	}
 	if size := len(commands); size >= minCompressedBytes {
 		commands = slices.Grow(commands, minlz.MaxEncodedLen(size))
 		*pooled = commands
@@ -72,8 +77,8 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 	} else {
 		*pooled = commands
 	}
-	data := append(make([]byte, 0, maxHeaderBytes+len(commands)), header.version, flags)
-	return append(wire.AppendUvarints(data, header.clockMs, header.horizonMs), commands...)
+	data := append(make([]byte, 0, maxHeaderBytes+header.holds.getMaxSize()+len(commands)), header.version, flags)
+	return append(header.holds.appendTo(wire.AppendUvarints(data, header.clockMs, header.horizonMs)), commands...)
 }
 
 func appendCommand(buffer []byte, command *Command) []byte {
@@ -85,10 +90,13 @@ func appendCommand(buffer []byte, command *Command) []byte {
 func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, []Command, error) {
 	decoder := wire.NewDecoder(data)
 	version, flags := decoder.ReadUint8(), decoder.ReadUint8()
-	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed) != 0 {
+	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed|flagHolds) != 0 {
 		return entryHeader{}, nil, fmt.Errorf("log entry has version %d and flags %#x, expected version 1 to %d", version, flags, wire.LatestFormatVersion)
 	}
 	header := entryHeader{version: version, publish: flags&flagPublish != 0, clockMs: decoder.ReadUvarint(), horizonMs: decoder.ReadUvarint()}
+	if flags&flagHolds != 0 {
+		header.holds = readHoldSet(&decoder)
+	}
 	if flags&flagCompressed != 0 && decoder.Err() == nil {
 		decoded, err := minlz.Decode((*buffer)[:cap(*buffer)], data[len(data)-decoder.Len():])
 		if err != nil {

@@ -98,7 +98,7 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	} else if m.hasDirectory(shard, repairSuffix) {
 		store.RecordDamage(fmt.Errorf("%w: found before the last start", history.ErrCorrupt))
 	}
-	store.SetHorizon(replica.horizonMs)
+	replica.restoreRetention(store)
 	replica.flushedIndex = replica.appliedIndex
 	replica.durableIndex.Store(replica.appliedIndex)
 	replica.proposer.replica = replica

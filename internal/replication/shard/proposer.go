@@ -160,6 +160,7 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 		p.clock.advanceTo(now, p.proposals)
 		next = p.dequeueProposal(now, header.publish)
 		header.clockMs, header.horizonMs = uint64(next.stamp.Milliseconds()), p.clock.advanceHorizon(now, retention)
+		header.holds = p.clock.buildHoldSet(p.replica.shard, now, retention)
 		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
 			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
 		}

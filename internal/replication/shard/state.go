@@ -16,6 +16,8 @@ type state struct {
 	appliedIndex       uint64
 	position           wire.Position
 	clockMs, horizonMs uint64
+	// holdSet ends the encoding, and is absent before the first hold.
+	holdSet holdSet
 
 	sessions map[SessionID]*session
 	// resultBytes is derived from the results of sessions.
@@ -63,7 +65,7 @@ func (s *state) encode() []byte {
 	if s.version >= wire.FormatVersion2 {
 		buffer = s.keys.AppendRuns(buffer)
 	}
-	return buffer
+	return s.holdSet.appendTo(buffer)
 }
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
@@ -91,6 +93,9 @@ func decodeState(data []byte) (state, error) {
 	s.keys.DecodeRecords(&decoder)
 	if s.version >= wire.FormatVersion2 {
 		s.keys.DecodeRuns(&decoder)
+	}
+	if decoder.Len() > 0 {
+		s.holdSet = readHoldSet(&decoder)
 	}
 	return s, decoder.Err()
 }

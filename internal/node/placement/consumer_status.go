@@ -1,0 +1,55 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+func (l *leader) listConsumers(now time.Time) []*rootdiffv1.ConsumerStatus {
+	state, heldBytes := l.agent.getState(), map[string]uint64{}
+	for _, report := range l.getReports(now) {
+		for name, byteCount := range report.HeldBytes {
+			heldBytes[name] += byteCount
+		}
+	}
+	var consumers []*rootdiffv1.ConsumerStatus
+	for _, record := range l.getConsumers() {
+		status := describeConsumer(record, state.Config.RetentionMs, now)
+		if hold := findHold(state, status.Name); hold != nil {
+			status.HoldLimitMs, status.HeldBytes = hold.LimitMs, heldBytes[hold.Name]
+			if now.UnixMilli()-int64(status.LagMs) >= hold.EffectiveUnixMs {
+				status.ExpiresInMs = max(status.ExpiresInMs, int64(hold.LimitMs)-int64(status.LagMs))
+			}
+		}
+		consumers = append(consumers, status)
+	}
+	slices.SortFunc(consumers, func(a, b *rootdiffv1.ConsumerStatus) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Instance, b.Instance))
+	})
+	return consumers
+}
+
+func (l *leader) listInstances(name string) []*rootdiffv1.ConsumerStatus {
+	return slices.DeleteFunc(l.listConsumers(time.Now()), func(consumer *rootdiffv1.ConsumerStatus) bool { return consumer.Name != name })
+}
+
+func describeConsumer(record *peerpb.ConsumerRecord, retentionMs uint64, now time.Time) *rootdiffv1.ConsumerStatus {
+	report := record.Report
+	status := &rootdiffv1.ConsumerStatus{
+		Name: report.Name, Instance: report.Instance, ShardCount: report.ShardCount, BehindShardCount: report.BehindShardCount,
+		LagMs: report.LagMs, ReportAgeMs: uint64(max(now.UnixMilli()-record.ReportedUnixMs, 0)), IsLagUnknown: report.IsLagUnknown, IsGroup: isGroup(record),
+	}
+	status.IsOnline = status.ReportAgeMs < uint64(consumerOfflineTimeout.Milliseconds())
+	if !status.IsOnline {
+		status.LagMs += status.ReportAgeMs
+	}
+	if status.ReportAgeMs < uint64(consumerSaveInterval.Milliseconds()) {
+		status.MemberCount = record.MemberCount
+	}
+	status.ExpiresInMs = int64(retentionMs) - int64(status.LagMs)
+	return status
+}

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+// holdSet is the exceptions to the expiry horizon. Every entry repeats it, so no horizon is ever applied
+// without the holds that its leader knew. version is that of the wire.HoldTable.
+type holdSet struct {
+	version uint64
+	holds   []history.Hold
+}
+
+func (s *holdSet) getMaxSize() int { return (2 + 3*len(s.holds)) * binary.MaxVarintLen64 }
+
+// appendTo appends nothing for version 0, which keeps the encodings of format version 1.
+func (s *holdSet) appendTo(buffer []byte) []byte {
+	if s.version == 0 {
+		return buffer
+	}
+	buffer = wire.AppendUvarints(buffer, s.version, uint64(len(s.holds)))
+	for _, hold := range s.holds {
+		// The end of an open range wraps to 0.
+		buffer = wire.AppendUvarints(buffer, hold.FromGeneration, hold.ToGeneration+1, hold.HorizonMs)
+	}
+	return buffer
+}
+
+func readHoldSet(decoder *wire.Decoder) holdSet {
+	set := holdSet{version: decoder.ReadUvarint()}
+	for count := decoder.ReadUvarint(); count > 0 && decoder.Err() == nil; count-- {
+		set.holds = append(set.holds, history.Hold{FromGeneration: decoder.ReadUvarint(), ToGeneration: decoder.ReadUvarint() - 1, HorizonMs: decoder.ReadUvarint()})
+	}
+	return set
+}
+
+// buildHoldSet returns the holds for the next entry of shard. Like the horizon, their limits are those at
+// policy.ConfirmedAt. An unconfirmed policy gives version 0, so that it ends no hold.
+func (c *leaderClock) buildHoldSet(shard uint32, now time.Time, policy wire.RetentionPolicy) holdSet {
+	if policy.ConfirmedAt.IsZero() {
+		return holdSet{}
+	}
+	set := holdSet{version: policy.Holds.Version}
+	for _, hold := range policy.Holds.ByShard[shard] {
+		horizon := max(c.value-getExpiryAge(hold.Limit, now, policy), 0)
+		set.holds = append(set.holds, history.Hold{FromGeneration: hold.FromGeneration, ToGeneration: hold.ToGeneration, HorizonMs: uint64(horizon.Milliseconds())})
+	}
+	return set
+}
+
+// applyRetention adopts the holds and the horizon of an entry. It ignores both if an earlier leader knew newer holds.
+func (r *Replica) applyRetention(header *entryHeader) {
+	if header.holds.version < r.holdSet.version {
+		return
+	}
+	if !slices.Equal(header.holds.holds, r.holdSet.holds) {
+		r.store.SetHolds(header.holds.holds)
+	}
+	r.holdSet = header.holds
+	if header.horizonMs > r.horizonMs {
+		r.horizonMs = header.horizonMs
+		r.store.SetHorizon(r.horizonMs)
+	}
+}
+
+// restoreRetention gives a store that was just opened the holds, and only then the horizon.
+func (s *state) restoreRetention(store *history.Store) {
+	store.SetHolds(s.holdSet.holds)
+	store.SetHorizon(s.horizonMs)
+}
