@@ -6,10 +6,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -28,6 +30,8 @@ const (
 
 // maxQueuedGroups bounds the issued groups behind the oldest unacknowledged one.
 const maxQueuedGroups = 2
+
+const issuerCount = 4
 
 // ImportOptions configures Import.
 type ImportOptions struct {
@@ -143,10 +147,10 @@ func (i *importer) addEntry(ctx context.Context, entry *recordfile.Entry) {
 func (i *importer) issueGroup(ctx context.Context) {
 	group := i.group
 	err := i.limiter.WaitN(ctx, int(group.recordCount))
+	if err == nil {
+		err = i.issueShards(ctx, group)
+	}
 	for shard, entries := range i.entriesByShard {
-		if err == nil {
-			err = i.issueEntries(ctx, group, entries)
-		}
 		clear(entries)
 		i.entriesByShard[shard] = entries[:0]
 	}
@@ -156,6 +160,22 @@ func (i *importer) issueGroup(ctx context.Context) {
 	}
 	i.group = nil
 	i.issued <- group
+}
+
+// issueShards works in parallel, because one goroutine that hashes and issues every record limits the import.
+func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
+	var issuers errgroup.Group
+	for shards := range slices.Chunk(i.entriesByShard, len(i.entriesByShard)/issuerCount+1) {
+		issuers.Go(func() error {
+			for _, entries := range shards {
+				if err := i.issueEntries(ctx, group, entries); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return issuers.Wait()
 }
 
 // issueEntries starts the writes of one shard.
