@@ -287,6 +287,19 @@ func TestRebootedAndDeadNodeStallUntilConfirmDisk(t *testing.T) {
 	c.VerifyReplicas(healthy, rebooted)
 }
 
+func TestCleanRebootBesideADeadNodeNeedsNoOperator(t *testing.T) {
+	const healthy, rebooted, dead = 0, 1, 2
+	c := startParallel(t, localcluster.Config{ShardCount: 3})
+	c.PutKeys("parcel/", 100, 64)
+	c.VerifyReplicas()
+	powerOffNodes(c, dead)
+	require.NoError(t, c.Terminate(rebooted))
+	require.NoError(t, os.RemoveAll(c.Nodes()[rebooted].MarkerDirectory))
+	c.StartNodes(rebooted)
+	c.WriteEveryShard()
+	c.VerifyReplicas(healthy, rebooted)
+}
+
 func TestScenarioEndlessRebuild(t *testing.T) {
 	c := startParallel(t, localcluster.Config{ShardCount: 1, Proxies: true})
 	subscriber := c.StartWatch(c.NewClient())

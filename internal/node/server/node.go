@@ -130,6 +130,9 @@ func runNode(parent context.Context, config Config) (err error) {
 	case hasEnded(n.gates.started):
 		n.isStopping.Store(true)
 		n.handOverLeaderships(context.WithoutCancel(ctx))
+		if n.agent.GetTopology().GetFormatVersion() >= wire.FormatVersion2 {
+			n.host.AnnounceStop(context.WithoutCancel(ctx))
+		}
 		n.listeners.drain()
 	}
 	return nil

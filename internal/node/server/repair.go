@@ -39,7 +39,7 @@ func (n *node) startRepairs() (stop func()) {
 	}))
 	return n.shards.StartRepairs(shard.RepairConfig{
 		NodeID: n.identity.NodeID, NewPeerSource: peers.NewSource, BytesPerSecond: n.config.RepairBytesPerSecond,
-		IsDiskLow: n.isDiskLow, Logger: n.logger,
+		Yield: n.scheduler.Yield, IsDiskLow: n.isDiskLow, Logger: n.logger,
 	})
 }
 

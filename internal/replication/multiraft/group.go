@@ -117,6 +117,8 @@ func (r *replica) getStalledReason() string {
 	switch {
 	case r.isClosed:
 		return ErrClosed.Error()
+	case r.worker.host.witness.isHeld.Load():
+		return r.worker.host.describeWitnessWait()
 	case r.proof == proofPolling && r.isSoleVoter():
 		return "the disk may be old, and names this replica as the only voter: waiting for later voters or for confirm-disk"
 	case r.proof == proofPolling:

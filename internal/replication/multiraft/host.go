@@ -70,6 +70,8 @@ type Host struct {
 	mutex  sync.Mutex // Guards record, and serialises the writers of groups.
 	record nodeRecord
 
+	witness witnessState
+
 	// stopped is done, with a cause, after Close or a fatal error.
 	stopped     context.Context
 	cancel      context.CancelCauseFunc
@@ -114,6 +116,7 @@ func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, o
 		return nil, err
 	}
 
+	h.witness.initialize(rand.New(rand.NewPCG(seed, maxWorkerCount)).Uint64()|1, h.record.stopProof, records)
 	h.stopped, h.cancel = context.WithCancelCause(context.Background())
 	h.openWorkers.Add(workerCount)
 	for index := range workerCount {
@@ -198,9 +201,8 @@ func (h *Host) setGroup(id GroupID, group *Group) {
 // ConfirmDisk declares that the disk was not rolled back, so unproven replicas stop
 // waiting for their peers. If that is false, acknowledged writes can be lost.
 func (h *Host) ConfirmDisk() {
-	for _, w := range h.workers {
-		w.post(func() { w.visitReplicas((*replica).confirmDisk) })
-	}
+	h.visitAllReplicas((*replica).confirmDisk)
+	h.releaseReplicas()
 }
 
 // Close stops every replica, and flushes and closes its machine. It returns the
@@ -212,7 +214,7 @@ func (h *Host) Close() error {
 	if err := context.Cause(h.stopped); err != ErrClosed { //nolint:errorlint // A fatal error may wrap ErrClosed.
 		return err
 	}
-	return nil
+	return h.recordStop()
 }
 
 // Stats returns the current gauges and counters.

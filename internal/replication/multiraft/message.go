@@ -25,6 +25,9 @@ const (
 	kindCreate
 	kindCreateReply
 	kindLogReset
+	// The kinds from here on need format version 2.
+	kindTokenRequest
+	kindTokenReply
 )
 
 // message is one peer message about one group.
@@ -286,6 +289,10 @@ func readMessage(d *wire.Decoder) message {
 		m.body = &createReply{d.ReadUvarint()}
 	case kindLogReset:
 		m.body = &logReset{readSnapshotTrailer(d)}
+	case kindTokenRequest:
+		m.body = &tokenRequest{d.ReadUvarint(), d.ReadUvarint(), readBool(d)}
+	case kindTokenReply:
+		m.body = &tokenReply{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
 	default:
 		d.Fail()
 	}

@@ -48,6 +48,7 @@ type nodeRecord struct {
 	// wasPossiblyOld is set permanently once the disk could have been rolled back. A
 	// later bootstrap may then repeat an earlier one, so its replicas start unproven.
 	wasPossiblyOld bool
+	stopProof      stopProof
 }
 
 func encodeBool(value bool) uint64 {
@@ -66,8 +67,8 @@ func (r *replicaRecord) encode() []byte {
 }
 
 func (r nodeRecord) encode() []byte {
-	return wire.AppendUvarints(nil, recordVersion,
-		encodeBool(r.hasBootstrappedMetadata), encodeBool(r.hasBootstrappedShards), encodeBool(r.wasPossiblyOld))
+	return r.stopProof.appendTo(wire.AppendUvarints(nil, recordVersion,
+		encodeBool(r.hasBootstrappedMetadata), encodeBool(r.hasBootstrappedShards), encodeBool(r.wasPossiblyOld)))
 }
 
 func newRecordDecoder(data []byte) (*wire.Decoder, error) {
@@ -105,7 +106,7 @@ func decodeNodeRecord(data []byte) (nodeRecord, error) {
 	if err != nil {
 		return nodeRecord{}, err
 	}
-	record := nodeRecord{readBool(decoder), readBool(decoder), readBool(decoder)}
+	record := nodeRecord{readBool(decoder), readBool(decoder), readBool(decoder), readStopProof(decoder)}
 	return record, decoder.Err()
 }
 

@@ -86,7 +86,8 @@ func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
 // startNodeIfPossible joins Raft. It waits for all writes, because a new RawNode
 // treats everything in the log as durable.
 func (r *replica) startNodeIfPossible() {
-	if r.node != nil || r.isClosed || r.lastWrite != nil || r.proof == proofPolling || r.machineState == machineOpening {
+	if r.node != nil || r.isClosed || r.lastWrite != nil || r.proof == proofPolling || r.machineState == machineOpening ||
+		r.worker.host.witness.isHeld.Load() {
 		return
 	}
 	// The machine may be ahead of the durable commit index. That does not make the

@@ -127,8 +127,15 @@ func (w *worker) destroyMachine(slot *groupSlot, onDestroyed func()) {
 // routeMessage passes a message to its replica, or answers for a replica that does not exist.
 func (w *worker) routeMessage(m message) {
 	slot := w.slots[m.group]
-	if request, isCreate := m.body.(*createRequest); isCreate {
-		w.handleCreateRequest(m, request)
+	switch body := m.body.(type) {
+	case *createRequest:
+		w.handleCreateRequest(m, body)
+		return
+	case *tokenRequest:
+		w.handleTokenRequest(m.from.GetNodeID(), body)
+		return
+	case *tokenReply:
+		w.handleTokenReply(m.from.GetNodeID(), body)
 		return
 	}
 	if slot != nil && slot.replica != nil && slot.replica.id == m.to {

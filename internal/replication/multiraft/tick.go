@@ -65,6 +65,7 @@ func (w *worker) tick(at timestamp) {
 		w.slowDiskUntilTick = w.tickCount + slowDiskMemoryTicks
 	}
 	w.visitReplicas((*replica).tick)
+	w.sendTokenRequests()
 	if w.tickCount%truncationIntervalTicks == 0 {
 		w.truncateLogs()
 	}

@@ -41,6 +41,8 @@ type RepairConfig struct {
 	NewPeerSource func(nodeID, shard uint32) historysync.Source
 	// BytesPerSecond limits what the repairs of a node read, together.
 	BytesPerSecond int64
+	// Yield follows each step of a repair, and may delay the next.
+	Yield func(ctx context.Context, worked time.Duration)
 	// IsDiskLow must not block.
 	IsDiskLow func() bool
 	Logger    *slog.Logger
@@ -158,12 +160,18 @@ func (m *Manager) newFetcher(shard uint32, nodeIDs []uint32) *historysync.Fetche
 	return fetcher
 }
 
-// paceRepair delays a repair to the rate limit, and ends it before it fills the disk.
-func (m *Manager) paceRepair(ctx context.Context, byteCount int) error {
-	if m.repairs.config.IsDiskLow() {
-		return errDiskLow
+// newPacer returns a function that delays a repair to the rate limit and to the node's load, and ends it before it fills the disk.
+func (m *Manager) newPacer() func(ctx context.Context, byteCount int) error {
+	repairs, resumedAt := &m.repairs, time.Now()
+	return func(ctx context.Context, byteCount int) error {
+		if repairs.config.IsDiskLow() {
+			return errDiskLow
+		}
+		repairs.config.Yield(ctx, time.Since(resumedAt))
+		err := repairs.limiter.WaitN(ctx, min(byteCount, repairs.limiter.Burst()))
+		resumedAt = time.Now()
+		return err
 	}
-	return m.repairs.limiter.WaitN(ctx, min(byteCount, m.repairs.limiter.Burst()))
 }
 
 // StartRepairs must precede the first Open. It repairs replicas in the background until stop is called.

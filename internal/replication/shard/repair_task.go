@@ -102,7 +102,7 @@ func (t *repairTask) copyFilesIfPartial(ctx context.Context) error {
 	}
 	fetcher := m.newFetcher(t.shard, listMemberNodes(t.group))
 	defer fetcher.Close()
-	fetcher.Pace = m.paceRepair
+	fetcher.Pace = m.newPacer()
 	err = fetcher.CopyFiles(ctx, m.config.History, m.getPath(t.shard, copySuffix))
 	if errors.Is(err, historysync.ErrNoIntactPeer) {
 		return nil
@@ -150,7 +150,7 @@ func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
 	}
 	fetcher := t.manager.newFetcher(t.shard, listMemberNodes(t.group))
 	defer fetcher.Close()
-	fetcher.Local, fetcher.Pace = source, t.manager.paceRepair
+	fetcher.Local, fetcher.Pace = source, t.manager.newPacer()
 	if t.builder == nil {
 		if err := t.openBuilder(ctx, fetcher, target); err != nil {
 			return err
