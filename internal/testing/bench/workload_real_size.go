@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// The production size has 512 shards, each with 3.9 million records and 2.1 million writes an hour.
-	fullShardCount, shardRecordCount, shardHourWriteCount = 512, 3_900_000, 2_100_000
-	retentionHours                                        = 24
+	// fullShardCount is the number of shards in production.
+	fullShardCount = 512
+	retentionHours = 24
 	// settledCoresPerNode is the CPU use below which the nodes are taken to have no background work left.
 	settledCoresPerNode = 0.25
 	// rootCount is the number of different roots that consumers return from.
@@ -27,12 +27,9 @@ const (
 	closeRootHours = 0.002
 )
 
-// agingMix keeps the number of records constant.
-var agingMix = dataset.Mix{Insert: 2, Delete: 2, Revert: 1}
-
 var realSizeWorkload = workload{
 	name: "real-size", description: "shards of 3.9 million records, aged by --hours: catch-ups, snapshots and faults",
-	rate: peakRate, recordCount: fullShardCount * shardRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration,
+	rate: peakRate, recordCount: fullShardCount * dataset.ShardRecordCount, consumerCount: peakConsumerCount, duration: defaultDuration,
 	trafficShape: peakTraffic, isRealSize: true,
 	getCluster:  func(*Options) ClusterSpec { return ClusterSpec{NodeCount: 3, ShardCount: 4} },
 	execute:     (*run).runRealSize,
@@ -161,7 +158,7 @@ func (s *realSizeRun) listRoots(ctx context.Context) (shardRoots, error) {
 }
 
 func (s *realSizeRun) countHourWrites() float64 {
-	return float64(s.options.RecordCount) * shardHourWriteCount / shardRecordCount
+	return float64(s.options.RecordCount) * dataset.ShardHourWriteCount / dataset.ShardRecordCount
 }
 
 // loadAndAge writes the records and the hours, and leaves the live load running.

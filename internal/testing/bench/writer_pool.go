@@ -189,7 +189,7 @@ func (p *writerPool) WriteRecords(_ bool, _ *bool) error {
 func (p *writerPool) WriteBacklog(writeCount int, _ *bool) error {
 	mix := p.mix
 	if p.definition.isRealSize {
-		mix = agingMix
+		mix = dataset.AgingMix
 	}
 	mix.Conditional, mix.Batch, mix.IsUniform = 0, 0, p.options.HasUniformBacklog
 	return p.forEachWriter(func(w *writer) error {

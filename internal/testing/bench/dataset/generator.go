@@ -38,6 +38,12 @@ type Mix struct {
 	IsUniform bool
 }
 
+// A shard in production has this many records, and takes this many writes an hour.
+const ShardRecordCount, ShardHourWriteCount = 3_900_000, 2_100_000
+
+// AgingMix keeps the number of records constant.
+var AgingMix = Mix{Insert: 2, Delete: 2, Revert: 1}
+
 // Operation takes one key from PreviousVersion to Version. Version 0 is an absent key.
 type Operation struct {
 	Number, PreviousVersion, Version uint32
