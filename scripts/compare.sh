@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs workloads on up to three systems in turn, and prints one line of target measures per run.
+# Runs workloads on up to four systems in turn, and prints one line of target measures per run.
 # It needs jq and GNU timeout. docs/benchmarks.md explains the output.
 set -euo pipefail
 
@@ -7,13 +7,14 @@ exit_with_usage() {
   cat >&2 <<'USAGE'
 Usage: scripts/compare.sh [OPTION...] 'WORKLOAD [FLAG...]'...
   -c PATH       the current rootdiff executable
+  -p PATH       the previous release with the current workloads, from scripts/build-release-bench.sh
   -b PATH       rootdiff built from the baseline, commit a7d7017
   -e PATH       the executable of benchmarks/etcd
   -E FLAGS      extra flags for etcd only
   -r COUNT      rounds (default 3)
   -t SECONDS    timeout of each run (default 240)
   -o DIRECTORY  where each run's JSON result and log are kept (default: a new temporary directory)
-At least one of -c, -b and -e is required. The clusters' data goes under $TMPDIR, which must be a real disk.
+At least one of -c, -p, -b and -e is required. The clusters' data goes under $TMPDIR, which must be a real disk.
 USAGE
   exit 2
 }
@@ -22,9 +23,10 @@ USAGE
 readonly shutdown_seconds=15
 
 systems=() executables=() etcd_flags='' round_count=3 timeout_seconds=240 output_directory=''
-while getopts c:b:e:E:r:t:o: option; do
+while getopts c:p:b:e:E:r:t:o: option; do
   case $option in
     c) systems+=(current) executables+=("$OPTARG") ;;
+    p) systems+=(previous) executables+=("$OPTARG") ;;
     b) systems+=(baseline) executables+=("$OPTARG") ;;
     e) systems+=(etcd) executables+=("$OPTARG") ;;
     E) etcd_flags=$OPTARG ;;
@@ -45,18 +47,17 @@ mkdir -p "$output_directory"
 # print_arguments SYSTEM WORKLOAD prints the arguments that precede the user's flags.
 print_arguments() {
   case $1 in
-    current) echo "bench $2 --run-timeout ${timeout_seconds}s" ;;
+    current | previous) echo "bench $2 --run-timeout ${timeout_seconds}s" ;;
     baseline) echo "bench $2" ;;
     etcd) echo "$2 --run-timeout ${timeout_seconds}s --batch-size 4096" ;;
   esac
   case $1/$2 in
     baseline/failover) echo --faults kill,pause ;; # Its isolation uses proxies, which cannot carry this load.
-    etcd/peak) echo --lanes 2 --linger 150ms ;;
-    etcd/catch-up) echo --linger 0 --max-total-memory 48GiB ;;
-    etcd/offline-hour) echo --linger 0 --max-node-memory 24GiB ;;
-    etcd/storm) echo --lanes 2 --linger 25ms ;;
-    etcd/failover) echo --lanes 2 --linger 25ms --rate 100000 --member-flag=--election-timeout=500 --member-flag=--heartbeat-interval=50 ;;
-    etcd/*) echo --linger 0 ;;
+    etcd/peak) echo --linger 150ms ;;
+    etcd/catch-up) echo --lanes 4 --linger 0 --max-total-memory 48GiB ;;
+    etcd/storm) echo --linger 25ms ;;
+    etcd/failover) echo --linger 25ms --rate 100000 --member-flag=--election-timeout=500 --member-flag=--heartbeat-interval=50 ;;
+    etcd/*) echo --lanes 4 --linger 0 ;;
   esac
 }
 
@@ -85,15 +86,15 @@ format_measure("rss"; .max_node_rss_bytes / 1048576; "MiB") as $rss |
   elif .workload == "catch-up" then
     format_measure("one"; $details.single_catch_up_seconds; "s"), format_measure("all"; $details.catch_up_seconds; "s"), $write,
     format_measure("history_ratio"; $details.long_history_time_ratio; "")
-  elif .workload == "offline-hour" then
-    format_measure("warm"; $details.catch_up_seconds; "s"), format_measure("cold"; $details.cold_catch_up_seconds; "s"),
-    format_measure("retained"; $details.retained_bytes_per_write_per_replica; "B"), format_measure("restart"; $details.restart_seconds; "s"), $rss
+  elif .workload == "offline-hour" or .workload == "real-size" then
+    (("one_shard", "cold", "snapshot", "all_shards", "restart_roots") as $step | format_measure($step; $details[$step + "_seconds"]; "s")),
+    format_measure("retained"; $details.retained_bytes_per_write_per_replica; "B"), $rss
   elif .workload == "storm" then
     format_measure("doorbells"; $doorbell_details.first_doorbells_seconds; "s"), format_measure("all"; $details.catch_up_seconds; "s"), $write, $rss
   elif .workload == "failover" then
     $rate, "gaps=\([find_phase("steady", "kill", "pause", "isolate").longest_write_gap_ms | format_number] | join("/"))ms",
     format_measure("latest_root"; [$doorbell_details["kill", "pause", "isolate" | . + "_latest_root_seconds"]] | max; "s")
-  else $rate, $write, $doorbell, $apply, $rss
+  else $rate, $write, $doorbell, $apply, format_measure("cores"; $main.server_cores; ""), $rss
   end,
   if .violation_count > 0 then "violations=\(.violation_count)" else empty end,
   if .passed then empty else "(\(.failures[0] | gsub("\\s+"; " ") | .[:100]))" end
