@@ -7,6 +7,7 @@ plugins:
 inputs:
   - directory: .
     paths:
+      - api/rootdiff/v1/push.proto
       - api/rootdiff/v1/replica.proto
       - api/rootdiff/v1/store.proto
       - internal/protocol/peerpb/doorbell.proto

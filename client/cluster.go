@@ -38,6 +38,7 @@ type cluster struct {
 	// writers is allocated by the first write; see getWriter.
 	writers atomic.Pointer[[]atomic.Pointer[writerPair]]
 	hub     doorbellHub
+	pushes  pushHub
 
 	isMonitorArmed atomic.Bool
 	monitorDue     atomic.Int64
@@ -54,7 +55,7 @@ func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
 		nodes: map[uint32]*node{}, fallbackReplicas: map[fallbackKey]fallbackReplica{}}
 	c.routing.Store(newRoutingTable(topology))
 	c.lifetime, c.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(client.lifetime, wire.ClusterIDHeader, c.id.String()))
-	c.hub.cluster = c
+	c.hub.cluster, c.pushes.cluster = c, c
 	c.monitor = time.AfterFunc(time.Hour, c.runMonitor)
 	c.monitor.Stop()
 	return c
@@ -173,6 +174,7 @@ func (c *cluster) runMonitor() {
 		return
 	}
 	isActive := c.hub.handleTick(isLate)
+	isActive = c.pushes.handleTick(isLate) || isActive
 	streams := make([]*exchange, 0, 16)
 	c.mutex.RLock()
 	for _, node := range c.nodes {

@@ -53,6 +53,7 @@ type fakeCluster struct {
 	// unlistedFrameCount is how many first frames of a stream list no stale shard. listingStreamCount streams got past them.
 	unlistedFrameCount, listingStreamCount int
 
+	pushes     fakePushes
 	writeFault writeFault
 	pageFault  func(*fakeNode, *rootdiffv1.PageRead) *Error
 	// modifyPage, if set, changes a page that has no error.
@@ -116,6 +117,7 @@ func (f *fakeCluster) startNode(t testing.TB, id uint32) *fakeNode {
 	require.NoError(t, err)
 	node := &fakeNode{cluster: f, id: id, address: listener.Addr().String(), server: grpc.NewServer(rpc.NewServerOptions()...)}
 	rootdiffv1.RegisterReplicaServer(node.server, node)
+	rootdiffv1.RegisterPushServer(node.server, fakePushServer{node: node})
 	go func() { _ = node.server.Serve(listener) }()
 	t.Cleanup(node.server.Stop)
 	return node

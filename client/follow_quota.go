@@ -67,5 +67,6 @@ func (f *follower) dropCalls() {
 	defer f.mutex.Unlock()
 	for index := range f.shards {
 		f.dropCall(&f.shards[index])
+		f.stopPushes(&f.shards[index])
 	}
 }

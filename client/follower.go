@@ -46,6 +46,7 @@ type follower struct {
 	reservedBytes  int
 	// callCount is the number of shards that have a call.
 	callCount, handlerCount int
+	pushedShardCount        int
 	window                  readWindow
 	// A reload is scheduled after a handler error, and runs while no handler does.
 	isReloadScheduled, isReloadDue, isReloading bool
@@ -79,6 +80,7 @@ type followedShard struct {
 	behindSince time.Duration
 	shardStaleness
 	shardQuota
+	shardPushes
 }
 
 // shardQueue is a FIFO queue that reuses its capacity.
@@ -104,6 +106,7 @@ func (q *shardQueue) pop() *followedShard {
 // resetShard discards what was read ahead for shard and continues from a stored cursor.
 func (f *follower) resetShard(shard *followedShard, cursor Cursor) error {
 	f.dropCall(shard)
+	f.stopPushes(shard)
 	isTooNarrow, err := shard.reader.seek(cursor)
 	if err != nil && (!f.options.AllowResnapshot || !isTooNarrow && !errors.Is(err, ErrResnapshotRequired)) {
 		return err
@@ -126,13 +129,14 @@ func (s *followedShard) hasUnreadChanges() bool {
 }
 
 func (s *followedShard) needsPage() bool {
-	return s.call == nil && !s.isFailed && !s.isBackingOff && s.hasUnreadChanges()
+	return s.call == nil && s.pushSubscription == nil && !s.isFailed && !s.isBackingOff && s.hasUnreadChanges()
 }
 
 func (s *followedShard) hasPage() bool { return s.isCallDone && !s.isHandling }
 
 // enqueueShard puts shard into the queues that its state calls for. The state is checked again on removal.
 func (f *follower) enqueueShard(shard *followedShard) {
+	f.takePush(shard)
 	if !shard.isWaiting && shard.needsPage() {
 		shard.isWaiting = true
 		f.waiting.push(shard)
@@ -175,7 +179,9 @@ func (f *follower) collectDoorbells() {
 		}
 		index, _ := slices.BinarySearch(f.shardIDs, shardID)
 		shard := &f.shards[index]
-		if shard.latest, shard.depth = *root, min(shard.depth, depth); shard.hasUnreadChanges() {
+		shard.latest = *root
+		if shard.hasUnreadChanges() {
+			shard.depth = min(shard.depth, depth)
 			shard.markBehind(now)
 			f.enqueueShard(shard)
 		}
@@ -334,6 +340,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		return
 	}
 	isSnapshot, isFirstPage := reader.fromKind == rootUnset, !reader.isMidDiff()
+	isShortLiveDiff := isFirstPage && page.Done && !shard.needsCurrentRoot
 	target, err := reader.advance(page)
 	if err != nil {
 		f.handleReadError(shard, apierror.Convert(err))
@@ -367,6 +374,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	f.handlerCount--
 	if err != nil {
 		f.dropCall(shard)
+		f.stopPushes(shard)
 		shard.isFailed = true
 		shard.handlerFailureCount++
 		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", reader.shard), shard.handlerFailureCount)
@@ -376,6 +384,9 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	if page.Done {
 		shard.isBehind, shard.behindSince = shard.hasUnreadChanges(), startedAt
 		shard.storedPosition = target.Position
+	}
+	if isShortLiveDiff {
+		f.startPushes(shard, call, startedAt)
 	}
 	f.enqueueShard(shard)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -44,6 +45,8 @@ type subscription struct {
 	// cancel ends the subscriber with a cause.
 	cancel        context.CancelCauseFunc
 	hasHeartbeats bool
+	// isPassive is true while doorbells must not wake the subscriber.
+	isPassive atomic.Bool
 
 	// dirty holds the shards with an undelivered doorbell. The minimum depth of those in writtenBack is in
 	// depths, and that of the others is 0.
@@ -137,7 +140,7 @@ func (s *subscription) releaseHeldRoots() {
 }
 
 func (s *subscription) wakeIfDue() {
-	if s.isHeartbeatDue || !s.dirty.isEmpty() {
+	if s.isHeartbeatDue || !s.isPassive.Load() && !s.dirty.isEmpty() {
 		wait.Notify(s.wake)
 	}
 }

@@ -147,9 +147,7 @@ func (r *readCall) handleResult(result readResult) {
 	}
 	// Consumers that all left an overloaded replica for seconds would overload the next.
 	if r.failureCount > 0 && r.lastError.Load().Code != apierror.Overloaded {
-		r.cluster.mutex.Lock()
-		r.cluster.fallbackReplicas[fallbackKey{r.shard, r.getLane()}] = fallbackReplica{r.nodeID, getMonotonicTime() + fallbackLifetime}
-		r.cluster.mutex.Unlock()
+		r.cluster.setFallbackReplica(fallbackKey{r.shard, r.getLane()}, r.nodeID)
 	}
 	page, isPage := result.(*rootdiffv1.PageReadResult)
 	if isPage && (page.IsCompressed || r.encoder != nil) {
@@ -157,6 +155,12 @@ func (r *readCall) handleResult(result readResult) {
 		return
 	}
 	r.finish(result, nil)
+}
+
+func (c *cluster) setFallbackReplica(key fallbackKey, nodeID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.fallbackReplicas[key] = fallbackReplica{nodeID, getMonotonicTime() + fallbackLifetime}
 }
 
 // shouldRetrySameReplica reports whether the first replica gets another attempt.

@@ -23,7 +23,7 @@ var sharedPackages = []string{
 // nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.
 var nodeLayers = [][]string{
 	{"internal/node/server"},
-	{"internal/node/gateway"},
+	{"internal/node/gateway", "internal/consumer/push"},
 	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
 	{"internal/consumer/group"},
 	{"internal/replication/shard"},

@@ -143,6 +143,11 @@ func newShardWrite(operations ...wire.Operation) *v1.Requests {
 	return &v1.Requests{Writes: []*v1.ShardWrite{{Id: 1, Session: make([]byte, 16), Sequence: 1, Transactions: wire.AppendTransaction(nil, 0, operations)}}}
 }
 
+// newPushRequest names an unknown root, so a node that accepts the request answers with the end of the subscription.
+func newPushRequest(prefixes [][]byte) *v1.PushRequests {
+	return &v1.PushRequests{Subscriptions: []*v1.PushSubscription{{Id: 1, From: wire.Root{}.ToProto(), Prefixes: prefixes}}}
+}
+
 func (f *rightsFixture) listGRPCCases() []grpcCase {
 	const absentNodeID = 999
 	cases := []grpcCase{
@@ -154,6 +159,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Store_Follow_FullMethodName, &v1.FollowRequest{}, readersOfAll},
 		{v1.Replica_GetTopology_FullMethodName, &v1.GetTopologyRequest{}, anyAuthenticated},
 		{v1.Replica_WatchFrames_FullMethodName, &v1.WatchFramesRequest{}, readers},
+		{v1.Push_PushChanges_FullMethodName, newPushRequest(nil), readersOfAll},
 		{v1.Replica_ReportConsumer_FullMethodName, &v1.ConsumerReport{Name: "billing", Instance: "1"}, readers},
 		{v1.Replica_Exchange_FullMethodName, &v1.Requests{Roots: []*v1.RootRead{{Id: 1}}}, readers},
 		{v1.Replica_Exchange_FullMethodName, &v1.Requests{Pages: []*v1.PageRead{{Id: 1}}}, readersOfAll},
@@ -191,6 +197,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 			{v1.Store_Scan_FullMethodName, &v1.ScanRequest{Prefix: []byte(s.prefix), AfterKey: []byte("a")}, s.readers},
 			{v1.Store_Diff_FullMethodName, &v1.DiffRequest{Prefixes: filter}, s.readers},
 			{v1.Store_Follow_FullMethodName, &v1.FollowRequest{Prefixes: filter}, s.readers},
+			{v1.Push_PushChanges_FullMethodName, newPushRequest(filter), s.readers},
 			{v1.Groups_RenewMembership_FullMethodName, &v1.GroupHeartbeat{Group: "billing", Prefixes: filter, Member: "1"}, s.readers},
 			{v1.Groups_ConfirmCursors_FullMethodName, &v1.ConfirmCursorsRequest{Group: "billing", Prefixes: filter}, s.readers},
 			{v1.Replica_Exchange_FullMethodName, newShardWrite(ownOperation, wire.Operation{Kind: wire.OperationPut, Key: key}), s.writers},
@@ -240,7 +247,7 @@ func newMessage(t *testing.T, descriptor protoreflect.MessageDescriptor) proto.M
 // openStream calls a method of any kind, and leaves the sending side of a client stream open.
 func (f *rightsFixture) openStream(ctx context.Context, connection *grpc.ClientConn, method string, request proto.Message) (grpc.ClientStream, error) {
 	ctx = metadata.AppendToOutgoingContext(ctx, wire.ClusterIDHeader, f.clusterID)
-	description := &grpc.StreamDesc{ServerStreams: true, ClientStreams: method == v1.Replica_Exchange_FullMethodName}
+	description := &grpc.StreamDesc{ServerStreams: true, ClientStreams: method == v1.Replica_Exchange_FullMethodName || method == v1.Push_PushChanges_FullMethodName}
 	stream, err := connection.NewStream(ctx, description, method)
 	if err != nil {
 		return nil, err

@@ -127,3 +127,9 @@ func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Durat
 	r.stats.BytesSent += uint64(len(frame.encoded))
 	return true
 }
+
+// getGridDelay returns the time until the wall clock's next multiple of interval. Timers on that
+// grid share a wake-up with each other and with Raft's heartbeats.
+func getGridDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}

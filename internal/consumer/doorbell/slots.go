@@ -18,16 +18,22 @@ type Slots struct {
 }
 
 type slot struct {
-	value       atomic.Pointer[slotValue]
+	value       atomic.Pointer[Publication]
 	listeners   atomic.Pointer[[]signal] // Copied on write.
 	lastVersion uint64                   // Survives Clear, so that versions never repeat.
 }
 
-// slotValue is immutable.
-type slotValue struct {
-	root    wire.Root
-	version uint64
+// Publication is the content of a slot. It is immutable.
+type Publication struct {
+	Root wire.Root
+	// Version counts the slot's publications.
+	Version uint64
 	depths  depthHistory
+}
+
+// GetMinimumDepthAfter returns the minimum write-back depth of the publications after version, up to p.
+func (p *Publication) GetMinimumDepthAfter(version uint64) uint8 {
+	return p.depths.getMinimumAfter(version)
 }
 
 // signal is a coalescing wake-up.
@@ -47,7 +53,7 @@ func (s *Slots) Publish(shard uint32, root wire.Root, minimumDepth uint8) {
 	if previous := slot.value.Load(); previous != nil && minimumDepth > 0 {
 		depths = slices.Clone(previous.depths)
 	}
-	slot.value.Store(&slotValue{root, slot.lastVersion, depths.addMark(slot.lastVersion, minimumDepth)})
+	slot.value.Store(&Publication{root, slot.lastVersion, depths.addMark(slot.lastVersion, minimumDepth)})
 	if listeners := slot.listeners.Load(); listeners != nil {
 		for _, listener := range *listeners {
 			wait.Notify(listener)
@@ -58,8 +64,11 @@ func (s *Slots) Publish(shard uint32, root wire.Root, minimumDepth uint8) {
 // Clear empties the slot of a replica that is removed or damaged.
 func (s *Slots) Clear(shard uint32) { s.slots[shard].value.Store(nil) }
 
-// setListening adds listener to a shard's listeners or removes it.
-func (s *Slots) setListening(shard uint32, listener signal, isListening bool) {
+// GetLatest returns the content of a shard's slot, or nil.
+func (s *Slots) GetLatest(shard uint32) *Publication { return s.slots[shard].value.Load() }
+
+// SetListening adds listener, which has capacity 1, to those that Publish notifies for shard, or removes it.
+func (s *Slots) SetListening(shard uint32, listener chan struct{}, isListening bool) {
 	s.listenerMutex.Lock()
 	defer s.listenerMutex.Unlock()
 	var listeners []signal

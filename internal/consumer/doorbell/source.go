@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -58,7 +60,7 @@ func (s *source) hasFirstConfirmation(progress sourceProgress) bool {
 		return false
 	}
 	status, hosted := s.getStatus(progress.shard)
-	return hosted && !status.ConfirmedAt.IsZero() && s.slots.slots[progress.shard].value.Load() != nil
+	return hosted && !status.ConfirmedAt.IsZero() && s.slots.GetLatest(progress.shard) != nil
 }
 
 // runSource sends frames for the latest of requests until ctx ends or send fails.
@@ -71,7 +73,7 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 	heartbeat := time.NewTimer(time.Hour)
 	heartbeat.Stop()
 	defer heartbeat.Stop()
-	var pacer pacer
+	var pacer admission.Pacer
 	for {
 		var confirmationPoll <-chan time.Time
 		if slices.ContainsFunc(s.progress, sourceProgress.isUnconfirmed) {
@@ -103,7 +105,7 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 			return err
 		}
 		interval := time.Duration(s.request.FrameIntervalUs) * time.Microsecond
-		pacer.spend(ctx, interval, feedBurstFrames*interval)
+		wait.Sleep(ctx, pacer.AddCost(time.Now(), interval, feedBurstFrames*interval))
 	}
 }
 
@@ -157,13 +159,13 @@ func (s *source) setShards(shards []uint32) {
 		progress, found := previous[shard]
 		if !found {
 			progress.shard = shard
-			s.slots.setListening(shard, s.wake, true)
+			s.slots.SetListening(shard, s.wake, true)
 		}
 		delete(previous, shard)
 		s.progress = append(s.progress, progress)
 	}
 	for shard := range previous {
-		s.slots.setListening(shard, s.wake, false)
+		s.slots.SetListening(shard, s.wake, false)
 	}
 }
 
@@ -176,13 +178,12 @@ func (s *source) readFrame(withAllStates bool) *peerpb.FeedFrame {
 	}
 	for index := range s.progress {
 		progress := &s.progress[index]
-		slot := &s.slots.slots[progress.shard]
-		value := slot.value.Load()
-		hasAdvanced := value != nil && value.version != progress.sentVersion
+		value := s.slots.GetLatest(progress.shard)
+		hasAdvanced := value != nil && value.Version != progress.sentVersion
 		if withAllStates || hasAdvanced && now.Sub(progress.confirmedAt) > stateRefreshAge {
 			status, hosted := s.getStatus(progress.shard)
 			// A confirmation holds only for a root that is read after it.
-			value = slot.value.Load()
+			value = s.slots.GetLatest(progress.shard)
 			states = append(states, peerpb.ReplicaState{Shard: progress.shard})
 			state := &states[len(states)-1]
 			if hosted && value != nil && !status.ConfirmedAt.IsZero() {
@@ -192,10 +193,10 @@ func (s *source) readFrame(withAllStates bool) *peerpb.FeedFrame {
 			}
 			frame.States = append(frame.States, state)
 		}
-		if value != nil && value.version != progress.sentVersion {
-			doorbell := wire.Doorbell{Shard: progress.shard, Depth: value.depths.getMinimumAfter(progress.sentVersion), Root: value.root}
+		if value != nil && value.Version != progress.sentVersion {
+			doorbell := wire.Doorbell{Shard: progress.shard, Depth: value.GetMinimumDepthAfter(progress.sentVersion), Root: value.Root}
 			frame.Doorbells = wire.AppendDoorbell(frame.Doorbells, &doorbell)
-			progress.sentVersion = value.version
+			progress.sentVersion = value.Version
 		}
 	}
 	return frame

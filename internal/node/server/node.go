@@ -21,6 +21,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/push"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -71,6 +72,7 @@ type node struct {
 	host      *multiraft.Host
 	relay     *doorbell.Relay
 	catchup   *catchup.Service
+	pushes    *push.Service
 	// budget bounds the memory held for clients.
 	budget *admission.Budget
 	// reportPool carries the reports of a full disk.
@@ -277,6 +279,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 		Pool: feedPool, Admission: &n.admission, Logger: n.logger,
 	})
 	n.addCleanup(n.relay.Close)
+	n.startPushes(slots)
 	n.catchup = catchup.NewService(catchup.Config{
 		GetShard:   func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
 		Scheduler:  n.scheduler,

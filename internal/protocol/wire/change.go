@@ -66,5 +66,8 @@ func (r *ChangeReader) Next(change *Change) bool {
 	return !decoder.hasFailed
 }
 
+// Len returns the number of unread bytes.
+func (r *ChangeReader) Len() int { return r.decoder.Len() }
+
 // Err returns ErrMalformed if Next stopped before the end.
 func (r *ChangeReader) Err() error { return r.decoder.Err() }

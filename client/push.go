@@ -1,0 +1,267 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// pushTimeoutTicks is how long a subscription may stay behind a doorbell: 400 to 500 ms, which exceeds a
+	// node's longest tick and wire.MaxEmptyPushDelay.
+	pushTimeoutTicks = 4
+	// maxPushRequestCount and maxPushRequestBytes keep a message below a node's limits.
+	maxPushRequestCount = 256
+	maxPushRequestBytes = messageBytes
+)
+
+// pushHub shares one PushChanges stream per node among the followers of a Client.
+//
+// A stream has no heartbeats, since the doorbells tell what it owes: a subscription ends if it stays behind
+// them, or if they stop. After any end the follower reads pages, so nothing here retries.
+type pushHub struct {
+	cluster *cluster
+
+	// mutex follows follower.mutex and doorbellHub.mutex, and is not held during a call of receive. It guards
+	// the streams and subscriptions too.
+	mutex   sync.Mutex
+	streams map[uint32]*pushStream
+	// failedAt holds when each node's last stream failed, as that of a node without PushChanges does at once.
+	failedAt map[uint32]time.Duration
+}
+
+type pushStream struct {
+	nodeID        uint32
+	cancel        context.CancelFunc
+	wake          chan struct{}
+	subscriptions map[uint64]*pushSubscription
+	// unsentRequests and unsentIDs wait for the sender.
+	unsentRequests []*rootdiffv1.PushSubscription
+	unsentIDs      []uint64
+	idleTickCount  int
+}
+
+type pushSubscription struct {
+	id     uint64
+	shard  uint32
+	stream *pushStream
+	// receive gets consecutive pushes, and then at most one end. It must not block. Calls can overlap only with the end.
+	receive func(*pushSubscription, wire.Push)
+	// isFallback is true on a replica that substitutes for the shard's primary one.
+	isFallback bool
+
+	// position is the target of the last push. awaited is a doorbell that it has been behind for lateTickCount ticks.
+	position, awaited wire.Position
+	lateTickCount     int
+	// ageTickCount counts from the last push, or on a fallback replica from the start.
+	ageTickCount int
+}
+
+// subscribe asks nodeID for the diffs of a shard after from. It returns nil if that node has recently failed.
+func (h *pushHub) subscribe(nodeID uint32, isFallback bool, reader *diffReader, receive func(*pushSubscription, wire.Push)) *pushSubscription {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	stream := h.getStream(nodeID)
+	if stream == nil {
+		return nil
+	}
+	s := &pushSubscription{id: h.cluster.lastRequestID.Add(1), shard: reader.shard, stream: stream, receive: receive, isFallback: isFallback, position: reader.from.Position}
+	stream.subscriptions[s.id] = s
+	stream.unsentRequests = append(stream.unsentRequests, &rootdiffv1.PushSubscription{Id: s.id, Shard: s.shard, From: reader.from.ToProto(),
+		Prefixes: reader.selection.prefixes, KeysOnly: reader.selection.keysOnly, OldValues: reader.selection.oldValues})
+	wait.Notify(stream.wake)
+	return s
+}
+
+// unsubscribe ends s without a call of receive, although one may be under way.
+func (h *pushHub) unsubscribe(s *pushSubscription) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	s.cancelLocked()
+}
+
+func (s *pushSubscription) cancelLocked() {
+	if stream := s.stream; stream.subscriptions[s.id] != nil {
+		delete(stream.subscriptions, s.id)
+		stream.unsentIDs = append(stream.unsentIDs, s.id)
+		wait.Notify(stream.wake)
+	}
+}
+
+func (h *pushHub) getStream(nodeID uint32) *pushStream {
+	if stream := h.streams[nodeID]; stream != nil {
+		return stream
+	}
+	failedAt, hasFailed := h.failedAt[nodeID]
+	address, isKnown := h.cluster.routing.Load().findAddress(nodeID)
+	if !isKnown || hasFailed && getMonotonicTime()-failedAt < fallbackLifetime {
+		return nil
+	}
+	connection, err := h.cluster.client.getConnection(address)
+	if err != nil {
+		return nil
+	}
+	if h.streams == nil {
+		h.streams, h.failedAt = map[uint32]*pushStream{}, map[uint32]time.Duration{}
+	}
+	ctx, cancel := context.WithCancel(h.cluster.lifetime)
+	stream := &pushStream{nodeID: nodeID, cancel: cancel, wake: make(chan struct{}, 1), subscriptions: map[uint64]*pushSubscription{}}
+	h.streams[nodeID] = stream
+	go h.runStream(ctx, stream, connection)
+	return stream
+}
+
+// runStream ends the subscriptions of stream once it fails. The pages that replace them report the reason.
+func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection *grpc.ClientConn) {
+	call, err := rootdiffv1.NewPushClient(connection).PushChanges(ctx)
+	if err == nil {
+		go h.sendRequests(ctx, stream, call)
+	}
+	for err == nil {
+		var message rootdiffv1.Pushes
+		err = call.RecvMsg(&message)
+		if err == nil {
+			err = h.deliverPushes(stream, message.Pushes)
+		}
+	}
+	stream.cancel()
+	h.mutex.Lock()
+	ended := stream.subscriptions
+	stream.subscriptions = nil
+	if h.streams[stream.nodeID] == stream {
+		delete(h.streams, stream.nodeID)
+		h.failedAt[stream.nodeID] = getMonotonicTime()
+	}
+	h.mutex.Unlock()
+	for _, s := range ended {
+		s.receive(s, wire.Push{IsEnd: true})
+	}
+}
+
+// sendRequests returns after a failed send, which the receiver sees too.
+func (h *pushHub) sendRequests(ctx context.Context, stream *pushStream, call grpc.ClientStream) {
+	for {
+		select {
+		case <-stream.wake:
+		case <-ctx.Done():
+			return
+		}
+		h.mutex.Lock()
+		requests, cancelledIDs := stream.unsentRequests, stream.unsentIDs
+		stream.unsentRequests, stream.unsentIDs = nil, nil
+		h.mutex.Unlock()
+		for len(requests) > 0 || len(cancelledIDs) > 0 {
+			message, byteCount := new(rootdiffv1.PushRequests), 0
+			for len(requests) > 0 && byteCount < maxPushRequestBytes && len(message.Subscriptions) < maxPushRequestCount {
+				byteCount += requests[0].SizeVT()
+				message.Subscriptions, requests = append(message.Subscriptions, requests[0]), requests[1:]
+			}
+			if len(requests) == 0 {
+				message.CancelledIds, cancelledIDs = cancelledIDs, nil
+			}
+			if call.SendMsg(message) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (h *pushHub) deliverPushes(stream *pushStream, packed []byte) error {
+	for decoder := wire.NewDecoder(packed); decoder.Len() > 0; {
+		push := decoder.ReadPush()
+		if err := decoder.Err(); err != nil {
+			return err
+		}
+		s, err := h.recordPush(stream, &push)
+		if err != nil {
+			return err
+		}
+		if s != nil {
+			s.receive(s, push)
+		}
+	}
+	return nil
+}
+
+// recordPush returns the subscription of push, or nil if that was cancelled.
+func (h *pushHub) recordPush(stream *pushStream, push *wire.Push) (*pushSubscription, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	s := stream.subscriptions[push.SubscriptionID]
+	switch {
+	case s == nil:
+	case push.IsEnd:
+		delete(stream.subscriptions, s.id)
+	case push.FromGeneration != s.position.Generation || push.To.Compare(s.position) <= 0:
+		return nil, wire.ErrMalformed
+	default:
+		s.position = push.To.Position
+		if !s.isFallback {
+			s.ageTickCount = 0
+		}
+	}
+	return s, nil
+}
+
+// handleTick ends the subscriptions that are late, stale or unused, and reports whether there are streams.
+func (h *pushHub) handleTick(isLate bool) bool {
+	var ended, timedOut []*pushSubscription
+	doorbells := &h.cluster.hub
+	doorbells.mutex.RLock()
+	h.mutex.Lock()
+	for nodeID, stream := range h.streams {
+		for _, s := range stream.subscriptions {
+			isTimedOut, isExpired := s.countTick(doorbells.roots[s.shard].Position, isLate)
+			if isTimedOut {
+				timedOut = append(timedOut, s)
+			}
+			if isTimedOut || isExpired || !doorbells.confirmed.hasShard(s.shard) {
+				s.cancelLocked()
+				ended = append(ended, s)
+			}
+		}
+		stream.idleTickCount++
+		if len(stream.subscriptions) > 0 {
+			stream.idleTickCount = 0
+		} else if stream.idleTickCount >= idleStreamTicks {
+			stream.cancel()
+			delete(h.streams, nodeID)
+		}
+	}
+	hasStreams := len(h.streams) > 0
+	h.mutex.Unlock()
+	doorbells.mutex.RUnlock()
+	for _, s := range timedOut {
+		h.cluster.avoidPageReplica(s.shard, s.stream.nodeID)
+	}
+	for _, s := range ended {
+		s.receive(s, wire.Push{IsEnd: true})
+	}
+	return hasStreams
+}
+
+// countTick compares s with the latest doorbell. After a late tick, pushes may be waiting for a goroutine that
+// has not run yet, so such a tick decides only at twice the limit.
+func (s *pushSubscription) countTick(latest wire.Position, isLate bool) (isTimedOut, isExpired bool) {
+	s.ageTickCount++
+	s.lateTickCount++
+	if s.position.Compare(s.awaited) >= 0 {
+		s.awaited, s.lateTickCount = latest, 0
+	}
+	isTimedOut = s.lateTickCount >= 2*pushTimeoutTicks || s.lateTickCount >= pushTimeoutTicks && !isLate
+	return isTimedOut, s.ageTickCount >= idlePrimaryStreamTicks || s.isFallback && s.ageTickCount >= int(fallbackLifetime/monitorInterval)
+}
+
+// avoidPageReplica makes the next pages of shard come from the replica after nodeID.
+func (c *cluster) avoidPageReplica(shard, nodeID uint32) {
+	replicas := c.routing.Load().getReplicas(shard)
+	if len(replicas) > 0 {
+		c.setFallbackReplica(fallbackKey{shard, pageLane}, replicas[c.getIndexAfter(shard, nodeID)%len(replicas)])
+	}
+}
