@@ -31,6 +31,13 @@ var Bugs = map[string]Bug{
 	"no_expiry": {
 		Faults: []string{"kill"}, Promises: []string{"roots_expire"},
 	},
+	"group_lease_never_expires": {
+		Promises: []string{"groups_exactly_once"}, ViolationPatterns: []string{"had no other member"},
+	},
+	// A consumer's last cursors are later than those that it reported.
+	"hold_keeps_only_reported_root": {
+		Faults: []string{"kill"}, Promises: []string{"holds_exact"}, ViolationPatterns: []string{"was refused"},
+	},
 	"vote_from_old_disk": {
 		Faults: []string{"old_disk_election"}, Promises: []string{"writes_durable", "roots_committed"},
 	},

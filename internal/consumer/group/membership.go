@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -106,7 +107,7 @@ func (m *membership) removeMember(id string) {
 
 func (m *membership) expireMembers(now time.Time) {
 	for id, candidate := range m.members {
-		if now.Sub(candidate.renewedAt) >= wire.GroupLeaseDuration {
+		if now.Sub(candidate.renewedAt) >= wire.GroupLeaseDuration && !failpoint.IsActive("group_lease_never_expires") {
 			m.removeMember(id)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -132,6 +133,9 @@ func listHeldRanges(state *peerpb.ClusterState, consumers consumerTable, name st
 			}
 			if index < len(record.EndGenerations) && record.EndGenerations[index] != 0 {
 				held.ToGeneration = max(record.EndGenerations[index], held.FromGeneration)
+			}
+			if failpoint.IsActive("hold_keeps_only_reported_root") {
+				held.ToGeneration = held.FromGeneration
 			}
 			ranges = append(ranges, held)
 		}

@@ -247,7 +247,11 @@ func (r *run) awaitFollowers(ctx context.Context) {
 	_ = retryUntilSuccess(ctx, recoveryTimeout/3, func(context.Context) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		for _, follower := range r.history.Followers {
+		followers := r.history.Followers
+		if r.history.Group != nil {
+			followers = append(slices.Clip(followers), &r.history.Group.Storage)
+		}
+		for _, follower := range followers {
 			isCurrent := map[uint32]bool{}
 			for _, batch := range follower.Batches {
 				if batch.IsDone && batch.Target.Position.compare(r.history.Final[batch.Shard].Root.Position) >= 0 {

@@ -3,6 +3,9 @@ package check
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -48,8 +51,9 @@ func (c *faultyCluster) createTokens(ctx context.Context) error {
 
 func (r *run) newClient() (*client.Client, error) { return r.newRoleClient(roleReadWrite) }
 
-func (r *run) newRoleClient(role role) (*client.Client, error) {
+func (r *run) newRoleClient(role role, dialOptions ...grpc.DialOption) (*client.Client, error) {
 	config := r.Client
+	config.DialOptions = slices.Concat(config.DialOptions, dialOptions)
 	if r.cluster != nil {
 		config.Token = r.tokens[role]
 	}

@@ -212,7 +212,9 @@ type Diff struct {
 	From *Root
 	// IsFromInvalid marks a From that the shard never had.
 	IsFromInvalid bool `json:",omitzero"`
-	UsesHTTP      bool `json:",omitzero"`
+	// IsHeld marks a From that a hold must keep.
+	IsHeld   bool `json:",omitzero"`
+	UsesHTTP bool `json:",omitzero"`
 	// To is the requested target, or nil for the current root.
 	To *Root
 	// Targets lists the distinct targets that the pages named.
@@ -318,9 +320,12 @@ type History struct {
 	FreshnessClaims []FreshnessClaim
 	Diffs           []*Diff
 	Followers       []*Follower
-	Faults          []Fault
-	Pauses          []Pause
-	Stall           Stall
+	// Group and Hold are nil on an external cluster.
+	Group  *Group
+	Hold   *Hold
+	Faults []Fault
+	Pauses []Pause
+	Stall  Stall
 	// Failures lists node crashes, recoveries that timed out, and errors that ended a client.
 	Failures []string
 }

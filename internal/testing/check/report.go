@@ -76,6 +76,8 @@ var validators = []struct {
 	{"roots_expire", validateExpiry},
 	{"bad_roots_refused", validateBadRoots},
 	{"follow_exactly_once", validateFollowers},
+	{"groups_exactly_once", validateGroup},
+	{"holds_exact", validateHold},
 	{"commits_unaffected", validateCommitLatency},
 	{"stalled_disconnected", validateDisconnects},
 	{"write_loops_end", validateWriteBacks},

@@ -238,6 +238,9 @@ func (r *run) recordHistory(parent context.Context) error {
 	actors.Go(func() { r.runReturningFollowers(ctx) })
 	if r.cluster == nil {
 		actors.Go(func() { r.refreshTopology(ctx) })
+	} else {
+		actors.Go(func() { r.runGroup(ctx) })
+		actors.Go(func() { r.runHeldConsumer(ctx) })
 	}
 	actors.Go(func() { r.runHTTPWatcher(ctx) })
 	actors.Go(func() { r.runScanner(ctx) })

@@ -144,7 +144,7 @@ func (h *History) measureFaultFreeTime(start, end time.Duration) time.Duration {
 func validateExpiry(m *model, verdict *Verdict) {
 	expiryAge := getExpiryAge(m.Retention)
 	for _, diff := range m.Diffs {
-		if diff.IsFromInvalid || diff.From == nil {
+		if diff.IsFromInvalid || diff.From == nil || m.Hold.coversShard(diff.Shard) && (diff.IsHeld || !diff.IsRefused) {
 			continue
 		}
 		// The root was superseded no later than when the root after its last occurrence was first seen.
@@ -177,6 +177,30 @@ func validateBadRoots(m *model, verdict *Verdict) {
 		}
 	}
 	verdict.Summary = fmt.Sprintf("%d refusals of invented roots and other shards' roots", verdict.CheckedCount)
+}
+
+// replayFollower checks that the stored batches form exact diffs. It calls visit before it applies each.
+func (m *model) replayFollower(name string, follower *Follower, verdict *Verdict, visit func(*Batch, *followedShard)) {
+	for _, message := range follower.Errors {
+		verdict.addViolation("%s: Follow failed: %s", name, message)
+	}
+	shards := make([]followedShard, m.ShardCount)
+	for shard, initial := range follower.Initial {
+		shards[shard] = followedShard{cursor: initial.Cursor, root: &initial.Root}
+	}
+	for _, batch := range follower.Batches {
+		followed := &shards[batch.Shard]
+		verdict.CheckedCount++
+		visit(&batch, followed)
+		if violation := followed.applyBatch(m.shards[batch.Shard], follower.Filter, &batch); violation != "" {
+			verdict.addViolation("%s, shard %d, at %s: %s", name, batch.Shard, batch.At, violation)
+		}
+	}
+	for shard, final := range m.Final {
+		if root := shards[shard].root; follower.IsFinal && (root == nil || root.Position.compare(final.Root.Position) < 0) {
+			verdict.addViolation("%s, shard %d: expected to end at %s, actual %v", name, shard, final.Root, root)
+		}
+	}
 }
 
 // followedShard is a follower's stored state of one shard.
@@ -241,34 +265,17 @@ func validateFollowers(m *model, verdict *Verdict) {
 		getAcknowledged = append(getAcknowledged, s.newAcknowledgedPositionLookup())
 	}
 	for index, follower := range m.Followers {
-		for _, message := range follower.Errors {
-			verdict.addViolation("follower %d: Follow failed: %s", index, message)
-		}
 		if follower.UsesHTTP {
 			httpCount += len(follower.Batches)
 		}
-		shards := make([]followedShard, m.ShardCount)
-		for shard, initial := range follower.Initial {
-			shards[shard] = followedShard{cursor: initial.Cursor, root: &initial.Root}
-		}
-		for _, batch := range follower.Batches {
-			followed := &shards[batch.Shard]
-			verdict.CheckedCount++
+		m.replayFollower(fmt.Sprint("follower ", index), follower, verdict, func(batch *Batch, followed *followedShard) {
 			if batch.IsAfterCrash && followed.target != nil && !batch.SnapshotBegin {
 				resumedCount++
 			}
 			if expected := getAcknowledged[batch.Shard](batch.FollowCall); batch.IsCaughtUp && batch.Target.Position.compare(expected) < 0 {
 				verdict.addViolation("follower %d, shard %d, at %s: caught up at %s, but %s was acknowledged before Follow was called", index, batch.Shard, batch.At, batch.Target, expected)
 			}
-			if violation := followed.applyBatch(m.shards[batch.Shard], follower.Filter, &batch); violation != "" {
-				verdict.addViolation("follower %d, shard %d, at %s: %s", index, batch.Shard, batch.At, violation)
-			}
-		}
-		for shard, final := range m.Final {
-			if root := shards[shard].root; follower.IsFinal && (root == nil || root.Position.compare(final.Root.Position) < 0) {
-				verdict.addViolation("follower %d, shard %d: expected to end at %s, actual %v", index, shard, final.Root, root)
-			}
-		}
+		})
 	}
 	verdict.Summary = fmt.Sprintf("%d batches, %d of them through HTTP; %d diffs resumed after a crash in the middle; %d shared a target",
 		verdict.CheckedCount, httpCount, resumedCount, countSharedTargets(m.Followers))

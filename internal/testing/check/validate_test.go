@@ -98,6 +98,11 @@ func newSample() *sample {
 		{PreviousCursor: "2", Cursor: "3", IsDone: true, Target: s.roots[4], Changes: []Change{{Kind: "update", Key: "p/a", Value: a2}, {Kind: "delete", Key: "p/b"}}, At: 2 * time.Second},
 	}}}
 	s.Followers = append(s.Followers, &Follower{Initial: []StoredCursor{{"2", s.roots[1]}}, UsesHTTP: true, Filter: s.Followers[0].Filter, Batches: slices.Clone(s.Followers[0].Batches[2:])})
+	s.Group = &Group{Storage: *s.Followers[0], Takeovers: []Takeover{{0, 8 * time.Second}, {10 * time.Second, 12 * time.Second}}}
+	s.Group.Storage.Batches = slices.Clone(s.Group.Storage.Batches)
+	heldDiff := *s.Diffs[0]
+	heldDiff.IsHeld, heldDiff.Changes, heldDiff.Call, heldDiff.Return = true, slices.Clone(heldDiff.Changes), 11*time.Second, 11*time.Second
+	s.Hold, s.Diffs = &Hold{}, append(s.Diffs, &heldDiff)
 	s.Faults = []Fault{{Kind: "kill", Start: 250 * millisecond, End: 400 * millisecond, RecoveredAt: time.Second}}
 	s.Pauses = []Pause{{"kill", 400 * millisecond, 10 * time.Second}}
 	s.Stall = Stall{0, 50 * millisecond, 200 * millisecond, []StalledSubscriber{{"node1", "slow_subscriber"}}}
@@ -287,7 +292,17 @@ var invalidHistories = map[string]map[string]func(*sample){
 		},
 	},
 	"stalled_disconnected": {"still connected": func(s *sample) { s.Stall.Subscribers[0].Error = "" }},
-	"cluster_recovers":     {"crash": func(s *sample) { s.Failures = []string{"node1 exited"} }},
+	"groups_exactly_once": {
+		"a batch applied twice":    func(s *sample) { s.Group.Storage.Batches = append(s.Group.Storage.Batches, s.Group.Storage.Batches[2]) },
+		"a lost change":            func(s *sample) { s.Group.Storage.Batches[2].Changes = nil },
+		"a shard is never resumed": func(s *sample) { s.Group.Storage.Batches = s.Group.Storage.Batches[:2] },
+		"late takeover":            func(s *sample) { s.Group.Takeovers[1].End = 16 * time.Second },
+	},
+	"holds_exact": {
+		"refused":       func(s *sample) { s.Diffs[len(s.Diffs)-1].IsRefused = true },
+		"a lost change": func(s *sample) { s.Diffs[len(s.Diffs)-1].Changes = nil },
+	},
+	"cluster_recovers": {"crash": func(s *sample) { s.Failures = []string{"node1 exited"} }},
 }
 
 func TestInvalidHistoriesAreRejected(t *testing.T) {

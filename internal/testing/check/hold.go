@@ -1,0 +1,112 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// heldConsumerLifetime ends between two reports, so the consumer's last cursors are later than the reported ones.
+	heldConsumerLifetime = 3 * time.Second
+	heldDiffInterval     = 250 * time.Millisecond
+)
+
+// Hold describes a consumer that stopped early in the run and is held until its end.
+type Hold struct {
+	Shards    []uint32
+	StoppedAt time.Duration
+}
+
+// coversShard accepts a nil hold.
+func (h *Hold) coversShard(shard uint32) bool { return h != nil && slices.Contains(h.Shards, shard) }
+
+// runHeldConsumer follows every second shard for a moment, is then held, and keeps diffing from its last cursors.
+// The other shards show that roots still expire.
+func (r *run) runHeldConsumer(ctx context.Context) {
+	hold := &Hold{Shards: slices.DeleteFunc(slices.Clone(r.shards), func(shard uint32) bool { return shard%2 == 0 })}
+	roots, err := r.followBriefly(ctx, hold.Shards)
+	hold.StoppedAt = r.getTime()
+	r.record(func(h *History) { h.Hold = hold })
+	if err == nil {
+		err = r.cluster.callAdmin(ctx, func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+			_, err := admin.HoldConsumer(ctx, &rootdiffv1.HoldConsumerRequest{Name: "held", LimitMs: uint64((2 * (r.history.Retention + r.Duration + writeTimeout)).Milliseconds())})
+			return err
+		})
+	}
+	if err != nil && ctx.Err() == nil {
+		r.recordFailure("held consumer: %v", err)
+		return
+	}
+	random := r.newRandom("held consumer", 0)
+	for wait.Sleep(ctx, heldDiffInterval) {
+		if shard := hold.Shards[random.IntN(len(hold.Shards))]; !r.isPaused.Load() {
+			diff := &Diff{Shard: shard, From: new(roots[shard].Root), Filter: r.drawFilter(random), IsHeld: true}
+			r.readDiff(ctx, random, diff, client.DiffOptions{
+				Shard: shard, From: roots[shard].cursor, Prefixes: convertPrefixes(diff.Filter.Prefixes), KeysOnly: diff.Filter.KeysOnly, OldValues: diff.Filter.OldValues,
+			})
+		}
+	}
+}
+
+// followBriefly returns the last complete root of each shard.
+func (r *run) followBriefly(ctx context.Context, shards []uint32) (map[uint32]deliveredRoot, error) {
+	store, err := r.newRoleClient(roleRead)
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	followContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stopLater := sync.OnceFunc(func() { time.AfterFunc(heldConsumerLifetime, cancel) })
+	roots := map[uint32]deliveredRoot{}
+	err = store.Follow(followContext, client.FollowOptions{Shards: shards, ConsumerName: "held"}, func(_ context.Context, batch *client.Batch) error {
+		if batch.Done {
+			roots[batch.Shard] = deliveredRoot{convertRoot(batch.Position, batch.Root), batch.Cursor, r.getTime()}
+		}
+		if len(roots) == len(shards) {
+			stopLater()
+		}
+		return nil
+	})
+	if followContext.Err() == nil {
+		return nil, err
+	}
+	return roots, ctx.Err()
+}
+
+func validateHold(m *model, verdict *Verdict) {
+	if m.IsExternal {
+		verdict.Status, verdict.Summary = StatusSkipped, "a hold would keep history on an existing cluster"
+	}
+	if m.Hold == nil {
+		return
+	}
+	var oldestAge time.Duration
+	for _, diff := range m.Diffs {
+		if !diff.IsHeld {
+			continue
+		}
+		age := diff.Call - m.Hold.StoppedAt
+		if diff.IsRefused {
+			verdict.addViolation("%s was refused %s after its held consumer stopped: %s", diff, age, diff.Error)
+		} else if len(diff.Targets) > 0 {
+			expected, isKnown := m.shards[diff.Shard].computeDiff(diff.From, diff.Targets[0], diff.Filter)
+			if mismatch := describeMismatch(expected, diff.Changes, diff.IsDone); isKnown && mismatch != "" {
+				verdict.addViolation("%s: %s", diff, mismatch)
+			}
+			if isKnown && diff.IsDone && age > m.Retention+wire.GetRetentionMargin(m.Retention) {
+				verdict.CheckedCount++
+				oldestAge = max(oldestAge, age)
+			}
+		}
+	}
+	verdict.Summary = fmt.Sprintf("%d diffs from held roots past the retention of %s, up to %.1f s old", verdict.CheckedCount, m.Retention, oldestAge.Seconds())
+}
