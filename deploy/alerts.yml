@@ -17,6 +17,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} nodes are down. Restart or remove them."}
+      - alert: RootdiffNodeUnhealthy
+        expr: max_over_time(rootdiff_unhealthy[1m]) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The node is much slower than its peers, and has given its work away. Its /readyz names the resource."}
       - alert: RootdiffMetadataUnreachable
         expr: rootdiff_metadata_sync_age_seconds > 60
         labels: {severity: page}

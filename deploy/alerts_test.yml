@@ -7,6 +7,7 @@ tests:
       - {series: rootdiff_cluster_nodes, values: 6x60 stale}
       - {series: rootdiff_cluster_live_nodes, values: 6x9 4x50 stale}
       - {series: rootdiff_replicas_without_quorum, values: 0x9 7x120}
+      - {series: rootdiff_unhealthy, values: 0x9 1x120}
       - {series: rootdiff_metadata_sync_age_seconds, values: 1x9 90x120}
       - {series: rootdiff_cluster_under_replicated_shards, values: 0x9 2x120}
       - {series: rootdiff_damaged_replicas_total, values: 0x99 1x30}
@@ -42,6 +43,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "2 nodes are down. Restart or remove them."}
+      - {alertname: RootdiffNodeUnhealthy, eval_time: 9m}
+      - alertname: RootdiffNodeUnhealthy
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The node is much slower than its peers, and has given its work away. Its /readyz names the resource."}
       - {alertname: RootdiffMetadataUnreachable, eval_time: 9m}
       - alertname: RootdiffMetadataUnreachable
         eval_time: 2h

@@ -60,6 +60,9 @@ func printNodes(output io.Writer, nodes []*rootdiffv1.NodeStatus) {
 		health, freeDisk, format := "down", "-", "-"
 		if node.IsLive {
 			health, freeDisk = "live", fmt.Sprintf("%.1f GiB", float64(node.FreeDiskBytes)/(1<<30))
+			if node.HealthProblem != "" {
+				health = "unhealthy"
+			}
 			format = strconv.Itoa(int(max(node.SupportedFormatVersion, 1)))
 		}
 		var roles []string

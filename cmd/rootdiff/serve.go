@@ -31,9 +31,9 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			switch options := (&slog.HandlerOptions{Level: logLevel}); logFormat {
 			case "text":
-				config.Logger = slog.New(slog.NewTextHandler(os.Stderr, options))
+				config.Logger = slog.New(slog.NewTextHandler(server.NewLogWriter(os.Stderr), options))
 			case "json":
-				config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, options))
+				config.Logger = slog.New(slog.NewJSONHandler(server.NewLogWriter(os.Stderr), options))
 			default:
 				return newUsageError("--log-format is %q, expected text or json", logFormat)
 			}

@@ -291,8 +291,10 @@ type NodeStatus struct {
 	Release string `protobuf:"bytes,15,opt,name=release,proto3" json:"release,omitempty"`
 	// The highest format version that the program supports. 0 if the node is down.
 	SupportedFormatVersion uint32 `protobuf:"varint,16,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Why the node is much slower than its peers, and has given its work away. Empty if it is healthy or down.
+	HealthProblem string `protobuf:"bytes,20,opt,name=health_problem,json=healthProblem,proto3" json:"health_problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -435,6 +437,13 @@ func (x *NodeStatus) GetSupportedFormatVersion() uint32 {
 		return x.SupportedFormatVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetHealthProblem() string {
+	if x != nil {
+		return x.HealthProblem
+	}
+	return ""
 }
 
 // GroupStatus describes the Raft group of a shard, or the metadata group.
@@ -2137,7 +2146,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x06config\x18\x02 \x01(\v2\x1a.rootdiff.v1.ClusterConfigR\x06config\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x03 \x01(\rR\tnodeCount\"\xbc\x04\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCount\"\xe3\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
@@ -2157,7 +2166,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x10total_disk_bytes\x18\r \x01(\x04R\x0etotalDiskBytes\x12)\n" +
 	"\x10subscriber_count\x18\x0e \x01(\rR\x0fsubscriberCount\x12\x18\n" +
 	"\arelease\x18\x0f \x01(\tR\arelease\x128\n" +
-	"\x18supported_format_version\x18\x10 \x01(\rR\x16supportedFormatVersion\"\xa4\x02\n" +
+	"\x18supported_format_version\x18\x10 \x01(\rR\x16supportedFormatVersion\x12%\n" +
+	"\x0ehealth_problem\x18\x14 \x01(\tR\rhealthProblem\"\xa4\x02\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x19\n" +

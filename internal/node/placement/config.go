@@ -42,7 +42,9 @@ type Load struct {
 	Contents                      map[uint32]ShardContents
 	FreeDiskBytes, TotalDiskBytes uint64
 	// IsDiskFull is true while the node refuses writes for lack of space.
-	IsDiskFull      bool
+	IsDiskFull bool
+	// HealthProblem says why the node is unhealthy, or is empty.
+	HealthProblem   string
 	SubscriberCount int
 }
 

@@ -132,6 +132,7 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 			ID: id, Zone: record.Node.Zone, Host: host, IsDraining: record.State != nodeActive,
 			Health:    h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond),
 			IsDiskLow: h.report.GetFreeDiskBytes() < h.report.GetTotalDiskBytes()/lowDiskDivisor, IsDiskFull: h.report.GetIsDiskFull(),
+			IsUnhealthy: h.report.GetHealthProblem() != "",
 		}
 		if node.Health == planner.Live {
 			liveCount++

@@ -79,7 +79,7 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 	load, rates := a.rates.update(time.Now(), a.config.GetLoad)
 	report := &peerpb.NodeReport{
 		StateVersion: a.hostVersion.Load(), HasBootstrapped: a.isBootstrapped.Load(), SubscriberCount: uint32(load.SubscriberCount),
-		FreeDiskBytes: load.FreeDiskBytes, TotalDiskBytes: load.TotalDiskBytes, IsDiskFull: load.IsDiskFull,
+		FreeDiskBytes: load.FreeDiskBytes, TotalDiskBytes: load.TotalDiskBytes, IsDiskFull: load.IsDiskFull, HealthProblem: load.HealthProblem,
 		Release: a.config.Release, SupportedFormatVersion: wire.LatestFormatVersion, StoredFormatVersion: a.storedFormatVersion.Load(),
 	}
 	for _, group := range a.host.Load().ListGroups() {

@@ -98,7 +98,7 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 	addProblem := func(format string, arguments ...any) {
 		response.Problems = append(response.Problems, fmt.Sprintf(format, arguments...))
 	}
-	nodesByID, hasFullDisk := map[uint32]*rootdiffv1.NodeStatus{}, false
+	nodesByID, hasFailingNode := map[uint32]*rootdiffv1.NodeStatus{}, false
 	for _, record := range listMembers(state) {
 		node, report := record.Node, reports[record.Node.Id]
 		nodesByID[node.Id] = &rootdiffv1.NodeStatus{
@@ -110,8 +110,12 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 			nodesByID[node.Id].Release, nodesByID[node.Id].SupportedFormatVersion = report.Release, max(report.SupportedFormatVersion, wire.FormatVersion1)
 		}
 		response.Nodes = append(response.Nodes, nodesByID[node.Id])
+		if problem := report.GetHealthProblem(); problem != "" {
+			hasFailingNode, nodesByID[node.Id].HealthProblem = true, problem
+			addProblem("node %d is unhealthy: %s", node.Id, problem)
+		}
 		if report.GetIsDiskFull() {
-			hasFullDisk = true
+			hasFailingNode = true
 			addProblem("the disk of node %d is full", node.Id)
 		} else if report.GetFreeDiskBytes() < report.GetTotalDiskBytes()/lowDiskDivisor {
 			addProblem("node %d has less than %d%% of its disk free and receives no replicas", node.Id, 100/lowDiskDivisor)
@@ -156,7 +160,7 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 	if response.Metadata.Leader == 0 {
 		addProblem("the metadata group has no leader: shards that have a leader keep working, but joins, repairs and changes of settings wait")
 	}
-	response.IsHealthy = len(state.Shards) > 0 && len(response.Metadata.Problems) == 0 && !hasFullDisk &&
+	response.IsHealthy = len(state.Shards) > 0 && len(response.Metadata.Problems) == 0 && !hasFailingNode &&
 		response.LeaderlessShardCount+response.UnderReplicatedShardCount == 0
 	return response
 }

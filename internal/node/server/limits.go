@@ -1,10 +1,10 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
-	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
@@ -20,6 +20,8 @@ import (
 const (
 	// maxConnectionCount is several times what 1,000 nodes and 3,000 consumers open to one node.
 	maxConnectionCount = 20_000
+	// maxOpenFileCount bounds the cache of open history files.
+	maxOpenFileCount = 8192
 	// maxStreamCount is per connection. A Go client or a node uses fewer than 10, whatever its load, and
 	// another client may have one per shard.
 	maxStreamCount = 1024
@@ -42,11 +44,24 @@ func (n *node) trackResponse(ctx context.Context, request any, _ *grpc.UnaryServ
 	return n.budget.OpenAccount(ctx, nil).TrackMessage(response, nil), nil
 }
 
-func limitConnections(listener net.Listener, logger *slog.Logger) *rpc.LimitedListener {
+// getDescriptorShare returns maxCount, or eighths/8 of the process's descriptors if that is less, so that no
+// one use can take those that the log and the peers need.
+func getDescriptorShare(maxCount, eighths int) int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return maxCount
+	}
+	return int(min(uint64(maxCount), limit.Cur/8*uint64(eighths)))
+}
+
+// limitConnections reports its refusals to monitor, which may be nil.
+func limitConnections(listener net.Listener, descriptorEighths int, monitor *health.Monitor, logger *slog.Logger) *rpc.LimitedListener {
+	maxCount := getDescriptorShare(maxConnectionCount, descriptorEighths)
 	warning := rate.Sometimes{Interval: time.Minute}
-	return rpc.LimitConnections(listener, maxConnectionCount, func() {
+	return rpc.LimitConnections(listener, maxCount, func() {
+		monitor.Observe(health.Connections, health.Period)
 		warning.Do(func() {
-			logger.Warn("refusing connections above the limit", "address", listener.Addr(), "limit", maxConnectionCount)
+			logger.Warn("refusing connections above the limit", "address", listener.Addr(), "limit", maxCount)
 		})
 	})
 }
@@ -58,15 +73,6 @@ func (c *Config) getClientBudgetBytes() int64 { return c.MemoryLimitBytes / 4 }
 // below getClientBudgetBytes, so that slow consumers get small pages before any is disconnected.
 func (c *Config) getMaxUndeliveredBytes() int64 {
 	return min(c.getClientBudgetBytes()/2, catchup.DefaultMaxUndeliveredBytes)
-}
-
-func (n *node) newBudget(grpcListener, httpListener *rpc.LimitedListener) *admission.Budget {
-	return admission.NewBudget(admission.BudgetConfig{
-		LimitBytes: n.config.getClientBudgetBytes(), Logger: n.logger,
-		FindConnection: func(local, remote net.Addr) net.Conn {
-			return cmp.Or(grpcListener.FindConnection(local, remote), httpListener.FindConnection(local, remote))
-		},
-	})
 }
 
 // addPeer identifies an HTTP connection to the budget as gRPC does.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,6 +22,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/gateway"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
@@ -62,8 +64,12 @@ func startListeners(n *node) (_ *listeners, err error) {
 	if err != nil {
 		return nil, err
 	}
-	limitedGRPC, limitedHTTP := limitConnections(grpcListener, n.logger), limitConnections(httpListener, n.logger)
-	grpcListener, httpListener, n.budget = limitedGRPC, limitedHTTP, n.newBudget(limitedGRPC, limitedHTTP)
+	limitedGRPC, limitedHTTP := limitConnections(grpcListener, 5, n.health, n.logger), limitConnections(httpListener, 2, nil, n.logger)
+	grpcListener, httpListener = limitedGRPC, limitedHTTP
+	n.findConnection = func(local, remote net.Addr) net.Conn {
+		return cmp.Or(limitedGRPC.FindConnection(local, remote), limitedHTTP.FindConnection(local, remote))
+	}
+	n.budget = admission.NewBudget(admission.BudgetConfig{LimitBytes: n.config.getClientBudgetBytes(), FindConnection: n.findConnection, Logger: n.logger})
 	publicAPI := gateway.New(gateway.Config{Client: l.client, Budget: n.budget, Scheduler: n.scheduler, Admission: &n.admission, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,

@@ -17,7 +17,6 @@ func (n *node) runMaintenance(ctx context.Context) {
 	defer ticker.Stop()
 	var memory goheap.IdleReleaser
 	for {
-		n.updateHealth()
 		memory.ReleaseIfDue()
 		if n.measureDiskSpace(); n.isDiskFull.Load() {
 			n.reportFullDisk(ctx)

@@ -69,6 +69,11 @@ func (n *node) collectReplication(output chan<- prometheus.Metric) {
 	emitGauge(output, "replicas_without_quorum", replicaCount-workingCount, "Shard replicas that are not serving or know no leader.")
 	emitGauge(output, "leaders", host.LeaderCount, "Raft groups that this node leads.")
 	emitGauge(output, "stalled_replicas", host.StalledCount, "Replicas that are recovering or being rebuilt.")
+	unhealthyCount := 0
+	if n.health.GetProblem() != "" {
+		unhealthyCount = 1
+	}
+	emitGauge(output, "unhealthy", unhealthyCount, "1 while this node is much slower than its peers, and gives its work away.")
 	emitGauge(output, "queueing_delay_seconds", n.admission.GetQueueingDelay(time.Now()).Seconds(), "The overload signal: write path latency above its recent minimum.")
 	emitGauge(output, "bulk_core_limit", n.scheduler.GetCoreLimit(admission.Bulk), "Cores that long diffs and snapshots may use.")
 	emitGauge(output, "batch_window_seconds", host.BatchWindow.Seconds(), "Time for which writes are collected into one entry.")

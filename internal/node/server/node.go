@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -23,6 +24,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/push"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -53,11 +55,15 @@ type node struct {
 	listeners    *listeners
 	metrics      *metrics
 	// fs holds the data directory.
-	fs        *waitingFS
-	fullDisks fullDisks
-	admission admission.Controller
-	scheduler *admission.Scheduler
-	gates     *startupGates
+	fs         *waitingFS
+	fullDisks  fullDisks
+	admission  admission.Controller
+	scheduler  *admission.Scheduler
+	health     *health.Monitor
+	withdrawal withdrawal
+	// findConnection returns the accepted socket with these addresses, or nil.
+	findConnection func(local, remote net.Addr) net.Conn
+	gates          *startupGates
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
 	// closers run in reverse order.
@@ -110,7 +116,8 @@ func Run(ctx context.Context, config Config) error {
 func runNode(parent context.Context, config Config) (err error) {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
-	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), fs: newWaitingFS(ctx, vfs.Default, config.Logger)}
+	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), health: health.NewMonitor(time.Now())}
+	n.fs = newWaitingFS(ctx, monitoredFS{vfs.Default, ctx, n.health}, config.Logger)
 	n.scheduler = admission.NewScheduler(ctx, &n.admission, runtime.GOMAXPROCS(0))
 	defer func() {
 		n.isStopping.Store(true)
@@ -122,6 +129,7 @@ func runNode(parent context.Context, config Config) (err error) {
 	}()
 	if err = n.start(ctx); err == nil {
 		n.logger.Info("node started", "grpc_address", config.AdvertiseAddress, "http_address", config.getAdvertisedHTTPAddress())
+		go n.runHealth(ctx)
 		n.runMaintenance(ctx)
 	}
 	switch {
@@ -230,7 +238,7 @@ func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
 	historyConfig.ScrubPeriod, historyConfig.IsDiskLow = n.config.ScrubPeriod, n.isDiskLow
 	historyConfig.GetFormatVersion = func() uint32 { return n.agent.GetTopology().GetFormatVersion() }
-	historyConfig.Yield = n.scheduler.Yield
+	historyConfig.Yield, historyConfig.MaxOpenFiles = n.scheduler.Yield, getDescriptorShare(maxOpenFileCount, 2)
 	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
 	n.shards, err = shard.NewManager(shard.Config{
@@ -265,6 +273,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	defer n.addCleanup(n.startRepairs())
 	n.host, err = multiraft.NewHost(multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
+		Health: n.health, GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() },
 		Admission: &n.admission, Logger: n.logger, OnFatal: n.fail, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
 	})
 	if err != nil {
@@ -314,7 +323,7 @@ func (n *node) getLoad() placement.Load {
 	usage := n.diskUsage.Load()
 	load := placement.Load{
 		WriteCounts: map[uint32]uint64{}, Contents: map[uint32]placement.ShardContents{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
-		IsDiskFull: n.isDiskFull.Load(), SubscriberCount: n.relay.Stats().SubscriberCount,
+		IsDiskFull: n.isDiskFull.Load(), HealthProblem: n.health.GetProblem(), SubscriberCount: n.relay.Stats().SubscriberCount,
 	}
 	for shardIndex, replica := range n.shards.ListReplicas() {
 		load.WriteCounts[shardIndex] = replica.GetWriteCount()

@@ -10,7 +10,8 @@ import (
 )
 
 // checkReadiness returns nil if the node has a shard map and is in touch with the cluster. Any node
-// forwards requests, so one that has some working replica, or none at all, is useful to clients.
+// forwards requests, so one that has some working replica, or none at all, is useful to clients
+// unless it is unhealthy.
 func (n *node) checkReadiness() error {
 	switch {
 	case !hasEnded(n.gates.recovered):
@@ -23,7 +24,7 @@ func (n *node) checkReadiness() error {
 	if replicaCount, workingCount := n.countReplicas(); replicaCount > 0 && workingCount == 0 {
 		return apierror.New(apierror.Unavailable, "none of this node's %d replicas is serving and has a leader", replicaCount)
 	}
-	return nil
+	return n.checkHealth()
 }
 
 // checkTokenState returns unavailable if the node must accept no token, since it may have missed a revocation.
@@ -68,8 +69,8 @@ func (n *node) serveReadiness(response http.ResponseWriter, request *http.Reques
 	fmt.Fprintln(response, "ok")
 }
 
-// updateHealth makes the gRPC health service agree with /readyz.
-func (n *node) updateHealth() {
+// updateHealthService makes the gRPC health service agree with /readyz.
+func (n *node) updateHealthService() {
 	status := grpc_health_v1.HealthCheckResponse_SERVING
 	if n.checkReadiness() != nil {
 		status = grpc_health_v1.HealthCheckResponse_NOT_SERVING

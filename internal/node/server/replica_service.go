@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/hex"
+	"math"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -28,6 +29,12 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 	if topology == nil {
 		return nil, errNotInitialized
 	}
+	// That version marks the probe of a node that the client takes for down.
+	if request.KnownVersion == math.MaxUint64 {
+		if refusal := context.Cause(s.node.withdrawal.getContext()); refusal != nil {
+			return nil, refusal
+		}
+	}
 	if request.KnownVersion < topology.Version {
 		return topology, nil
 	}
@@ -37,7 +44,7 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 	}, nil
 }
 
-// admitStream returns the shard count if the stream is meant for this cluster.
+// admitStream returns the shard count if the stream is meant for this cluster, and the node is not withdrawn.
 func (s *replicaService) admitStream(ctx context.Context) (shardCount uint32, err error) {
 	topology := s.node.agent.GetTopology()
 	if topology == nil {
@@ -47,7 +54,7 @@ func (s *replicaService) admitStream(ctx context.Context) (shardCount uint32, er
 	if actual := metadata.ValueFromIncomingContext(ctx, wire.ClusterIDHeader); len(actual) != 1 || actual[0] != expected {
 		return 0, apierror.New(apierror.Resnapshot, "this node belongs to cluster %s, the request to %q", expected, actual)
 	}
-	return topology.ShardCount, nil
+	return topology.ShardCount, s.node.bindStream(ctx)
 }
 
 func (s *replicaService) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Requests, rootdiffv1.Responses]) error {
@@ -92,8 +99,14 @@ func (n *node) getServingReplica(shardIndex uint32) (*shard.Replica, error) {
 		}
 		return nil, apierror.New(apierror.NotLeader, "node %d has no replica of shard %d", n.identity.NodeID, shardIndex)
 	}
-	if status := replica.GetStatus(); !status.Serving {
+	status := replica.GetStatus()
+	if !status.Serving {
 		return nil, n.newStalledError(shardIndex, status)
+	}
+	if err := n.checkHealth(); err != nil && !status.IsLeader && status.Leader != 0 {
+		refusal := apierror.Convert(err)
+		refusal.Leader = status.Leader
+		return nil, refusal
 	}
 	return replica, nil
 }

@@ -247,7 +247,7 @@ type HistoryAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed roots, versions or records, compressed with zstd; or a part of a file.
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// The page is the last.
+	// The page is the last, or the first root is that of a replica with all history.
 	IsDone  bool           `protobuf:"varint,2,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
 	LastKey []byte         `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	Files   []*HistoryFile `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`

@@ -1983,7 +1983,9 @@ type NodeReport struct {
 	SupportedFormatVersion uint32 `protobuf:"varint,9,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
 	StoredFormatVersion    uint32 `protobuf:"varint,10,opt,name=stored_format_version,json=storedFormatVersion,proto3" json:"stored_format_version,omitempty"`
 	// The disk space that each hold takes in the shards that the node leads, by name.
-	HeldBytes     map[string]uint64 `protobuf:"bytes,20,rep,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	HeldBytes map[string]uint64 `protobuf:"bytes,20,rep,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Why the node is unhealthy, or empty.
+	HealthProblem string `protobuf:"bytes,21,opt,name=health_problem,json=healthProblem,proto3" json:"health_problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2093,6 +2095,13 @@ func (x *NodeReport) GetHeldBytes() map[string]uint64 {
 		return x.HeldBytes
 	}
 	return nil
+}
+
+func (x *NodeReport) GetHealthProblem() string {
+	if x != nil {
+		return x.HealthProblem
+	}
+	return ""
 }
 
 type ReplicaReport struct {
@@ -2409,7 +2418,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xca\x04\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xf1\x04\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -2425,7 +2434,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x15stored_format_version\x18\n" +
 	" \x01(\rR\x13storedFormatVersion\x12J\n" +
 	"\n" +
-	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v1.NodeReport.HeldBytesEntryR\theldBytes\x1a<\n" +
+	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v1.NodeReport.HeldBytesEntryR\theldBytes\x12%\n" +
+	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x1a<\n" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x03\n" +

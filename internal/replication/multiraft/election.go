@@ -22,7 +22,7 @@ const (
 	// maxVoteDoublings times, so that an election eventually outlasts a slow fsync.
 	voteTimeoutTicks = 8
 	maxVoteDoublings = 3
-	// extraCampaignDelayTicks delays the campaign of a replica that is damaged, restores a snapshot or is on a draining node.
+	// extraCampaignDelayTicks delays the campaign of a replica that is damaged, restores a snapshot or is on a withdrawing node.
 	extraCampaignDelayTicks = ticksPerSecond
 	// bootstrapTimeoutTicks leaves the first election to the preferred leader.
 	bootstrapTimeoutTicks = 3 * ticksPerSecond
@@ -123,7 +123,7 @@ func (r *replica) tickElection() {
 	}
 	r.electionTicks++
 	timeout := r.campaignTicks
-	if r.electionTicks >= timeout && (!r.hasOpenMachine() && r.machineState != machineRestarting || w.isDraining()) {
+	if r.electionTicks >= timeout && (!r.hasOpenMachine() && r.machineState != machineRestarting || w.isWithdrawing()) {
 		timeout += extraCampaignDelayTicks
 	} else if w.isDiskSlow() && !r.hasCampaigned && r.leaderlessTerms == 0 {
 		// All replicas may share the slow storage, so it only ranks this one last in the first round.

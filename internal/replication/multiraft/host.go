@@ -16,6 +16,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -35,7 +36,12 @@ type Config struct {
 	Machines  MachineFactory
 	// Admission receives the queueing delays, and sets the batch window. It may be nil.
 	Admission *admission.Controller
-	Logger    *slog.Logger
+	// Health receives the delays and the peers' reports. While it has a problem, the node gives its leaderships
+	// away. It may be nil, and otherwise needs GetFormatVersion.
+	Health *health.Monitor
+	// GetFormatVersion returns the cluster's format version, and must not block.
+	GetFormatVersion func() uint32
+	Logger           *slog.Logger
 	// OnFatal is called at most once, on its own goroutine, when the node can no
 	// longer acknowledge writes. Every replica has then stopped or is stopping.
 	OnFatal func(error)

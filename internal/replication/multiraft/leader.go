@@ -245,6 +245,7 @@ func (r *replica) sendHeartbeats() {
 			term: l.term, sentAt: r.worker.now, commitIndex: max(r.commitIndex, l.firstIndex), confirmedAt: p.confirmedAt,
 			matchedIndex: r.matchedIndex, pinnedIndex: r.pinnedIndex, auditIndex: l.audit.own.index, majorityDigest: p.majorityDigest,
 		})
+		r.sendHealthProbe(p.id)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 )
 
 // machineQueue runs one group's state machine calls in order, off the worker.
@@ -255,11 +256,12 @@ func (r *replica) applyEntries(m *pb.Message) {
 		}
 		entries, r.machineIndex = append(entries, converted), entry.GetIndex()
 	}
-	w, handle, startedAt := r.worker, r.machine, r.worker.now
+	w, handle, startedAt, operation := r.worker, r.machine, r.worker.now, r.worker.beginOperation(health.Apply)
 	r.slot.queue.push(func() {
 		if len(entries) > 0 && !handle.isFailed {
 			r.callApply(handle, entries)
 		}
+		w.endOperation(operation)
 		w.post(func() {
 			w.observeStage(admission.ApplyStage, &w.applyBaseline, startedAt)
 			finish()

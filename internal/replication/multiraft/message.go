@@ -78,7 +78,7 @@ const (
 	flagCurrent replicaFlags = 1 << iota
 	flagDamaged
 	flagRestoring
-	// flagAvoidsLeadership: the node is draining, or its disk is slow.
+	// flagAvoidsLeadership: the node is draining or unhealthy, or its disk is slow.
 	flagAvoidsLeadership
 	// flagIncompleteHistory: the machine serves, but has a history problem.
 	flagIncompleteHistory
@@ -287,6 +287,8 @@ func readMessage(d *wire.Decoder) message {
 		m.body = &createRequest{readConfiguration(d)}
 	case kindCreateReply:
 		m.body = &createReply{d.ReadUvarint()}
+	case kindHealth:
+		m.body = readHealthReport(d)
 	case kindLogReset:
 		m.body = &logReset{readSnapshotTrailer(d)}
 	case kindTokenRequest:

@@ -18,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -84,6 +86,9 @@ type simulatedNode struct {
 	process                       *simulatedProcess
 	pausedUntil, diskStalledUntil time.Duration
 	syncDuration                  time.Duration
+	applyStalledUntil             time.Duration
+	// retransmissionRate is the share of the node's packets, in either direction, that block their link for 200 ms.
+	retransmissionRate float64
 	// logSpaceBytes, unless 0, is the log size beyond which the disk is low on space.
 	logSpaceBytes int64
 	// clockOffset differs between nodes and between restarts.
@@ -186,7 +191,8 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes,
 		IsDiskLow:      func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
 		TrustSoleVoter: len(s.nodes) == 1,
-		OnFatal:        func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
+		Health:         health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return wire.FormatVersion2 },
+		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
 	}
 	p.host, err = newHost(config, p, 1+int(node.id%2), s.random.Uint64(), func() {})
 	require.NoError(s.t, err)
@@ -322,7 +328,7 @@ func (p *simulatedProcess) runQueue(queue *machineQueue) {
 	if queue.hasLongTask {
 		maxDelay = max(maxDelay, p.simulator.longTaskDuration)
 	}
-	p.schedule(p.simulator.drawDuration(maxDelay), func() {
+	p.schedule(max(p.simulator.drawDuration(maxDelay), p.node.applyStalledUntil-p.simulator.now), func() {
 		tasks, _ := queue.takeTasks()
 		queue.runTasks(tasks)
 	})
@@ -341,6 +347,9 @@ func (p *simulatedProcess) Send(to NodeID, class transport.Class, message []byte
 	}
 	link := [3]uint32{from, to, uint32(class)}
 	s.linkBusyUntil[link] = max(s.linkBusyUntil[link], s.now+s.drawDuration(s.maxDelay))
+	if rate := max(p.node.retransmissionRate, receiver.node.retransmissionRate); rate > 0 && s.random.Float64() < rate {
+		s.linkBusyUntil[link] = max(s.linkBusyUntil[link], s.now+200*time.Millisecond)
+	}
 	receiver.schedule(s.linkBusyUntil[link]-s.now, func() { peerHandler{receiver.host}.HandleMessages(from, [][]byte{packet}) })
 	return true
 }

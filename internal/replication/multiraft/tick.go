@@ -61,6 +61,7 @@ func getNextMultiple(t timestamp, interval time.Duration) timestamp {
 func (w *worker) tick(at timestamp) {
 	w.tickedAt, w.nextTickAt = at, getNextMultiple(at, tickInterval)
 	w.tickCount++
+	w.host.config.Health.Update(w.host.convertTimestamp(w.now))
 	if w.getOldestWriteTicks() >= slowDiskTicks {
 		w.slowDiskUntilTick = w.tickCount + slowDiskMemoryTicks
 	}
@@ -89,8 +90,6 @@ func (w *worker) getOldestWriteTicks() int64 {
 
 func (w *worker) isDiskStalled() bool { return w.getOldestWriteTicks() >= stalledDiskTicks }
 
-func (w *worker) isDraining() bool { return int64(w.now) < w.host.drainUntil.Load() }
-
 func (w *worker) isDiskSlow() bool { return w.tickCount < w.slowDiskUntilTick }
 
-func (w *worker) avoidsLeadership() bool { return w.isDraining() || w.isDiskSlow() }
+func (w *worker) avoidsLeadership() bool { return w.isWithdrawing() || w.isDiskSlow() }

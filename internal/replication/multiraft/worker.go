@@ -125,6 +125,7 @@ func (w *worker) runRound() (deadline timestamp) {
 			w.host.fail(failure.err)
 		}
 	}()
+	defer w.endOperation(w.beginRound())
 	w.roundNumber++
 	w.runDeferredTicks()
 	w.handleInbox()

@@ -4,6 +4,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 )
 
 // pendingWrite is what one replica does once a log batch is durable.
@@ -88,10 +90,11 @@ func (w *worker) appendBatch() {
 	if w.batch.IsEmpty() && len(w.writes) == 0 {
 		return
 	}
-	writes, startedAt := w.writes, w.now
+	writes, startedAt, operation := w.writes, w.now, w.beginOperation(health.Log)
 	w.writes = make([]*pendingWrite, 0, len(writes))
 	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
 	w.host.appendToLog(&w.batch, func() {
+		w.endOperation(operation)
 		w.post(func() {
 			w.writeStartTicks = w.writeStartTicks[1:]
 			w.observeStage(admission.LogStage, &w.logBaseline, startedAt)

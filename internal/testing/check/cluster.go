@@ -51,8 +51,12 @@ type faultyCluster struct {
 // selectFaults returns the kinds with the given names, or all that the binary supports.
 func selectFaults(ctx context.Context, binary string, names []string) ([]faultKind, error) {
 	hasHooks := binary != "" && exec.CommandContext(ctx, binary, "has-fault-hooks").Run() == nil
+	hasSmallLimits := hasHooks && exec.CommandContext(ctx, binary, "has-small-limits").Run() == nil
+	isUnsupported := func(kind faultKind) bool {
+		return kind.needsHooks && !hasHooks || kind.needsSmallLimits && !hasSmallLimits
+	}
 	if len(names) == 0 {
-		return slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return kind.needsHooks && !hasHooks }), nil
+		return slices.DeleteFunc(slices.Clone(faultKinds), isUnsupported), nil
 	}
 	var kinds []faultKind
 	for _, name := range names {
@@ -60,8 +64,8 @@ func selectFaults(ctx context.Context, binary string, names []string) ([]faultKi
 		if index < 0 {
 			return nil, fmt.Errorf("%w: unknown fault %q, expected one of %s", client.ErrInvalidArgument, name, formatList(ListFaults()))
 		}
-		if faultKinds[index].needsHooks && !hasHooks {
-			return nil, fmt.Errorf("%w: fault %s needs a node binary with fault hooks (docs/checking.md)", client.ErrInvalidArgument, name)
+		if isUnsupported(faultKinds[index]) {
+			return nil, fmt.Errorf("%w: fault %s needs a node binary with fault hooks, or with small limits too (docs/checking.md)", client.ErrInvalidArgument, name)
 		}
 		kinds = append(kinds, faultKinds[index])
 	}

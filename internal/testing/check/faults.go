@@ -21,6 +21,8 @@ type faultKind struct {
 	inject func(*injection) error
 	// needsHooks marks the faults that need a node binary from test/planted.
 	needsHooks bool
+	// needsSmallLimits marks those that have no effect on a node whose data fits its memory.
+	needsSmallLimits bool
 	// needsWrites marks those that have no effect if writes stop first.
 	needsWrites bool
 	// needsSettling marks those after which a status from before the fault must not count as recovery.
@@ -50,6 +52,10 @@ var faultKinds = []faultKind{
 	{name: "damaged_log", inject: func(f *injection) error { return f.damageFiles("log") }, needsSettling: true},
 	{name: "damaged_catalog", inject: (*injection).damageCatalogs},
 	{name: "slow_sync", inject: (*injection).stallSyncs, needsHooks: true, needsWrites: true},
+	{name: "stutter", inject: (*injection).stutterNode, needsWrites: true},
+	{name: "frozen_disk", inject: newDiskFault(".sync-stalled", "true", 1200*time.Millisecond, 200*time.Millisecond), needsHooks: true, needsWrites: true},
+	{name: "stalled_reads", inject: newDiskFault(".files", "stalled", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
+	{name: "no_descriptors", inject: newDiskFault(".files", "exhausted", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
 	{name: "disk_full", inject: (*injection).fillDisks, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "clock_jump", inject: (*injection).jumpClocks, needsHooks: true},
 	{name: "add_node", inject: (*injection).addNode, needsSettling: true},

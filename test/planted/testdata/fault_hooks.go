@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
 
 // diskHangDuration is how long writes still succeed, and syncs no longer, before the power is gone.
@@ -27,9 +29,13 @@ const stallPollInterval = 5 * time.Millisecond
 // init wraps the filesystem of a node. SIGUSR1 then discards its unsynced writes and creates
 // DATA_DIR.power-lost. SIGUSR2 offsets its wall clock by the seconds in DATA_DIR.clock-offset, and blocks
 // or unblocks its syncs according to the boolean in DATA_DIR.sync-stalled. DATA_DIR.disk-space may then say
-// "reserve", which reports a full disk, or "none", which also fails every write that needs space.
+// "reserve", which reports a full disk, or "none", which also fails every write that needs space. DATA_DIR.files may
+// say "stalled", which blocks every read, or "exhausted", which fails every open for lack of descriptors.
 func init() {
 	if slices.Equal(os.Args[1:], []string{"has-fault-hooks"}) {
+		os.Exit(0)
+	}
+	if slices.Equal(os.Args[1:], []string{"has-small-limits"}) && failpoint.IsActive(failpoint.SmallLimits) {
 		os.Exit(0)
 	}
 	index := slices.Index(os.Args, "--data-dir")
@@ -56,6 +62,9 @@ func init() {
 			disk.loadSpace()
 			text, _ := os.ReadFile(disk.directory + ".sync-stalled")
 			disk.isStalled.Store(string(text) == "true")
+			text, _ = os.ReadFile(disk.directory + ".files")
+			disk.areReadsStalled.Store(string(text) == "stalled")
+			disk.lacksDescriptors.Store(string(text) == "exhausted")
 		}
 	}()
 }
@@ -77,10 +86,11 @@ type dirtyFile struct {
 // not undone.
 type volatileDisk struct {
 	vfs.FS
-	directory           string
-	isHanging           atomic.Bool
-	isStalled           atomic.Bool
-	isFull, isExhausted atomic.Bool
+	directory                         string
+	isHanging                         atomic.Bool
+	isStalled                         atomic.Bool
+	isFull, isExhausted               atomic.Bool
+	areReadsStalled, lacksDescriptors atomic.Bool
 
 	mutex    sync.Mutex // Guards the fields below. It is never released after the power loss.
 	files    map[uint64]*dirtyFile
@@ -150,7 +160,11 @@ func (d *volatileDisk) awaitPower() {
 	}
 }
 
-func (d *volatileDisk) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
+func (d *volatileDisk) openFile(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	if d.lacksDescriptors.Load() {
+		return nil, syscall.EMFILE
+	}
+	file, err := open()
 	if err != nil || !strings.HasPrefix(name, d.directory+"/") {
 		return file, err
 	}
@@ -160,18 +174,26 @@ func (d *volatileDisk) wrapFile(name string, file vfs.File, err error) (vfs.File
 }
 
 func (d *volatileDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := d.FS.Create(name, category)
-	return d.wrapFile(name, file, err)
+	return d.openFile(name, func() (vfs.File, error) { return d.FS.Create(name, category) })
 }
 
 func (d *volatileDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := d.FS.OpenReadWrite(name, category, options...)
-	return d.wrapFile(name, file, err)
+	return d.openFile(name, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (d *volatileDisk) OpenDir(name string) (vfs.File, error) {
-	file, err := d.FS.OpenDir(name)
-	return d.wrapFile(name, file, err)
+	return d.openFile(name, func() (vfs.File, error) { return d.FS.OpenDir(name) })
+}
+
+func (d *volatileDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return d.openFile(name, func() (vfs.File, error) { return d.FS.Open(name, options...) })
+}
+
+func (f *volatileFile) ReadAt(data []byte, offset int64) (int, error) {
+	for f.disk.areReadsStalled.Load() {
+		time.Sleep(stallPollInterval)
+	}
+	return f.File.ReadAt(data, offset)
 }
 
 type volatileFile struct {

@@ -34,9 +34,14 @@ type Node struct {
 	IsReconnecting bool
 	// IsDiskLow keeps new replicas away; IsDiskFull also moves leaders away.
 	IsDiskLow, IsDiskFull bool
+	// IsUnhealthy takes the relay role away, and keeps new roles away. The node hands its leaderships over by itself,
+	// and stays their preferred leader.
+	IsUnhealthy bool
 }
 
-func (n *Node) canLead() bool { return n.Health == Live && !n.IsDraining && !n.IsDiskFull }
+func (n *Node) canLead() bool {
+	return n.Health == Live && !n.IsDraining && !n.IsDiskFull && !n.IsUnhealthy
+}
 
 func (n *Node) canReceive() bool { return n.canLead() && !n.IsDiskLow }
 

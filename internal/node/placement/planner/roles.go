@@ -164,7 +164,7 @@ func (p *plan) planRelays() {
 		p.receivers = slices.DeleteFunc(slices.Clone(p.receivers), func(n *nodeLoad) bool { return slices.Contains(excluded, n.ID) })
 	}
 	for _, id := range p.Relays {
-		if node := p.nodesByID[id]; node != nil && !node.IsDraining && !slices.Contains(excluded, id) && (node.Health == Live || node.Health == Unknown) {
+		if node := p.nodesByID[id]; node != nil && !node.IsDraining && !node.IsUnhealthy && !slices.Contains(excluded, id) && (node.Health == Live || node.Health == Unknown) {
 			relays = append(relays, id)
 		}
 	}

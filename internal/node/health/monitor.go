@@ -1,0 +1,152 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Period is the time over which the longest delay is taken. The verdict changes only between periods.
+	Period      = time.Second
+	periodCount = 5
+	// slowFactor is how many times its peers' delay a node may take, on top of the resource's floor.
+	slowFactor = 3
+
+	// A node that has lost its work may look fast for that reason alone. So it stays unhealthy for a hold after
+	// it was last slow, which grows by holdFactor with each relapse.
+	minHold    = 2 * time.Second
+	holdFactor = 4
+	// maxHold is also the healthy time that resets the hold.
+	maxHold = 5 * time.Minute
+)
+
+// Monitor holds one node's verdict. It is safe for concurrent use, and nil is a node that is always healthy.
+type Monitor struct {
+	origin time.Time
+	meters [ResourceCount]meter
+	// problem is nil while the node is healthy.
+	problem atomic.Pointer[string]
+
+	mutex           sync.Mutex // Guards the fields below.
+	periodStartedAt time.Duration
+	histories       [ResourceCount]history
+	// links holds the nodes that are probed or heard, and peers those that were heard when the last period ended.
+	links map[uint32]*peer
+	peers []*peer
+	// summary is what the peers are told.
+	summary Summary
+	// slowAt is when the node was last slow, and hold how long it stays unhealthy after that.
+	slowAt, hold time.Duration
+}
+
+// history holds the delays of one resource in the last periods, the newest last. 0 means no sample.
+type history struct {
+	delays [periodCount]time.Duration
+	// reportedAt is when the resource last had a delay to report.
+	reportedAt time.Duration
+}
+
+// Summary is what a node tells its peers about itself.
+type Summary struct {
+	// Delays are 0 for a resource that the node does not use.
+	Delays [ResourceCount]time.Duration
+	IsSlow bool
+}
+
+// NewMonitor returns the Monitor of a healthy node.
+func NewMonitor(now time.Time) *Monitor {
+	return &Monitor{origin: now.Add(-1), links: map[uint32]*peer{}}
+}
+
+// convertTime returns a positive monotonic time.
+func (m *Monitor) convertTime(now time.Time) time.Duration { return now.Sub(m.origin) }
+
+// GetProblem returns why the node is unhealthy, or "". It takes no lock.
+func (m *Monitor) GetProblem() string {
+	if m != nil {
+		if problem := m.problem.Load(); problem != nil {
+			return *problem
+		}
+	}
+	return ""
+}
+
+// Update ends the period if that is due. Several goroutines should call it, since any of them may be the one that
+// stalls. A pause of the process makes a period longer, so it counts once.
+func (m *Monitor) Update(wallTime time.Time) {
+	if m == nil {
+		return
+	}
+	now := m.convertTime(wallTime)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now-m.periodStartedAt < Period {
+		return
+	}
+	m.periodStartedAt = now
+	m.endPeerPeriods(now)
+	var problem string
+	for resource := range ResourceCount {
+		delay, reference := m.endResourcePeriod(resource, now), m.getPeerDelay(resource)
+		if problem == "" && len(m.peers) > 0 && delay > resources[resource].floor+slowFactor*reference {
+			problem = fmt.Sprintf("%s %s, against %s on its peers", resources[resource].description, delay.Round(time.Millisecond), reference.Round(time.Millisecond))
+		}
+	}
+	m.summary.IsSlow = problem != ""
+	m.updateVerdict(problem, now)
+}
+
+// endResourcePeriod returns the second shortest delay of the last periods. The peers are told the second longest,
+// so a slowdown of all nodes reaches every report before any verdict, and leaves the verdicts first.
+func (m *Monitor) endResourcePeriod(resource Resource, now time.Duration) time.Duration {
+	h := &m.histories[resource]
+	copy(h.delays[:], h.delays[1:])
+	h.delays[periodCount-1] = m.meters[resource].endPeriod(now)
+	sorted := h.delays
+	slices.Sort(sorted[:])
+	// A node that has given its work away keeps reporting what the work took. Otherwise a resource that is slow
+	// everywhere would pass that work from node to node.
+	if delay := sorted[periodCount-2]; delay > 0 {
+		m.summary.Delays[resource], h.reportedAt = delay, now
+	} else if now-h.reportedAt > 2*maxHold {
+		m.summary.Delays[resource] = 0
+	}
+	return sorted[1]
+}
+
+// getPeerDelay returns the upper median among the peers that use resource, or 0.
+func (m *Monitor) getPeerDelay(resource Resource) time.Duration {
+	var delays []time.Duration
+	for _, p := range m.peers {
+		if delay := p.summary.Delays[resource]; delay > 0 {
+			delays = append(delays, delay)
+		}
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
+}
+
+func (m *Monitor) updateVerdict(problem string, now time.Duration) {
+	if problem != "" {
+		if now-m.slowAt > m.hold+maxHold {
+			m.hold = 0
+		}
+		if m.problem.Swap(&problem) == nil {
+			m.hold = min(max(m.hold*holdFactor, minHold), maxHold)
+		}
+		m.slowAt = now
+		return
+	}
+	// A peer that is slow now needs this node more than the hold protects it. That also keeps a load which
+	// is too much for any node from making all of them unhealthy in turn.
+	isNeeded := slices.ContainsFunc(m.peers, func(p *peer) bool { return p.summary.IsSlow })
+	if isNeeded || now-m.slowAt >= m.hold {
+		m.problem.Store(nil)
+	}
+}

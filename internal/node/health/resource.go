@@ -1,0 +1,109 @@
+package health
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Resource is something that a node waits for. The values are part of the peer protocol.
+type Resource int
+
+// The resources, with causes before the resources that they also delay.
+const (
+	// Process is the lateness of timers and the duration of a Raft worker's round: CPU, memory, pauses.
+	Process Resource = iota
+	// Files is opening a file and reading from one, including the wait for a free descriptor.
+	Files
+	// Log is writing and syncing the write-ahead log and its marker.
+	Log
+	// Apply is the time from an entry's commit until it is applied, including the wait for flushes and locks.
+	Apply
+	// Network is the round trip above its minimum, to most peers.
+	Network
+	// Connections is the admission of gRPC connections. A refusal counts as a delay of one period.
+	Connections
+	// ResourceCount is the number of resources.
+	ResourceCount
+)
+
+// resources holds the delays that are no reason to move work, whatever the peers report. Files and Apply have
+// a higher one, because their work differs between nodes, with the consumers and the size of the entries.
+var resources = [ResourceCount]struct {
+	description string
+	floor       time.Duration
+}{
+	Process:     {"the process stops for", 100 * time.Millisecond},
+	Files:       {"opening or reading a file takes", 250 * time.Millisecond},
+	Log:         {"syncing the log takes", 30 * time.Millisecond},
+	Apply:       {"applying an entry takes", 250 * time.Millisecond},
+	Network:     {"the network delays messages by", 50 * time.Millisecond},
+	Connections: {"connections are refused for", 0},
+}
+
+// operationSlotCount operations of a resource can be watched at once. One that finds its slot taken is measured
+// only when it ends; a stalled resource soon holds slots in any case.
+const operationSlotCount = 256
+
+// meter collects the delays of one resource in the current period, without a lock.
+type meter struct {
+	maxDelay, operationCount atomic.Int64
+	// startTimes holds the start of each watched operation, or 0.
+	startTimes [operationSlotCount]atomic.Int64
+}
+
+func (m *meter) observe(delay time.Duration) {
+	delay = max(delay, 1) // 0 means that the period has no sample.
+	for {
+		current := m.maxDelay.Load()
+		if current >= int64(delay) || m.maxDelay.CompareAndSwap(current, int64(delay)) {
+			return
+		}
+	}
+}
+
+// endPeriod returns the longest delay, or 0, and starts the next period.
+func (m *meter) endPeriod(now time.Duration) time.Duration {
+	for index := range m.startTimes {
+		if startedAt := m.startTimes[index].Load(); startedAt != 0 {
+			m.observe(now - time.Duration(startedAt))
+		}
+	}
+	return time.Duration(m.maxDelay.Swap(0))
+}
+
+// Operation is a use of a resource that has not ended.
+type Operation struct {
+	meter     *meter
+	slot      *atomic.Int64
+	startedAt time.Time
+}
+
+// Begin starts an operation. It takes no lock.
+func (m *Monitor) Begin(resource Resource, now time.Time) Operation {
+	if m == nil {
+		return Operation{}
+	}
+	operation := Operation{meter: &m.meters[resource], startedAt: now}
+	slot := &operation.meter.startTimes[operation.meter.operationCount.Add(1)%operationSlotCount]
+	if slot.CompareAndSwap(0, int64(m.convertTime(now))) {
+		operation.slot = slot
+	}
+	return operation
+}
+
+// End must be called once.
+func (o Operation) End(now time.Time) {
+	if o.slot != nil {
+		o.slot.Store(0)
+	}
+	if o.meter != nil {
+		o.meter.observe(now.Sub(o.startedAt))
+	}
+}
+
+// Observe records a delay that has ended. It takes no lock.
+func (m *Monitor) Observe(resource Resource, delay time.Duration) {
+	if m != nil {
+		m.meters[resource].observe(delay)
+	}
+}

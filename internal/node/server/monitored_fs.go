@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+)
+
+// monitoredFS measures opens and reads as health.Files. Writes and syncs matter only where they delay the log or
+// an apply, which are measured there.
+//
+// An open that finds no free descriptor is repeated until ctx ends. To its users that is a stalled disk, and not
+// a damaged file or a reason to stop.
+type monitoredFS struct {
+	vfs.FS
+	ctx     context.Context
+	monitor *health.Monitor
+}
+
+func (m monitoredFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
+	operation := m.monitor.Begin(health.Files, time.Now())
+	file, err := open()
+	for (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)) && wait.Sleep(m.ctx, spaceRetryInterval) {
+		file, err = open()
+	}
+	operation.End(time.Now())
+	if err != nil {
+		return nil, err
+	}
+	return monitoredFile{file, m.monitor}, nil
+}
+
+func (m monitoredFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return m.openFile(func() (vfs.File, error) { return m.FS.Open(name, options...) })
+}
+
+func (m monitoredFS) OpenDir(name string) (vfs.File, error) {
+	return m.openFile(func() (vfs.File, error) { return m.FS.OpenDir(name) })
+}
+
+func (m monitoredFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return m.openFile(func() (vfs.File, error) { return m.FS.Create(name, category) })
+}
+
+func (m monitoredFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return m.openFile(func() (vfs.File, error) { return m.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (m monitoredFS) List(directory string) (names []string, _ error) {
+	_, err := m.openFile(func() (_ vfs.File, err error) { names, err = m.FS.List(directory); return nil, err })
+	return names, err
+}
+
+type monitoredFile struct {
+	vfs.File
+	monitor *health.Monitor
+}
+
+func (f monitoredFile) ReadAt(data []byte, offset int64) (int, error) {
+	operation := f.monitor.Begin(health.Files, time.Now())
+	byteCount, err := f.File.ReadAt(data, offset)
+	operation.End(time.Now())
+	return byteCount, err
+}

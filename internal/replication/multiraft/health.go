@@ -1,0 +1,79 @@
+package multiraft
+
+import (
+	"math"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
+)
+
+// kindHealth needs format version 2. Its number leaves room for the kinds that concern one group.
+const kindHealth messageKind = 20
+
+// healthReport concerns two nodes. It is addressed like the heartbeat that it accompanies.
+type healthReport struct{ health.Report }
+
+func (*healthReport) getKind() messageKind { return kindHealth }
+
+func (m *healthReport) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarints(buffer, encodeBool(m.IsReply), encodeBool(m.IsSlow), uint64(m.SentAt), uint64(m.LinkDelay), uint64(len(m.Delays)))
+	for _, delay := range m.Delays {
+		buffer = wire.AppendUvarints(buffer, uint64(delay))
+	}
+	return buffer
+}
+
+// readHealthReport skips the resources of a later release.
+func readHealthReport(decoder *wire.Decoder) *healthReport {
+	readDuration := func() time.Duration { return time.Duration(min(decoder.ReadUvarint(), math.MaxInt64/8)) }
+	m := &healthReport{}
+	m.IsReply, m.IsSlow, m.SentAt, m.LinkDelay = readBool(decoder), readBool(decoder), readDuration(), readDuration()
+	for index := range readCount(decoder) {
+		if delay := readDuration(); index < len(m.Delays) {
+			m.Delays[index] = delay
+		}
+	}
+	return m
+}
+
+// sendHealthProbe follows a heartbeat to a peer. Each node gets one per heartbeat interval, for all its groups.
+func (r *replica) sendHealthProbe(to ReplicaID) {
+	host := r.worker.host
+	if host.config.Health == nil || host.config.GetFormatVersion() < wire.FormatVersion2 {
+		return
+	}
+	if probe, isDue := host.config.Health.CreateProbe(to.GetNodeID(), host.convertTimestamp(r.worker.now), tickInterval); isDue {
+		r.send(to, &healthReport{probe})
+	}
+}
+
+func (w *worker) handleHealthReport(m message, report *healthReport) {
+	if monitor := w.host.config.Health; monitor != nil {
+		if reply, hasReply := monitor.HandleReport(m.from.GetNodeID(), w.host.convertTimestamp(w.now), report.Report); hasReply {
+			w.send(transport.Control, message{group: m.group, from: m.to, to: m.from, body: &healthReport{reply}})
+		}
+	}
+}
+
+// beginOperation starts a use of resource in this round.
+func (w *worker) beginOperation(resource health.Resource) health.Operation {
+	return w.host.config.Health.Begin(resource, w.host.convertTimestamp(w.now))
+}
+
+// beginRound records how late the round starts, and returns the round as an operation: a read of the log can block it.
+func (w *worker) beginRound() health.Operation {
+	now, monitor := w.host.getTimestamp(), w.host.config.Health
+	if len(w.replicas) > 0 && w.nextTickAt != 0 {
+		monitor.Observe(health.Process, time.Duration(now-max(w.nextTickAt, w.deferredUntil)))
+	}
+	return monitor.Begin(health.Process, w.host.convertTimestamp(now))
+}
+
+func (w *worker) endOperation(operation health.Operation) { operation.End(w.host.scheduler.getTime()) }
+
+// isWithdrawing reports whether the node gives its leaderships away: it is draining or unhealthy.
+func (w *worker) isWithdrawing() bool {
+	return int64(w.now) < w.host.drainUntil.Load() || w.host.config.Health.GetProblem() != ""
+}

@@ -1,0 +1,157 @@
+package multiraft
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+)
+
+// halfDeadFault slows one resource of node for the next duration.
+type halfDeadFault struct {
+	// problem is part of the expected verdict.
+	problem string
+	inject  func(s *simulator, node *simulatedNode, duration time.Duration)
+}
+
+// repeatFor calls action at every interval within duration.
+func (s *simulator) repeatFor(duration, interval time.Duration, action func()) {
+	for delay := time.Duration(0); delay < duration; delay += interval {
+		s.schedule(delay, action)
+	}
+}
+
+// setFor sets *target to value for duration.
+func setFor[T any](s *simulator, duration time.Duration, target *T, value, normal T) {
+	*target = value
+	s.schedule(duration, func() { *target = normal })
+}
+
+var halfDeadFaults = map[string]halfDeadFault{
+	"paused 500 ms of every 520": {"the process stops", func(s *simulator, node *simulatedNode, duration time.Duration) {
+		s.repeatFor(duration, 520*time.Millisecond, func() { node.pausedUntil = s.now + 500*time.Millisecond })
+	}},
+	"disk frozen 1.2 s of every 1.4": {"syncing the log", func(s *simulator, node *simulatedNode, duration time.Duration) {
+		s.repeatFor(duration, 1400*time.Millisecond, func() { node.diskStalledUntil = s.now + 1200*time.Millisecond })
+	}},
+	"slow disk": {"syncing the log", func(s *simulator, node *simulatedNode, duration time.Duration) {
+		setFor(s, duration, &node.syncDuration, 50*time.Millisecond, 2*time.Millisecond)
+	}},
+	"stalled state machine": {"applying an entry", func(s *simulator, node *simulatedNode, duration time.Duration) {
+		node.applyStalledUntil = s.now + duration
+	}},
+	"stalled read": {"reading a file", func(s *simulator, node *simulatedNode, duration time.Duration) {
+		if p := node.process; p != nil {
+			operation := p.host.config.Health.Begin(health.Files, p.getTime())
+			s.schedule(duration, func() { operation.End(p.getTime()) })
+		}
+	}},
+	"retransmissions": {"the network delays", func(s *simulator, node *simulatedNode, duration time.Duration) {
+		setFor(s, duration, &node.retransmissionRate, 0.05, 0)
+	}},
+	"hears but is not heard": {"the network delays", func(s *simulator, node *simulatedNode, duration time.Duration) {
+		for _, other := range s.nodes {
+			s.blockedLinks[[2]NodeID{node.id, other.id}] = true
+		}
+		s.schedule(duration, s.heal)
+	}},
+}
+
+// newHealthSimulator runs load on nodeCount groups, of which each node leads one.
+func newHealthSimulator(t *testing.T, nodeCount int) *simulator {
+	s, groups := newSimulator(t, 1, nodeCount), map[GroupID][]NodeID{}
+	for index := range nodeCount {
+		groups[GroupID(index)] = []NodeID{NodeID(index + 1), NodeID((index+1)%nodeCount + 1), NodeID((index+2)%nodeCount + 1)}
+	}
+	s.bootstrap(groups)
+	s.startLoad(20 * time.Millisecond)
+	s.runFor(6 * time.Second)
+	return s
+}
+
+func (s *simulator) listProblems() (problems []string) {
+	for _, node := range s.nodes {
+		problems = append(problems, node.process.host.config.Health.GetProblem())
+	}
+	return problems
+}
+
+func (s *simulator) countElections() (count uint64) {
+	for _, node := range s.nodes {
+		count += s.getStats(node.id).ElectionCount
+	}
+	return count
+}
+
+func TestHalfDeadNodeLosesItsLeadersUntilItRecovers(t *testing.T) {
+	for name, fault := range halfDeadFaults {
+		for _, nodeCount := range []int{3, 7} {
+			t.Run(fmt.Sprintf("%s/%d nodes", name, nodeCount), func(t *testing.T) {
+				t.Parallel()
+				s := newHealthSimulator(t, nodeCount)
+				fault.inject(s, s.getNode(1), 20*time.Second)
+				elapsed := s.runUntil(8*time.Second, "the verdict and the handover", func() bool {
+					return s.listProblems()[0] != "" && s.getStats(1).LeaderCount == 0
+				})
+				t.Logf("after %s: %s", elapsed, s.listProblems()[0])
+				require.Contains(t, s.listProblems()[0], fault.problem)
+				s.runFor(time.Second)
+				electionCount := s.countElections()
+				for elapsed += time.Second; elapsed < 20*time.Second; elapsed += time.Second {
+					require.Equal(t, make([]string, nodeCount-1), s.listProblems()[1:], "the peers take no blame")
+					require.Equal(t, electionCount, s.countElections())
+					s.runFor(time.Second)
+				}
+				s.runUntil(15*time.Second, "the return of the leadership", func() bool { return s.getStats(1).LeaderCount == 1 })
+			})
+		}
+	}
+}
+
+func TestUniformlySlowClusterMovesNothing(t *testing.T) {
+	for _, name := range []string{"slow disk", "stalled read", "retransmissions", "stalled state machine", "paused 500 ms of every 520"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newHealthSimulator(t, 5)
+			electionCount := s.countElections()
+			for _, node := range s.nodes {
+				halfDeadFaults[name].inject(s, node, 20*time.Second)
+			}
+			for range 30 {
+				s.runFor(time.Second)
+				require.Equal(t, make([]string, 5), s.listProblems())
+			}
+			require.Equal(t, electionCount, s.countElections())
+		})
+	}
+}
+
+func TestOneLongPauseIsNoVerdict(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	s.getNode(1).pausedUntil = s.now + 8*time.Second
+	for range 40 {
+		s.runFor(500 * time.Millisecond)
+		require.Equal(t, make([]string, 3), s.listProblems())
+	}
+}
+
+// TestSimulationWithHalfDeadNodes adds lasting slowness to the random faults.
+func TestSimulationWithHalfDeadNodes(t *testing.T) {
+	names := slices.Sorted(maps.Keys(halfDeadFaults))
+	for seed := *firstSeed; seed < *firstSeed+max(*scheduleCount/4, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFaultSchedule(t, seed)
+			for range 2 {
+				fault, node := halfDeadFaults[names[f.random.IntN(len(names))]], f.nodes[f.random.IntN(len(f.nodes))]
+				f.schedule(time.Second+f.drawDuration(3*time.Second), func() { fault.inject(f.simulator, node, 8*time.Second) })
+			}
+			f.injectFaultsAndVerify()
+		})
+	}
+}

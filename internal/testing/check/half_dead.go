@@ -1,0 +1,87 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+)
+
+// handoverTimeout is the time within which a half-dead node loses its work.
+const handoverTimeout = 10 * time.Second
+
+// degradeNode makes one node half-dead by alternating setFault(true) for faultTime with setFault(false) for
+// normalTime, or without interruption if normalTime is 0. It records a failure unless the node's work moves.
+func (f *injection) degradeNode(faultTime, normalTime time.Duration, setFault func(index int, isActive bool) error) error {
+	index := f.drawNodes(1)[0]
+	ctx, cancel := context.WithCancel(f.ctx)
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && ctx.Err() == nil {
+			err = setFault(index, true)
+			if normalTime == 0 {
+				<-ctx.Done()
+			}
+			wait.Sleep(ctx, faultTime)
+			err = errors.Join(err, setFault(index, false))
+			wait.Sleep(ctx, normalTime)
+		}
+		result <- err
+	}()
+	startedAt := time.Now()
+	if err := retryUntilSuccess(f.ctx, handoverTimeout, func(ctx context.Context) error { return f.checkHandover(ctx, index) }); err != nil && f.ctx.Err() == nil {
+		f.run.recordFailure("node%d was half-dead for %s: %v", index+1, handoverTimeout, err)
+	}
+	f.addDetail("avoided after %.1f s", time.Since(startedAt).Seconds())
+	f.holdFault()
+	cancel()
+	return <-result
+}
+
+// checkHandover returns nil if the status and /readyz report the node, and it neither leads nor relays.
+func (f *injection) checkHandover(ctx context.Context, index int) error {
+	connection, err := f.Nodes()[f.listOtherMembers([]int{index})[0]].DialListener()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	status, err := rootdiffv1.NewAdminClient(connection).Status(ctx, &rootdiffv1.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	id := f.getNodeID(index)
+	node := status.Nodes[slices.IndexFunc(status.Nodes, func(node *rootdiffv1.NodeStatus) bool { return node.Id == id })]
+	if status.IsHealthy || node.LeaderCount > 0 || node.IsRelay || status.LeaderlessShardCount > 0 {
+		return fmt.Errorf("expected an unhealthy status, and all leaders and relays on other nodes; actual healthy %t, %d leaderless shards, node %v", status.IsHealthy, status.LeaderlessShardCount, node)
+	}
+	if _, err := f.Nodes()[index].Fetch(ctx, "/readyz"); err == nil {
+		return errors.New("/readyz succeeds")
+	}
+	return nil
+}
+
+func (f *injection) stutterNode() error {
+	return f.degradeNode(500*time.Millisecond, 20*time.Millisecond, func(index int, isActive bool) error {
+		if isActive {
+			return f.Pause(index)
+		}
+		return f.Resume(index)
+	})
+}
+
+// newDiskFault returns a fault that writes value to the hook file with suffix.
+func newDiskFault(suffix, value string, faultTime, normalTime time.Duration) func(*injection) error {
+	return func(f *injection) error {
+		return f.degradeNode(faultTime, normalTime, func(index int, isActive bool) error {
+			if isActive {
+				return f.setHookValue(index, suffix, value)
+			}
+			return f.setHookValue(index, suffix, "")
+		})
+	}
+}
