@@ -64,7 +64,7 @@ func (l *leader) isSilenceInconclusive(state *peerpb.ClusterState, h heartbeat, 
 // getBusyInterval returns the heartbeat interval while something waits for reports. It grows with the
 // cluster, so that the leader receives at most about 1,000 heartbeats a second.
 func getBusyInterval(state *peerpb.ClusterState) time.Duration {
-	return min(max(time.Duration(len(state.Nodes))*time.Millisecond, 50*time.Millisecond), heartbeatInterval)
+	return min(max(time.Duration(countMembers(state))*time.Millisecond, 50*time.Millisecond), heartbeatInterval)
 }
 
 // getInterval returns the present interval of heartbeats and of the controller.

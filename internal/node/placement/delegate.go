@@ -30,7 +30,7 @@ const (
 	directSyncDuration = 5 * time.Second
 )
 
-func hasDelegates(state *peerpb.ClusterState) bool { return len(state.Nodes) > blockNodeCount }
+func hasDelegates(state *peerpb.ClusterState) bool { return countMembers(state) > blockNodeCount }
 
 // heartbeatBatch is immutable once it has left its queue. response is nil if forwarding failed.
 type heartbeatBatch struct {

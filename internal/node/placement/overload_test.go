@@ -16,10 +16,32 @@ import (
 
 const (
 	runningNodeCount = 2 * blockNodeCount
-	// A large cluster has the intervals of nodeRecordCount nodes. The records beyond its running nodes are tombstones.
+	// A large cluster has the intervals of nodeRecordCount nodes. The records beyond its running nodes are tombstones
+	// without an address, which count toward its size.
 	nodeRecordCount = 1000
 	faultDuration   = 20 * time.Second
 )
+
+func init() {
+	countRealMembers := countMembers
+	countMembers = func(state *peerpb.ClusterState) int {
+		if len(state.Nodes) == nodeRecordCount && state.Nodes[nodeRecordCount-1].Node.GrpcAddress == "" {
+			return nodeRecordCount
+		}
+		return countRealMembers(state)
+	}
+}
+
+func TestRemovedNodesDoNotCountTowardTheSize(t *testing.T) {
+	d := newDraft(newTestState(500, 1))
+	require.True(t, hasDelegates(d.ClusterState))
+	for id := uint32(6); id <= 500; id++ {
+		d.editNode(id).State = nodeRemoved
+	}
+	require.False(t, hasDelegates(d.ClusterState))
+	require.Zero(t, getSearchInterval(d.ClusterState))
+	require.Equal(t, getBusyInterval(newTestState(5, 1)), getBusyInterval(d.ClusterState))
+}
 
 type largeCluster struct {
 	*testCluster

@@ -110,6 +110,17 @@ func listMembers(state *peerpb.ClusterState) []*peerpb.NodeRecord {
 	return slices.DeleteFunc(slices.Clone(state.Nodes), func(r *peerpb.NodeRecord) bool { return r.State == nodeRemoved })
 }
 
+// countMembers returns the cluster's size, which sets the intervals of heartbeats. Tests replace it to give a few
+// nodes the intervals of a thousand.
+var countMembers = func(state *peerpb.ClusterState) (count int) {
+	for _, record := range state.Nodes {
+		if record.State != nodeRemoved {
+			count++
+		}
+	}
+	return count
+}
+
 func countActiveNodes(state *peerpb.ClusterState) (count int) {
 	for _, record := range state.Nodes {
 		if record.State == nodeActive {

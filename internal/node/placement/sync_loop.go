@@ -26,7 +26,7 @@ func getSearchInterval(state *peerpb.ClusterState) time.Duration {
 		return 0
 	}
 	limit := max(time.Duration(state.Config.RepairGraceMs)*time.Millisecond, livenessTimeout) / 3
-	return min(time.Duration(len(state.Nodes))*time.Second/maxSearchesPerSecond, limit)
+	return min(time.Duration(countMembers(state))*time.Second/maxSearchesPerSecond, limit)
 }
 
 // syncLoop chooses where a node's heartbeats go. It belongs to one goroutine.
@@ -90,7 +90,7 @@ func (s *syncLoop) syncWithLeader() error {
 			return nil
 		}
 		// The delay grows with the cluster, in which every node searches like this after a restart.
-		limit := min(200*time.Millisecond+time.Duration(len(s.getState().Nodes))*2*time.Millisecond, 2*heartbeatInterval)
+		limit := min(200*time.Millisecond+time.Duration(countMembers(s.getState()))*2*time.Millisecond, 2*heartbeatInterval)
 		if delay := min(time.Duration(failureCount)*limit/16, limit); s.target == "" || failureCount%2 == 0 {
 			wait.Sleep(s.ctx, wait.AddJitter(delay))
 		}
@@ -211,13 +211,13 @@ func (s *syncLoop) takeCandidate(failedAddress string) (address string) {
 // were all replaced, the --join nodes and one other member.
 func (a *Agent) listSyncCandidates() []string {
 	state := a.getState()
-	ids := listHosts(state.Metadata)
+	ids, members := listHosts(state.Metadata), listMembers(state)
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	if a.leader.Load() != nil {
 		ids = []uint32{a.identity.Load().NodeID}
 	}
 	var addresses []string
-	for _, id := range append(ids, rand.N(uint32(len(state.Nodes)))+1) {
+	for _, id := range append(ids, members[rand.N(len(members))].Node.Id) {
 		if address, found := a.ResolveAddress(id); found && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}

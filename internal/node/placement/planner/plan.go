@@ -18,25 +18,25 @@ type plan struct {
 	*Cluster
 	nodesByID map[uint32]*nodeLoad
 	// receivers are the nodes that can take a replica, in ascending order of replicaLoad.
-	receivers                     []*nodeLoad
-	receiverZoneCount             int
-	replicaWeights, leaderWeights []float64
-	moveCount                     int
+	receivers                            []*nodeLoad
+	receiverZoneCount, receiverHostCount int
+	replicaWeights, leaderWeights        []float64
+	moveCount                            int
 }
 
 func newPlan(cluster *Cluster) *plan {
 	p := &plan{Cluster: cluster, nodesByID: make(map[uint32]*nodeLoad, len(cluster.Nodes))}
-	zones := map[string]bool{}
+	zones, hosts := map[string]bool{}, map[string]bool{}
 	loads := make([]nodeLoad, len(cluster.Nodes))
 	for index, node := range cluster.Nodes {
 		loads[index].Node = node
 		p.nodesByID[node.ID] = &loads[index]
 		if node.canReceive() {
 			p.receivers = append(p.receivers, &loads[index])
-			zones[node.Zone] = true
+			zones[node.Zone], hosts[node.Host] = true, true
 		}
 	}
-	p.receiverZoneCount = len(zones)
+	p.receiverZoneCount, p.receiverHostCount = len(zones), len(hosts)
 	p.replicaWeights = computeWeights(cluster.Shards, func(g *Group) float64 { return g.SustainedWriteRate })
 	p.leaderWeights = computeWeights(cluster.Shards, func(g *Group) float64 { return g.WriteRate })
 	for shard := range cluster.Shards {
@@ -57,7 +57,7 @@ func Plan(cluster *Cluster) {
 	p.countMoves()
 	p.evictReplicas(func(n *nodeLoad) bool { return n.Health == Dead })
 	p.evictReplicas(func(n *nodeLoad) bool { return n.IsDraining })
-	p.spreadZones()
+	p.spreadReplicas()
 	p.balanceReplicas()
 	p.evictLeaders()
 	p.balanceLeaders(maxLeaderChangesPerRound, leaderHysteresis)
@@ -144,23 +144,64 @@ func (p *plan) countInZone(ids []uint32, zone string) (count int) {
 	return count
 }
 
-// findReceiver returns the best node to add to members: in the zone that has the fewest of them, and
-// then the least loaded. It returns nil if there is none.
+// overlap is the number of a group's other replicas that would fail together with a node.
+type overlap struct{ zoneCount, hostCount int }
+
+func (o overlap) isLess(other overlap) bool {
+	return o.zoneCount < other.zoneCount || o.zoneCount == other.zoneCount && o.hostCount < other.hostCount
+}
+
+func (p *plan) measureOverlap(members []uint32, node *nodeLoad) (shared overlap) {
+	for _, id := range members {
+		member := p.nodesByID[id]
+		if member.Zone == node.Zone {
+			shared.zoneCount++
+		}
+		if member.Host == node.Host {
+			shared.hostCount++
+		}
+	}
+	return shared
+}
+
+// findReceiver returns the best node to add to members: in the zone that has the fewest of them, then on
+// the host that has the fewest, and then the least loaded. It returns nil if there is none.
 func (p *plan) findReceiver(members []uint32) *nodeLoad {
 	var best *nodeLoad
-	bestCount := len(members) + 1
-	lowestPossibleCount := 0
+	bestOverlap, lowestPossible := overlap{zoneCount: len(members) + 1}, overlap{}
 	if p.receiverZoneCount == 1 {
-		lowestPossibleCount = p.countInZone(members, p.receivers[0].Zone)
+		lowestPossible.zoneCount = p.measureOverlap(members, p.receivers[0]).zoneCount
+	}
+	if p.receiverHostCount == 1 {
+		lowestPossible.hostCount = p.measureOverlap(members, p.receivers[0]).hostCount
 	}
 	for _, node := range p.receivers {
-		if count := p.countInZone(members, node.Zone); count < bestCount && !slices.Contains(members, node.ID) {
-			if best, bestCount = node, count; count == lowestPossibleCount {
+		if shared := p.measureOverlap(members, node); shared.isLess(bestOverlap) && !slices.Contains(members, node.ID) {
+			best, bestOverlap = node, shared
+			if shared == lowestPossible {
 				break
 			}
 		}
 	}
 	return best
+}
+
+// findHostImprovement returns a member that shares its host, and a replacement that has less overlap with the others.
+func (p *plan) findHostImprovement(members []uint32) (source uint32, target *nodeLoad) {
+	if p.receiverHostCount == 1 {
+		return 0, nil
+	}
+	// The preferred leader, at index 0, is tried last.
+	for _, id := range slices.Backward(members) {
+		if p.measureOverlap(members, p.nodesByID[id]).hostCount == 1 {
+			continue
+		}
+		remaining := removeID(members, id)
+		if target := p.findReceiver(remaining); target != nil && p.measureOverlap(remaining, target).isLess(p.measureOverlap(remaining, p.nodesByID[id])) {
+			return id, target
+		}
+	}
+	return 0, nil
 }
 
 // findZoneImprovement returns a member, and a replacement in a zone with fewer members.
@@ -172,7 +213,8 @@ func (p *plan) findZoneImprovement(members []uint32) (source uint32, target *nod
 	if countPeers(source) == 1 || p.receiverZoneCount == 1 {
 		return 0, nil
 	}
-	if target = p.findReceiver(members); target == nil || p.countInZone(members, target.Zone)+1 >= countPeers(source) {
+	target = p.findReceiver(members)
+	if target == nil || p.countInZone(members, target.Zone)+1 >= countPeers(source) {
 		return 0, nil
 	}
 	return source, target

@@ -467,6 +467,25 @@ func TestMetadataVotersSpreadOverHosts(t *testing.T) {
 	}
 }
 
+func TestShardReplicasSpreadOverHostsWithinAZone(t *testing.T) {
+	requireDistinctHosts := func(s *simulation, placements ...[]uint32) {
+		for _, ids := range placements {
+			require.Equal(t, 1, slices.Max(s.countPerHost(ids)), ids)
+		}
+	}
+	s := newSimulation(t, 12, 1, 96, 3)
+	s.assignHosts(3)
+	requireDistinctHosts(s, PlaceShards(s.Nodes, 96, 3)...)
+	s.converge() // The simulation's shards were placed without hosts.
+	replicaCounts, _ := s.countLoads()
+	require.LessOrEqual(t, getSpread(replicaCounts), 3)
+	s.getNode(5).Health = Dead
+	s.converge()
+	for _, group := range s.Shards {
+		requireDistinctHosts(s, group.Nodes)
+	}
+}
+
 func TestMetadataVotersMoveToNewHosts(t *testing.T) {
 	for _, zoneCount := range []int{1, 3, 5} {
 		s := newSimulation(t, 5, zoneCount, 60, 3)

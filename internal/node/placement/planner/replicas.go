@@ -74,10 +74,15 @@ func (p *plan) evictReplicas(mustEvict func(*nodeLoad) bool) {
 	}
 }
 
-func (p *plan) spreadZones() {
+// spreadReplicas lowers the number of pairs that share a zone, or keeps it and lowers the number that share a host.
+func (p *plan) spreadReplicas() {
 	for shard := range p.Shards {
 		if group := &p.Shards[shard]; p.isHealthy(group) {
-			if source, target := p.findZoneImprovement(group.Nodes); p.canMoveTo(target, 2) {
+			source, target := p.findZoneImprovement(group.Nodes)
+			if target == nil {
+				source, target = p.findHostImprovement(group.Nodes)
+			}
+			if p.canMoveTo(target, 2) {
 				p.moveReplica(shard, source, target)
 			}
 		}
@@ -90,7 +95,7 @@ func improvesBalance(sourceLoad, targetLoad, weight, hysteresis float64) bool {
 	return sourceLoad-targetLoad > 1.5*weight+hysteresis*sourceLoad
 }
 
-// balanceReplicas moves replicas off the most loaded nodes, never into a zone with more replicas.
+// balanceReplicas moves replicas off the most loaded nodes, never into a zone or onto a host with more replicas.
 func (p *plan) balanceReplicas() {
 	shardsByNode := map[*nodeLoad][]int{}
 	var sources []*nodeLoad
@@ -140,7 +145,7 @@ func (p *plan) moveReplicaOff(source *nodeLoad, shards []int) bool {
 				break
 			}
 			if p.canMoveTo(target, 2) && !slices.Contains(group.Nodes, target.ID) &&
-				p.countInZone(remaining, target.Zone) <= p.countInZone(remaining, source.Zone) {
+				!p.measureOverlap(remaining, source).isLess(p.measureOverlap(remaining, target)) {
 				p.moveReplica(shard, source.ID, target)
 				return true
 			}
