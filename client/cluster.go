@@ -37,8 +37,10 @@ type cluster struct {
 	lastRequestID atomic.Uint64
 	// writers is allocated by the first write; see getWriter.
 	writers atomic.Pointer[[]atomic.Pointer[writerPair]]
-	hub     doorbellHub
-	pushes  pushHub
+	// writersDue is when the monitor next visits the writers; see checkWritersBy.
+	writersDue atomic.Int64
+	hub        doorbellHub
+	pushes     pushHub
 
 	isMonitorArmed atomic.Bool
 	monitorDue     atomic.Int64
@@ -163,6 +165,14 @@ func (c *cluster) armMonitor() {
 	}
 }
 
+// checkWritersBy has the monitor visit the writers at its first tick from deadline on. A visit costs a cache
+// miss for each shard, which at every tick was a tenth of a busy client's time.
+func (c *cluster) checkWritersBy(deadline time.Duration) {
+	for due := c.writersDue.Load(); int64(deadline) < due && !c.writersDue.CompareAndSwap(due, int64(deadline)); {
+		due = c.writersDue.Load()
+	}
+}
+
 func (c *cluster) runMonitor() {
 	// A timer runs ahead of the goroutines that wait for a processor. Yielding lets those read their
 	// messages first, and makes the ticks of an overloaded process as slow as its streams.
@@ -183,6 +193,9 @@ func (c *cluster) runMonitor() {
 	c.mutex.RUnlock()
 	for _, stream := range streams {
 		isActive = stream.handleTick(isLate) || isActive
+		if stream.lane == writeLane && stream.getEarliestDeadline(now) != 0 {
+			c.checkWritersBy(now)
+		}
 	}
 	if len(streams) > keptStreamCount {
 		isActive = true
@@ -190,10 +203,13 @@ func (c *cluster) runMonitor() {
 			stream.node.closeIfIdle(stream)
 		}
 	}
-	for writer := range c.iterateWriters {
-		isActive = writer.handleTick(now) || isActive
+	if now >= time.Duration(c.writersDue.Load()) {
+		c.writersDue.Store(int64(now + attemptTimeout/10))
+		for writer := range c.iterateWriters {
+			writer.handleTick(now)
+		}
 	}
-	if isActive {
+	if isActive || c.client.bufferedBytes.Load() > 0 {
 		c.armMonitor()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -26,6 +27,7 @@ const (
 // The field numbers of rootdiffv1.Requests.
 var (
 	writesField = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "writes")
+	sentAtField = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "sent_at_us")
 	readsField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "reads")
 	rootsField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "roots")
 	pagesField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "pages")
@@ -55,6 +57,7 @@ type exchange struct {
 	queuedReads   []*readCall
 	pending       map[uint64]pendingRequest
 	window        writeWindow
+	slot          sendSlot
 	silence       silenceDetector
 	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
 	idleTickCount int
@@ -111,8 +114,12 @@ func (e *exchange) runSender(ctx context.Context) {
 		reads   []*readCall
 		buffer  []byte
 		scratch rootdiffv1.ShardWrite
+		sentAt  time.Duration
 	)
 	send := func() {
+		if e.lane == writeLane {
+			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, sentAtField, protowire.VarintType), uint64(sentAt.Microseconds()))
+		}
 		// io.EOF means that the stream has ended, and the receiver gets the reason.
 		if err := stream.SendMsg(rpc.Raw(bytes.Clone(buffer))); err != nil && !errors.Is(err, io.EOF) {
 			e.fail(convertStreamError(e.node.address, err), true)
@@ -130,6 +137,7 @@ func (e *exchange) runSender(ctx context.Context) {
 		reads, e.queuedReads = e.queuedReads, reads[:0]
 		e.mutex.Unlock()
 		now, isBacklogged := getMonotonicTime(), false
+		sentAt = now
 		for range writerCount {
 			writer, earliestDeadline := e.takeWriter(now)
 			if writer == nil {
@@ -154,11 +162,11 @@ func (e *exchange) runSender(ctx context.Context) {
 			send()
 		}
 		e.mutex.Lock()
-		interval := e.window.getMessageInterval()
+		nextSlot := e.slot.getNextAfter(now)
 		e.wakeIfSendable(now)
 		e.mutex.Unlock()
 		if !isBacklogged {
-			time.Sleep(interval)
+			time.Sleep(nextSlot - getMonotonicTime())
 		}
 	}
 }
@@ -210,6 +218,9 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 		now := getMonotonicTime()
 		e.mutex.Lock()
 		e.silence.reset()
+		if len(responses.Writes) > 0 {
+			e.slot = sendSlot{time.Duration(responses.SendSlotUs) * time.Microsecond, time.Duration(responses.BatchWindowUs) * time.Microsecond}
+		}
 		for _, result := range responses.Writes {
 			if request := e.pending[result.Id]; request.writer != nil {
 				e.window.recordAnswer(now, request.sentAt, request.byteCount, result.Error != nil)

@@ -228,12 +228,12 @@ func (w *shardWriter) cancelWrite(waiter *writeWaiter, cause error) {
 	}
 }
 
-// handleTick enforces deadlines, and reports whether writes are pending.
-func (w *shardWriter) handleTick(now time.Duration) bool {
+// handleTick enforces deadlines.
+func (w *shardWriter) handleTick(now time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !w.isAwaited() {
-		return false
+		return
 	}
 	if slices.ContainsFunc(w.queue, func(batch *writeBatch) bool { return batch.attemptID != 0 && now-batch.sentAt > attemptTimeout }) {
 		w.failAllAttempts(apierror.New(apierror.Unavailable, "node %d did not answer within %s", w.nodeID, attemptTimeout), true)
@@ -245,9 +245,9 @@ func (w *shardWriter) handleTick(now time.Duration) bool {
 		if batch.earliestDeadline <= now {
 			w.abandonUntil(batch, now, w.newAbandonError(batch, context.DeadlineExceeded))
 		}
+		w.cluster.checkWritersBy(batch.earliestDeadline)
 	}
 	w.advance()
-	return true
 }
 
 // abandonUntil reports err for the transactions of batch with a deadline up to lastDeadline.

@@ -111,6 +111,7 @@ func (w *shardWriter) add(operations []Operation, option *WriteOption, pending t
 	}
 	batch.isClosed = len(batch.data) >= batchBytes || needsOwnBatch
 	w.charge(batch.record(pending))
+	w.cluster.checkWritersBy(pending.deadline)
 	if pending.waiter == nil {
 		w.asynchronousCount++
 	}

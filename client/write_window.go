@@ -97,9 +97,3 @@ func (w *writeWindow) getEarliestDeadline(now time.Duration) time.Duration {
 	}
 	return now + 3*(w.baseline.GetMinimum()+w.queueingDelay)
 }
-
-// getMessageInterval returns the pause after a message. While writes wait at the node anyway, fewer messages
-// cost little latency. Distance causes no pause.
-func (w *writeWindow) getMessageInterval() time.Duration {
-	return (min(w.queueingDelay, targetWriteDelay/3) / 4).Truncate(time.Millisecond)
-}

@@ -56,7 +56,7 @@ func TestUnansweredWritesDoNotCloseTheWindowForLong(t *testing.T) {
 	require.True(t, window.admitSend(2*writeAgePeriod))
 }
 
-func TestOnlyCongestionRefusesWritesOrDelaysMessages(t *testing.T) {
+func TestOnlyCongestionRefusesWrites(t *testing.T) {
 	const roundTrip = 35 * time.Millisecond
 	var window writeWindow
 	var now time.Duration
@@ -65,7 +65,6 @@ func TestOnlyCongestionRefusesWritesOrDelaysMessages(t *testing.T) {
 		window.recordSend(now, 1000)
 		window.recordAnswer(now+roundTrip, now, 1000, false)
 	}
-	require.Zero(t, window.getMessageInterval())
 	require.Zero(t, window.getEarliestDeadline(now))
 	window.recordSend(now, 1<<20)
 	require.False(t, window.admitSend(now))

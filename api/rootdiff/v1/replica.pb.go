@@ -301,11 +301,14 @@ func (x *ShardPlacement) GetLeavingNodeIds() []uint32 {
 }
 
 type Requests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writes        []*ShardWrite          `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	Reads         []*KeyRead             `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
-	Roots         []*RootRead            `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
-	Pages         []*PageRead            `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []*ShardWrite          `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	Reads  []*KeyRead             `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	Roots  []*RootRead            `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
+	Pages  []*PageRead            `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	// The time of sending, in microseconds of any clock of the client's. Unless it is 0, a node that
+	// proposes writes in rounds answers with a send slot.
+	SentAtUs      uint64 `protobuf:"varint,15,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,12 +371,24 @@ func (x *Requests) GetPages() []*PageRead {
 	return nil
 }
 
+func (x *Requests) GetSentAtUs() uint64 {
+	if x != nil {
+		return x.SentAtUs
+	}
+	return 0
+}
+
 type Responses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writes        []*ShardWriteResult    `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	Reads         []*KeyReadResult       `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
-	Roots         []*RootReadResult      `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
-	Pages         []*PageReadResult      `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []*ShardWriteResult    `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	Reads  []*KeyReadResult       `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	Roots  []*RootReadResult      `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
+	Pages  []*PageReadResult      `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	// Set with writes while the node proposes in rounds of batch_window_us. Writes that are sent at
+	// send_slot_us of the client's clock, or a whole number of windows later, arrive just before a round.
+	// One such message per window costs much less than one per write, and adds little latency.
+	SendSlotUs    uint64 `protobuf:"varint,14,opt,name=send_slot_us,json=sendSlotUs,proto3" json:"send_slot_us,omitempty"`
+	BatchWindowUs uint32 `protobuf:"varint,15,opt,name=batch_window_us,json=batchWindowUs,proto3" json:"batch_window_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +449,20 @@ func (x *Responses) GetPages() []*PageReadResult {
 		return x.Pages
 	}
 	return nil
+}
+
+func (x *Responses) GetSendSlotUs() uint64 {
+	if x != nil {
+		return x.SendSlotUs
+	}
+	return 0
+}
+
+func (x *Responses) GetBatchWindowUs() uint32 {
+	if x != nil {
+		return x.BatchWindowUs
+	}
+	return 0
 }
 
 type Error struct {
@@ -1657,17 +1686,22 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\"U\n" +
 	"\x0eShardPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12(\n" +
-	"\x10leaving_node_ids\x18\x02 \x03(\rR\x0eleavingNodeIds\"\xc1\x01\n" +
+	"\x10leaving_node_ids\x18\x02 \x03(\rR\x0eleavingNodeIds\"\xdf\x01\n" +
 	"\bRequests\x12/\n" +
 	"\x06writes\x18\x01 \x03(\v2\x17.rootdiff.v1.ShardWriteR\x06writes\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.rootdiff.v1.KeyReadR\x05reads\x12+\n" +
 	"\x05roots\x18\x03 \x03(\v2\x15.rootdiff.v1.RootReadR\x05roots\x12+\n" +
-	"\x05pages\x18\x04 \x03(\v2\x15.rootdiff.v1.PageReadR\x05pages\"\xda\x01\n" +
+	"\x05pages\x18\x04 \x03(\v2\x15.rootdiff.v1.PageReadR\x05pages\x12\x1c\n" +
+	"\n" +
+	"sent_at_us\x18\x0f \x01(\x04R\bsentAtUs\"\xa4\x02\n" +
 	"\tResponses\x125\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1d.rootdiff.v1.ShardWriteResultR\x06writes\x120\n" +
 	"\x05reads\x18\x02 \x03(\v2\x1a.rootdiff.v1.KeyReadResultR\x05reads\x121\n" +
 	"\x05roots\x18\x03 \x03(\v2\x1b.rootdiff.v1.RootReadResultR\x05roots\x121\n" +
-	"\x05pages\x18\x04 \x03(\v2\x1b.rootdiff.v1.PageReadResultR\x05pages\"\x8b\x01\n" +
+	"\x05pages\x18\x04 \x03(\v2\x1b.rootdiff.v1.PageReadResultR\x05pages\x12 \n" +
+	"\fsend_slot_us\x18\x0e \x01(\x04R\n" +
+	"sendSlotUs\x12&\n" +
+	"\x0fbatch_window_us\x18\x0f \x01(\rR\rbatchWindowUs\"\x8b\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +

@@ -328,6 +328,11 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SentAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtUs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Pages) > 0 {
 		for iNdEx := len(m.Pages) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Pages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -408,6 +413,16 @@ func (m *Responses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BatchWindowUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchWindowUs))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.SendSlotUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendSlotUs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.Pages) > 0 {
 		for iNdEx := len(m.Pages) - 1; iNdEx >= 0; iNdEx-- {
@@ -1717,6 +1732,9 @@ func (m *Requests) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SentAtUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAtUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1750,6 +1768,12 @@ func (m *Responses) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SendSlotUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendSlotUs))
+	}
+	if m.BatchWindowUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchWindowUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3130,6 +3154,25 @@ func (m *Requests) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtUs", wireType)
+			}
+			m.SentAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAtUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3317,6 +3360,44 @@ func (m *Responses) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendSlotUs", wireType)
+			}
+			m.SendSlotUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendSlotUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchWindowUs", wireType)
+			}
+			m.BatchWindowUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchWindowUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,7 +52,12 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 		} else if err != nil {
 			return err
 		}
-		if count := e.outbox.beginRequests(len(requests.Writes) + len(requests.Reads) + len(requests.Roots) + len(requests.Pages)); count > maxUnansweredRequests {
+		var slot sendSlot
+		if len(requests.Writes) > 0 {
+			untilRound, window := node.host.GetNextRound()
+			slot = newSendSlot(requests.SentAtUs, untilRound, window)
+		}
+		if count := e.outbox.beginRequests(len(requests.Writes)+len(requests.Reads)+len(requests.Roots)+len(requests.Pages), slot); count > maxUnansweredRequests {
 			return apierror.New(apierror.Overloaded, "the stream has %d unanswered requests, limit is %d", count, maxUnansweredRequests)
 		}
 		for _, request := range requests.Writes {
@@ -94,13 +99,7 @@ func (e *exchange) prepareRelease(message *rootdiffv1.Responses) func() {
 
 func (e *exchange) submitWrite(request *rootdiffv1.ShardWrite) {
 	id := request.Id
-	complete := func(result shard.Result, refusal *apierror.Error) {
-		response := &rootdiffv1.ShardWriteResult{Id: id, Epoch: result.Position.Epoch, Generation: result.Position.Generation, Outcomes: result.Outcomes, OwnPositions: result.OwnPositions}
-		if refusal != nil {
-			response.Error = apierror.ToProto(refusal)
-		}
-		e.outbox.addResponse(len(result.Outcomes)+len(result.OwnPositions), func(message *rootdiffv1.Responses) { message.Writes = append(message.Writes, response) })
-	}
+	complete := func(result shard.Result, refusal *apierror.Error) { e.outbox.addWriteResult(id, &result, refusal) }
 	write, err := e.validateWrite(request)
 	if err == nil {
 		err = e.node.checkQuorumSpace(request.Shard, request.MayBeApplied)

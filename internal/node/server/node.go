@@ -242,7 +242,7 @@ func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
 	n.shards, err = shard.NewManager(shard.Config{
-		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots, Admission: &n.admission,
+		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots,
 		GetRetention:     n.agent.GetRetention,
 		GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() }, IdempotencyIndexBytes: n.config.getIdempotencyIndexBytes(),
 		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,

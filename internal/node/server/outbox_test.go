@@ -2,14 +2,21 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
 func TestLargePagesAreEncodedWithoutCopying(t *testing.T) {
@@ -22,9 +29,74 @@ func TestLargePagesAreEncodedWithoutCopying(t *testing.T) {
 			{Id: 4, Changes: changes[1:], Done: true},
 		},
 	}
-	parts := encodeResponses(message).(rpc.RawParts)
+	parts := encodeResponses(nil, message).(rpc.RawParts)
 	require.Same(t, &changes[0], &parts[1][0])
 	var decoded rootdiffv1.Responses
 	require.NoError(t, proto.Unmarshal(bytes.Join(parts, nil), &decoded))
 	require.True(t, proto.Equal(message, &decoded))
+}
+
+// recordingStream decodes the messages that an outbox sends.
+type recordingStream struct {
+	grpc.ServerStream
+	t        *testing.T
+	messages chan *rootdiffv1.Responses
+}
+
+func (s recordingStream) Context() context.Context { return s.t.Context() }
+
+func (s recordingStream) SendMsg(message any) error {
+	decoded, isHeartbeat := message.(rpc.TrackedMessage).GetMessage().(*rootdiffv1.Responses)
+	if !isHeartbeat {
+		decoded = new(rootdiffv1.Responses)
+		require.NoError(s.t, proto.Unmarshal(message.(rpc.TrackedMessage).GetMessage().(rpc.Raw), decoded))
+	}
+	s.messages <- decoded
+	return nil
+}
+
+func TestResultsOfARoundShareAMessageUnlessOneIsLate(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const window = 20 * time.Millisecond
+		stream := recordingStream{t: t, messages: make(chan *rootdiffv1.Responses, 10)}
+		o := newOutbox(stream, admission.NewBudget(admission.BudgetConfig{LimitBytes: 1 << 30}).OpenAccount(t.Context(), func() int { return 0 }), func(*rootdiffv1.Responses) func() { return func() {} })
+		go o.runSender()
+		dispatch := func(count int, slot sendSlot) {
+			o.beginRequests(count, slot)
+			require.NoError(t, o.endRequests())
+		}
+		answerAfter := func(delay time.Duration) {
+			time.Sleep(delay)
+			o.addWriteResult(1, &shard.Result{}, nil)
+			synctest.Wait()
+		}
+		receiveAfter := func(expected time.Duration) *rootdiffv1.Responses {
+			start := time.Now()
+			message := <-stream.messages
+			require.Equal(t, expected, time.Since(start))
+			return message
+		}
+
+		dispatch(3, newSendSlot(1_000_000, 12*time.Millisecond, window))
+		for range 3 {
+			answerAfter(time.Millisecond)
+		}
+		message := receiveAfter(0)
+		require.Len(t, message.Writes, 3)
+		require.EqualValues(t, 20_000, message.BatchWindowUs)
+		require.EqualValues(t, 1_007_000, message.SendSlotUs-20_000)
+
+		dispatch(2, newSendSlot(0, 0, window))
+		answerAfter(0)
+		require.Zero(t, receiveAfter(window/slotMarginDivisor).BatchWindowUs)
+		require.Empty(t, receiveAfter(heartbeatInterval).Writes)
+
+		dispatch(1, sendSlot{})
+		answerAfter(0)
+		require.Len(t, receiveAfter(0).Writes, 1)
+		answerAfter(0)
+		require.Len(t, receiveAfter(0).Writes, 1)
+		require.NoError(t, o.drain())
+		require.Empty(t, stream.messages)
+	})
 }

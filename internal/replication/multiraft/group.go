@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
@@ -27,6 +28,9 @@ type Group struct {
 	isDamaged      atomic.Bool
 	historyProblem atomic.Pointer[string]
 
+	// hasWaitingReads follows waitingReads.
+	hasWaitingReads atomic.Bool
+
 	readMutex    sync.Mutex // Guards the fields below. Never held during a callback.
 	waitingReads []func(error)
 	isClosed     bool
@@ -41,6 +45,9 @@ func (g *Group) Wake() {
 		g.worker.postProposer(g.replica)
 	}
 }
+
+// GetBatchWindow returns the time between the host's rounds of proposals.
+func (g *Group) GetBatchWindow() time.Duration { return time.Duration(g.worker.batchWindow.Load()) }
 
 // ReadIndex calls done exactly once. With nil, this replica has applied everything
 // that was committed before the call, and done is serialised with Apply. With
@@ -59,9 +66,10 @@ func (g *Group) ReadIndex(done func(error)) {
 	}
 	g.waitingReads = append(g.waitingReads, done)
 	isFirst := len(g.waitingReads) == 1
+	g.hasWaitingReads.Store(true)
 	g.readMutex.Unlock()
-	if isFirst {
-		g.worker.post(g.replica.startReads)
+	if isFirst && !g.expectsProposal() {
+		g.worker.postReader(g.replica)
 	}
 }
 
@@ -71,6 +79,7 @@ func (g *Group) takeReads(isFinal bool) []func(error) {
 	defer g.readMutex.Unlock()
 	reads := g.waitingReads
 	g.waitingReads, g.isClosed = nil, g.isClosed || isFinal
+	g.hasWaitingReads.Store(false)
 	return reads
 }
 

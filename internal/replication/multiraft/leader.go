@@ -42,8 +42,8 @@ type leadership struct {
 
 	// isProbing means that the next Ready may hold an empty append that looks for a gap.
 	isProbing bool
-	// hasUnsentCommit means that an append carrying only the commit index was skipped.
-	hasUnsentCommit bool
+	// isTicking is true while Raft's periodic heartbeats are sent.
+	isTicking bool
 
 	transferTarget                         ReplicaID
 	transferTimeoutTick, transferRetryTick int64
@@ -59,6 +59,14 @@ type peer struct {
 	isReplicating bool
 	// lastAppendIndex is the index before the entries that were sent last.
 	lastAppendIndex uint64
+	// appendedAt is when entries were sent last.
+	appendedAt timestamp
+	// hasUnsentCommit means that since then an append carrying only the commit index was skipped.
+	hasUnsentCommit bool
+	// isAppending is true if, at the last heartbeat, appends and their acknowledgements were flowing.
+	isAppending bool
+	// heartbeatMatchIndex is matchIndex at the last heartbeat.
+	heartbeatMatchIndex uint64
 
 	// reply is the latest, and arrived at replyTick; replyTick starts at the peer's addition.
 	reply     heartbeatReply
@@ -181,7 +189,7 @@ func (r *replica) sendAppend(m *pb.Message) {
 		// The message carries only the commit index. On a busy group or node the next
 		// append does so too, and otherwise the next tick.
 		if !l.isProbing && (r.lastEntry.index > r.commitIndex || r.worker.now < r.worker.batchingUntil) {
-			l.hasUnsentCommit = true
+			p.hasUnsentCommit = true
 			return
 		}
 	case m.GetIndex() == p.lastAppendIndex && m.GetIndex() != 0:
@@ -190,9 +198,31 @@ func (r *replica) sendAppend(m *pb.Message) {
 			m.Entries = nil
 		}
 	default:
-		p.lastAppendIndex = m.GetIndex()
+		p.lastAppendIndex, p.appendedAt, p.hasUnsentCommit = m.GetIndex(), r.worker.now, false
 	}
 	r.sendRaftMessage(m)
+}
+
+// sendRaftHeartbeat skips a periodic heartbeat that appends make redundant: they restart the follower's election
+// timer, and their acknowledgements count toward the quorum check. With the probe that its response sets off
+// while an entry is in flight, it would take four messages.
+func (r *replica) sendRaftHeartbeat(m *pb.Message) {
+	if p := r.findPeer(ReplicaID(m.GetTo())); p != nil {
+		if r.leadership.isTicking && p.isAppending && len(m.GetContext()) == 0 {
+			return
+		}
+		p.hasUnsentCommit = false
+	}
+	r.sendRaftMessage(m)
+}
+
+// expectsAppend reports whether p got entries so recently that the next round is likely to send more.
+func (r *replica) expectsAppend(p *peer) bool {
+	return r.worker.isBatching() && r.worker.now-p.appendedAt < timestamp(min(r.group.GetBatchWindow()*3/2, tickInterval))
+}
+
+func (l *leadership) hasUnsentCommit() bool {
+	return slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasUnsentCommit })
 }
 
 func (r *replica) readProgress() {
@@ -205,21 +235,26 @@ func (r *replica) readProgress() {
 
 func (r *replica) tickLeader() {
 	l := r.leadership
-	hasUnsentCommit := l.hasUnsentCommit
-	l.hasUnsentCommit = false
 	// The phase comes from the clock, so that all workers' heartbeats share packets.
 	if r.worker.tickedAt/timestamp(tickInterval)%heartbeatIntervalTicks != 0 && r.worker.tickCount-l.heartbeatTick < heartbeatIntervalTicks {
-		if hasUnsentCommit {
+		if slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasUnsentCommit && !r.expectsAppend(p) }) {
 			r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 		}
 		return
 	}
 	l.heartbeatTick = r.worker.tickCount
+	r.readProgress()
+	for _, p := range l.peers {
+		p.isAppending = p.isReplicating && p.matchIndex > p.heartbeatMatchIndex && r.expectsAppend(p)
+		p.heartbeatMatchIndex = p.matchIndex
+	}
 	r.node.Tick()
-	if r.handleReady(); r.leadership != l {
+	l.isTicking = true
+	r.handleReady()
+	l.isTicking = false
+	if r.leadership != l {
 		return
 	}
-	r.readProgress()
 	r.updateCaughtUpPeers()
 	r.updateRetention()
 	r.auditDigests()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -17,6 +18,8 @@ import (
 // Raft bounds the entries in it by maxApplyingBytes.
 type machineQueue struct {
 	scheduler scheduler
+	// isBackground is true for a follower on a busy node; see applyPool.
+	isBackground atomic.Bool
 
 	mutex       sync.Mutex // Guards the fields below.
 	tasks       []func()
@@ -104,6 +107,8 @@ type applyState struct {
 	machineIndex uint64
 	// appliedIndex is the index that Raft counts as applied. It is ahead of machineIndex during a replay.
 	appliedIndex uint64
+	// appliedAt is when the machine finished the entries of the latest finishApply.
+	appliedAt timestamp
 	// restartLastIndex is the log's last index at the restart. The log may grow before the machine opens.
 	restartLastIndex uint64
 	// isReplayScheduled is true while the replica is in the replay queue or has a running step.
@@ -245,27 +250,33 @@ func (r *replica) applyEntries(m *pb.Message) {
 		r.scheduleReplay()
 		return
 	}
-	entries := make([]Entry, 0, len(m.Entries))
+	entries, sizeBytes := make([]Entry, 0, len(m.Entries)), 0
 	for _, entry := range m.Entries {
 		if entry.GetIndex() <= r.machineIndex {
 			continue
 		}
 		converted := convertEntry(entry)
+		sizeBytes += len(converted.Data)
 		if converted.Data != nil {
 			converted.Context = r.takeProposalContext(entry)
 		}
 		entries, r.machineIndex = append(entries, converted), entry.GetIndex()
 	}
+	// The worker needs the result only to return flow-control credit, which can wait for its next round.
+	isUrgent := !r.worker.isBatching() || sizeBytes > maxDeferredApplyBytes || r.commitIndex > r.machineIndex
+	r.slot.queue.isBackground.Store(r.leadership == nil && r.worker.isBatching())
 	w, handle, startedAt, operation := r.worker, r.machine, r.worker.now, r.worker.beginOperation(health.Apply)
 	r.slot.queue.push(func() {
 		if len(entries) > 0 && !handle.isFailed {
 			r.callApply(handle, entries)
 		}
 		w.endOperation(operation)
-		w.post(func() {
-			w.observeStage(admission.ApplyStage, &w.applyBaseline, startedAt)
+		appliedAt := w.host.getTimestamp()
+		w.postEvent(func() {
+			r.appliedAt = appliedAt
+			w.observeStage(admission.ApplyStage, &w.applyBaseline, startedAt, appliedAt)
 			finish()
-		})
+		}, isUrgent)
 	})
 	r.activateLeaderIfApplied()
 	r.releaseReads()

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"sync"
@@ -32,6 +33,8 @@ type testFactory struct {
 	snapshotPaddingBytes int
 	// afterRestore, if set, runs once a restored image is durable.
 	afterRestore func()
+	// isDeferring lets followers hold back two entries in three.
+	isDeferring bool
 
 	mutex    sync.Mutex
 	images   map[GroupID]machineImage
@@ -181,6 +184,10 @@ func (m *testMachine) TakeProposal(time.Time) (Proposal, time.Duration) {
 	}
 	m.proposed = append(m.proposed, writes)
 	return Proposal{Data: data, Context: &writes[0]}, wakeAfter
+}
+
+func (m *testMachine) CanDeferApply(data []byte) bool {
+	return m.factory.isDeferring && crc32.ChecksumIEEE(data)%3 != 0
 }
 
 func (m *testMachine) Apply(entries []Entry) error {

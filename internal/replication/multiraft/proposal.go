@@ -14,7 +14,7 @@ import (
 // A round that takes k proposals delays the worker's next by the admission interval of k messages and the
 // round itself. Short delays go through a token bucket, so a quiet node adds none. Longer ones end on a grid, so
 // that workers and nodes share fsyncs and packets, and each busy group then proposes once per window.
-var proposalCadence = admission.Cadence{Busy: 10 * time.Millisecond, Overloaded: 40 * time.Millisecond}
+var proposalCadence = admission.Cadence{Busy: 20 * time.Millisecond, Overloaded: 80 * time.Millisecond}
 
 const (
 	// roundMessageCount stands for a round's packets, fsyncs and thread wake-ups,
@@ -59,6 +59,24 @@ func (w *worker) postProposer(r *replica) {
 	if isFirst {
 		w.host.scheduler.wakeWorker(w)
 	}
+}
+
+// isBatching reports whether proposal rounds run on a grid. It is safe for concurrent use.
+func (w *worker) isBatching() bool { return time.Duration(w.batchWindow.Load()) >= minBatchWindow }
+
+// GetNextRound returns the time until the host next takes proposals, and the batch window. Both are 0
+// unless its rounds run on a grid.
+func (h *Host) GetNextRound() (delay, window time.Duration) {
+	for _, w := range h.workers {
+		if w.isBatching() {
+			window = max(window, time.Duration(w.batchWindow.Load()))
+		}
+	}
+	if window == 0 {
+		return 0, 0
+	}
+	now := h.getTimestamp()
+	return time.Duration(getNextMultiple(now, window) - now), window
 }
 
 func (w *worker) getProposalDeadline() timestamp {
@@ -114,6 +132,9 @@ func (w *worker) collectProposals() {
 				break
 			}
 		}
+		if r.group.hasWaitingReads.Load() {
+			r.startReads()
+		}
 	}
 	clear(proposers)
 	w.spareProposers = proposers[:0]
@@ -142,9 +163,9 @@ func (w *worker) delayNextProposals(proposalCount int) {
 	w.batchWindow.Store(int64(window))
 }
 
-// observeStage reports one pass through stage that began at startedAt, and whose path has baseline.
-func (w *worker) observeStage(stage admission.Stage, baseline *wait.Baseline, startedAt timestamp) {
-	queueingDelay := baseline.Observe(time.Duration(w.now), time.Duration(w.now-startedAt))
+// observeStage reports one pass through stage whose path has baseline.
+func (w *worker) observeStage(stage admission.Stage, baseline *wait.Baseline, startedAt, endedAt timestamp) {
+	queueingDelay := baseline.Observe(time.Duration(w.now), time.Duration(endedAt-startedAt))
 	w.host.config.Admission.Observe(w.host.convertTimestamp(w.now), stage, queueingDelay)
 }
 
@@ -179,6 +200,7 @@ func (r *replica) takeProposal() (sizeBytes int) {
 	}
 	l.proposals = append(l.proposals, pendingProposal{r.lastEntry.index + 1, len(proposal.Data), w.now, proposal.Context})
 	l.unappliedBytes += len(proposal.Data)
+	r.attachReadsToProposal(r.lastEntry.index + 1)
 	r.handleReady()
 	return len(proposal.Data)
 }
@@ -216,7 +238,7 @@ func (r *replica) releaseProposals() {
 	count := 0
 	for ; count < l.dispatchedCount && l.proposals[count].index <= r.appliedIndex; count++ {
 		l.unappliedBytes -= l.proposals[count].sizeBytes
-		r.worker.observeStage(admission.CommitStage, &l.commitBaseline, l.proposals[count].proposedAt)
+		r.worker.observeStage(admission.CommitStage, &l.commitBaseline, l.proposals[count].proposedAt, max(r.appliedAt, l.proposals[count].proposedAt))
 	}
 	l.proposals = slices.Delete(l.proposals, 0, count)
 	l.dispatchedCount -= count

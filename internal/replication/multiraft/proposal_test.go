@@ -26,10 +26,10 @@ func TestBatchWindowFollowsLoad(t *testing.T) {
 		return s.getStats(1).ProposalCount - before
 	}
 
-	require.InDelta(t, 100*20, countProposals(100, time.Millisecond), 200, "every group proposes once per window")
-	require.Equal(t, 10*time.Millisecond, s.getStats(1).BatchWindow)
+	require.InDelta(t, 100*10, countProposals(100, time.Millisecond), 100, "every group proposes once per window")
+	require.Equal(t, 20*time.Millisecond, s.getStats(1).BatchWindow)
 	s.getNode(1).machines.getMachine(0).hasFullWrites = true
-	require.InDelta(t, 99*20+200, countProposals(100, time.Millisecond), 100, "a full proposal is followed by the next in the same round")
+	require.InDelta(t, 99*10+200, countProposals(100, time.Millisecond), 100, "a full proposal is followed by the next in the same round")
 	s.getNode(1).machines.getMachine(0).hasFullWrites = false
 	s.runFor(time.Second)
 	require.Zero(t, s.getStats(1).BatchWindow)

@@ -3,12 +3,14 @@ package multiraft
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
 
 const (
-	readRetryTicks = 4
+	readRetryTicks      = 4
+	readRoundsPerWindow = 4
 	// readConfirmTimeoutTicks covers an election; readApplyTimeoutTicks also the catch-up after it.
 	readConfirmTimeoutTicks = 3 * ticksPerSecond / 2
 	readApplyTimeoutTicks   = 5 * ticksPerSecond
@@ -21,6 +23,8 @@ type readBatch struct {
 	startTick int64
 	// index is the confirmed commit index, or 0.
 	index uint64
+	// proposalIndex, unless 0, is an entry of proposalTerm that this replica proposed after the calls.
+	proposalIndex, proposalTerm uint64
 }
 
 // readState keeps one request in flight, apart from retries. Calls that arrive
@@ -30,6 +34,8 @@ type readState struct {
 	reads        []readBatch
 	lastReadID   uint64
 	lastReadTick int64
+	// hasOverdueReads is true if the calls that wait in the Group did so at the last tick.
+	hasOverdueReads bool
 }
 
 func finishReads(callbacks []func(error), err error) {
@@ -49,15 +55,101 @@ func (r *replica) canConfirmReads() bool {
 	return len(voters) > 1 || voters[0] != r.id || r.leadership != nil && r.commitIndex >= r.leadership.firstIndex
 }
 
+// expectsProposal reports whether a batch window ends with a proposal of this group. Waiting reads are left
+// to that: its commit confirms the leadership, whereas a request takes four messages that few groups share.
+func (g *Group) expectsProposal() bool { return g.isWoken.Load() && g.worker.isBatching() }
+
+// readRoundState is the part of a worker that collects the first reads of its replicas. While it batches
+// proposals, it also starts requests in rounds, so that they share packets.
+type readRoundState struct {
+	nextReadAt   timestamp
+	spareReaders []*replica
+}
+
+func (w *worker) postReader(r *replica) {
+	w.inboxMutex.Lock()
+	w.readers = append(w.readers, r)
+	isFirst := len(w.readers) == 1
+	w.inboxMutex.Unlock()
+	if isFirst {
+		w.host.scheduler.wakeWorker(w)
+	}
+}
+
+func (w *worker) collectReads() {
+	if w.now < w.nextReadAt {
+		return
+	}
+	w.inboxMutex.Lock()
+	readers := w.readers
+	w.readers = w.spareReaders
+	w.inboxMutex.Unlock()
+	for _, r := range readers {
+		r.startReads()
+	}
+	if len(readers) > 0 && w.isBatching() {
+		w.nextReadAt = getNextMultiple(w.now, time.Duration(w.batchWindow.Load())/readRoundsPerWindow)
+	}
+	clear(readers)
+	w.spareReaders = readers[:0]
+}
+
+func (w *worker) getReadDeadline() timestamp {
+	w.inboxMutex.Lock()
+	defer w.inboxMutex.Unlock()
+	if len(w.readers) == 0 {
+		return noDeadline
+	}
+	return max(w.nextReadAt, w.now)
+}
+
 func (r *replica) startReads() {
-	if !r.hasUnconfirmedReads() {
+	if !r.hasUnconfirmedReads() && !r.group.expectsProposal() {
 		r.retryReads()
+	}
+}
+
+// takeReads returns the calls that wait in the Group.
+func (r *replica) takeReads() []func(error) {
+	r.hasOverdueReads = false
+	if !r.group.hasWaitingReads.Load() {
+		return nil
+	}
+	return r.group.takeReads(false)
+}
+
+// attachReadsToProposal has the waiting calls confirmed by the entry at index, which is not yet sent.
+func (r *replica) attachReadsToProposal(index uint64) {
+	if callbacks := r.takeReads(); len(callbacks) > 0 {
+		r.lastReadID++
+		r.lastReadTick = r.worker.tickCount
+		r.reads = append(r.reads, readBatch{id: r.lastReadID, callbacks: callbacks, startTick: r.worker.tickCount, proposalIndex: index, proposalTerm: r.term})
+	}
+}
+
+// confirmReadsByProposal confirms the batches up to the last one whose proposal is committed. A quorum
+// accepted that entry after the calls, so no later term had committed anything before them.
+func (r *replica) confirmReadsByProposal() {
+	if r.leadership == nil || !r.hasUnconfirmedReads() {
+		return
+	}
+	var index uint64
+	for i := len(r.reads) - 1; i >= 0 && r.reads[i].index == 0; i-- {
+		batch := &r.reads[i]
+		if index == 0 && batch.proposalTerm == r.term && batch.proposalIndex <= r.commitIndex {
+			index = batch.proposalIndex
+		}
+		batch.index = index
+	}
+	if index != 0 {
+		r.releaseReads()
+		r.startReads()
 	}
 }
 
 // retryReads sends a request that covers the waiting calls and all unconfirmed batches.
 func (r *replica) retryReads() {
-	if callbacks := r.group.takeReads(false); len(callbacks) > 0 {
+	if callbacks := r.takeReads(); len(callbacks) > 0 {
 		r.reads = append(r.reads, readBatch{id: r.lastReadID + 1, callbacks: callbacks, startTick: r.worker.tickCount})
 	}
 	if !r.hasUnconfirmedReads() {
@@ -96,6 +188,9 @@ func (r *replica) confirmReads(states []raft.ReadState) {
 
 // releaseReads queues the callbacks behind the entries that they wait for.
 func (r *replica) releaseReads() {
+	if len(r.reads) > 0 {
+		r.applyDeferredEntries()
+	}
 	for r.hasOpenMachine() && len(r.reads) > 0 && r.reads[0].index != 0 && r.reads[0].index <= r.machineIndex {
 		handle, callbacks := r.machine, r.reads[0].callbacks
 		r.reads = slices.Delete(r.reads, 0, 1)
@@ -110,6 +205,11 @@ func (r *replica) releaseReads() {
 }
 
 func (r *replica) tickReads() {
+	// The expected proposal can be held up, as by a leadership transfer.
+	if r.hasOverdueReads && !r.hasUnconfirmedReads() {
+		r.retryReads()
+	}
+	r.hasOverdueReads = r.group.hasWaitingReads.Load()
 	if len(r.reads) == 0 {
 		return
 	}

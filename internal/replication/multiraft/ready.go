@@ -19,11 +19,13 @@ func (r *replica) handleReady() {
 			case pb.MsgStorageAppend:
 				r.respondWhenDurable(m.Responses)
 			case pb.MsgStorageApply:
-				r.applyEntries(m)
+				r.handleCommittedEntries(m)
 			case pb.MsgSnap:
 				r.sendSnapshot(ReplicaID(m.GetTo()), m.GetSnapshot().GetMetadata().GetIndex())
 			case pb.MsgApp:
 				r.sendAppend(m)
+			case pb.MsgHeartbeat:
+				r.sendRaftHeartbeat(m)
 			default:
 				r.sendRaftMessage(m)
 			}
@@ -32,6 +34,7 @@ func (r *replica) handleReady() {
 			r.leadership.isProbing = false
 		}
 		r.confirmReads(ready.ReadStates)
+		r.confirmReadsByProposal()
 		r.finishRecoveryIfCaughtUp()
 		r.applyCommittedConfigurations()
 	}

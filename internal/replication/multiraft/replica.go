@@ -58,6 +58,7 @@ type replica struct {
 	durableConfigurationIndex uint64
 
 	applyState
+	deferredApply deferredApply
 	electionState
 	followerState
 	readState
@@ -114,7 +115,7 @@ func (r *replica) startNodeIfPossible() {
 
 // stopNode leaves Raft. For peers it is the same as a crash.
 func (r *replica) stopNode() {
-	r.node, r.leader = nil, 0
+	r.node, r.leader, r.deferredApply = nil, 0, deferredApply{}
 	r.nodeGeneration++
 	r.endLeadership()
 	r.publishStatus()

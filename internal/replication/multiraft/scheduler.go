@@ -3,12 +3,10 @@ package multiraft
 import (
 	"context"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 )
 
@@ -27,30 +25,22 @@ type scheduler interface {
 	stop()
 }
 
-// minApplyWorkerCount lets a small machine overlap the disk waits of several groups.
-const minApplyWorkerCount = 8
-
 // liveScheduler runs a host on goroutines and the real clock.
 type liveScheduler struct {
-	transport transport.Transport
-	// queues holds each group's queue at most once.
-	queues     chan *machineQueue
-	stopOnce   sync.Once
+	transport  transport.Transport
+	applyPool  *applyPool
 	goroutines sync.WaitGroup
 }
 
 func newLiveScheduler(transport transport.Transport) *liveScheduler {
-	return &liveScheduler{
-		transport: transport, queues: make(chan *machineQueue, wire.MaxShardCount+1),
-	}
+	s := &liveScheduler{transport: transport}
+	s.applyPool = newApplyPool(s.goroutines.Go)
+	return s
 }
 
 func (s *liveScheduler) start(workers []*worker) {
 	for _, w := range workers {
 		s.goroutines.Go(func() { s.runWorker(w) })
-	}
-	for range max(minApplyWorkerCount, runtime.GOMAXPROCS(0)) {
-		s.goroutines.Go(s.runApplyWorker)
 	}
 }
 
@@ -72,23 +62,13 @@ func (s *liveScheduler) runWorker(w *worker) {
 	}
 }
 
-func (s *liveScheduler) runApplyWorker() {
-	for queue := range s.queues {
-		if tasks, isLong := queue.takeTasks(); isLong {
-			s.goroutines.Go(func() { queue.runTasks(tasks) })
-		} else {
-			queue.runTasks(tasks)
-		}
-	}
-}
-
 func (s *liveScheduler) getTime() time.Time { return time.Now() }
 
 func (s *liveScheduler) wakeWorker(w *worker) {
 	wait.Notify(w.wakeSignal)
 }
 
-func (s *liveScheduler) runQueue(queue *machineQueue) { s.queues <- queue }
+func (s *liveScheduler) runQueue(queue *machineQueue) { s.applyPool.addQueue(queue) }
 
 func (s *liveScheduler) startTask(task func()) { go task() }
 
@@ -99,6 +79,6 @@ func (s *liveScheduler) sendSnapshot(ctx context.Context, to NodeID, header []by
 }
 
 func (s *liveScheduler) stop() {
-	s.stopOnce.Do(func() { close(s.queues) })
+	s.applyPool.stop()
 	s.goroutines.Wait()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
@@ -67,6 +68,9 @@ type simulator struct {
 	longTaskDuration time.Duration
 	// dropMessage, if set, filters every message.
 	dropMessage func(message) bool
+
+	// isBusy makes the hosts that start propose in rounds, and their followers defer entries.
+	isBusy bool
 
 	retentionBytes, maxLogBytes int64
 	checker
@@ -193,6 +197,10 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 		TrustSoleVoter: len(s.nodes) == 1,
 		Health:         health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return wire.FormatVersion2 },
 		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
+	}
+	if s.isBusy {
+		config.Admission, node.machines.isDeferring = new(admission.Controller), true
+		p.reportQueueing(config.Admission)
 	}
 	p.host, err = newHost(config, p, 1+int(node.id%2), s.random.Uint64(), func() {})
 	require.NoError(s.t, err)

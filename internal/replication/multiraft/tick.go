@@ -27,7 +27,7 @@ func (w *worker) findTickDeferral() timestamp {
 		switch l := r.leadership; {
 		case len(r.reads) > 0 || r.proof != proofComplete || r.leader == 0:
 			return 0
-		case l == nil && (r.silentTicks > heartbeatIntervalTicks || r.isLeaderGone()), l != nil && l.hasUnsentCommit:
+		case l == nil && (r.silentTicks > heartbeatIntervalTicks || r.isLeaderGone()), l != nil && l.hasUnsentCommit():
 			return 0
 		case l != nil:
 			until = getNextMultiple(w.tickedAt, heartbeatInterval)
@@ -78,6 +78,7 @@ func (r *replica) tick() {
 	} else {
 		r.tickFollower()
 	}
+	r.tickDeferredApply()
 	r.tickReads()
 }
 

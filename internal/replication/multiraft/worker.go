@@ -36,9 +36,11 @@ type worker struct {
 	wakeSignal  chan struct{}
 	batchWindow atomic.Int64
 
-	inboxMutex sync.Mutex // Guards inbox and proposers.
-	inbox      []event
-	proposers  []*replica
+	inboxMutex         sync.Mutex // Guards the fields below.
+	inbox              []event
+	proposers, readers []*replica
+	// isWoken is true if the inbox has an event that has woken the worker.
+	isWoken bool
 
 	// The remaining fields belong to the goroutine in runRound.
 	random     *rand.Rand
@@ -70,6 +72,7 @@ type worker struct {
 	logGrowth logGrowth
 
 	proposalState
+	readRoundState
 	backlogState
 }
 
@@ -81,12 +84,16 @@ func newWorker(host *Host, random *rand.Rand) *worker {
 }
 
 // post runs a function on the worker, unless the host has stopped by then.
-func (w *worker) post(run func()) {
+func (w *worker) post(run func()) { w.postEvent(run, true) }
+
+// postEvent leaves a function that is not urgent for the next round that has another cause, at the latest a tick.
+func (w *worker) postEvent(run func(), isUrgent bool) {
 	w.inboxMutex.Lock()
 	w.inbox = append(w.inbox, event{run: run})
-	isFirst := len(w.inbox) == 1
+	needsWake := isUrgent && !w.isWoken
+	w.isWoken = w.isWoken || isUrgent
 	w.inboxMutex.Unlock()
-	if isFirst {
+	if needsWake {
 		w.host.scheduler.wakeWorker(w)
 	}
 }
@@ -94,14 +101,15 @@ func (w *worker) post(run func()) {
 // postMessages queues those of a peer's messages that belong to this worker.
 func (w *worker) postMessages(from NodeID, messages []message) {
 	w.inboxMutex.Lock()
-	wasEmpty := len(w.inbox) == 0
+	previousCount := len(w.inbox)
 	for _, m := range messages {
 		isAddressed := m.from.GetNodeID() == from && m.to.GetNodeID() == w.host.config.NodeID
 		if isAddressed && w.host.getWorker(m.group) == w && len(w.inbox) < maxInboxMessages {
 			w.inbox = append(w.inbox, event{message: m})
 		}
 	}
-	needsWake := wasEmpty && len(w.inbox) > 0
+	needsWake := !w.isWoken && len(w.inbox) > previousCount
+	w.isWoken = w.isWoken || needsWake
 	w.inboxMutex.Unlock()
 	if needsWake {
 		w.host.scheduler.wakeWorker(w)
@@ -135,6 +143,7 @@ func (w *worker) runRound() (deadline timestamp) {
 		w.handleDirtyReplicas()
 	}
 	w.collectProposals()
+	w.collectReads()
 	w.handleDirtyReplicas()
 	w.startReplaySteps()
 	w.sendBacklog()
@@ -144,13 +153,13 @@ func (w *worker) runRound() (deadline timestamp) {
 	if w.deferredUntil = w.findTickDeferral(); len(w.replicas) == 0 {
 		return 0
 	}
-	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline(), w.getBacklogDeadline())
+	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline(), w.getReadDeadline(), w.getBacklogDeadline())
 }
 
 func (w *worker) handleInbox() {
 	w.inboxMutex.Lock()
 	events := w.inbox
-	w.inbox = w.spareInbox
+	w.inbox, w.isWoken = w.spareInbox, false
 	w.inboxMutex.Unlock()
 	w.now = w.host.getTimestamp()
 	for i := range events {

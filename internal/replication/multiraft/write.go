@@ -97,7 +97,7 @@ func (w *worker) appendBatch() {
 		w.endOperation(operation)
 		w.post(func() {
 			w.writeStartTicks = w.writeStartTicks[1:]
-			w.observeStage(admission.LogStage, &w.logBaseline, startedAt)
+			w.observeStage(admission.LogStage, &w.logBaseline, startedAt, w.now)
 			for _, write := range writes {
 				write.replica.finishWrite(write)
 			}

@@ -1,10 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -22,7 +21,6 @@ type applier struct {
 	// flushedIndex is the applied index of the last flush that was started.
 	flushedIndex uint64
 
-	commands       []Command
 	keyedPositions []keyedPosition
 	transactions   wire.TransactionReader
 }
@@ -40,47 +38,36 @@ func classifyError(shard uint32, err error) error {
 
 // Apply implements multiraft.StateMachine.
 func (r *Replica) Apply(entries []multiraft.Entry) error {
-	for index := range entries {
-		if err := r.applyEntry(&entries[index]); err != nil {
-			return classifyError(r.shard, fmt.Errorf("apply entry %d: %w", entries[index].Index, err))
+	batch := entryBatchPool.Get().(*entryBatch)
+	defer entryBatchPool.Put(batch)
+	for len(entries) > 0 {
+		err := batch.decodeEntries(entries, &r.transactions)
+		if err == nil {
+			err = r.applyBatch(batch)
 		}
+		if err != nil {
+			batch.reset()
+			return classifyError(r.shard, fmt.Errorf("apply entries from %d: %w", entries[0].Index, err))
+		}
+		entries = entries[len(batch.entries):]
+		batch.reset()
 	}
 	return nil
 }
 
-func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
-	// Raft's own entries are publish points, so a new leader publishes what its predecessor did not.
-	header := entryHeader{publish: true}
-	var commands []Command
-	if len(entry.Data) > 0 {
-		buffer := bufferPool.Get().(*[]byte)
-		defer bufferPool.Put(buffer)
-		if header, commands, err = decodeEntry(entry.Data, buffer, r.commands[:0]); err != nil {
+// CanDeferApply implements multiraft.DeferringMachine. Readers of a follower see only published roots,
+// unless they ask for a ReadIndex.
+func (r *Replica) CanDeferApply(data []byte) bool { return !isPublishPoint(data) }
+
+func (r *Replica) applyBatch(batch *entryBatch) error {
+	if err := r.store.Prepare(batch.writes); err != nil {
+		return err
+	}
+	r.prefetchSessions(batch.commands)
+	for index := range batch.entries {
+		if err := r.executeEntry(batch, &batch.entries[index]); err != nil {
 			return err
 		}
-		r.commands = commands
-		defer clear(commands) // They would retain the entry.
-	}
-	if failpoint.IsActive("generation_reset") && entry.Term != r.term {
-		r.termStartIndex = entry.Index - 1
-	}
-	r.term, r.appliedIndex = entry.Term, entry.Index
-	if header.version > r.version {
-		r.version = header.version
-		r.appliedVersion.Store(uint32(r.version))
-	}
-	r.advanceClock(header.clockMs)
-	r.applyRetention(&header)
-
-	own, _ := entry.Context.(*proposal)
-	if own != nil && !r.proposer.claimProposal(own) {
-		own = nil
-	}
-	if doneCount, err := r.executeCommands(commands, own); err != nil {
-		if own != nil {
-			failWrites(own.writes[doneCount:], r.proposer.newNotLeaderError(true))
-		}
-		return err
 	}
 	r.setApplied(r.position, r.clockMs)
 	if r.version >= wire.FormatVersion2 {
@@ -90,60 +77,52 @@ func (r *Replica) applyEntry(entry *multiraft.Entry) (err error) {
 		}
 		r.isFlushRequested = r.isFlushRequested || isFlushDue
 	}
-
-	if header.publish {
+	if batch.entries[len(batch.entries)-1].header.publish {
 		if err := r.publishRoot(); err != nil {
 			return err
 		}
+		r.proposer.hasSupersededRoots.Store(r.store.HasSupersededRoots() || len(r.holdSet.holds) > 0)
 	}
-	r.proposer.hasSupersededRoots.Store(r.store.HasSupersededRoots() || len(r.holdSet.holds) > 0)
 	return nil
 }
 
-// preparedEntry holds one history.Write for each operation of a log entry, in order.
-type preparedEntry struct {
-	writes []history.Write
-	// starts has the index of each command's first write, and counts its number of transactions.
-	starts, counts []int
-}
-
-var preparedEntryPool = sync.Pool{New: func() any { return new(preparedEntry) }}
-
-// executeCommands prepares the operations of all commands in one batch, and then executes them in
-// order. own may be nil.
-func (r *Replica) executeCommands(commands []Command, own *proposal) (doneCount int, err error) {
-	prepared := preparedEntryPool.Get().(*preparedEntry)
-	defer func() {
-		clear(prepared.writes) // They would retain the entry.
-		prepared.writes, prepared.starts, prepared.counts = prepared.writes[:0], prepared.starts[:0], prepared.counts[:0]
-		preparedEntryPool.Put(prepared)
-	}()
-	for index := range commands {
-		start, transactionCount := len(prepared.writes), 0
-		for r.transactions.Reset(commands[index].Transactions); r.transactions.Next(); transactionCount++ {
-			for operationIndex := range r.transactions.Operations {
-				operation := &r.transactions.Operations[operationIndex]
-				prepared.writes = append(prepared.writes, history.Write{Key: operation.Key, Value: operation.Value, IsDelete: operation.Kind != wire.OperationPut})
-			}
-		}
-		prepared.starts, prepared.counts = append(prepared.starts, start), append(prepared.counts, transactionCount)
+func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
+	header := &entry.header
+	if failpoint.IsActive("generation_reset") && entry.Term != r.term {
+		r.termStartIndex = entry.Index - 1
 	}
-	if err := r.store.Prepare(prepared.writes); err != nil {
-		return 0, err
+	r.term, r.appliedIndex = entry.Term, entry.Index
+	if header.version > r.version {
+		r.version = header.version
+		r.appliedVersion.Store(uint32(r.version))
 	}
-	for index := range commands {
-		result, refusal, err := r.executeOnce(&commands[index], func(transactions []byte) (Result, error) {
-			return r.executeTransactions(transactions, commands[index].IdempotencyKey, prepared.counts[index], prepared.writes[prepared.starts[index]:])
+	r.advanceClock(header.clockMs)
+	r.applyRetention(header)
+
+	own, _ := entry.Context.(*proposal)
+	if own != nil && !r.proposer.claimProposal(own) {
+		own = nil
+	}
+	for index := entry.firstCommand; index < entry.endCommand; index++ {
+		command, extent := &batch.commands[index], batch.extents[index]
+		result, refusal, err := r.executeOnce(command, func(transactions []byte) (Result, error) {
+			return r.executeTransactions(transactions, command.IdempotencyKey, extent.transactionCount, batch.writes[extent.firstWrite:])
 		})
-		if err != nil {
-			return index, err
+		switch {
+		case own != nil && err != nil:
+			failWrites(own.writes[index-entry.firstCommand:], r.proposer.newNotLeaderError(true))
+		case own != nil:
+			own.writes[index-entry.firstCommand].Done(result, refusal)
 		}
-		if own != nil {
-			own.writes[index].Done(result, refusal)
+		if err != nil {
+			return err
 		}
 	}
-	return len(commands), nil
+	return nil
 }
+
+// singleOutcomes backs the results of the commands with one transaction, which most are.
+var singleOutcomes = [...]wire.Outcome{wire.OutcomeChanged, wire.OutcomeUnchanged, wire.OutcomeConditionFailed, wire.OutcomeIdempotencyMismatch}
 
 // keyedPosition is the position that a transaction with an idempotency key reports.
 type keyedPosition struct {
@@ -154,7 +133,11 @@ type keyedPosition struct {
 // executeTransactions takes the prepared writes from the first operation of transactions on. commandKey,
 // unless it is empty, is the idempotency key of the only transaction.
 func (r *Replica) executeTransactions(transactions, commandKey []byte, transactionCount int, writes []history.Write) (Result, error) {
-	outcomes, reader := make([]wire.Outcome, 0, transactionCount), &r.transactions
+	var outcomes []wire.Outcome
+	if transactionCount > 1 {
+		outcomes = make([]wire.Outcome, 0, transactionCount)
+	}
+	reader := &r.transactions
 	execute := func() (wire.Outcome, error) {
 		outcome, err := r.executeTransaction(reader.Depth, reader.Operations, writes)
 		if outcome == wire.OutcomeChanged {
@@ -183,7 +166,11 @@ func (r *Replica) executeTransactions(transactions, commandKey []byte, transacti
 		if err != nil {
 			return Result{}, err
 		}
-		outcomes = append(outcomes, outcome)
+		if transactionCount == 1 {
+			outcomes = singleOutcomes[outcome : outcome+1 : outcome+1]
+		} else {
+			outcomes = append(outcomes, outcome)
+		}
 	}
 	r.writeCount.Add(uint64(len(outcomes)))
 	result := Result{Position: r.position, Outcomes: outcomes}
@@ -206,23 +193,40 @@ func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation, w
 		}
 	}
 	var writtenKeys map[string]bool
-	if len(operations) > 1 {
+	if len(operations) > maxComparedOperations {
 		writtenKeys = make(map[string]bool, len(operations))
 	}
 	outcome := wire.OutcomeUnchanged
-	for index := range slices.Backward(operations) {
+	for index := len(operations) - 1; index >= 0; index-- {
 		operation := &operations[index]
-		if operation.Kind == wire.OperationCheck || writtenKeys[string(operation.Key)] {
+		if operation.Kind == wire.OperationCheck {
 			continue
 		}
 		if writtenKeys != nil {
+			if writtenKeys[string(operation.Key)] {
+				continue
+			}
 			writtenKeys[string(operation.Key)] = true
+		} else if containsWrite(operations[index+1:], operation.Key) {
+			continue
 		}
 		if r.store.Stage(&writes[index], depth) {
 			outcome = wire.OutcomeChanged
 		}
 	}
 	return outcome, nil
+}
+
+// maxComparedOperations is the size up to which comparing all keys of a transaction is cheaper than a map.
+const maxComparedOperations = 16
+
+func containsWrite(operations []wire.Operation, key []byte) bool {
+	for index := range operations {
+		if operations[index].Kind != wire.OperationCheck && bytes.Equal(operations[index].Key, key) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Replica) evaluateCondition(operation *wire.Operation) (holds bool, err error) {

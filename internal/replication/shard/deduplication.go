@@ -34,6 +34,17 @@ type session struct {
 	openIndex, usedClockMs, lastSequence uint64
 	// results belong to the last len(results) sequence numbers.
 	results []Result
+	// firstResult backs results while there is at most one, which saves a cache miss in most commands.
+	firstResult [1]Result
+}
+
+// prefetchSessions reads the sessions of commands in one loop, in which their cache misses overlap.
+func (s *state) prefetchSessions(commands []Command) {
+	for index := range commands {
+		if current := s.sessions[commands[index].Session]; current != nil {
+			s.prefetchSum += current.lastSequence + uint64(len(current.firstResult[0].OwnPositions))
+		}
+	}
 }
 
 func sumResultBytes(results ...Result) (byteCount int) {
@@ -99,6 +110,9 @@ func (s *state) executeOnce(command *Command, execute func(transactions []byte) 
 	}
 	result, err = execute(command.Transactions)
 	current.lastSequence++
+	if len(current.results) == 0 && cap(current.results) <= 4 {
+		current.results = current.firstResult[:0]
+	}
 	current.results = append(current.results, result)
 	s.resultBytes += sumResultBytes(result)
 	return result, nil, err

@@ -49,7 +49,7 @@ func (c *Command) getSize() int {
 	return maxCommandOverheadBytes + len(c.IdempotencyKey) + len(c.Transactions)
 }
 
-// bufferPool holds the uncompressed commands of entries that are being encoded or applied.
+// bufferPool holds the uncompressed commands of entries that are being encoded.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // encodeEntry compresses the commands where that pays. The leader does it once, and it shrinks the
@@ -86,7 +86,9 @@ func appendCommand(buffer []byte, command *Command) []byte {
 	return wire.AppendBytes(wire.AppendBytes(buffer, command.IdempotencyKey), command.Transactions)
 }
 
-// decodeEntry appends the commands of an entry to commands. They alias data or *buffer.
+func isPublishPoint(data []byte) bool { return len(data) < 2 || data[1]&flagPublish != 0 }
+
+// decodeEntry appends the commands of an entry to commands. They alias data, or what it appends to *buffer.
 func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, []Command, error) {
 	decoder := wire.NewDecoder(data)
 	version, flags := decoder.ReadUint8(), decoder.ReadUint8()
@@ -98,11 +100,17 @@ func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, 
 		header.holds = readHoldSet(&decoder)
 	}
 	if flags&flagCompressed != 0 && decoder.Err() == nil {
-		decoded, err := minlz.Decode((*buffer)[:cap(*buffer)], data[len(data)-decoder.Len():])
+		compressed, start := data[len(data)-decoder.Len():], len(*buffer)
+		size, err := minlz.DecodedLen(compressed)
+		var decoded []byte
+		if err == nil {
+			*buffer = slices.Grow(*buffer, size)[:start+size]
+			decoded, err = minlz.Decode((*buffer)[start:], compressed)
+		}
 		if err != nil {
 			return header, nil, fmt.Errorf("decompress log entry: %w", err)
 		}
-		*buffer, decoder = decoded, wire.NewDecoder(decoded)
+		decoder = wire.NewDecoder(decoded)
 	}
 	for decoder.Len() > 0 {
 		var command Command

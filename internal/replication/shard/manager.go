@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -30,8 +29,6 @@ type Config struct {
 	Directory string
 	History   *history.Environment
 	Publisher Publisher
-	// Admission sets the publish interval. It may be nil.
-	Admission *admission.Controller
 	// GetRetention runs on the commit path and must not block.
 	GetRetention func() wire.RetentionPolicy
 	// GetFormatVersion returns the cluster's format version, or 0 while it is unknown.

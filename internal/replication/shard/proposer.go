@@ -21,11 +21,15 @@ const (
 	// idleWakeInterval is how often an idle leader checks whether its clock must advance.
 	idleWakeInterval = 500 * time.Millisecond
 	// maxEarlyPublishCount is how many roots a shard may publish within the publish interval after it was idle.
-	maxEarlyPublishCount = 2
+	maxEarlyPublishCount                   = 2
+	minPublishInterval, maxPublishInterval = 25 * time.Millisecond, 150 * time.Millisecond
 )
 
-// publishCadence bounds the time between two roots of a busy shard.
-var publishCadence = admission.Cadence{Busy: 25 * time.Millisecond, Overloaded: 100 * time.Millisecond}
+// getPublishInterval returns the least time between two roots of a busy shard. Hashing a root, recording it
+// and telling consumers cost more than the writes of one round, so every third round publishes.
+func getPublishInterval(batchWindow time.Duration) time.Duration {
+	return min(max(batchWindow*5/2, minPublishInterval), maxPublishInterval)
+}
 
 // Write is a validated Command and its completion.
 type Write struct {
@@ -152,7 +156,7 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	if !p.isLeader {
 		return nil, header, 0
 	}
-	publishInterval := p.replica.manager.config.Admission.GetInterval(now, publishCadence, admission.ManyMessages)
+	publishInterval := getPublishInterval(p.replica.group.GetBatchWindow())
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
 	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && len(p.queue) > 0
 	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention.Period/50, 10*time.Minute)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -10,6 +11,7 @@ import (
 // raftGroup is the part of multiraft.Group that a Replica uses.
 type raftGroup interface {
 	Wake()
+	GetBatchWindow() time.Duration
 	ReadIndex(done func(error))
 	GetStatus() multiraft.Status
 	ReportDamage(error)

@@ -30,14 +30,16 @@ type fixture struct {
 	manager       *Manager
 	replica       *Replica
 	now           time.Time
+	batchWindow   time.Duration
 	lag           time.Duration
 	index         uint64
 	formatVersion uint32
 	published     []wire.Root
 }
 
-func (f *fixture) Wake()                      {}
-func (f *fixture) ReadIndex(done func(error)) { done(nil) }
+func (f *fixture) Wake()                         {}
+func (f *fixture) GetBatchWindow() time.Duration { return f.batchWindow }
+func (f *fixture) ReadIndex(done func(error))    { done(nil) }
 func (f *fixture) GetStatus() multiraft.Status {
 	return multiraft.Status{Leader: 2, ConfirmedAt: time.Now().Add(-f.lag)}
 }
@@ -108,7 +110,7 @@ func (f *fixture) propose(command Command) *completion {
 
 func (f *fixture) execute(command Command) completion {
 	outcome := f.propose(command)
-	f.commitAfter(publishCadence.Busy)
+	f.commitAfter(minPublishInterval)
 	return *outcome
 }
 

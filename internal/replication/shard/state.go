@@ -24,7 +24,9 @@ type state struct {
 	resultBytes int
 	// expiredOpenIndex is the highest log index at which a session was opened that has since expired.
 	expiredOpenIndex uint64
-	keys             *idempotency.Table
+	// prefetchSum keeps the reads of prefetchSessions from being optimized away. It is not replicated.
+	prefetchSum uint64
+	keys        *idempotency.Table
 }
 
 func (s *state) appendResult(buffer []byte, result Result) []byte {

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+// entryBatch holds consecutive entries of which only the last may be a publish point. Their keys are
+// looked up together, so that the cache misses overlap, and are still cached at the publish.
+type entryBatch struct {
+	entries  []decodedEntry
+	commands []Command
+	// extents is parallel to commands.
+	extents []commandExtent
+	// writes has one element for each operation, in order.
+	writes []history.Write
+	// buffer holds the commands of the compressed entries.
+	buffer []byte
+}
+
+type decodedEntry struct {
+	multiraft.Entry
+	header                   entryHeader
+	firstCommand, endCommand int
+}
+
+type commandExtent struct{ firstWrite, transactionCount int }
+
+var entryBatchPool = sync.Pool{New: func() any { return new(entryBatch) }}
+
+// decodeEntries takes entries up to the first publish point, or until it holds maxEntryBytes.
+func (b *entryBatch) decodeEntries(entries []multiraft.Entry, reader *wire.TransactionReader) (err error) {
+	for _, entry := range entries {
+		// Raft's own entries are publish points, so a new leader publishes what its predecessor did not.
+		decoded := decodedEntry{Entry: entry, header: entryHeader{publish: true}, firstCommand: len(b.commands)}
+		if len(entry.Data) > 0 {
+			if decoded.header, b.commands, err = decodeEntry(entry.Data, &b.buffer, b.commands); err != nil {
+				return err
+			}
+		}
+		decoded.endCommand = len(b.commands)
+		b.entries = append(b.entries, decoded)
+		if decoded.header.publish || len(b.buffer) >= maxEntryBytes {
+			break
+		}
+	}
+	for index := range b.commands {
+		extent := commandExtent{firstWrite: len(b.writes)}
+		for reader.Reset(b.commands[index].Transactions); reader.Next(); extent.transactionCount++ {
+			for operationIndex := range reader.Operations {
+				operation := &reader.Operations[operationIndex]
+				b.writes = append(b.writes, history.Write{Key: operation.Key, Value: operation.Value, IsDelete: operation.Kind != wire.OperationPut})
+			}
+		}
+		b.extents = append(b.extents, extent)
+	}
+	return nil
+}
+
+// reset also drops the references to the entries.
+func (b *entryBatch) reset() {
+	clear(b.entries)
+	clear(b.commands)
+	clear(b.writes)
+	*b = entryBatch{b.entries[:0], b.commands[:0], b.extents[:0], b.writes[:0], b.buffer[:0]}
+}
