@@ -65,12 +65,16 @@ func (d disk) mount(t *testing.T) { runCommand(t, "mount", "-o", "loop", d.image
 
 // startOnDisks starts a cluster of three nodes, each on its own filesystem.
 func startOnDisks(t *testing.T, config localcluster.Config) (*scenarios.Cluster, []disk) {
+	return startOnSizedDisks(t, config, diskBytes)
+}
+
+func startOnSizedDisks(t *testing.T, config localcluster.Config, byteCount int64) (*scenarios.Cluster, []disk) {
 	directory := t.TempDir()
 	var disks []disk
 	for index := range 3 {
 		path := filepath.Join(directory, fmt.Sprint("node", index+1))
 		d := disk{path + ".img", path}
-		require.NoError(t, errors.Join(os.Mkdir(d.mountPath, 0o700), os.WriteFile(d.imagePath, nil, 0o600), os.Truncate(d.imagePath, diskBytes)))
+		require.NoError(t, errors.Join(os.Mkdir(d.mountPath, 0o700), os.WriteFile(d.imagePath, nil, 0o600), os.Truncate(d.imagePath, byteCount)))
 		runCommand(t, "mkfs.ext4", "-q", "-b", "4096", "-m", "0", d.imagePath)
 		d.mount(t)
 		t.Cleanup(func() { runCommand(t, "umount", d.mountPath) })

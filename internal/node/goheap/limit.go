@@ -6,9 +6,12 @@ const (
 	// smallHeapGrowthPercent and largeHeapGrowthPercent are the values of GOGC below and from minHeapBytes.
 	smallHeapGrowthPercent = 125
 	largeHeapGrowthPercent = 400
-	// A process may use baseLimitBytes, or limitPercentOfLiveHeap if that is more.
-	baseLimitBytes         = 3840 << 20
-	limitPercentOfLiveHeap = 240
+	// A process may use baseLimitBytes, or its live heap and the headroom if that is more.
+	baseLimitBytes = 3840 << 20
+	// The headroom is maxHeadroomPercent of the live heap up to headroomBytes, and at least minHeadroomPercent.
+	// A larger heap is mostly tree leaves, which hold no pointers and produce little garbage.
+	maxHeadroomPercent, minHeadroomPercent = 140, 20
+	headroomBytes                          = 3328 << 20
 )
 
 // PaceCollections spends memory, up to maxLimitBytes, on rarer garbage collections: each one takes
@@ -29,5 +32,6 @@ func followLiveHeap(maxLimitBytes int64) {
 }
 
 func computeLimit(liveBytes, maxLimitBytes int64) int64 {
-	return min(max(liveBytes/100*limitPercentOfLiveHeap, baseLimitBytes), maxLimitBytes)
+	headroom := max(min(liveBytes/100*maxHeadroomPercent, headroomBytes), liveBytes/100*minHeadroomPercent)
+	return min(max(liveBytes+headroom, baseLimitBytes), maxLimitBytes)
 }

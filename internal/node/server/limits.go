@@ -66,8 +66,10 @@ func limitConnections(listener net.Listener, descriptorEighths int, monitor *hea
 	})
 }
 
-// getClientBudgetBytes returns the limit of what the node holds for its clients.
-func (c *Config) getClientBudgetBytes() int64 { return c.MemoryLimitBytes / 4 }
+// getClientBudgetBytes returns the limit of what the node holds for its clients. Most of a large limit belongs to the trees.
+func (c *Config) getClientBudgetBytes() int64 {
+	return min(c.MemoryLimitBytes/4, 1<<30+c.MemoryLimitBytes/16)
+}
 
 // getMaxUndeliveredBytes returns the size of the unsent pages from which pages become small. It is well
 // below getClientBudgetBytes, so that slow consumers get small pages before any is disconnected.

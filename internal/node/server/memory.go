@@ -55,12 +55,13 @@ func (c *Config) EstimateRecoveryHeap() uint64 {
 
 // getHistoryConfig returns the memory budgets of the history stores: the cache less the quarter for
 // diff pages, and the part of the rest that leaves the garbage collector its headroom. Memory beyond
-// the working memory goes to the trees only, so a node's size follows its keys and not its machine.
+// the working memory goes to the trees only, so a node's size follows its keys and not its machine. They
+// need little headroom, because their leaves hold no pointers and are updated in place.
 func (c *Config) getHistoryConfig() history.Config {
 	remainingBytes := c.MemoryLimitBytes - c.CacheBytes
 	return history.Config{
 		MemoryBytes:    c.CacheBytes*3/4 + min(remainingBytes, workingMemoryBytes)*2/5,
-		ExtraTreeBytes: max(remainingBytes-workingMemoryBytes, 0) / 2,
+		ExtraTreeBytes: max(remainingBytes-workingMemoryBytes, 0) / 5 * 4,
 	}
 }
 

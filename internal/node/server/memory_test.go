@@ -14,7 +14,7 @@ func TestChooseMemorySizes(t *testing.T) {
 		availableMiB, percent, cacheMiB, limitMiB                int
 		expectedCacheMiB, expectedLimitMiB, expectedExtraTreeMiB int
 	}{
-		"large machine":   {100_000, 50, 0, 0, 1024, 50_000, 23_208},
+		"large machine":   {100_000, 50, 0, 0, 1024, 50_000, 37_132},
 		"small percent":   {100_000, 0, 0, 0, 1024, 3584, 0},
 		"small container": {2000, 50, 0, 0, 500, 1500, 0},
 		"large cache":     {10_000, 50, 4096, 0, 4096, 6656, 0},

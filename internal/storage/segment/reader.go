@@ -8,6 +8,8 @@ import (
 const (
 	readerSlotBits  = 7
 	readerSlotCount = 1 << readerSlotBits
+
+	maxRetainedBlocks = 48 << 20 / BlockBytes
 )
 
 // Reader reads byte ranges of Files through a small direct-mapped cache of decoded blocks. The zero
@@ -20,7 +22,7 @@ type Reader struct {
 	Prefetch bool
 
 	slots    [readerSlotCount]readerSlot
-	retained map[uint64]*[BlockBytes]byte // replaces slots after RetainBlocks
+	retained map[uint64]*[BlockBytes]byte // nil before RetainBlocks
 	stored   [maxStoredBlockBytes]byte
 }
 
@@ -84,15 +86,15 @@ func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
 
 var blockPool = sync.Pool{New: func() any { return new([BlockBytes]byte) }}
 
-// RetainBlocks makes the Reader keep every block until Reset, for a caller that reads a bounded part of
-// some files in random order. The files must not share addresses.
+// RetainBlocks makes the Reader keep up to maxRetainedBlocks blocks until Reset, for a caller that reads
+// a part of some files in random order. The files must not share addresses.
 func (r *Reader) RetainBlocks() { r.retained = map[uint64]*[BlockBytes]byte{} }
 
 func (r *Reader) getBlock(file *File, number uint64) (*[BlockBytes]byte, error) {
-	if r.retained != nil {
-		if block := r.retained[number]; block != nil {
-			return block, nil
-		}
+	if block := r.retained[number]; block != nil {
+		return block, nil
+	}
+	if r.retained != nil && len(r.retained) < maxRetainedBlocks {
 		var slot readerSlot
 		if err := r.loadBlock(&slot, file, number); err != nil {
 			return nil, err
