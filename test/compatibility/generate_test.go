@@ -10,11 +10,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -34,6 +36,8 @@ const (
 	checkpointDelay     = 3500 * time.Millisecond
 	// sparseRoundCount rounds reach that number of changes twice, with a few keys.
 	sparseRoundCount = 200
+	// idempotencyKeyCount exceeds what a shard keeps in its state.
+	idempotencyKeyCount = 5000
 )
 
 var fixtureName = flag.String("generate", "", "write the fixture testdata/NAME.zip, which must not exist")
@@ -90,6 +94,48 @@ func (g *generator) writeSparseRounds() {
 	}
 }
 
+// writeUntilRunsExist overwrites large values, which compress to almost nothing, until every replica has
+// written a run of the given kind. The earlier history is in runs then.
+func (g *generator) writeUntilRunsExist(kind string) {
+	listRuns := func() (paths []string) {
+		for _, node := range g.Nodes() {
+			matches, err := filepath.Glob(filepath.Join(node.DataDirectory, "shards", "*", "*."+kind+".run"))
+			require.NoError(g.t, err)
+			paths = append(paths, matches...)
+		}
+		return paths
+	}
+	previousPaths, directories := listRuns(), map[string]bool{}
+	for round := 0; len(directories) < nodeCount*shardCount; round++ {
+		for shard := range uint32(shardCount) {
+			g.writeKey(g.GetShardPrefix(shard)+"large", strings.Repeat(fmt.Sprintf("%07d ", round), 64<<10))
+		}
+		require.NoError(g.t, g.Client.Flush(g.t.Context()))
+		time.Sleep(30 * time.Millisecond)
+		for _, path := range listRuns() {
+			if !slices.Contains(previousPaths, path) {
+				directories[filepath.Dir(path)] = true
+			}
+		}
+	}
+	for shard := range uint32(shardCount) {
+		g.writeKey(g.GetShardPrefix(shard)+"large", "")
+	}
+}
+
+// writeIdempotentKeys moves the first idempotency key from the shard's state to a file.
+func (g *generator) writeIdempotentKeys() {
+	var writers errgroup.Group
+	writers.SetLimit(200)
+	for index := range idempotencyKeyCount {
+		writers.Go(func() error {
+			_, err := g.Client.Put(g.t.Context(), []byte(idempotentKey), []byte("overwritten"), client.WithIdempotencyKey(fmt.Sprint("filler ", index)))
+			return err
+		})
+	}
+	require.NoError(g.t, writers.Wait())
+}
+
 // restartNodes makes each replica flush a segment that is no checkpoint, and starts a new epoch.
 func (g *generator) restartNodes() {
 	for index := range nodeCount {
@@ -143,12 +189,14 @@ func (g *generator) writeHistory() {
 	g.recordState()
 	filtered := g.readFilteredSnapshot()
 	g.recordInterruptedDiff("middle of a snapshot", shardState{Contents: map[string]string{}})
-	for range 2 {
+	for _, kind := range []string{"undo", "forward"} {
 		g.writeRounds(roundsPerCheckpoint, 1)
 		g.recordState()
 		time.Sleep(checkpointDelay)
 		g.writeRounds(2, 20)
+		g.writeUntilRunsExist(kind)
 	}
+	g.writeIdempotentKeys()
 	g.writeSparseRounds()
 	time.Sleep(checkpointDelay)
 	g.writeRounds(2, 20)

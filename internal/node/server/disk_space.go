@@ -132,6 +132,8 @@ func (n *node) measureDiskSpace() {
 	if err != nil {
 		n.fail(err)
 	}
+	// What expiry needs does not count as free, so a shorter retention can always free a disk that history has filled.
+	usage.AvailBytes -= min(n.history.EstimateExpiryBytes(), usage.TotalBytes/4, maxReserveBytes, usage.AvailBytes)
 	n.diskUsage.Store(&usage)
 	isFull := usage.AvailBytes < getReserveBytes(&usage) || n.fs.waiterCount.Load() > 0
 	if n.isDiskFull.Swap(isFull) != isFull {

@@ -46,7 +46,7 @@ func (s *Store) findDueBase(current *view) *segmentFile {
 		liveBytes += base.End.LiveBytes
 	case len(files)-current.findFileIndex(current.baseNumber+1) >= limits.maxMergedFiles:
 		return base
-	case base.End.ClockMs >= horizonMs && !isDiskLow:
+	case base.End.ClockMs >= horizonMs:
 		// The nodes are the same for any amount of garbage, so fewer compactions cost less.
 		liveBytes *= limits.nodeGarbageRatio / 2
 	}
@@ -149,12 +149,24 @@ func (c *liveRecordCollector) ReadRecord(locator tree.Locator) ([]byte, error) {
 	return record, err
 }
 
+// visitNode decodes a leaf only for its values, which runs make unnecessary.
+func (c *liveRecordCollector) visitNode(ref tree.Ref) (descend bool, err error) {
+	// A node is stored after everything that it refers to.
+	if ref.Locator < c.start || len(c.reader.view.runs) == 0 {
+		return ref.Locator >= c.start, nil
+	}
+	isLeaf, base, err := tree.InspectRecord(c, ref.Locator)
+	if isLeaf && base >= c.start && base < c.end {
+		_, err = c.ReadRecord(base)
+	}
+	return !isLeaf, err
+}
+
 // collectLiveRecords returns what base refers to in a range of segments, in locator order.
 func collectLiveRecords(r *reader, base *segmentFile, firstNumber, lastNumber uint32) ([]liveRecord, error) {
 	collector := liveRecordCollector{reader: r, start: makeLocator(firstNumber, 0), end: makeLocator(lastNumber+1, 0)}
 	collector.add(makeLocator(base.End.Number, int(base.State.Offset)), base.State.Length)
-	// A node is stored after everything that it refers to.
-	visitor := tree.Visitor{Node: func(ref tree.Ref) (descend bool, err error) { return ref.Locator >= collector.start, nil }}
+	visitor := tree.Visitor{Node: collector.visitNode}
 	if len(r.view.runs) == 0 {
 		visitor.Value = func(_ []byte, value tree.Value) error {
 			collector.add(value.Locator, value.Size)

@@ -55,9 +55,15 @@ func (c formCollector) collectForms() {
 		if file.ChangeCount > 0 {
 			c.forms["change sets"] = true
 		}
-		if file.End.IsCheckpoint {
+		if file.Version == runFormatVersion {
+			c.forms["segments without values"] = true
+		}
+		if file.End.IsCheckpoint && file.End.Number >= c.reader.view.baseNumber {
 			require.NoError(c.t, tree.Walk(c, file.End.getTreeRef(), tree.Visitor{}))
 		}
+	}
+	for _, run := range c.reader.view.runs {
+		c.forms[runKindNames[run.Kind]+" run"] = true
 	}
 	if files := c.reader.view.files; !files[len(files)-1].End.IsCheckpoint {
 		c.forms["segment after the last checkpoint"] = true
@@ -86,9 +92,11 @@ func TestCompatibilityFixturesHaveEveryStoredForm(t *testing.T) {
 			forms := map[string]bool{}
 			require.NoError(t, store.read(func(r *reader) error { formCollector{t, r, forms}.collectForms(); return nil }))
 			require.NoError(t, store.Close())
-			require.Equal(t, []string{
-				"change sets", "delta with a delete", "delta with an insert", "delta with the keys of its base", "full record", "segment after the last checkpoint",
-			}, slices.Sorted(maps.Keys(forms)), "%s: %s", path, replica)
+			expected := []string{"change sets", "delta with a delete", "delta with an insert", "delta with the keys of its base", "full record", "segment after the last checkpoint"}
+			if filepath.Base(path) != "v1.zip" {
+				expected = append(expected, "base run", "forward run", "segments without values", "undo run")
+			}
+			require.Equal(t, slices.Sorted(slices.Values(expected)), slices.Sorted(maps.Keys(forms)), "%s: %s", path, replica)
 		}
 	}
 }

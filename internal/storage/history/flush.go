@@ -69,7 +69,7 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 			s.err = classifyTreeError(err)
 			return 0, s.err
 		}
-		sealed.IsCheckpoint, sealed.RootLocator, s.interval = true, root.Locator, interval{}
+		sealed.IsCheckpoint, sealed.RootLocator, s.interval = true, root.Locator, interval{startedAt: time.Now()}
 	}
 	s.environment.unflushedBytes.Add(sealed.getMemoryBytes() - s.active.getMemoryBytes())
 	s.startMemtable(sealed.boundary)

@@ -13,6 +13,9 @@ import (
 // minNodesPerGoroutine is the least part of a batch of nodes that is read in parallel.
 var minNodesPerGoroutine = failpoint.SelectLimit(24, 2)
 
+// The larger a tree, the more reads of a chunk of its nodes precede the prefetch of that chunk.
+const keysPerPrefetchRead, maxPrefetchReadCount = 256 << 10, 7
+
 var errNodeNotLoaded = errors.New("tree node is not loaded")
 
 // nodeLoader is the live tree's tree.RecordSource, guarded by Store.mutex. For the writer it reads the
@@ -31,7 +34,8 @@ func (l *nodeLoader) ReadRecords(nodeCount int, read func(records tree.RecordRea
 	}
 	readPart := func(start, end int) error {
 		return l.store.read(func(r *reader) error {
-			r.blocks.Prefetch = true // A checkpoint's nodes are adjacent, and writes soon load most of them.
+			// A checkpoint's nodes are adjacent, and writes soon load most of them if the tree is small.
+			r.blocks.PrefetchReadCount = 1 + int(min(r.view.active.KeyCount/keysPerPrefetchRead, maxPrefetchReadCount))
 			return read(r, start, end)
 		})
 	}

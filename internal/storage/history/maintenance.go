@@ -86,6 +86,18 @@ const (
 	maxDiskMarginBytes                              = 2 << 30
 )
 
+// EstimateExpiryBytes returns the disk space that expiry may need before it frees any: to flush every
+// store, and then to copy the live data of the largest.
+func (e *Environment) EstimateExpiryBytes() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var maxLiveBytes uint64
+	for store := range e.stores {
+		maxLiveBytes = max(maxLiveBytes, store.view.Load().active.estimateBaseBytes())
+	}
+	return uint64(e.unflushedBytes.Load()) + maxLiveBytes
+}
+
 // reserveDiskSpace reports whether the disk can hold the output of task. A merge that ran out of space would
 // block the log, and keep its partial output meanwhile.
 func (e *Environment) reserveDiskSpace(directory string, task *merge) bool {

@@ -154,7 +154,7 @@ func (j *mergeJob) copyContents() error {
 		return err
 	}
 	if j.kind == mergeSegments {
-		r.blocks.Prefetch = true
+		r.blocks.PrefetchReadCount = 1
 		r.blocks.RetainBlocks()
 	}
 	if j.kind == mergeIntoBase && r.view.runs[j.start].Kind == baseRun {

@@ -13,6 +13,9 @@ import (
 // runEntryBytes estimates what a base run stores for a key beyond the key and its value.
 const runEntryBytes = 8
 
+// estimateBaseBytes returns the uncompressed size of a base run at b.
+func (b *boundary) estimateBaseBytes() uint64 { return b.LiveBytes + runEntryBytes*b.KeyCount }
+
 // mergePlanner selects the next merge of one view.
 type mergePlanner struct {
 	*view
@@ -101,7 +104,7 @@ func (p *mergePlanner) planBaseExpiry() merge {
 			last, lastPayloadBytes = &file.End, payloadBytes
 		}
 	}
-	if last == nil || !isGarbageDue(lastPayloadBytes, last.LiveBytes+runEntryBytes*last.KeyCount, p.isDiskLow, p.limits) {
+	if last == nil || !isGarbageDue(lastPayloadBytes, last.estimateBaseBytes(), p.isDiskLow, p.limits) {
 		return merge{}
 	}
 	switch {
@@ -123,7 +126,7 @@ func isGarbageDue(payloadBytes, liveBytes uint64, isDiskLow bool, limits *policy
 
 func (p *mergePlanner) makeBaseRebuild(last *boundary) merge {
 	end := sort.Search(len(p.runs), func(index int) bool { return p.runs[index].End.Number > last.Number })
-	return merge{kind: rebuildBase, end: end, last: *last, outputBytes: last.LiveBytes + runEntryBytes*last.KeyCount}
+	return merge{kind: rebuildBase, end: end, last: *last, outputBytes: last.estimateBaseBytes()}
 }
 
 // planBaseMerge waits for forward runs as large as the base, so each write pays for one copy of a live value.

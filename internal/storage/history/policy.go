@@ -20,6 +20,12 @@ type policy struct {
 	maxIntervalSegments int
 	checkpointRatio     uint64
 
+	// A restart loads the nodes that were modified since the checkpoint, so a tree with minPeriodicDirtyBytes of them
+	// also gets one after checkpointPeriod, scaled by the same random factor. A node then replays a few seconds of its
+	// writes, whatever the number and size of its trees. The cost per write falls as the rate of writes rises.
+	checkpointPeriod      time.Duration
+	minPeriodicDirtyBytes int
+
 	// checkpointStepBytes is the amount of dirty nodes that the writer encodes at once.
 	checkpointStepBytes int
 
@@ -64,12 +70,14 @@ var defaultPolicy = policy{
 	maxIntervalChanges:      256 << 10,
 	maxIntervalSegments:     failpoint.SelectLimit(16, 4),
 	checkpointRatio:         failpoint.SelectLimit[uint64](8, 1000),
+	checkpointPeriod:        12 * time.Second,
+	minPeriodicDirtyBytes:   8 << 20,
 	checkpointStepBytes:     failpoint.SelectLimit(4<<20, 8<<10),
 	maxChangesPerKey:        4,
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
 	catalogBatchFiles:       8,
-	segmentBatchFiles:       failpoint.SelectLimit(8, 2),
+	segmentBatchFiles:       failpoint.SelectLimit(12, 2),
 	segmentBatchBytes:       16 << 20,
 	forwardTier:             failpoint.SelectLimit(tierPolicy{10, 8}, tierPolicy{3, 2}),
 	undoTier:                failpoint.SelectLimit(tierPolicy{16, 6}, tierPolicy{3, 2}),
@@ -85,6 +93,7 @@ var defaultPolicy = policy{
 
 // interval accumulates the segments since the last checkpoint, including the active memtable.
 type interval struct {
+	startedAt                 time.Time
 	segmentCount              int
 	changeCount, payloadBytes uint64
 	garbageBytes              uint64 // change entries and replaced values, which expiry will free
@@ -130,5 +139,6 @@ func (s *Store) isCheckpointDue() bool {
 	limits := &s.environment.policy
 	return s.hasManyChangesPerKey() ||
 		s.interval.changeCount >= limits.maxIntervalChanges || s.interval.segmentCount >= limits.maxIntervalSegments ||
-		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes())
+		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes()) ||
+		s.tree.DirtyBytes() >= limits.minPeriodicDirtyBytes && time.Since(s.interval.startedAt).Seconds() >= s.flushJitter*limits.checkpointPeriod.Seconds()
 }

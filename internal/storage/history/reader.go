@@ -32,7 +32,7 @@ var readerPool = sync.Pool{New: func() any { return new(reader) }}
 
 func (s *Store) acquireReader(current *view) *reader {
 	r := readerPool.Get().(*reader)
-	r.store, r.view, r.blocks.Prefetch = s, current, false
+	r.store, r.view, r.blocks.PrefetchReadCount = s, current, 0
 	return r
 }
 

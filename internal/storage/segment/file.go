@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -89,8 +90,8 @@ type File struct {
 	table    blockTable
 	element  *list.Element
 	isClosed bool
-	// prefetchedChunks has a bit for each prefetchChunkBytes of the file. It outlives evictions.
-	prefetchedChunks []atomic.Uint64
+	// chunkReadCounts has a counter for each prefetchChunkBytes of a file without streams. It outlives evictions.
+	chunkReadCounts []atomic.Int32
 }
 
 // GetPath returns the path that was passed to NewFile.
@@ -144,8 +145,12 @@ func (f *File) open() error {
 	if _, f.table, err = footer.readTable(handle); err != nil {
 		return errors.Join(err, handle.Close())
 	}
-	if f.prefetchedChunks == nil {
-		f.prefetchedChunks = make([]atomic.Uint64, footer.fileBytes/prefetchChunkBytes/64+1)
+	if footer.version == streamFormatVersion {
+		// The kernel's read-ahead would read the extents of the other streams too.
+		vfs.RandomReadsOption.Apply(handle)
+		f.table.prefetchedAt = make([]atomic.Int64, len(f.table.byNumber))
+	} else if f.chunkReadCounts == nil {
+		f.chunkReadCounts = make([]atomic.Int32, footer.fileBytes/prefetchChunkBytes+1)
 	}
 	f.handle = handle
 	f.cache.insert(f)
@@ -180,16 +185,16 @@ func (f *File) VerifyFooter() error {
 
 // prefetchChunk has the kernel read the chunk around offset, once per chunk, so a file that does not
 // stay in the page cache is read at most once more. The caller holds mutex for reading.
-func (f *File) prefetchChunk(offset int64) {
+func (f *File) prefetchChunk(offset int64, readCount int) {
 	index := offset / prefetchChunkBytes
-	if word, bit := &f.prefetchedChunks[index/64], uint64(1)<<(index%64); word.Load()&bit == 0 {
-		word.Or(bit)
+	if count := &f.chunkReadCounts[index]; count.Load() >= 0 && int(count.Add(1)) >= readCount {
+		count.Store(math.MinInt32)
 		_ = f.handle.Prefetch(index*prefetchChunkBytes, prefetchChunkBytes) // The read reports any error.
 	}
 }
 
 // readStoredBlock reads the stored form of one block into buffer.
-func (f *File) readStoredBlock(number uint64, buffer *[maxStoredBlockBytes]byte, withPrefetch bool) ([]byte, error) {
+func (f *File) readStoredBlock(number uint64, buffer *[maxStoredBlockBytes]byte, prefetchReadCount int) ([]byte, error) {
 	if err := f.acquire(); err != nil {
 		return nil, err
 	}
@@ -198,8 +203,8 @@ func (f *File) readStoredBlock(number uint64, buffer *[maxStoredBlockBytes]byte,
 	if index == extentEnd || f.table.getLength(index) > len(buffer) {
 		return nil, fmt.Errorf("%w: block %#x is not stored", ErrCorrupt, number)
 	}
-	if withPrefetch {
-		f.prefetchChunk(f.table.getOffset(index))
+	if prefetchReadCount > 0 && f.chunkReadCounts != nil {
+		f.prefetchChunk(f.table.getOffset(index), prefetchReadCount)
 	}
 	stored := buffer[:f.table.getLength(index)]
 	f.cache.bytesRead.Add(uint64(len(stored)))
@@ -227,9 +232,9 @@ func classifyReadError(err error) error {
 
 // footer is the verified metadata and trailer of a file.
 type footer struct {
-	encoded, metadata     []byte
-	fileBytes, tableBytes int64
-	tableChecksum         uint32
+	encoded, metadata      []byte
+	fileBytes, tableBytes  int64
+	tableChecksum, version uint32
 }
 
 func openFooter(filesystem vfs.FS, path string) (vfs.File, footer, error) {
@@ -272,7 +277,7 @@ func readFooter(handle vfs.File) (footer, error) {
 	if version := getField(3); version != addressFormatVersion && version != streamFormatVersion {
 		return footer{}, fmt.Errorf("%w: expected a file version up to %d, actual %d", ErrUnsupportedVersion, streamFormatVersion, version)
 	}
-	return footer{encoded, encoded[:metadataBytes], fileBytes, tableBytes, getField(1)}, nil
+	return footer{encoded, encoded[:metadataBytes], fileBytes, tableBytes, getField(1), getField(3)}, nil
 }
 
 func (f *footer) readTable(handle vfs.File) (encoded []byte, table blockTable, err error) {

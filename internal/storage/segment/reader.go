@@ -17,9 +17,10 @@ const (
 type Reader struct {
 	// BytesRead counts the stored bytes read from files since Reset.
 	BytesRead int
-	// Prefetch makes the kernel read the surrounding blocks too. It suits reads that will cover most
-	// of an area, in any order, and wastes disk bandwidth on isolated ones. See journal/restart-time.md.
-	Prefetch bool
+	// PrefetchReadCount, unless 0, makes the kernel read the blocks around one that is read, once that many
+	// reads have fallen among them. A prefetch suits reads that will cover most of an area, in any order, and
+	// wastes disk bandwidth on isolated ones.
+	PrefetchReadCount int
 
 	slots    [readerSlotCount]readerSlot
 	retained map[uint64]*[BlockBytes]byte // nil before RetainBlocks
@@ -62,7 +63,7 @@ func (r *Reader) ReadAt(file *File, address uint64, destination []byte) error {
 
 func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
 	slot.file = nil
-	stored, err := file.readStoredBlock(number, &r.stored, r.Prefetch)
+	stored, err := file.readStoredBlock(number, &r.stored, r.PrefetchReadCount)
 	if err != nil {
 		return err
 	}

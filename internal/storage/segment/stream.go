@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A file of version 2 holds streams. Each is a sequence of blocks with its own block size and compression level.
@@ -19,6 +20,10 @@ const (
 	maxReadAheadBytes = 64 << 10
 	// maxReadAheadGap is the number of skipped blocks up to which reads count as sequential.
 	maxReadAheadGap = 2
+	// A read of minScanReadBytes follows several sequential ones, and starts a prefetch.
+	minScanReadBytes = 12 << 10
+	// prefetchLifetimeSeconds is how long a prefetched extent is assumed to stay in the page cache.
+	prefetchLifetimeSeconds = 2
 )
 
 // StreamFormat describes one stream. A file does not store it.
@@ -193,6 +198,9 @@ func (f *File) readStoredBlocks(number uint64, maxBytes int, buffer []byte, ends
 	if first == extentEnd {
 		return buffer, ends, fmt.Errorf("%w: block %#x is not stored", ErrCorrupt, number)
 	}
+	if maxBytes >= minScanReadBytes {
+		f.prefetchExtents(number)
+	}
 	for index, byteCount := first, 0; index < extentEnd; index++ {
 		byteCount += f.table.getLength(index)
 		if index > first && byteCount > maxBytes {
@@ -203,4 +211,18 @@ func (f *File) readStoredBlocks(number uint64, maxBytes int, buffer []byte, ends
 	buffer = slices.Grow(buffer, ends[len(ends)-1])[:ends[len(ends)-1]]
 	f.cache.bytesRead.Add(uint64(len(buffer)))
 	return buffer, ends, readExactly(f.handle, buffer, f.table.getOffset(first))
+}
+
+// prefetchExtents has the kernel read the extent of a stored block, and the next one of its stream. The caller
+// holds mutex for reading.
+func (f *File) prefetchExtents(number uint64) {
+	table, first, now := &f.table, f.table.findExtent(number), time.Now().Unix()
+	for position := first; position < min(first+2, len(table.prefetchedAt)); position++ {
+		extent, prefetchedAt := table.byNumber[position], &table.prefetchedAt[position]
+		if extent.firstNumber>>streamShift == number>>streamShift && uint64(now-prefetchedAt.Load()) > prefetchLifetimeSeconds {
+			prefetchedAt.Store(now)
+			start := table.getOffset(int(extent.firstIndex))
+			_ = f.handle.Prefetch(start, table.getOffset(int(extent.firstIndex+extent.count))-start) // The read reports any error.
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -17,9 +18,11 @@ type blockTable struct {
 	// carryIndexes lists the indexes at which the high bits increase.
 	offsets      []uint32
 	carryIndexes []int
+	// prefetchedAt has, in a file of streams, the Unix time of the last prefetch of each extent of byNumber.
+	prefetchedAt []atomic.Int64
 }
 
-// blockExtent is a sequence of adjacent blocks with consecutive numbers.
+// blockExtent is a sequence of adjacent blocks with consecutive numbers, of up to about extentBytes.
 type blockExtent struct {
 	firstNumber       uint64
 	firstIndex, count int32
@@ -30,7 +33,7 @@ type blockExtent struct {
 func decodeBlockTable(data []byte, blockAreaBytes int64) (blockTable, error) {
 	table := blockTable{offsets: make([]uint32, 1, len(data)/3+2)}
 	var number uint64
-	var offset int64
+	var offset, extentOffset int64
 	for len(data) > 0 {
 		delta, deltaBytes := binary.Uvarint(data)
 		if deltaBytes <= 0 {
@@ -41,7 +44,8 @@ func decodeBlockTable(data []byte, blockAreaBytes int64) (blockTable, error) {
 			return table, fmt.Errorf("%w: invalid block length %d", ErrCorrupt, length)
 		}
 		data, number = data[deltaBytes+lengthBytes:], number+delta
-		if delta != 1 || offset == 0 || number == 0 {
+		if delta != 1 || offset == 0 || number == 0 || offset-extentOffset >= extentBytes {
+			extentOffset = offset
 			table.byIndex = append(table.byIndex, blockExtent{firstNumber: number, firstIndex: int32(table.getBlockCount())})
 		}
 		table.byIndex[len(table.byIndex)-1].count++
@@ -83,10 +87,15 @@ func (t *blockTable) getNumber(index int) uint64 {
 	return extent.firstNumber + uint64(index-int(extent.firstIndex))
 }
 
+// findExtent returns the last position in byNumber that starts at or before number, or -1.
+func (t *blockTable) findExtent(number uint64) int {
+	return sort.Search(len(t.byNumber), func(next int) bool { return t.byNumber[next].firstNumber > number }) - 1
+}
+
 // findBlocks returns the indexes from the block with the given number to the end of its extent. They
 // are equal if that block is not stored.
 func (t *blockTable) findBlocks(number uint64) (index, extentEnd int) {
-	position := sort.Search(len(t.byNumber), func(next int) bool { return t.byNumber[next].firstNumber > number }) - 1
+	position := t.findExtent(number)
 	if position < 0 || number-t.byNumber[position].firstNumber >= uint64(t.byNumber[position].count) {
 		return 0, 0
 	}
