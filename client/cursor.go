@@ -37,14 +37,17 @@ type CursorInfo struct {
 	TargetRoot     tree.Hash
 	// InSnapshot is true in the middle of a diff that is a snapshot.
 	InSnapshot bool
+	// InReconciliation is true, like InSnapshot, in the middle of a reconciliation. No diff continues from there.
+	InReconciliation bool
 }
 
 // A cursor is cursorPrefix and the base64url form of: flags, cluster ID, shard, root, prefix count,
 // prefixes, [target root, last key], CRC-32C. The prefix is not hexadecimal, unlike a bare root.
 const (
-	cursorPrefix         = "r1-"
-	cursorFlagMidDiff    = 1
-	cursorFlagInSnapshot = 2
+	cursorPrefix               = "r1-"
+	cursorFlagMidDiff          = 1
+	cursorFlagInSnapshot       = 2
+	cursorFlagInReconciliation = 4
 )
 
 var (
@@ -89,6 +92,9 @@ func (info *CursorInfo) encode() Cursor {
 		if info.InSnapshot {
 			flags |= cursorFlagInSnapshot
 		}
+		if info.InSnapshot && info.InReconciliation {
+			flags |= cursorFlagInReconciliation
+		}
 	}
 	data := append(append(make([]byte, 0, 96), flags), info.ClusterID[:]...)
 	data = appendRoot(binary.AppendUvarint(data, uint64(info.Shard)), info.Position, &info.Root)
@@ -130,6 +136,7 @@ func ParseCursor(cursor Cursor) (CursorInfo, error) {
 	if flags&cursorFlagMidDiff != 0 {
 		info.TargetPosition, info.TargetRoot = readRoot(&decoder)
 		info.LastKey, info.InSnapshot = slices.Clip(decoder.ReadBytes()), flags&cursorFlagInSnapshot != 0
+		info.InReconciliation = flags&cursorFlagInReconciliation != 0
 	}
 	// Encoding again rejects truncation, trailing bytes, unknown flags and values out of range.
 	if info.encode() != cursor {

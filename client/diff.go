@@ -27,6 +27,9 @@ const (
 type diffSelection struct {
 	prefixes            [][]byte // Normalized.
 	keysOnly, oldValues bool
+	// ranges and hashRatio are as in RangeOptions, and set only by a rangeReader.
+	ranges    []KeyRange
+	hashRatio uint32
 }
 
 func newDiffSelection(prefixes [][]byte, keysOnly, oldValues bool) (*diffSelection, error) {
@@ -92,6 +95,9 @@ func (r *diffReader) seek(cursor Cursor) (isTooNarrow bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if info.InReconciliation {
+		return false, apierror.New(apierror.Resnapshot, "shard %d: the cursor is from an unfinished reconciliation; reconcile again or start from a snapshot", r.shard)
+	}
 	if !keyspace.CoversFilter(info.Prefixes, r.selection.prefixes) {
 		return true, apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the requested prefixes %q; start a new snapshot",
 			r.shard, info.Prefixes, r.selection.prefixes)
@@ -124,13 +130,14 @@ func (r *diffReader) startPage(call *readCall, maxBytes, maxChanges uint32) *rea
 	if len(r.plan.ranges) > 0 {
 		return r.startPlannedPage(call)
 	}
-	return call.start(r.newPageRequest(call, maxBytes, maxChanges))
+	return call.start(r.newPageRequest(call, KeyRange{AfterKey: r.lastKey}, maxBytes, maxChanges))
 }
 
-// newPageRequest returns the request of call for the keys after r.lastKey, and gives call the reader's encoder.
-func (r *diffReader) newPageRequest(call *readCall, maxBytes, maxChanges uint32) *rootdiffv1.PageRead {
+// newPageRequest returns the request of call for keys, and gives call the reader's encoder.
+func (r *diffReader) newPageRequest(call *readCall, keys KeyRange, maxBytes, maxChanges uint32) *rootdiffv1.PageRead {
 	call.encoder = r.encoder
-	request := &rootdiffv1.PageRead{Id: call.id, Shard: r.shard, FromIsBare: r.fromKind == rootBare, ToIsBare: r.toKind == rootBare, AfterKey: r.lastKey,
+	request := &rootdiffv1.PageRead{Id: call.id, Shard: r.shard, FromIsBare: r.fromKind == rootBare, ToIsBare: r.toKind == rootBare,
+		AfterKey: keys.AfterKey, EndKey: keys.EndKey, RangeBounds: r.selection.getRangeBounds(keys), HashRatio: r.selection.hashRatio,
 		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes / pageDivisor, MaxChanges: maxChanges,
 		AcceptsEarlierTo: r.acceptsEarlierTarget, AcceptsCompression: true}
 	if maxChanges == 0 {
@@ -178,6 +185,9 @@ func (r *diffReader) advance(page *rootdiffv1.PageReadResult) (target wire.Root,
 	}
 	r.toKind, r.to, r.lastKey, r.pageBytes = rootExact, to, bytes.Clone(page.LastKey), wire.GetNextPageBytes(r.pageBytes)
 	r.plan.advanceTo(r.lastKey, page.SplitKeys)
+	if len(r.plan.ranges) > 0 {
+		r.pageBytes = wire.RangeBytes
+	}
 	return to, nil
 }
 

@@ -30,7 +30,7 @@ var errStopped = errors.New("follow was stopped")
 // After a handler error, Follow waits, reloads the cursors and continues from them; see LoadCursors and
 // StopFollow. It returns a handler's ErrWriteLoop at once, and retries unavailable shards indefinitely.
 // It fails with ErrResnapshotRequired if a cursor is expired, unknown or foreign, unless AllowResnapshot
-// is set. No handler runs after Follow returns.
+// or ReadCopy is set. No handler runs after Follow returns.
 func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func(context.Context, *Batch) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
 	if err != nil {
@@ -43,6 +43,7 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 	if options.OnError == nil {
 		options.OnError = func(err error) { slog.WarnContext(ctx, "rootdiff follow is retrying", "error", err) }
 	}
+	options.AllowResnapshot = options.AllowResnapshot || options.ReadCopy != nil
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return err
@@ -111,6 +112,8 @@ func (o *FollowOptions) validate() error {
 	switch {
 	case o.Concurrency < 0:
 		return apierror.New(apierror.InvalidArgument, "concurrency is %d: expected 0 or more", o.Concurrency)
+	case o.ReadCopy != nil && o.KeysOnly:
+		return apierror.New(apierror.InvalidArgument, "both ReadCopy and KeysOnly are set: a reconciliation compares values")
 	case o.Partition == Partition{}:
 		return nil
 	case o.Partition.Index >= o.Partition.Count:

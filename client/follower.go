@@ -58,6 +58,8 @@ type follower struct {
 
 type followedShard struct {
 	reader diffReader
+	// reconciler, unless nil, reads the shard's pages in place of reader.
+	reconciler *reconciler
 	// cursor is the one that the consumer has stored.
 	cursor Cursor
 	// latest is the newest doorbell, and depth the minimum over those that no request has covered.
@@ -113,6 +115,7 @@ func (f *follower) resetShard(shard *followedShard, cursor Cursor) error {
 	}
 	shard.cursor, shard.needsCurrentRoot, shard.isResumed, shard.isFailed = cursor, true, shard.reader.isMidDiff(), false
 	shard.reader.acceptsEarlierTarget = true
+	f.replaceSnapshot(shard)
 	shard.markBehind(getMonotonicTime())
 	f.enqueueShard(shard)
 	return nil
@@ -129,7 +132,7 @@ func (s *followedShard) hasUnreadChanges() bool {
 }
 
 func (s *followedShard) needsPage() bool {
-	return s.call == nil && s.pushSubscription == nil && !s.isFailed && !s.isBackingOff && s.hasUnreadChanges()
+	return s.call == nil && s.pushSubscription == nil && !s.isFailed && !s.isBackingOff && s.hasUnreadChanges() && (s.reconciler == nil || !s.isHandling)
 }
 
 func (s *followedShard) hasPage() bool { return s.isCallDone && !s.isHandling }
@@ -205,7 +208,9 @@ func (f *follower) requestPages() {
 			continue
 		}
 		reader := &shard.reader
-		if !reader.isMidDiff() {
+		if shard.reconciler != nil {
+			reader = &shard.reconciler.diffReader
+		} else if !reader.isMidDiff() {
 			if reader.toKind = rootUnset; !shard.needsCurrentRoot {
 				reader.toKind, reader.to = rootExact, shard.latest
 			}
@@ -334,6 +339,10 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		f.handleReadError(shard, call.err)
 		return
 	}
+	if shard.reconciler != nil {
+		f.deliverReconcilerPage(shard, call)
+		return
+	}
 	page, isPage := call.result.(*rootdiffv1.PageReadResult)
 	if !isPage {
 		f.handleReadError(shard, reader.newMalformedPageError("the response is of another type"))
@@ -408,10 +417,7 @@ func (f *follower) callHandler(w *worker, reader *diffReader, page *rootdiffv1.P
 	batch := w.batch
 	batch.Changes = w.changes
 	if len(w.changes) > 0 {
-		batch.Depth = wire.MaxDepth
-		for index := range w.changes {
-			batch.Depth = min(batch.Depth, w.changes[index].Depth)
-		}
+		batch.Depth = getMinimumDepth(w.changes)
 	}
 	return f.handler(w.contexts.getContext(batch.Depth), batch)
 }
@@ -424,6 +430,7 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 		// The stored cursor stays the PreviousCursor of the snapshot's first batch.
 		_, _ = shard.reader.seek("")
 		shard.needsCurrentRoot, shard.isResumed = true, false
+		f.replaceSnapshot(shard)
 		f.retryRead(shard)
 	case isPermanent(err.Code):
 		f.cancel(err)

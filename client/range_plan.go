@@ -9,7 +9,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -39,10 +38,9 @@ type rangePlan struct {
 	avoidedNodeID uint32
 }
 
-// plannedRange is the keys in (afterKey, endKey]. An empty endKey means no bound.
 type plannedRange struct {
-	afterKey, endKey []byte
-	prefetch         *prefetch
+	KeyRange
+	prefetch *prefetch
 }
 
 // prefetch is a page request that no caller waits for yet.
@@ -111,10 +109,6 @@ func (r *plannedRange) dropPrefetch() {
 	}
 }
 
-func (r *plannedRange) hasKeyAfter(key []byte) bool {
-	return len(r.endKey) == 0 || bytes.Compare(key, r.endKey) < 0
-}
-
 func (p *rangePlan) reset() {
 	for index := range p.ranges {
 		p.ranges[index].dropPrefetch()
@@ -130,21 +124,21 @@ func (p *rangePlan) advanceTo(lastKey []byte, splitKeys [][]byte) {
 		}
 		p.ranges, p.window = []plannedRange{{}}, minRangeWindow
 	}
-	for !p.ranges[0].hasKeyAfter(lastKey) {
+	for !p.ranges[0].HasKeyAfter(lastKey) {
 		p.ranges[0].dropPrefetch()
 		p.ranges = p.ranges[1:]
 	}
 	rest := &p.ranges[0]
 	var parts []plannedRange
 	for _, key := range splitKeys {
-		if bytes.Compare(key, lastKey) > 0 && rest.hasKeyAfter(key) {
-			parts = append(parts, plannedRange{afterKey: lastKey, endKey: bytes.Clone(key)})
-			lastKey = parts[len(parts)-1].endKey
+		if bytes.Compare(key, lastKey) > 0 && rest.HasKeyAfter(key) {
+			parts = append(parts, plannedRange{KeyRange: KeyRange{AfterKey: lastKey, EndKey: bytes.Clone(key)}})
+			lastKey = parts[len(parts)-1].EndKey
 		}
 	}
-	if !bytes.Equal(rest.afterKey, lastKey) {
+	if !bytes.Equal(rest.AfterKey, lastKey) {
 		rest.dropPrefetch()
-		rest.afterKey = lastKey
+		rest.AfterKey = lastKey
 	}
 	p.ranges = slices.Insert(p.ranges, 0, parts...)
 }
@@ -152,7 +146,7 @@ func (p *rangePlan) advanceTo(lastKey []byte, splitKeys [][]byte) {
 // startPlannedPage is startPage for a reader whose plan has ranges.
 func (r *diffReader) startPlannedPage(call *readCall) *readCall {
 	plan := &r.plan
-	request, first := r.newRangeRequest(call, &plan.ranges[0]), plan.ranges[0].prefetch
+	request, first := r.newPageRequest(call, plan.ranges[0].KeyRange, wire.MaxPageBytes, 0), plan.ranges[0].prefetch
 	if first == nil {
 		// This takes pageLane, where it does not queue behind the prefetches of later pages.
 		call.start(request)
@@ -180,12 +174,6 @@ func (p *rangePlan) adjustWindow() {
 	}
 }
 
-func (r *diffReader) newRangeRequest(call *readCall, planned *plannedRange) *rootdiffv1.PageRead {
-	request := r.newPageRequest(call, wire.MaxPageBytes, 0)
-	request.AfterKey, request.EndKey = planned.afterKey, planned.endKey
-	return request
-}
-
 // startPrefetch requests the range at index. It returns false if the client's read-ahead memory is used up.
 func (r *diffReader) startPrefetch(ctx context.Context, index int) bool {
 	planned, releaseBytes := &r.plan.ranges[index], r.cluster.client.reserveReadAhead(ctx, index-1)
@@ -193,10 +181,10 @@ func (r *diffReader) startPrefetch(ctx context.Context, index int) bool {
 		return false
 	}
 	call := r.cluster.newRead(ctx, r.shard, pagesField)
-	nodeID := r.plan.selectReplica(r.cluster.routing.Load().getReplicas(r.shard), planned.afterKey)
+	nodeID := r.plan.selectReplica(r.cluster.routing.Load().getReplicas(r.shard), planned.AfterKey)
 	planned.prefetch = &prefetch{call: call, nodeID: nodeID, releaseBytes: releaseBytes}
 	call.prefetchNodeID, call.isSinglePass, call.onDone = nodeID, true, planned.prefetch.handleCallDone
-	call.start(r.newRangeRequest(call, planned))
+	call.start(r.newPageRequest(call, planned.KeyRange, wire.MaxPageBytes, 0))
 	return true
 }
 

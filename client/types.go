@@ -225,6 +225,10 @@ type FollowOptions struct {
 	// is off because the handler must then drop the keys that the snapshot does not contain; turn it on
 	// for a handler that honours SnapshotBegin and SnapshotEnd (journal/client.md).
 	AllowResnapshot bool
+	// ReadCopy, if set, replaces every snapshot by a reconciliation (see Reconcile): of a shard without a cursor,
+	// and of one whose cursor is refused. The handler then never sees SnapshotBegin, and gets deletions as changes.
+	// It runs like the handler, and its errors count as the handler's. With OldValues, it must yield values.
+	ReadCopy CopyReader
 	// Concurrency is the maximum number of concurrent handler calls, each for a different shard.
 	// 0 means 1.
 	Concurrency int
@@ -256,6 +260,9 @@ type Batch struct {
 	// is unconfirmed from now on. SnapshotEnd marks the last: the keys that the snapshot did not contain
 	// no longer exist. A snapshot that resumes from its cursor has no second SnapshotBegin.
 	SnapshotBegin, SnapshotEnd bool
+	// ReconciliationBegin marks the first batch of a reconciliation. The changes up to the batch with Done are
+	// relative to what ReadCopy yielded, not to PreviousCursor.
+	ReconciliationBegin bool
 	// Done marks the last batch of a diff: the consumer's copy of the shard now equals Root.
 	Done bool
 	// CaughtUp is true if Done is, and Root was the newest known root when the diff was requested.

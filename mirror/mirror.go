@@ -7,10 +7,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -34,18 +36,33 @@ type State struct {
 }
 
 type shardCopy struct {
-	mutex  sync.RWMutex // Guards the fields below.
-	state  State
-	values map[string][]byte
-	hashes *tree.Tree
+	shard uint32
+	mutex sync.RWMutex // Guards the fields below.
+	// shardCount is that of the cluster against which the copy was last reconciled, or 0.
+	shardCount uint32
+	state      State
+	values     map[string][]byte
+	hashes     *tree.Tree
 	// pending holds the unverified changes of the diff in progress.
 	pending []client.Change
 }
 
 // Follow keeps the copy of shards (none means all) current until ctx ends or a diff fails
-// verification. A later call resumes from the verified states. Calls must not overlap on a shard.
+// verification. A later call resumes from the verified states. If their cursors are refused, as after a long
+// outage or a restore, only the key ranges that differ are transferred. Calls must not overlap on a shard.
 func (m *Mirror) Follow(ctx context.Context, source *client.Client, shards ...uint32) error {
-	options := client.FollowOptions{Shards: shards, LoadCursors: m.loadCursors, AllowResnapshot: true, ReuseBytes: true, Concurrency: runtime.GOMAXPROCS(0)}
+	options := client.FollowOptions{Shards: shards, LoadCursors: m.loadCursors, ReuseBytes: true, Concurrency: runtime.GOMAXPROCS(0)}
+	options.ReadCopy = func(ctx context.Context, shard uint32, keys client.KeyRange) iter.Seq2[client.Record, error] {
+		return func(yield func(client.Record, error) bool) {
+			shardCount, err := source.GetShardCount(ctx)
+			if err == nil {
+				err = m.getShard(shard).readRecords(shardCount, keys, yield)
+			}
+			if err != nil {
+				yield(client.Record{}, client.StopFollow(err))
+			}
+		}
+	}
 	return source.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
 		if err := m.Apply(batch); err != nil {
 			return client.StopFollow(err)
@@ -62,17 +79,49 @@ func (m *Mirror) loadCursors(context.Context) (map[uint32]client.Cursor, error) 
 	return cursors, nil
 }
 
+func (m *Mirror) getShard(shard uint32) *shardCopy {
+	loaded, found := m.shards.Load(shard)
+	if !found {
+		loaded, _ = m.shards.LoadOrStore(shard, &shardCopy{shard: shard, values: map[string][]byte{}, hashes: tree.New()})
+	}
+	return loaded.(*shardCopy)
+}
+
+// readRecords yields the verified records in keys, for a reconciliation with a cluster of shardCount shards.
+func (s *shardCopy) readRecords(shardCount uint32, keys client.KeyRange, yield func(client.Record, error) bool) error {
+	s.mutex.Lock()
+	if s.shardCount != shardCount {
+		s.dropIfResharded(shardCount)
+	}
+	s.mutex.Unlock()
+	// Only Apply, which never runs beside a reconciliation's read, also uses the tree. Readers of values do not wait.
+	var start []byte
+	if len(keys.AfterKey) > 0 {
+		start = append(bytes.Clone(keys.AfterKey), 0)
+	}
+	return s.hashes.Scan(tree.Range{Start: start}, func(key []byte, value tree.Value) bool {
+		return keys.Contains(key) && yield(client.Record{Key: key, ValueHash: value.Hash}, nil)
+	})
+}
+
+// dropIfResharded empties a copy that has keys of other shards, as after a restore to another shard count.
+func (s *shardCopy) dropIfResharded(shardCount uint32) {
+	s.shardCount = shardCount
+	for key := range s.values {
+		if keyspace.LocateKey([]byte(key), shardCount) != s.shard {
+			s.state, s.values, s.hashes, s.pending = State{}, map[string][]byte{}, tree.New(), nil
+			return
+		}
+	}
+}
+
 // Apply takes a batch of an unfiltered Follow. The last batch of a diff makes the whole diff visible,
 // or fails with ErrRootMismatch and leaves the copy as it was before the diff.
 func (m *Mirror) Apply(batch *client.Batch) error {
-	loaded, found := m.shards.Load(batch.Shard)
-	if !found {
-		loaded, _ = m.shards.LoadOrStore(batch.Shard, &shardCopy{values: map[string][]byte{}, hashes: tree.New()})
-	}
-	shard := loaded.(*shardCopy)
+	shard := m.getShard(batch.Shard)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if batch.SnapshotBegin || batch.PreviousCursor == shard.state.Cursor {
+	if batch.SnapshotBegin || batch.ReconciliationBegin || batch.PreviousCursor == shard.state.Cursor {
 		shard.pending = nil // A diff that an earlier Follow left unfinished starts over.
 	}
 	for _, change := range batch.Changes {

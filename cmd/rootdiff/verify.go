@@ -23,10 +23,11 @@ func init() { addCommand(newVerifyCommand) }
 
 type verifyFlags struct {
 	recordfile.Options
-	root, rootsPath string
-	shardTexts      []string
-	shardCount      uint32
-	isProof         bool
+	root, rootsPath      string
+	shardTexts, prefixes []string
+	maxKeyCount          uint32
+	shardCount           uint32
+	isProof              bool
 }
 
 // expectedRoots holds trusted roots. A --root without --shard is shard 0 of 1, which covers every key.
@@ -42,8 +43,9 @@ func newVerifyCommand(global *globalFlags) *cobra.Command {
 	var options verifyFlags
 	command := &cobra.Command{
 		Use: "verify [FILE...]", Short: "Check a copy or a saved proof against roots",
-		Long: "Check a copy against --root, --roots, or else the cluster's current roots. It exits with 1 on a mismatch.\n\n" +
-			"A copy is an export in any order, or the JSON output of diff or follow, without a prefix filter. Several\n" +
+		Long: "Check a copy against --root, --roots, or else the cluster's current roots. It exits with 1 on a mismatch,\n" +
+			"and names the keys that differ if it has a cluster: without --root and --roots, or with --endpoints.\n\n" +
+			"A copy is an export in any order, or the JSON output of diff or follow; for a filtered one, pass --prefix. Several\n" +
 			"files apply in order. With --root and no --shard, all records are taken as one shard, and no cluster is needed.\n" +
 			"With --proof, FILE is the output of \"get --proof\". Roots that FILE itself names are never trusted.",
 		Example: "  rootdiff verify all.jsonl\n  rootdiff verify all.jsonl --roots roots.json\n" +
@@ -70,6 +72,9 @@ func newVerifyCommand(global *globalFlags) *cobra.Command {
 	flags.StringVar(&options.rootsPath, "roots", "", "file with the expected roots: export's JSON summary, a backup's manifest, or the response of /v1/shards")
 	flags.StringSliceVar(&options.shardTexts, "shard", nil, "check only the records of these shards")
 	flags.Uint32Var(&options.shardCount, "shard-count", 0, "the cluster's shard count, for --root with --shard (default: ask the cluster), or for a --roots file without one")
+	flags.StringArrayVar(&options.prefixes, "prefix", nil, "check only the keys with this prefix, against the cluster; may be repeated")
+	flags.Uint32Var(&options.maxKeyCount, "max-keys", 100, "how many differing keys to name per shard; 0 compares only roots")
+	addHexFlag(command)
 	flags.BoolVar(&options.isProof, "proof", false, `FILE is the output of "get --proof"`)
 	return command
 }
@@ -159,57 +164,6 @@ func (e *expectedRoots) readFile(path string, flagShardCount uint32) error {
 		return newUsageError("--roots: %s lists %d shards, expected all %d; select shards with --shard", path, e.shardCount, declaredCount)
 	}
 	return nil
-}
-
-type rootMismatch struct {
-	// Shard is nil if the whole copy was checked against one root.
-	Shard    *uint32   `json:"shard,omitempty"`
-	Expected tree.Hash `json:"expected_root"`
-	Actual   tree.Hash `json:"actual_root"`
-}
-
-func verifyCopy(ctx context.Context, command *dataCommand, paths []string, options *verifyFlags, expected expectedRoots) error {
-	copied := copycheck.New(expected.shardCount, expected.shards)
-	for _, path := range paths {
-		file, err := openInput(path)
-		if err != nil {
-			return err
-		}
-		err = copied.Load(ctx, file, options.Options)
-		if _ = file.Close(); err != nil {
-			return fmt.Errorf("%s: %w", file.Name(), err)
-		}
-	}
-	states, err := copied.ComputeStates(expected.shards)
-	if err != nil {
-		return err
-	}
-	isWholeCopy := options.root != "" && len(options.shardTexts) == 0
-	recordCount, mismatches := 0, []rootMismatch{}
-	for index, shard := range expected.shards {
-		if recordCount += states[index].RecordCount; states[index].Root == expected.roots[shard] {
-			continue
-		}
-		mismatch, label := rootMismatch{&shard, expected.roots[shard], states[index].Root}, fmt.Sprintf("shard %d: ", shard)
-		if isWholeCopy {
-			mismatch.Shard, label = nil, ""
-		}
-		if mismatches = append(mismatches, mismatch); !command.isJSON() {
-			fmt.Fprintf(command.stdout, "%sexpected root %s, actual %s from %d records\n", label, mismatch.Expected, mismatch.Actual, states[index].RecordCount)
-		}
-	}
-	if command.isJSON() {
-		err = writeJSON(command.stdout, map[string]any{"verified": len(mismatches) == 0, "record_count": recordCount, "shard_count": len(states), "mismatches": mismatches})
-	} else if len(mismatches) == 0 {
-		fmt.Fprintf(command.stdout, "verified: %d records match the roots of %d shards\n", recordCount, len(states))
-	}
-	switch {
-	case len(mismatches) == 0:
-		return err
-	case isWholeCopy:
-		return errors.New("the copy does not match the root; if it holds several shards, select one with --shard")
-	}
-	return fmt.Errorf("the copy does not match the roots of %d of %d shards", len(mismatches), len(states))
 }
 
 func verifyProof(command *dataCommand, path string, expected expectedRoots) error {

@@ -4,6 +4,7 @@ import { createSecureContext } from "node:tls";
 import { fileURLToPath } from "node:url";
 import * as grpc from "@grpc/grpc-js";
 import { loadSync, type ServiceDefinition } from "@grpc/proto-loader";
+import type { RangeReader } from "./reconcile.js";
 
 // The fields of store.proto that this program uses.
 export type Change = { kind: "KIND_ADD" | "KIND_UPDATE" | "KIND_DELETE"; key: Buffer; value: Buffer };
@@ -19,18 +20,21 @@ export type FollowOptions = {
   partitionCount: number;
   /** Returns the cursor of the last applied batch of each shard. */
   getCursors: () => string[];
+  /** Must replace every cursor by one that is not refused. */
+  reconcile: (readRanges: RangeReader) => Promise<void>;
   onRetry: (endpoint: string, error: Error) => void;
 };
 
 // Heartbeats come about twice a second.
 const SILENCE_TIMEOUT_MS = 3000;
+const READ_RANGES_TIMEOUT_MS = 60_000;
 const MAX_STALE_HEARTBEAT_COUNT = 6;
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 3000;
 const PERMANENT_CODES = [grpc.status.INVALID_ARGUMENT, grpc.status.UNAUTHENTICATED, grpc.status.PERMISSION_DENIED, grpc.status.UNIMPLEMENTED];
 
 const protoPath = fileURLToPath(new URL("../../api/rootdiff/v1/store.proto", import.meta.url));
-const { Follow } = loadSync(protoPath, { enums: String, defaults: true })["rootdiff.v1.Store"] as ServiceDefinition;
+const { Follow, ReadRanges } = loadSync(protoPath, { enums: String, defaults: true })["rootdiff.v1.Store"] as ServiceDefinition;
 
 function createTLSCredentials(caCertificate: Buffer): grpc.ChannelCredentials {
   // Node.js reads one list from each element of crl, and throws if an element has none.
@@ -38,13 +42,29 @@ function createTLSCredentials(caCertificate: Buffer): grpc.ChannelCredentials {
   return grpc.credentials.createFromSecureContext(createSecureContext({ ca: caCertificate, crl }));
 }
 
-async function* readStream(endpoint: string, options: FollowOptions): AsyncGenerator<ChangeBatch> {
-  const { caCertificate, token, partitionIndex, partitionCount } = options;
-  const client = new grpc.Client(endpoint, caCertificate ? createTLSCredentials(caCertificate) : grpc.credentials.createInsecure());
+function connect(endpoint: string, { caCertificate, token }: FollowOptions): { client: grpc.Client; metadata: grpc.Metadata } {
   const metadata = new grpc.Metadata();
   if (token) metadata.set("authorization", `Bearer ${token}`);
+  return { client: new grpc.Client(endpoint, caCertificate ? createTLSCredentials(caCertificate) : grpc.credentials.createInsecure()), metadata };
+}
+
+async function reconcileThrough(endpoint: string, options: FollowOptions): Promise<void> {
+  const { client, metadata } = connect(endpoint, options);
+  const { path, requestSerialize, responseDeserialize } = ReadRanges;
+  try {
+    await options.reconcile((request) =>
+      client.makeServerStreamRequest(path, requestSerialize, responseDeserialize, request, metadata, { deadline: Date.now() + READ_RANGES_TIMEOUT_MS }),
+    );
+  } finally {
+    client.close();
+  }
+}
+
+async function* readStream(endpoint: string, options: FollowOptions): AsyncGenerator<ChangeBatch> {
+  const { partitionIndex, partitionCount } = options;
+  const { client, metadata } = connect(endpoint, options);
   const consumerName = `indexer-${partitionIndex}-of-${partitionCount}`;
-  const request = { partitionIndex, partitionCount, consumerName, cursors: options.getCursors(), allowResnapshot: true };
+  const request = { partitionIndex, partitionCount, consumerName, cursors: options.getCursors() };
   const stream = client.makeServerStreamRequest(Follow.path, Follow.requestSerialize, Follow.responseDeserialize, request, metadata);
   // A node that is paused or cut off does not close the connection.
   const timer = setTimeout(() => stream.destroy(new Error(`no message for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
@@ -68,15 +88,20 @@ async function* readStream(endpoint: string, options: FollowOptions): AsyncGener
 /** Yields batches indefinitely. It throws only errors that a retry cannot fix. */
 export async function* followPartition(options: FollowOptions): AsyncGenerator<ChangeBatch> {
   let backoffMs = MIN_BACKOFF_MS;
+  let isCursorRefused = false;
   for (let attempt = options.partitionIndex; ; attempt++) {
     const endpoint = options.endpoints[attempt % options.endpoints.length];
     try {
+      if (isCursorRefused) await reconcileThrough(endpoint, options);
+      isCursorRefused = false;
       for await (const batch of readStream(endpoint, options)) {
         yield batch;
         backoffMs = MIN_BACKOFF_MS;
       }
     } catch (error) {
-      if (PERMANENT_CODES.includes((error as grpc.ServiceError).code)) throw error;
+      const { code } = error as grpc.ServiceError;
+      if (PERMANENT_CODES.includes(code)) throw error;
+      isCursorRefused ||= code === grpc.status.OUT_OF_RANGE;
       options.onRetry(endpoint, error as Error);
     }
     await sleep(backoffMs * (0.5 + Math.random() / 2));

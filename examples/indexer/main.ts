@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
 import { followPartition } from "./follow.js";
+import { findRepair } from "./reconcile.js";
 import { ShardIndex } from "./shard-index.js";
 
 async function runIndexer(): Promise<void> {
@@ -30,6 +31,13 @@ async function runIndexer(): Promise<void> {
     partitionIndex,
     partitionCount,
     getCursors: () => [...indexesByShard.values()].map(({ cursor }) => cursor),
+    async reconcile(readRanges) {
+      for (const [shard, index] of indexesByShard) {
+        const repair = await findRepair(readRanges, shard, index.entries);
+        index.applyRepair(repair);
+        console.error(`shard ${shard}: reconciled by reading ${repair.records.length} of ${index.recordCount} records`);
+      }
+    },
     onRetry: (endpoint, error) => console.error(`${endpoint}: ${error.message}; reconnecting`),
   })) {
     const index = indexesByShard.get(batch.shard) ?? new ShardIndex();

@@ -1,4 +1,5 @@
 import type { ChangeBatch } from "./follow.js";
+import type { Repair } from "./reconcile.js";
 import { computeRoot, hashValue, type Entry } from "./tree.js";
 
 type Document = Entry & { words: Set<string> };
@@ -16,6 +17,16 @@ export class ShardIndex {
     return this.documentsByKey.size;
   }
 
+  get entries(): Iterable<Entry> {
+    return this.documentsByKey.values();
+  }
+
+  applyRepair({ staleEntries, records, cursor }: Repair): void {
+    for (const { key } of staleEntries) this.removeDocument(key);
+    for (const { key, value } of records) this.addDocument(key, value);
+    this.cursor = cursor;
+  }
+
   applyBatch(batch: ChangeBatch): void {
     if (batch.previousCursor !== this.cursor) {
       throw new Error(`shard ${batch.shard}: expected previous cursor "${this.cursor}", actual "${batch.previousCursor}"`);
@@ -26,8 +37,7 @@ export class ShardIndex {
     }
     for (const { kind, key, value } of batch.changes) {
       this.removeDocument(key);
-      // Buffer.from copies the key, which would otherwise keep the whole message in memory.
-      if (kind !== "KIND_DELETE") this.addDocument({ key: Buffer.from(key), hash: hashValue(value), words: splitWords(value.toString()) });
+      if (kind !== "KIND_DELETE") this.addDocument(key, value);
     }
     this.cursor = batch.cursor;
   }
@@ -45,7 +55,9 @@ export class ShardIndex {
     return candidates.filter((document) => words.every((word) => document.words.has(word))).map(({ key }) => key.toString());
   }
 
-  private addDocument(document: Document): void {
+  private addDocument(key: Buffer, value: Buffer): void {
+    // Buffer.from copies the key, which would otherwise keep the whole message in memory.
+    const document = { key: Buffer.from(key), hash: hashValue(value), words: splitWords(value.toString()) };
     this.documentsByKey.set(document.key.toString("latin1"), document);
     for (const word of document.words) this.documentsByWord.set(word, (this.documentsByWord.get(word) ?? new Set()).add(document));
   }

@@ -149,3 +149,30 @@ test("two partitions reach every root through a node pause and a node kill", asy
   assert.ok(expectedKeys.length > 0);
   assert.deepEqual(actualKeys.sort(), expectedKeys.sort());
 });
+
+test("an index whose cursor has expired is reconciled", async (context) => {
+  const cluster = await Cluster.start(context, "--retention", "1s");
+  const recordCount = 1000;
+  const createPut = (_: unknown, index: number): Operation => ({ kind: "put", key: `{depot}${index}`, value: `${crypto.randomUUID()} loaded` });
+  const { shard } = await cluster.writeBatch(Array.from({ length: recordCount }, createPut));
+  const { child, outputLines, errorLines } = startIndexer(context, "--verify", "--endpoints", cluster.endpoints);
+  async function waitForRoot() {
+    const { root, cursor } = (await cluster.listShards())[shard];
+    await waitUntil(() => assert.match(outputLines.join(), new RegExp(root), errorLines.join("\n")));
+    return cursor;
+  }
+  const cursor = await waitForRoot();
+
+  // The indexer reads from the first node, which must not deliver the changes to its socket.
+  child.kill("SIGSTOP");
+  try {
+    cluster.killNode(cluster.liveNodes[0]);
+    await cluster.writeBatch([{ kind: "delete", key: "{depot}1" }, { kind: "put", key: "{depot}500", value: "lost" }, { kind: "put", key: "{depot}new", value: "" }]);
+    await waitUntil(async () => assert.equal((await cluster.sendRequest(`/v1/shards/${shard}/diff?from=${cursor}`)).status, 410));
+  } finally {
+    child.kill("SIGCONT");
+  }
+  await waitForRoot();
+  const [, readCount] = await waitUntil(() => [...new RegExp(`shard ${shard}: reconciled by reading (\\d+) of ${recordCount} `).exec(errorLines.join())!]);
+  assert.ok(Number(readCount) < recordCount / 10, `read ${readCount} records`);
+});

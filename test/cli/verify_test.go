@@ -33,6 +33,26 @@ func TestVerifyExport(t *testing.T) {
 	s.expectError(exitFailure, "1 of 4 shards", "verify", "all.jsonl")
 }
 
+func TestVerifyNamesKeysThatDiffer(t *testing.T) {
+	s := newShell(t)
+	s.putRecords("{named}/", 300)
+	s.runCommand("put", "{named}/changed", "1")
+	s.writeFile("all.jsonl", s.runCommand("export"))
+	s.writeFile("some.jsonl", s.runCommand("export", "--prefix", "{named}/"))
+	s.runCommand("put", "{named}-outside", "")
+	require.Contains(t, s.runCommand("verify", "some.jsonl", "--prefix", "{named}/"), "verified: ")
+
+	s.runCommand("put", "{named}/changed", "2")
+	s.runCommand("put", "{named}/new", "")
+	s = s.withStdin(`{"key":"{named}/old","value":""}`)
+	stdout, _ := s.expectExitCode(exitFailure, "verify", "all.jsonl", "-")
+	require.Contains(t, stdout, "records\n  missing\t{named}-outside\n  different\t{named}/changed\n  missing\t{named}/new\n  extra\t{named}/old\n")
+	stdout, _ = s.expectExitCode(exitFailure, "verify", "some.jsonl", "-", "--prefix", "{named}/", "--max-keys", "1", "-o", "json")
+	mismatch := s.parseObject(stdout)["mismatches"].([]any)[0].(map[string]any)
+	require.EqualValues(t, 3, mismatch["difference_count"])
+	require.Equal(t, []any{map[string]any{"kind": "different", "key": "{named}/changed"}}, mismatch["keys"])
+}
+
 func TestVerifyDiffAndFollow(t *testing.T) {
 	s := newShell(t)
 	shard := fmt.Sprint(s.locateKey("{copy}"))

@@ -51,6 +51,10 @@ var Bugs = map[string]Bug{
 	"scan_mixes_roots": {
 		Promises: []string{"scans_exact"}, ViolationPatterns: []string{"match no contents"},
 	},
+	// A page of several key ranges has the records of the first only.
+	"later_ranges_empty": {
+		Promises: []string{"reconciliation_exact"}, ViolationPatterns: []string{wrongDiffPattern},
+	},
 	// Three defects share a run, since each has its own verdict.
 	"http_drops_events": {
 		Promises:          []string{"diffs_exact", "follow_exactly_once", "doorbell_order"},

@@ -82,6 +82,13 @@ func TestLimitedTokenSeesNoOtherKeyInCursors(t *testing.T) {
 			}
 		},
 	}
+	t.Run("Ranges", func(t *testing.T) {
+		for _, query := range []string{"", "&hash_ratio=1", "&hash_ratio=512"} {
+			body := target.fetchBody(t, sender, "/v1/shards/0/ranges?prefix="+prefix+query)
+			assert.Contains(t, body, `"done":true`)
+			assert.NotContains(t, body, `"b/`)
+		}
+	})
 	for name, read := range readers {
 		t.Run(name, func(t *testing.T) {
 			for _, from := range []client.Cursor{"", emptyRoots[0].Cursor} {

@@ -198,6 +198,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 			{v1.Store_Diff_FullMethodName, &v1.DiffRequest{Prefixes: filter}, s.readers},
 			{v1.Store_Follow_FullMethodName, &v1.FollowRequest{Prefixes: filter}, s.readers},
 			{v1.Push_PushChanges_FullMethodName, newPushRequest(filter), s.readers},
+			{v1.Store_ReadRanges_FullMethodName, &v1.ReadRangesRequest{Prefixes: filter, Ranges: []*v1.KeyRange{{}}, HashRatio: 1}, s.readers},
 			{v1.Groups_RenewMembership_FullMethodName, &v1.GroupHeartbeat{Group: "billing", Prefixes: filter, Member: "1"}, s.readers},
 			{v1.Groups_ConfirmCursors_FullMethodName, &v1.ConfirmCursorsRequest{Group: "billing", Prefixes: filter}, s.readers},
 			{v1.Replica_Exchange_FullMethodName, newShardWrite(ownOperation, wire.Operation{Kind: wire.OperationPut, Key: key}), s.writers},
@@ -346,6 +347,7 @@ func (f *rightsFixture) listHTTPCases() []httpCase {
 		{"GET", "/v1/watch", "", readers},
 		{"POST", "/v1/watch", "shards=0", readers},
 		{"GET", "/v1/scan", "", readersOfAll},
+		{"GET", "/v1/shards/0/ranges?hash_ratio=1", "", readersOfAll},
 		{"GET", "/v1/follow", "", readersOfAll},
 		{"GET", "/v1/shards/0/diff", "", readersOfAll},
 		{"GET", "/v1/shards/0/diff?from=" + f.cursorsByPrefix[""], "", readersOfAll},
@@ -370,6 +372,7 @@ func (f *rightsFixture) listHTTPCases() []httpCase {
 			{"GET", "/v1/shards/0/diff?old_values=true&" + filter, "", s.readers},
 			{"GET", "/v1/follow?" + filter, "", s.readers},
 			{"POST", "/v1/follow", filter, s.readers},
+			{"POST", "/v1/shards/0/ranges?" + filter, "{}", s.readers},
 			{"GET", "/v1/follow?group=billing&" + filter, "", s.readers},
 			{"POST", "/v1/confirm", "group=billing&" + filter, s.readers},
 		}...)

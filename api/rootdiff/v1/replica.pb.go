@@ -1116,8 +1116,13 @@ type PageRead struct {
 	// Unless 0, a page that is cut short may divide the rest into ranges with about this many bytes of changes.
 	SplitBytes         uint32 `protobuf:"varint,21,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
 	AcceptsCompression bool   `protobuf:"varint,22,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Limits a snapshot to up to 256 key ranges, each as its after_key and its end_key. This field and hash_ratio
+	// need format version 2.
+	RangeBounds [][]byte `protobuf:"bytes,23,rep,name=range_bounds,json=rangeBounds,proto3" json:"range_bounds,omitempty"`
+	// As in ReadRangesRequest. Each change of the page is then the hash of a range, with its end as the key.
+	HashRatio     uint32 `protobuf:"varint,24,opt,name=hash_ratio,json=hashRatio,proto3" json:"hash_ratio,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageRead) Reset() {
@@ -1260,6 +1265,20 @@ func (x *PageRead) GetAcceptsCompression() bool {
 		return x.AcceptsCompression
 	}
 	return false
+}
+
+func (x *PageRead) GetRangeBounds() [][]byte {
+	if x != nil {
+		return x.RangeBounds
+	}
+	return nil
+}
+
+func (x *PageRead) GetHashRatio() uint32 {
+	if x != nil {
+		return x.HashRatio
+	}
+	return 0
 }
 
 type PageReadResult struct {
@@ -1757,7 +1776,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
 	"\x04root\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04root\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\rR\x06leader\"\x86\x04\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\"\xc8\x04\n" +
 	"\bPageRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -1780,7 +1799,10 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\aend_key\x18\x14 \x01(\fR\x06endKey\x12\x1f\n" +
 	"\vsplit_bytes\x18\x15 \x01(\rR\n" +
 	"splitBytes\x12/\n" +
-	"\x13accepts_compression\x18\x16 \x01(\bR\x12acceptsCompression\"\x88\x03\n" +
+	"\x13accepts_compression\x18\x16 \x01(\bR\x12acceptsCompression\x12!\n" +
+	"\frange_bounds\x18\x17 \x03(\fR\vrangeBounds\x12\x1d\n" +
+	"\n" +
+	"hash_ratio\x18\x18 \x01(\rR\thashRatio\"\x88\x03\n" +
 	"\x0ePageReadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +

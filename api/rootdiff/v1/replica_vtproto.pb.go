@@ -1033,6 +1033,24 @@ func (m *PageRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HashRatio != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashRatio))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.RangeBounds) > 0 {
+		for iNdEx := len(m.RangeBounds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RangeBounds[iNdEx])
+			copy(dAtA[i:], m.RangeBounds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RangeBounds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if m.AcceptsCompression {
 		i--
 		if m.AcceptsCompression {
@@ -2053,6 +2071,15 @@ func (m *PageRead) SizeVT() (n int) {
 	}
 	if m.AcceptsCompression {
 		n += 3
+	}
+	if len(m.RangeBounds) > 0 {
+		for _, b := range m.RangeBounds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HashRatio != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HashRatio))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5226,6 +5253,56 @@ func (m *PageRead) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsCompression = bool(v != 0)
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeBounds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RangeBounds = append(m.RangeBounds, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashRatio", wireType)
+			}
+			m.HashRatio = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashRatio |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

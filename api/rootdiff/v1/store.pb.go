@@ -123,7 +123,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Condition guards an operation. Unset means unconditional.
@@ -891,6 +891,262 @@ func (x *ScanResponse) GetRecords() []*Record {
 	return nil
 }
 
+// KeyRange is the keys after after_key, up to and including end_key. An empty key means no bound.
+type KeyRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterKey      []byte                 `protobuf:"bytes,1,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRange) ProtoMessage() {}
+
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeyRange) GetAfterKey() []byte {
+	if x != nil {
+		return x.AfterKey
+	}
+	return nil
+}
+
+func (x *KeyRange) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+type ReadRangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A cursor or a hexadecimal root. Empty means the current root.
+	To       string   `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Prefixes [][]byte `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// Up to 65,536 disjoint ranges in key order. For all keys, send one without bounds.
+	Ranges []*KeyRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Unless 0, divides the ranges into smaller ones and returns their hashes in place of the records. The
+	// records of each take about hash_ratio times the bytes of its hash to send.
+	HashRatio     uint32 `protobuf:"varint,5,opt,name=hash_ratio,json=hashRatio,proto3" json:"hash_ratio,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRangesRequest) Reset() {
+	*x = ReadRangesRequest{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRangesRequest) ProtoMessage() {}
+
+func (x *ReadRangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRangesRequest.ProtoReflect.Descriptor instead.
+func (*ReadRangesRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReadRangesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadRangesRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *ReadRangesRequest) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *ReadRangesRequest) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *ReadRangesRequest) GetHashRatio() uint32 {
+	if x != nil {
+		return x.HashRatio
+	}
+	return 0
+}
+
+type RangeHash struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// 16 bytes.
+	Hash          []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeHash) Reset() {
+	*x = RangeHash{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeHash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeHash) ProtoMessage() {}
+
+func (x *RangeHash) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeHash.ProtoReflect.Descriptor instead.
+func (*RangeHash) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RangeHash) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *RangeHash) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type ReadRangesResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Hashes  []*RangeHash           `protobuf:"bytes,2,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	// The root that was read. Its cursor is that of a copy in which every range equals the root's.
+	Root *ShardRoot `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	// Set on the last message. A stream that ends without it is incomplete.
+	Done          bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRangesResponse) Reset() {
+	*x = ReadRangesResponse{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRangesResponse) ProtoMessage() {}
+
+func (x *ReadRangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRangesResponse.ProtoReflect.Descriptor instead.
+func (*ReadRangesResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReadRangesResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ReadRangesResponse) GetHashes() []*RangeHash {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *ReadRangesResponse) GetRoot() *ShardRoot {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *ReadRangesResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 type ShardRoot struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -906,7 +1162,7 @@ type ShardRoot struct {
 
 func (x *ShardRoot) Reset() {
 	*x = ShardRoot{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1174,7 @@ func (x *ShardRoot) String() string {
 func (*ShardRoot) ProtoMessage() {}
 
 func (x *ShardRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1187,7 @@ func (x *ShardRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoot.ProtoReflect.Descriptor instead.
 func (*ShardRoot) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardRoot) GetShard() uint32 {
@@ -986,7 +1242,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1254,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1267,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListShardsRequest) GetShards() []uint32 {
@@ -1030,7 +1286,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1298,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1311,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardRoot {
@@ -1074,7 +1330,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1342,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1355,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LocateRequest) GetKey() []byte {
@@ -1118,7 +1374,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1386,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1399,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LocateResponse) GetShard() uint32 {
@@ -1165,7 +1421,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1433,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1446,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRequest) GetShards() []uint32 {
@@ -1224,7 +1480,7 @@ type Doorbell struct {
 
 func (x *Doorbell) Reset() {
 	*x = Doorbell{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1492,7 @@ func (x *Doorbell) String() string {
 func (*Doorbell) ProtoMessage() {}
 
 func (x *Doorbell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1505,7 @@ func (x *Doorbell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doorbell.ProtoReflect.Descriptor instead.
 func (*Doorbell) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Doorbell) GetShard() uint32 {
@@ -1312,7 +1568,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1580,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1593,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Heartbeat) GetStaleShards() []uint32 {
@@ -1357,7 +1613,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1625,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1638,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchResponse) GetDoorbells() []*Doorbell {
@@ -1412,7 +1668,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1680,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1693,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -1493,7 +1749,7 @@ type ChangeColumns struct {
 
 func (x *ChangeColumns) Reset() {
 	*x = ChangeColumns{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1761,7 @@ func (x *ChangeColumns) String() string {
 func (*ChangeColumns) ProtoMessage() {}
 
 func (x *ChangeColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1774,7 @@ func (x *ChangeColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeColumns.ProtoReflect.Descriptor instead.
 func (*ChangeColumns) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeColumns) GetKinds() []Change_Kind {
@@ -1597,7 +1853,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1865,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1878,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DiffRequest) GetShard() uint32 {
@@ -1689,7 +1945,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1957,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1970,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -1781,7 +2037,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +2049,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +2062,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FollowRequest) GetShards() []uint32 {
@@ -1915,7 +2171,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2183,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2196,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeBatch) GetShard() uint32 {
@@ -2025,7 +2281,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2293,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2306,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FollowResponse) GetBatches() []*ChangeBatch {
@@ -2083,7 +2339,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2351,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2364,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Assignment) GetShards() []uint32 {
@@ -2186,7 +2442,25 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"=\n" +
 	"\fScanResponse\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.rootdiff.v1.RecordR\arecords\"\x9b\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.rootdiff.v1.RecordR\arecords\"@\n" +
+	"\bKeyRange\x12\x1b\n" +
+	"\tafter_key\x18\x01 \x01(\fR\bafterKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xa3\x01\n" +
+	"\x11ReadRangesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12-\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x15.rootdiff.v1.KeyRangeR\x06ranges\x12\x1d\n" +
+	"\n" +
+	"hash_ratio\x18\x05 \x01(\rR\thashRatio\"L\n" +
+	"\tRangeHash\x12+\n" +
+	"\x05range\x18\x01 \x01(\v2\x15.rootdiff.v1.KeyRangeR\x05range\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xb3\x01\n" +
+	"\x12ReadRangesResponse\x12-\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.rootdiff.v1.RecordR\arecords\x12.\n" +
+	"\x06hashes\x18\x02 \x03(\v2\x16.rootdiff.v1.RangeHashR\x06hashes\x12*\n" +
+	"\x04root\x18\x03 \x01(\v2\x16.rootdiff.v1.ShardRootR\x04root\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"\x9b\x01\n" +
 	"\tShardRoot\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -2295,12 +2569,14 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\vassignments\x18\x03 \x03(\v2\x17.rootdiff.v1.AssignmentR\vassignments\"$\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards2\x96\x05\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards2\xe7\x05\n" +
 	"\x05Store\x12:\n" +
 	"\x03Put\x12\x17.rootdiff.v1.PutRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.rootdiff.v1.DeleteRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12>\n" +
 	"\x05Batch\x12\x19.rootdiff.v1.BatchRequest\x1a\x1a.rootdiff.v1.WriteResponse\x128\n" +
-	"\x03Get\x12\x17.rootdiff.v1.GetRequest\x1a\x18.rootdiff.v1.GetResponse\x12=\n" +
+	"\x03Get\x12\x17.rootdiff.v1.GetRequest\x1a\x18.rootdiff.v1.GetResponse\x12O\n" +
+	"\n" +
+	"ReadRanges\x12\x1e.rootdiff.v1.ReadRangesRequest\x1a\x1f.rootdiff.v1.ReadRangesResponse0\x01\x12=\n" +
 	"\x04Scan\x12\x18.rootdiff.v1.ScanRequest\x1a\x19.rootdiff.v1.ScanResponse0\x01\x12M\n" +
 	"\n" +
 	"ListShards\x12\x1e.rootdiff.v1.ListShardsRequest\x1a\x1f.rootdiff.v1.ListShardsResponse\x12A\n" +
@@ -2322,7 +2598,7 @@ func file_api_rootdiff_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(Operation_Kind)(0),        // 0: rootdiff.v1.Operation.Kind
 	(Change_Kind)(0),           // 1: rootdiff.v1.Change.Kind
@@ -2338,23 +2614,27 @@ var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(*ScanRequest)(nil),        // 11: rootdiff.v1.ScanRequest
 	(*Record)(nil),             // 12: rootdiff.v1.Record
 	(*ScanResponse)(nil),       // 13: rootdiff.v1.ScanResponse
-	(*ShardRoot)(nil),          // 14: rootdiff.v1.ShardRoot
-	(*ListShardsRequest)(nil),  // 15: rootdiff.v1.ListShardsRequest
-	(*ListShardsResponse)(nil), // 16: rootdiff.v1.ListShardsResponse
-	(*LocateRequest)(nil),      // 17: rootdiff.v1.LocateRequest
-	(*LocateResponse)(nil),     // 18: rootdiff.v1.LocateResponse
-	(*WatchRequest)(nil),       // 19: rootdiff.v1.WatchRequest
-	(*Doorbell)(nil),           // 20: rootdiff.v1.Doorbell
-	(*Heartbeat)(nil),          // 21: rootdiff.v1.Heartbeat
-	(*WatchResponse)(nil),      // 22: rootdiff.v1.WatchResponse
-	(*Change)(nil),             // 23: rootdiff.v1.Change
-	(*ChangeColumns)(nil),      // 24: rootdiff.v1.ChangeColumns
-	(*DiffRequest)(nil),        // 25: rootdiff.v1.DiffRequest
-	(*DiffResponse)(nil),       // 26: rootdiff.v1.DiffResponse
-	(*FollowRequest)(nil),      // 27: rootdiff.v1.FollowRequest
-	(*ChangeBatch)(nil),        // 28: rootdiff.v1.ChangeBatch
-	(*FollowResponse)(nil),     // 29: rootdiff.v1.FollowResponse
-	(*Assignment)(nil),         // 30: rootdiff.v1.Assignment
+	(*KeyRange)(nil),           // 14: rootdiff.v1.KeyRange
+	(*ReadRangesRequest)(nil),  // 15: rootdiff.v1.ReadRangesRequest
+	(*RangeHash)(nil),          // 16: rootdiff.v1.RangeHash
+	(*ReadRangesResponse)(nil), // 17: rootdiff.v1.ReadRangesResponse
+	(*ShardRoot)(nil),          // 18: rootdiff.v1.ShardRoot
+	(*ListShardsRequest)(nil),  // 19: rootdiff.v1.ListShardsRequest
+	(*ListShardsResponse)(nil), // 20: rootdiff.v1.ListShardsResponse
+	(*LocateRequest)(nil),      // 21: rootdiff.v1.LocateRequest
+	(*LocateResponse)(nil),     // 22: rootdiff.v1.LocateResponse
+	(*WatchRequest)(nil),       // 23: rootdiff.v1.WatchRequest
+	(*Doorbell)(nil),           // 24: rootdiff.v1.Doorbell
+	(*Heartbeat)(nil),          // 25: rootdiff.v1.Heartbeat
+	(*WatchResponse)(nil),      // 26: rootdiff.v1.WatchResponse
+	(*Change)(nil),             // 27: rootdiff.v1.Change
+	(*ChangeColumns)(nil),      // 28: rootdiff.v1.ChangeColumns
+	(*DiffRequest)(nil),        // 29: rootdiff.v1.DiffRequest
+	(*DiffResponse)(nil),       // 30: rootdiff.v1.DiffResponse
+	(*FollowRequest)(nil),      // 31: rootdiff.v1.FollowRequest
+	(*ChangeBatch)(nil),        // 32: rootdiff.v1.ChangeBatch
+	(*FollowResponse)(nil),     // 33: rootdiff.v1.FollowResponse
+	(*Assignment)(nil),         // 34: rootdiff.v1.Assignment
 }
 var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.PutRequest.condition:type_name -> rootdiff.v1.Condition
@@ -2365,45 +2645,52 @@ var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 5: rootdiff.v1.Operation.condition:type_name -> rootdiff.v1.Condition
 	6,  // 6: rootdiff.v1.BatchRequest.operations:type_name -> rootdiff.v1.Operation
 	3,  // 7: rootdiff.v1.BatchRequest.options:type_name -> rootdiff.v1.WriteOptions
-	14, // 8: rootdiff.v1.GetResponse.root:type_name -> rootdiff.v1.ShardRoot
+	18, // 8: rootdiff.v1.GetResponse.root:type_name -> rootdiff.v1.ShardRoot
 	12, // 9: rootdiff.v1.ScanResponse.records:type_name -> rootdiff.v1.Record
-	14, // 10: rootdiff.v1.ListShardsResponse.shards:type_name -> rootdiff.v1.ShardRoot
-	20, // 11: rootdiff.v1.WatchResponse.doorbells:type_name -> rootdiff.v1.Doorbell
-	21, // 12: rootdiff.v1.WatchResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	1,  // 13: rootdiff.v1.Change.kind:type_name -> rootdiff.v1.Change.Kind
-	1,  // 14: rootdiff.v1.ChangeColumns.kinds:type_name -> rootdiff.v1.Change.Kind
-	23, // 15: rootdiff.v1.DiffResponse.changes:type_name -> rootdiff.v1.Change
-	24, // 16: rootdiff.v1.DiffResponse.change_columns:type_name -> rootdiff.v1.ChangeColumns
-	23, // 17: rootdiff.v1.ChangeBatch.changes:type_name -> rootdiff.v1.Change
-	24, // 18: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
-	28, // 19: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
-	21, // 20: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	30, // 21: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
-	4,  // 22: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
-	5,  // 23: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
-	7,  // 24: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
-	9,  // 25: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
-	11, // 26: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
-	15, // 27: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
-	17, // 28: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
-	19, // 29: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
-	25, // 30: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
-	27, // 31: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
-	8,  // 32: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
-	8,  // 33: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
-	8,  // 34: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
-	10, // 35: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
-	13, // 36: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
-	16, // 37: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
-	18, // 38: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
-	22, // 39: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
-	26, // 40: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
-	29, // 41: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
-	32, // [32:42] is the sub-list for method output_type
-	22, // [22:32] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 10: rootdiff.v1.ReadRangesRequest.ranges:type_name -> rootdiff.v1.KeyRange
+	14, // 11: rootdiff.v1.RangeHash.range:type_name -> rootdiff.v1.KeyRange
+	12, // 12: rootdiff.v1.ReadRangesResponse.records:type_name -> rootdiff.v1.Record
+	16, // 13: rootdiff.v1.ReadRangesResponse.hashes:type_name -> rootdiff.v1.RangeHash
+	18, // 14: rootdiff.v1.ReadRangesResponse.root:type_name -> rootdiff.v1.ShardRoot
+	18, // 15: rootdiff.v1.ListShardsResponse.shards:type_name -> rootdiff.v1.ShardRoot
+	24, // 16: rootdiff.v1.WatchResponse.doorbells:type_name -> rootdiff.v1.Doorbell
+	25, // 17: rootdiff.v1.WatchResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	1,  // 18: rootdiff.v1.Change.kind:type_name -> rootdiff.v1.Change.Kind
+	1,  // 19: rootdiff.v1.ChangeColumns.kinds:type_name -> rootdiff.v1.Change.Kind
+	27, // 20: rootdiff.v1.DiffResponse.changes:type_name -> rootdiff.v1.Change
+	28, // 21: rootdiff.v1.DiffResponse.change_columns:type_name -> rootdiff.v1.ChangeColumns
+	27, // 22: rootdiff.v1.ChangeBatch.changes:type_name -> rootdiff.v1.Change
+	28, // 23: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
+	32, // 24: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
+	25, // 25: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	34, // 26: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
+	4,  // 27: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
+	5,  // 28: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
+	7,  // 29: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
+	9,  // 30: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
+	15, // 31: rootdiff.v1.Store.ReadRanges:input_type -> rootdiff.v1.ReadRangesRequest
+	11, // 32: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
+	19, // 33: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
+	21, // 34: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
+	23, // 35: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
+	29, // 36: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
+	31, // 37: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
+	8,  // 38: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
+	8,  // 39: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
+	8,  // 40: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
+	10, // 41: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
+	17, // 42: rootdiff.v1.Store.ReadRanges:output_type -> rootdiff.v1.ReadRangesResponse
+	13, // 43: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
+	20, // 44: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
+	22, // 45: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
+	26, // 46: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
+	30, // 47: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
+	33, // 48: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
+	38, // [38:49] is the sub-list for method output_type
+	27, // [27:38] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_store_proto_init() }
@@ -2422,7 +2709,7 @@ func file_api_rootdiff_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_store_proto_rawDesc), len(file_api_rootdiff_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Store_Delete_FullMethodName     = "/rootdiff.v1.Store/Delete"
 	Store_Batch_FullMethodName      = "/rootdiff.v1.Store/Batch"
 	Store_Get_FullMethodName        = "/rootdiff.v1.Store/Get"
+	Store_ReadRanges_FullMethodName = "/rootdiff.v1.Store/ReadRanges"
 	Store_Scan_FullMethodName       = "/rootdiff.v1.Store/Scan"
 	Store_ListShards_FullMethodName = "/rootdiff.v1.Store/ListShards"
 	Store_Locate_FullMethodName     = "/rootdiff.v1.Store/Locate"
@@ -44,6 +45,9 @@ type StoreClient interface {
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Get is linearizable.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	// ReadRanges streams the records, or the hashes, of key ranges at one root. docs/reconciliation.md shows
+	// how to repair a copy with it.
+	ReadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRangesResponse], error)
 	// Scan returns records in key order. Each shard is read at one root.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanResponse], error)
 	// ListShards returns roots that cover every write acknowledged before the request.
@@ -105,9 +109,28 @@ func (c *storeClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *storeClient) ReadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRangesResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[0], Store_ReadRanges_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadRangesRequest, ReadRangesResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_ReadRangesClient = grpc.ServerStreamingClient[ReadRangesResponse]
+
 func (c *storeClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[0], Store_Scan_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_Scan_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +169,7 @@ func (c *storeClient) Locate(ctx context.Context, in *LocateRequest, opts ...grp
 
 func (c *storeClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_Watch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Watch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +188,7 @@ type Store_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 
 func (c *storeClient) Diff(ctx context.Context, in *DiffRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DiffResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Diff_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Diff_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +207,7 @@ type Store_DiffClient = grpc.ServerStreamingClient[DiffResponse]
 
 func (c *storeClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FollowResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Follow_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Follow_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -214,6 +237,9 @@ type StoreServer interface {
 	Batch(context.Context, *BatchRequest) (*WriteResponse, error)
 	// Get is linearizable.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// ReadRanges streams the records, or the hashes, of key ranges at one root. docs/reconciliation.md shows
+	// how to repair a copy with it.
+	ReadRanges(*ReadRangesRequest, grpc.ServerStreamingServer[ReadRangesResponse]) error
 	// Scan returns records in key order. Each shard is read at one root.
 	Scan(*ScanRequest, grpc.ServerStreamingServer[ScanResponse]) error
 	// ListShards returns roots that cover every write acknowledged before the request.
@@ -246,6 +272,9 @@ func (UnimplementedStoreServer) Batch(context.Context, *BatchRequest) (*WriteRes
 }
 func (UnimplementedStoreServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedStoreServer) ReadRanges(*ReadRangesRequest, grpc.ServerStreamingServer[ReadRangesResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadRanges not implemented")
 }
 func (UnimplementedStoreServer) Scan(*ScanRequest, grpc.ServerStreamingServer[ScanResponse]) error {
 	return status.Error(codes.Unimplemented, "method Scan not implemented")
@@ -357,6 +386,17 @@ func _Store_Get_Handler(srv interface{}, ctx context.Context, dec func(interface
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Store_ReadRanges_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadRangesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StoreServer).ReadRanges(m, &grpc.GenericServerStream[ReadRangesRequest, ReadRangesResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_ReadRangesServer = grpc.ServerStreamingServer[ReadRangesResponse]
 
 func _Store_Scan_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ScanRequest)
@@ -471,6 +511,11 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadRanges",
+			Handler:       _Store_ReadRanges_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Scan",
 			Handler:       _Store_Scan_Handler,

@@ -28,6 +28,9 @@ type pageQuery struct {
 	// isCompressed and splitBytes are as in PageRead.
 	isCompressed bool
 	splitBytes   int
+	// ranges is nil except for a reconciliation, and hashRatio is as in PageRead.
+	ranges    []wire.KeyRange
+	hashRatio int
 }
 
 // The first byte of a cache key keeps pages and targets apart, whatever roots a request names.
@@ -59,7 +62,10 @@ func (q *pageQuery) appendParameters(key []byte) []byte {
 	if diff.From != nil {
 		key = appendRoot(key, diff.From)
 	}
-	key = wire.AppendUvarints(key, uint64(diff.MaxBytes), uint64(diff.MaxChanges), uint64(q.splitBytes))
+	key = wire.AppendUvarints(key, uint64(diff.MaxBytes), uint64(diff.MaxChanges), uint64(q.splitBytes), uint64(q.hashRatio), uint64(len(q.ranges)))
+	for _, keys := range q.ranges {
+		key = wire.AppendBytes(wire.AppendBytes(key, keys.AfterKey), keys.EndKey)
+	}
 	key = wire.AppendBytes(wire.AppendBytes(key, diff.AfterKey), diff.EndKey)
 	for _, prefix := range diff.Prefixes {
 		key = wire.AppendBytes(key, prefix)

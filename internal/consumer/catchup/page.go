@@ -42,7 +42,11 @@ func (q *pageQuery) buildPage(allocate func(byteCount int) []byte) (page builtPa
 	if q.isCompressed {
 		request.Allocate = rpc.TakeBuffer
 	}
-	page.DiffPage, err = q.store.ReadDiffPage(request)
+	if q.ranges != nil {
+		page.DiffPage, err = q.readRanges()
+	} else {
+		page.DiffPage, err = q.store.ReadDiffPage(request)
+	}
 	switch {
 	case err != nil:
 	case page.Done && len(request.EndKey) > 0:

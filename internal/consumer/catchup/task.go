@@ -60,6 +60,11 @@ func (t *task) parseRequest() (err error) {
 	if prefixes := request.Prefixes; len(prefixes) > 1 || len(prefixes) == 1 && len(prefixes[0]) == 0 {
 		diff.Prefixes = keyspace.NormalizePrefixes(prefixes)
 	}
+	t.query.hashRatio = int(request.HashRatio)
+	t.query.ranges, err = parseRanges(request)
+	if err != nil {
+		return err
+	}
 	if request.From != nil {
 		from, err := wire.ParseRoot(request.From)
 		if err != nil {

@@ -16,10 +16,14 @@ var scanRecordsField = rpc.GetFieldNumber(&rootdiffv1.ScanResponse{}, "records")
 
 // appendScannedRecord appends an element of ScanResponse.records.
 func appendScannedRecord(buffer, key, value []byte) []byte {
+	return appendRecord(buffer, scanRecordsField, key, value)
+}
+
+func appendRecord(buffer []byte, number protowire.Number, key, value []byte) []byte {
 	// The methods are called directly, so that the message stays on the stack.
 	message := rootdiffv1.Record{Key: key, Value: value}
 	size := message.SizeVT()
-	buffer = slices.Grow(rpc.AppendFieldHeader(buffer, scanRecordsField, size), size)
+	buffer = slices.Grow(rpc.AppendFieldHeader(buffer, number, size), size)
 	buffer = buffer[:len(buffer)+size]
 	_, _ = message.MarshalToSizedBufferVT(buffer) // It fills the end of buffer, and cannot fail.
 	return buffer

@@ -45,6 +45,7 @@ var (
 		http.MethodPut: (*Gateway).serveWrite, http.MethodDelete: (*Gateway).serveWrite,
 	}
 	diffHandlers   = handlersByMethod{http.MethodGet: (*Gateway).serveDiff}
+	rangesHandlers = handlersByMethod{http.MethodGet: (*Gateway).serveRanges, http.MethodPost: (*Gateway).serveRanges}
 	handlersByPath = map[string]handlersByMethod{
 		"/v1/kv":      keyHandlers,
 		"/v1/batch":   {http.MethodPost: (*Gateway).serveBatch},
@@ -64,6 +65,9 @@ func findRoute(path string) (handlers handlersByMethod, pathArgument string) {
 	if rest, found := strings.CutPrefix(path, "/v1/shards/"); found {
 		if shard, found := strings.CutSuffix(rest, "/diff"); found {
 			return diffHandlers, shard
+		}
+		if shard, found := strings.CutSuffix(rest, "/ranges"); found {
+			return rangesHandlers, shard
 		}
 	}
 	return handlersByPath[path], ""

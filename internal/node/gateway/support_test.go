@@ -42,8 +42,8 @@ func TestGateway(t *testing.T) {
 		"FollowResumesInMidDiff": testFollowResumesInMidDiff, "GRPCRecords": testGRPCRecords, "GRPCStreams": testGRPCStreams,
 		"ScansOfAllShardsAreLimited":      testScansOfAllShardsAreLimited,
 		"MalformedConditionsWriteNothing": testMalformedConditionsWriteNothing,
-		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact,
-		"GRPCColumns":                     testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
+		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact, "Ranges": testRanges,
+		"GRPCColumns": testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, embedded, auth.Unrestricted)) })
 	}

@@ -45,8 +45,10 @@ func (o object) addBool(name string, value bool) object {
 	return strconv.AppendBool(o.addName(name), value)
 }
 
-func (o object) addHash(name string, hash tree.Hash) object {
-	return append(hex.AppendEncode(append(o.addName(name), '"'), hash[:]), '"')
+func (o object) addHash(name string, hash tree.Hash) object { return o.addHex(name, hash[:]) }
+
+func (o object) addHex(name string, value []byte) object {
+	return append(hex.AppendEncode(append(o.addName(name), '"'), value), '"')
 }
 
 func (o object) addString(name, value string) object {

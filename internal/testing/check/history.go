@@ -326,6 +326,9 @@ type History struct {
 	Faults []Fault
 	Pauses []Pause
 	Stall  Stall
+
+	ReconciledCopies []*ReconciledCopy
+
 	// Failures lists node crashes, recoveries that timed out, and errors that ended a client.
 	Failures []string
 }

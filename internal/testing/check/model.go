@@ -101,6 +101,9 @@ func buildModel(history *History) *model {
 			observe(diff.Shard, target, diff.Return, false)
 		}
 	}
+	for _, copied := range history.ReconciledCopies {
+		observe(copied.Shard, copied.Target, copied.At, false)
+	}
 	for _, follower := range history.Followers {
 		for _, batch := range follower.Batches {
 			observe(batch.Shard, batch.Target, batch.At, false)

@@ -78,6 +78,7 @@ var validators = []struct {
 	{"follow_exactly_once", validateFollowers},
 	{"groups_exactly_once", validateGroup},
 	{"holds_exact", validateHold},
+	{"reconciliation_exact", validateReconciliations},
 	{"commits_unaffected", validateCommitLatency},
 	{"stalled_disconnected", validateDisconnects},
 	{"write_loops_end", validateWriteBacks},

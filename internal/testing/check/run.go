@@ -244,6 +244,7 @@ func (r *run) recordHistory(parent context.Context) error {
 	}
 	actors.Go(func() { r.runHTTPWatcher(ctx) })
 	actors.Go(func() { r.runScanner(ctx) })
+	actors.Go(func() { r.runReconciler(ctx) })
 	actors.Go(func() { r.runProofReader(ctx) })
 	actors.Go(func() { r.runWriteBackLoop(ctx) })
 	if err := r.runPhases(ctx); err != nil {

@@ -85,6 +85,10 @@ func newSample() *sample {
 		{Prefix: "p/", AfterKey: "p/a", Call: 90 * millisecond, Return: 101 * millisecond},
 		{Prefix: "p/", Error: "unavailable", Call: 300 * millisecond, Return: 310 * millisecond},
 	}
+	s.ReconciledCopies = []*ReconciledCopy{
+		{Filter: Filter{Prefixes: []string{"p/"}}, Target: s.roots[1], Records: []Change{{Kind: "add", Key: "p/a", Value: a1}, {Kind: "add", Key: "p/b", Value: b1}}, At: time.Second},
+		{Filter: Filter{Prefixes: []string{"p/"}}, Target: s.roots[3], Records: []Change{{Kind: "add", Key: "p/a", Value: a2}}, IsContinued: true, At: time.Second},
+	}
 	s.Diffs = []*Diff{
 		{From: &s.roots[1], Targets: s.roots[3:4], Filter: Filter{Prefixes: []string{"p/"}, OldValues: true}, IsDone: true, ResumeCount: 1, UsesHTTP: true,
 			Changes: []Change{{"update", "p/a", a2, a1}, {"delete", "p/b", Hash{}, b1}}, Call: time.Second, Return: time.Second},
@@ -159,6 +163,12 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"old current root":     func(s *sample) { s.RootReads[0].Root = s.roots[2] },
 		"position used again":  func(s *sample) { s.Writes[4].Position = s.roots[2].Position },
 		"refused write stored": func(s *sample) { s.Final[0].Contents["p/a"] = hashText("refused") },
+	},
+	"reconciliation_exact": {
+		"stale value":     func(s *sample) { s.ReconciledCopies[1].Records[0].Value = hashText("a1") },
+		"deleted key":     func(s *sample) { s.ReconciledCopies[0].Target = s.roots[3] },
+		"missing key":     func(s *sample) { s.ReconciledCopies[0].Records = s.ReconciledCopies[0].Records[:1] },
+		"needless change": func(s *sample) { s.ReconciledCopies[0].Errors = []string{"the change does not change the copy"} },
 	},
 	"writes_apply_once": {
 		"retry failed its own condition": func(s *sample) { s.Writes[1].Outcome = OutcomeConditionFailed },

@@ -1,4 +1,5 @@
 // Package copycheck recomputes the roots of a consumer's copy, and checks saved proofs, without a cluster.
+// With one, it also names the keys that differ.
 package copycheck
 
 import (
@@ -76,31 +77,37 @@ func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Opt
 	})
 }
 
-// ComputeStates returns the state of each of shards, which must be distinct.
-func (c *Copy) ComputeStates(shards []uint32) ([]ShardState, error) {
+// ComputeStates returns the state of each of shards, which must be distinct, in the keys with prefixes.
+func (c *Copy) ComputeStates(shards []uint32, prefixes [][]byte) ([]ShardState, error) {
 	states := make([]ShardState, len(shards))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, shard := range shards {
 		group.Go(func() (err error) {
-			states[index], err = c.computeState(shard)
+			states[index], err = c.computeState(shard, prefixes)
 			return err
 		})
 	}
 	return states, group.Wait()
 }
 
-func (c *Copy) computeState(shard uint32) (state ShardState, err error) {
+// isInEffect reports whether the copy holds the record of an edit. The shard's edits must be sorted.
+func (c *Copy) isInEffect(shard uint32, index int) bool {
+	edits := c.edits[shard]
+	current, streamShard := &edits[index], shard
+	if current.streamShard != nil {
+		streamShard = *current.streamShard
+	}
+	isReplaced := index+1 < len(edits) && bytes.Equal(current.key, edits[index+1].key)
+	return !isReplaced && !current.isDelete && current.batch >= c.snapshotBatches[streamShard]
+}
+
+func (c *Copy) computeState(shard uint32, prefixes [][]byte) (state ShardState, err error) {
 	edits := c.edits[shard]
 	slices.SortStableFunc(edits, func(first, second edit) int { return bytes.Compare(first.key, second.key) })
 	var builder tree.Builder
 	for index, current := range edits {
-		streamShard := shard
-		if current.streamShard != nil {
-			streamShard = *current.streamShard
-		}
-		isReplaced := index+1 < len(edits) && bytes.Equal(current.key, edits[index+1].key)
-		if isReplaced || current.isDelete || current.batch < c.snapshotBatches[streamShard] {
+		if !c.isInEffect(shard, index) || !keyspace.MatchesKey(prefixes, current.key) {
 			continue
 		}
 		if err := builder.Add(current.key, current.valueHash); err != nil {
