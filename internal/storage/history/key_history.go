@@ -31,9 +31,9 @@ type versionSource interface {
 // readNextHistory overwrites history with that of the smallest remaining key. All sources must be
 // versionSources.
 func (m *merger) readNextHistory(history *keyHistory) error {
-	history.key, history.states = append(history.key[:0], m.heads[m.heap[0]].key...), history.states[:0]
+	history.key, history.states = append(history.key[:0], m.heads[m.ranks[0].getIndex()].key...), history.states[:0]
 	for {
-		index := m.heap[0]
+		index := m.ranks[0].getIndex()
 		if head := &m.heads[index]; !head.isPlaceholder {
 			if err := m.sources[index].(versionSource).appendVersions(history, head); err != nil {
 				return err

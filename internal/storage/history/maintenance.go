@@ -2,13 +2,18 @@ package history
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
 
-const maintenanceRetryDelay = 5 * time.Second
+const (
+	maintenanceRetryDelay = 5 * time.Second
+	// damageRetryDelay is long, because each attempt may read gigabytes before it meets the damage again.
+	damageRetryDelay = 10 * time.Minute
+)
 
 // maintenanceState belongs to the goroutine that runs a store's merges and compactions, one at a time.
 // While there is none, it belongs to the Environment's maintenance goroutine.
@@ -17,6 +22,8 @@ type maintenanceState struct {
 	// compactedNumber is the base of the last compaction, which may have replaced no file.
 	compactedNumber atomic.Uint32
 	retryAt         time.Time
+	// damageRetryAt has the Unix time until which each kind of merge is skipped. Index 0 is compaction.
+	damageRetryAt [mergeKindCount]atomic.Int64
 }
 
 // scheduleMaintenance starts background work if any is due, or if an export has delayed the deletion of files.
@@ -28,8 +35,8 @@ func (s *Store) scheduleMaintenance(now time.Time) {
 	s.viewMutex.Lock()
 	hasObsoleteFiles := len(s.obsoleteFiles) > 0
 	s.viewMutex.Unlock()
-	current := s.view.Load()
-	if !hasObsoleteFiles && s.findDueBase(current) == nil && len(s.listDueMerges(current)) == 0 {
+	base, merges := s.listDueWork(s.view.Load())
+	if !hasObsoleteFiles && base == nil && len(merges) == 0 {
 		return
 	}
 	state.isRunning.Store(true)
@@ -63,20 +70,38 @@ func (s *Store) compact() error {
 // runMaintenanceStep frees the space of merged segments before it merges more, so a migration needs little.
 func (s *Store) runMaintenanceStep() (hasWorked bool, err error) {
 	current := s.view.Load()
-	base := s.findDueBase(current)
-	for _, task := range s.listDueMerges(current) {
+	base, merges := s.listDueWork(current)
+	for _, task := range merges {
 		if base != nil && len(current.runs) > 0 && task.kind != expireRuns {
 			break
 		}
 		if s.environment.reserveDiskSpace(s.directory, &task) {
 			defer s.environment.reservedDiskBytes.Add(-int64(task.outputBytes))
-			return true, s.runMerge(current, task)
+			return true, s.postponeIfDamaged(task.kind, s.runMerge(current, task))
 		}
 	}
 	if base == nil {
 		return false, nil
 	}
-	return true, s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1])
+	return true, s.postponeIfDamaged(0, s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1]))
+}
+
+// listDueWork returns the base of a compaction, or nil, and the merges. It omits the kinds that have
+// recently met damage, so the others go on until the store is repaired.
+func (s *Store) listDueWork(current *view) (base *segmentFile, merges []merge) {
+	now := time.Now().Unix()
+	isPostponed := func(task merge) bool { return now < s.maintenance.damageRetryAt[task.kind].Load() }
+	if !isPostponed(merge{}) {
+		base = s.findDueBase(current)
+	}
+	return base, slices.DeleteFunc(s.listDueMerges(current), isPostponed)
+}
+
+func (s *Store) postponeIfDamaged(kind mergeKind, err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		s.maintenance.damageRetryAt[kind].Store(time.Now().Add(damageRetryDelay).Unix())
+	}
+	return err
 }
 
 // A merge must leave these fractions of the disk free, and at most maxDiskMarginBytes. Both are below the

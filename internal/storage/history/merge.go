@@ -26,6 +26,7 @@ const (
 	rebuildBase
 	// expireRuns replaces the oldest undo runs by one with only the held roots. Without any, it reads nothing.
 	expireRuns
+	mergeKindCount
 )
 
 // merge replaces view.runs[start:end], and the unmerged segments up to last.Number. Its output takes

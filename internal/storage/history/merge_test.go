@@ -278,3 +278,17 @@ func TestDepthsSurviveMerges(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedBaseDoesNotStopOtherMerges(t *testing.T) {
+	memory := vfs.NewMem()
+	h := newUnmergedHarness(t, memory)
+	require.NoError(t, h.store.compact())
+	current := h.store.view.Load()
+	data, err := memory.UnsafeGetFileDataBuffer(current.runs[current.getBaseIndex()].GetPath())
+	require.NoError(t, err)
+	data[0] ^= 1
+	h.writeSegments(20)
+	require.ErrorIs(t, h.store.compact(), ErrCorrupt)
+	require.NoError(t, h.store.compact())
+	require.LessOrEqual(t, len(h.store.view.Load().getRetainedFiles()), smallPolicy.segmentBatchFiles)
+}

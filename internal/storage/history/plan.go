@@ -19,7 +19,7 @@ func (p *plan) reset() {
 	clear(p.lists)
 	clear(p.heads[:min(len(p.heads), len(p.sources))])
 	clear(p.sources)
-	p.lists, p.sources, p.heap, p.entriesRead = p.lists[:0], p.sources[:0], p.heap[:0], 0
+	p.lists, p.sources, p.ranks, p.entriesRead = p.lists[:0], p.sources[:0], p.ranks[:0], 0
 }
 
 func (p *plan) getNodesRead() int {

@@ -115,11 +115,3 @@ func (w *runWriter) commit() (*runFile, error) {
 	}
 	return &runFile{file, w.description, fileBytes}, nil
 }
-
-func countSharedBytes(first, second []byte) int {
-	length := 0
-	for length < min(len(first), len(second)) && first[length] == second[length] {
-		length++
-	}
-	return length
-}
