@@ -20,15 +20,23 @@ const groupRetryDelay = 20 * time.Millisecond
 
 var errReassigned = errors.New("the group assigned other shards")
 
-// ConfirmCursors tells the group with these prefixes that the batches up to cursors are applied. Only a
-// Follow with DeferConfirmation needs it. It fails with ErrNotFound if the group has never had a member.
-func (c *Client) ConfirmCursors(ctx context.Context, group string, prefixes [][]byte, cursors []Cursor) error {
+// Confirmation says that the batches of a group up to Cursors are applied.
+type Confirmation struct {
+	Group    string
+	Prefixes [][]byte
+	Cursors  []Cursor
+	// Member is the GroupMember of a Follow with NeedsKeepAlive, or empty.
+	Member string
+}
+
+// ConfirmCursors is needed only by a Follow with DeferConfirmation. It fails with ErrNotFound if the group has never had a member.
+func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) error {
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return err
 	}
-	request := &rootdiffv1.ConfirmCursorsRequest{Group: group, Prefixes: prefixes}
-	for _, cursor := range cursors {
+	request := &rootdiffv1.ConfirmCursorsRequest{Group: confirmation.Group, Prefixes: confirmation.Prefixes, Member: confirmation.Member}
+	for _, cursor := range confirmation.Cursors {
 		request.Cursors = append(request.Cursors, string(cursor))
 	}
 	ctx, cancel := c.withTimeout(ctx)

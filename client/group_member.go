@@ -110,7 +110,7 @@ func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartb
 func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartbeat {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	heartbeat := &rootdiffv1.GroupHeartbeat{Group: m.options.Group, Prefixes: m.prefixes, Member: m.id,
+	heartbeat := &rootdiffv1.GroupHeartbeat{Group: m.options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: m.options.NeedsKeepAlive,
 		Shards: slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.assignedShards, m.followedShards))))}
 	for shard, cursor := range m.cursors {
 		if cursor != "" && !m.options.DeferConfirmation && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {
@@ -195,6 +195,8 @@ func (o *FollowOptions) validateGroup() error {
 		return apierror.New(apierror.InvalidArgument, "a group member or stored cursors are set: expected a group too")
 	case o.Group != "" && (len(o.Shards) > 0 || o.Partition != Partition{}):
 		return apierror.New(apierror.InvalidArgument, "a group is set together with shards or a partition: expected at most one")
+	case o.NeedsKeepAlive && o.GroupMember == "":
+		return apierror.New(apierror.InvalidArgument, "a keep-alive is required: expected a group and a member too")
 	case o.StoreCursors && o.LoadCursors != nil:
 		return apierror.New(apierror.InvalidArgument, "both StoreCursors and LoadCursors are set: expected at most one")
 	}

@@ -208,6 +208,9 @@ type FollowOptions struct {
 	// StoreCursors continues each shard from the cursor that the cluster has stored for Group, in place
 	// of LoadCursors. Delivery is then at least once: after a crash, the last few seconds are repeated.
 	StoreCursors bool
+	// NeedsKeepAlive is for a proxy: the member has shards only while somebody calls ConfirmCursors with
+	// its GroupMember about every 500 ms.
+	NeedsKeepAlive bool
 	// OnAssign receives the member's shards whenever they change, while no handler runs.
 	OnAssign func(shards []uint32)
 	// Prefixes limits changes to keys with one of them. It must not be wider than a cursor's filter.

@@ -302,3 +302,36 @@ func TestHTTPAndGRPCMembersShareStoredCursors(t *testing.T) {
 	log.waitForBalance("grpc")
 	require.Zero(t, log.writeAndAwaitEvents())
 }
+
+func TestHTTPMemberWithoutKeepAlivesLosesItsShards(t *testing.T) {
+	log := newEventLog(startCluster(t, localcluster.Config{ShardCount: 12}))
+	log.startGoMember("a")
+	address := "http://" + log.Nodes()[0].HTTPAddress
+	request, err := http.NewRequestWithContext(log.newContext(), http.MethodGet, address+"/v1/follow?group=billing&prefix=events/&keep_alive=true", nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var assignment struct{ Member string }
+	for lines := bufio.NewScanner(response.Body); assignment.Member == "" && lines.Scan(); {
+		if data, isData := strings.CutPrefix(lines.Text(), "data: "); isData {
+			require.NoError(t, json.Unmarshal([]byte(data), &assignment))
+		}
+	}
+	stopKeepAlives := log.startMember(func(context.Context) {
+		confirmation, err := http.PostForm(address+"/v1/confirm", url.Values{"group": {"billing"}, "prefix": {eventPrefix}, "member": {assignment.Member}})
+		if assert.NoError(t, err) {
+			assert.NoError(t, confirmation.Body.Close())
+		}
+		time.Sleep(200 * time.Millisecond)
+	})
+	log.waitUntil(func(collect *assert.CollectT) {
+		log.mutex.Lock()
+		defer log.mutex.Unlock()
+		assert.Len(collect, log.shardsByMember["a"], 6)
+	})
+	stopKeepAlives() // The stream stays open and unread.
+	pausedAt := time.Now()
+	require.Zero(t, log.writeAndAwaitEvents())
+	t.Logf("the shards were read again after %s", time.Since(pausedAt))
+}

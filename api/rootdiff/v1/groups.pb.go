@@ -22,10 +22,12 @@ const (
 )
 
 type ConfirmCursorsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Prefixes      [][]byte               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	Cursors       []string               `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Group    string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Prefixes [][]byte               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Cursors  []string               `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// The member that is alive, for a stream with keep_alive. cursors may then be empty.
+	Member        string `protobuf:"bytes,4,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *ConfirmCursorsRequest) GetCursors() []string {
 	return nil
 }
 
+func (x *ConfirmCursorsRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
 type ConfirmCursorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -128,9 +137,13 @@ type GroupHeartbeat struct {
 	// Cursors to confirm, also of the shards that the member has just stopped reading.
 	Cursors []string `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// Passes the member's shards on at once.
-	IsLeaving     bool `protobuf:"varint,6,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLeaving bool `protobuf:"varint,6,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	// The sender is a proxy, so the lease runs from the member's last ConfirmCursors.
+	NeedsKeepAlive bool `protobuf:"varint,7,opt,name=needs_keep_alive,json=needsKeepAlive,proto3" json:"needs_keep_alive,omitempty"`
+	// Set between nodes for a ConfirmCursors, which neither joins nor renews by itself.
+	IsConfirmation bool `protobuf:"varint,8,opt,name=is_confirmation,json=isConfirmation,proto3" json:"is_confirmation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
@@ -205,6 +218,20 @@ func (x *GroupHeartbeat) GetIsLeaving() bool {
 	return false
 }
 
+func (x *GroupHeartbeat) GetNeedsKeepAlive() bool {
+	if x != nil {
+		return x.NeedsKeepAlive
+	}
+	return false
+}
+
+func (x *GroupHeartbeat) GetIsConfirmation() bool {
+	if x != nil {
+		return x.IsConfirmation
+	}
+	return false
+}
+
 type GroupAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that the member should read, sorted.
@@ -263,12 +290,13 @@ var File_api_rootdiff_v1_groups_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/rootdiff/v1/groups.proto\x12\vrootdiff.v1\"c\n" +
+	"\x1capi/rootdiff/v1/groups.proto\x12\vrootdiff.v1\"{\n" +
 	"\x15ConfirmCursorsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x18\n" +
-	"\acursors\x18\x03 \x03(\tR\acursors\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xab\x01\n" +
+	"\acursors\x18\x03 \x03(\tR\acursors\x12\x16\n" +
+	"\x06member\x18\x04 \x01(\tR\x06member\"\x18\n" +
+	"\x16ConfirmCursorsResponse\"\xfe\x01\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -276,7 +304,9 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x18\n" +
 	"\acursors\x18\x05 \x03(\tR\acursors\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x06 \x01(\bR\tisLeaving\"C\n" +
+	"is_leaving\x18\x06 \x01(\bR\tisLeaving\x12(\n" +
+	"\x10needs_keep_alive\x18\a \x01(\bR\x0eneedsKeepAlive\x12'\n" +
+	"\x0fis_confirmation\x18\b \x01(\bR\x0eisConfirmation\"C\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x18\n" +
 	"\acursors\x18\x02 \x03(\tR\acursors2\xb1\x01\n" +

@@ -2030,7 +2030,10 @@ type FollowRequest struct {
 	Group string `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
 	// A unique ID for a member that stores its own cursors. Its stream ends with unavailable when it is
 	// assigned further shards. Open it again within 2 s, with the same member and all stored cursors.
-	Member        string `protobuf:"bytes,12,opt,name=member,proto3" json:"member,omitempty"`
+	Member string `protobuf:"bytes,12,opt,name=member,proto3" json:"member,omitempty"`
+	// The member has shards only while it calls Groups.ConfirmCursors with its ID, which it should do every 500 ms.
+	// Without this a paused member, or one whose machine is lost, keeps its shards until the connection breaks.
+	KeepAlive     bool `protobuf:"varint,13,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2147,6 +2150,13 @@ func (x *FollowRequest) GetMember() string {
 		return x.Member
 	}
 	return ""
+}
+
+func (x *FollowRequest) GetKeepAlive() bool {
+	if x != nil {
+		return x.KeepAlive
+	}
+	return false
 }
 
 type ChangeBatch struct {
@@ -2331,8 +2341,10 @@ func (x *FollowResponse) GetAssignments() []*Assignment {
 }
 
 type Assignment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The ID of this member.
+	Member        string `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2372,6 +2384,13 @@ func (x *Assignment) GetShards() []uint32 {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Assignment) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
 }
 
 var File_api_rootdiff_v1_store_proto protoreflect.FileDescriptor
@@ -2534,7 +2553,7 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12A\n" +
-	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\x8a\x03\n" +
+	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xa9\x03\n" +
 	"\rFollowRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
@@ -2550,7 +2569,9 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"useColumns\x12\x14\n" +
 	"\x05group\x18\v \x01(\tR\x05group\x12\x16\n" +
-	"\x06member\x18\f \x01(\tR\x06member\"\xe7\x02\n" +
+	"\x06member\x18\f \x01(\tR\x06member\x12\x1d\n" +
+	"\n" +
+	"keep_alive\x18\r \x01(\bR\tkeepAlive\"\xe7\x02\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.rootdiff.v1.ChangeR\achanges\x12'\n" +
@@ -2566,10 +2587,11 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x0eFollowResponse\x122\n" +
 	"\abatches\x18\x01 \x03(\v2\x18.rootdiff.v1.ChangeBatchR\abatches\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\x129\n" +
-	"\vassignments\x18\x03 \x03(\v2\x17.rootdiff.v1.AssignmentR\vassignments\"$\n" +
+	"\vassignments\x18\x03 \x03(\v2\x17.rootdiff.v1.AssignmentR\vassignments\"<\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards2\xe7\x05\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\tR\x06member2\xe7\x05\n" +
 	"\x05Store\x12:\n" +
 	"\x03Put\x12\x17.rootdiff.v1.PutRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.rootdiff.v1.DeleteRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12>\n" +

@@ -1,12 +1,14 @@
 package group
 
 import (
+	"maps"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -38,7 +40,7 @@ func NewCoordinator(records []*peerpb.ConsumerRecord, now time.Time) *Coordinato
 	return c
 }
 
-// Result is the answer to one heartbeat: an assignment or an error.
+// Result is the answer to one heartbeat: an assignment, an error, or neither for a confirmation.
 type Result struct {
 	Assignment *rootdiffv1.GroupAssignment
 	Err        error
@@ -54,7 +56,7 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 	isPlanned := map[*group]bool{}
 	for index, heartbeat := range heartbeats {
 		g := groups[index]
-		if g == nil {
+		if g == nil || heartbeat.IsConfirmation {
 			continue
 		}
 		// Only a renewal shows that members can reach this coordinator.
@@ -80,21 +82,27 @@ func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shar
 	if err != nil {
 		return nil, err
 	}
+	leaseStart := g.getLeaseStart(heartbeat, now)
 	g.contactAt = now
 	for _, cursor := range heartbeat.Cursors {
 		if info, err := client.ParseCursor(client.Cursor(cursor)); err == nil {
-			g.confirmCursor(heartbeat.Member, cursor, &info)
+			g.confirmCursor(heartbeat, cursor, &info)
 		}
 	}
 	switch {
-	case heartbeat.Member == "":
+	case heartbeat.IsConfirmation:
+		if heartbeat.Member != "" && len(g.keepAlives) <= 2*maxMembersPerGroup {
+			g.keepAlives[heartbeat.Member] = now
+		}
 	case heartbeat.IsLeaving:
 		g.removeMember(heartbeat.Member)
 		g.hasDeparture = true
+	case now.Sub(leaseStart) >= wire.GroupLeaseDuration:
+		g.removeMember(heartbeat.Member)
 	case g.members[heartbeat.Member] == nil && len(g.members) >= maxMembersPerGroup && now.Sub(g.renewedAt) < recoveryDuration:
 		return nil, apierror.New(apierror.Overloaded, "group %q has its limit of %d members", heartbeat.Group, maxMembersPerGroup)
 	default:
-		g.renewMember(heartbeat.Member, heartbeat.Shards, now)
+		g.renewMember(heartbeat.Member, heartbeat.Shards, leaseStart, now)
 	}
 	return g, nil
 }
@@ -111,7 +119,7 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 	saved, groupCount := c.saved[id], len(c.groups)+len(c.saved)
 	switch {
 	case saved != nil:
-	case heartbeat.Member == "" || heartbeat.IsLeaving:
+	case heartbeat.IsConfirmation || heartbeat.IsLeaving:
 		return nil, apierror.New(apierror.NotFound, "group %q with the prefixes %q does not exist; its first member creates it", heartbeat.Group, heartbeat.Prefixes)
 	case groupCount >= maxGroupCount || c.cursorCount+len(shards) > maxCursorCount:
 		return nil, apierror.New(apierror.TooLarge, `the cluster has %d groups with %d cursors, limits are %d and %d; run "rootdiff consumer remove" for retired groups`,
@@ -147,6 +155,7 @@ func (c *Coordinator) RecordGenerations(generations []uint64, now time.Time) {
 // isUrgent is true if a member has left, which will not confirm its cursors to a later coordinator.
 func (c *Coordinator) TakeRecords(now time.Time, visit func(record *peerpb.ConsumerRecord, isUrgent bool)) {
 	for id, g := range c.groups {
+		maps.DeleteFunc(g.keepAlives, func(_ string, confirmedAt time.Time) bool { return now.Sub(confirmedAt) >= wire.GroupLeaseDuration })
 		if g.contactAt.After(g.recordedAt) {
 			visit(g.buildRecord(id, c.generations, now), g.hasDeparture)
 			g.recordedAt, g.hasDeparture = g.contactAt, false

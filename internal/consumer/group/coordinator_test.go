@@ -25,6 +25,8 @@ const (
 type simulatedMember struct {
 	shards          []uint32
 	nextHeartbeatAt time.Time
+	// A proxy sends the heartbeats of a member that needs a keep-alive, also while that is paused.
+	needsKeepAlive, isPaused bool
 }
 
 // simulation runs members that follow the protocol, and fails the test if two of them have one shard.
@@ -67,7 +69,10 @@ func (s *simulation) run(duration time.Duration) {
 		var heartbeats []*rootdiffv1.GroupHeartbeat
 		for _, id := range ids {
 			if m := s.members[id]; s.coordinator != nil && !m.nextHeartbeatAt.After(s.now) {
-				heartbeats = append(heartbeats, &rootdiffv1.GroupHeartbeat{Group: "billing", Member: id, Shards: m.shards})
+				heartbeats = append(heartbeats, &rootdiffv1.GroupHeartbeat{Group: "billing", Member: id, Shards: m.shards, NeedsKeepAlive: m.needsKeepAlive})
+				if m.needsKeepAlive && !m.isPaused {
+					heartbeats = append(heartbeats, &rootdiffv1.GroupHeartbeat{Group: "billing", Member: id, IsConfirmation: true})
+				}
 			}
 		}
 		if len(heartbeats) == 0 {
@@ -75,7 +80,9 @@ func (s *simulation) run(duration time.Duration) {
 		}
 		for index, result := range s.coordinator.ApplyHeartbeats(heartbeats, shardCount, s.now) {
 			require.NoError(s, result.Err)
-			s.adoptShards(s.members[heartbeats[index].Member], result.Assignment.Shards)
+			if !heartbeats[index].IsConfirmation {
+				s.adoptShards(s.members[heartbeats[index].Member], result.Assignment.Shards)
+			}
 		}
 		s.listOwners()
 	}
@@ -98,7 +105,9 @@ func (s *simulation) listOwners() map[uint32]string {
 	owners := map[uint32]string{}
 	for id, m := range s.members {
 		for _, shard := range m.shards {
-			if owners[shard] != "" {
+			if m.isPaused {
+				break
+			} else if owners[shard] != "" {
 				s.Fatalf("shard %d has the members %s and %s", shard, owners[shard], id)
 			}
 			owners[shard] = id
@@ -159,6 +168,7 @@ func TestMembersKeepTheirShardsAcrossAnAbsentCoordinator(t *testing.T) {
 	for name, isReplaced := range map[string]bool{"paused": false, "replaced": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, 1, 30)
+			s.members["1"].needsKeepAlive = true
 			owners, coordinator := s.listOwners(), s.coordinator
 			s.coordinator = nil
 			s.run(time.Minute)
@@ -176,6 +186,23 @@ func TestMembersKeepTheirShardsAcrossAnAbsentCoordinator(t *testing.T) {
 	}
 }
 
+func TestProxyDoesNotKeepAPausedMemberAlive(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.addMembers(1)
+	proxied := s.members["4"]
+	proxied.needsKeepAlive = true
+	s.run(3 * time.Second)
+	s.requireBalance()
+	proxied.isPaused = true
+	s.run(wire.GroupLeaseDuration + wire.GroupHeartbeatInterval)
+	require.Len(t, s.listOwners(), shardCount)
+	s.run(10 * time.Second)
+	require.Empty(t, proxied.shards)
+	proxied.isPaused = false
+	s.run(3 * time.Second)
+	s.requireBalance()
+}
+
 func TestThousandsOfMembersRejoin(t *testing.T) {
 	s := newSimulation(t, 1, 3000)
 	clear(s.members)
@@ -191,7 +218,7 @@ func TestLagFollowsConfirmedCursorsAcrossCoordinators(t *testing.T) {
 		return string((&client.Doorbell{Position: client.Position{Epoch: 1, Generation: generation}}).Cursor())
 	}
 	sendHeartbeat := func(member string, shards []uint32, cursors ...string) Result {
-		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "billing", Member: member, Shards: shards, Cursors: cursors}}, 1, now)[0]
+		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "billing", Member: member, Shards: shards, Cursors: cursors, IsConfirmation: member == ""}}, 1, now)[0]
 	}
 	var record *peerpb.ConsumerRecord
 	advanceShard := func(fromGeneration, toGeneration uint64) {
@@ -229,9 +256,10 @@ func TestInvalidHeartbeatsAreRefused(t *testing.T) {
 	topology := &rootdiffv1.Topology{ClusterId: append(make([]byte, 15), 1), ShardCount: shardCount}
 	foreignCursor := string((&client.Doorbell{}).Cursor())
 	for expected, heartbeats := range map[apierror.Code][]*rootdiffv1.GroupHeartbeat{
-		apierror.InvalidArgument: {{}, {Group: "\xff"}, {Group: "g", Shards: []uint32{shardCount}}, {Group: "g", Cursors: []string{"damaged"}}},
-		apierror.TooLarge:        {{Group: "g", Prefixes: [][]byte{make([]byte, wire.MaxKeyBytes)}}},
-		apierror.Resnapshot:      {{Group: "g", Cursors: []string{foreignCursor}}},
+		apierror.InvalidArgument: {{Member: "a"}, {Group: "g"}, {Group: "\xff", Member: "a"}, {Group: "g", Member: "a", Shards: []uint32{shardCount}},
+			{Group: "g", Cursors: []string{"damaged"}, IsConfirmation: true}},
+		apierror.TooLarge:   {{Group: "g", Member: "a", Prefixes: [][]byte{make([]byte, wire.MaxKeyBytes)}}},
+		apierror.Resnapshot: {{Group: "g", Cursors: []string{foreignCursor}, IsConfirmation: true}},
 	} {
 		for _, heartbeat := range heartbeats {
 			_, err := ValidateHeartbeat(heartbeat, topology)

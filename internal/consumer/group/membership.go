@@ -52,8 +52,8 @@ func (m *membership) mayWrite(id string, index int) bool {
 	return m.leases[index].owner == nil || m.leases[index].owner == m.members[id]
 }
 
-// renewMember records a heartbeat that lists the sorted heldShards.
-func (m *membership) renewMember(id string, heldShards []uint32, now time.Time) {
+// renewMember records a heartbeat that lists the sorted heldShards, and extends the lease from leaseStart.
+func (m *membership) renewMember(id string, heldShards []uint32, leaseStart, now time.Time) {
 	if now.Sub(m.renewedAt) >= wire.GroupLeaseDuration {
 		// A member that still has shards shows that the silence may have been the coordinator's.
 		if len(heldShards) > 0 {
@@ -69,7 +69,7 @@ func (m *membership) renewMember(id string, heldShards []uint32, now time.Time) 
 		renewed = &member{joinIndex: m.joinCount}
 		m.members[id], m.isUnbalanced = renewed, true
 	}
-	renewed.renewedAt, m.renewedAt = now, now
+	renewed.renewedAt, m.renewedAt = leaseStart, now
 	for index := range m.leases {
 		if l := &m.leases[index]; l.owner == renewed && l.target != renewed && !containsShard(heldShards, m.shards[index]) {
 			l.owner = nil

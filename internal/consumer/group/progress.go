@@ -7,6 +7,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // maxStoredCursorBytes bounds the cursors of one group, which share a log entry. A cursor that does not fit
@@ -23,10 +24,12 @@ type group struct {
 	contactAt, recordedAt time.Time
 	// hasDeparture is true from the moment that a member leaves until the next record.
 	hasDeparture bool
+	// keepAlives has the last confirmation of each member that names itself in them, for the duration of a lease.
+	keepAlives map[string]time.Time
 }
 
 func newGroup(shards []uint32, saved *peerpb.ConsumerRecord) *group {
-	g := &group{membership: newMembership(shards), progress: make([]*peerpb.GroupProgress, len(shards))}
+	g := &group{membership: newMembership(shards), progress: make([]*peerpb.GroupProgress, len(shards)), keepAlives: map[string]time.Time{}}
 	copy(g.progress, saved.GetProgress())
 	for index, progress := range g.progress {
 		if progress == nil {
@@ -37,22 +40,38 @@ func newGroup(shards []uint32, saved *peerpb.ConsumerRecord) *group {
 	return g
 }
 
-// confirmCursor stores a cursor, unless it comes from a member that has lost the shard, or from no member and is older
+// confirmCursor stores a cursor, unless it comes from a member that has lost the shard, or from a ConfirmCursors call and is older
 // than the stored one. An owner's cursor may move back, as after a restore of the consumer's database.
-func (g *group) confirmCursor(memberID, cursor string, info *client.CursorInfo) {
+func (g *group) confirmCursor(heartbeat *rootdiffv1.GroupHeartbeat, cursor string, info *client.CursorInfo) {
 	index, found := slices.BinarySearch(g.shards, info.Shard)
 	if !found {
 		return
 	}
 	stored, generation := g.progress[index], info.GetOldestGeneration()
 	cursorBytes := g.cursorBytes + len(cursor) - len(stored.Cursor)
-	if memberID != "" && !g.mayWrite(memberID, index) || memberID == "" && generation < stored.Generation || cursorBytes > maxStoredCursorBytes {
+	isOutdated := generation < stored.Generation
+	if !heartbeat.IsConfirmation {
+		isOutdated = !g.mayWrite(heartbeat.Member, index)
+	}
+	if isOutdated || cursorBytes > maxStoredCursorBytes {
 		return
 	}
 	g.progress[index], g.cursorBytes = &peerpb.GroupProgress{Cursor: cursor, Generation: generation}, cursorBytes
 	if generation == stored.Generation {
 		g.progress[index].SupersededUnixMs = stored.SupersededUnixMs
 	}
+}
+
+// getLeaseStart returns the time from which a heartbeat extends its member's lease. It must precede the update of contactAt.
+func (g *group) getLeaseStart(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) time.Time {
+	if !heartbeat.NeedsKeepAlive {
+		return now
+	}
+	// After an absence of the coordinator, the proxy's heartbeat may be the first to arrive.
+	if len(heartbeat.Shards) > 0 && (now.Sub(g.contactAt) >= wire.GroupLeaseDuration || now.Before(g.waitUntil)) {
+		g.keepAlives[heartbeat.Member] = now
+	}
+	return g.keepAlives[heartbeat.Member]
 }
 
 // buildRecord returns the group as a consumer, with its lag at the last contact.

@@ -35,17 +35,18 @@ func listShards(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32) ([]uint
 }
 
 // ValidateHeartbeat returns a copy of heartbeat that is within the limits and has sorted shards and normalized
-// prefixes. A heartbeat without a member only confirms cursors.
+// prefixes.
 func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv1.Topology) (*rootdiffv1.GroupHeartbeat, error) {
 	name, member := heartbeat.Group, heartbeat.Member
-	if name == "" || max(len(name), len(member)) > maxNameBytes || !utf8.ValidString(name) || !utf8.ValidString(member) {
+	if name == "" || member == "" && !heartbeat.IsConfirmation || max(len(name), len(member)) > maxNameBytes || !utf8.ValidString(name) || !utf8.ValidString(member) {
 		return nil, apierror.New(apierror.InvalidArgument, "group name and member have %d and %d bytes, expected UTF-8 of 1 to %d bytes", len(name), len(member), maxNameBytes)
 	}
 	if err := wire.ValidatePrefixes(heartbeat.Prefixes); err != nil {
 		return nil, err
 	}
 	valid := &rootdiffv1.GroupHeartbeat{
-		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes), IsLeaving: heartbeat.IsLeaving,
+		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
+		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
 	}
 	if err := checkCursorBytes(valid, heartbeat.Cursors, topology.ShardCount); err != nil {
 		return nil, err
@@ -61,7 +62,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		// A member may have loaded a cursor that its next read replaces with a snapshot. That must not end its lease.
 		if err := validateCursor(cursor, valid.Prefixes, topology); err == nil {
 			valid.Cursors = append(valid.Cursors, strings.Clone(cursor))
-		} else if member == "" {
+		} else if heartbeat.IsConfirmation {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"slices"
 
@@ -16,8 +17,12 @@ import (
 //
 // The stream of a member that stores its own cursors ends when it gains a shard, because the cursor in its
 // request may be hours old by then. Its fixed ID keeps the shards for it until it has reconnected.
-func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRequest, endStream context.CancelCauseFunc, sendAssignment func([]uint32) error) error {
+func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRequest, endStream context.CancelCauseFunc, sendAssignment func(*rootdiffv1.Assignment) error) error {
 	options.Group, options.GroupMember, options.StoreCursors = request.Group, request.Member, request.Member == ""
+	options.NeedsKeepAlive = request.KeepAlive
+	if request.KeepAlive && request.Member == "" {
+		options.GroupMember = rand.Text()
+	}
 	if options.StoreCursors {
 		options.LoadCursors = nil
 		if len(request.Cursors) > 0 {
@@ -31,7 +36,7 @@ func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRe
 		previousShards, isFirst = shards, false
 		if hasGainedShard && !options.StoreCursors {
 			endStream(apierror.New(apierror.Unavailable, "member %q was assigned further shards; open the stream again at once, with the stored cursors", request.Member))
-		} else if err := sendAssignment(shards); err != nil {
+		} else if err := sendAssignment(&rootdiffv1.Assignment{Shards: shards, Member: options.GroupMember}); err != nil {
 			endStream(err)
 		}
 	}
@@ -45,8 +50,8 @@ func (g *Gateway) serveGroupFollow(e *exchange, request *rootdiffv1.FollowReques
 	}
 	ids, fields := &eventIDs{}, jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	sink := e.newEventSink(dataPolicy)
-	sink.appendAssignment = func(buffer []byte, shards []uint32) []byte {
-		return endEvent(jsonform.AppendAssignment(append(buffer, "event: assignment\ndata: "...), shards))
+	sink.appendAssignment = func(buffer []byte, assignment *rootdiffv1.Assignment) []byte {
+		return endEvent(jsonform.AppendAssignment(append(buffer, "event: assignment\ndata: "...), assignment.Shards, assignment.Member))
 	}
 	return g.followChanges(e.request.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {
 		buffer = ids.appendID(buffer, batch.Shard, batch.Cursor)
@@ -58,19 +63,18 @@ func (g *Gateway) serveConfirm(e *exchange) error {
 	if err := e.readForm(); err != nil {
 		return err
 	}
-	group, prefixes := e.query.takeString("group"), e.query.takePrefixes()
-	var cursors []client.Cursor
+	confirmation := client.Confirmation{Group: e.query.takeString("group"), Prefixes: e.query.takePrefixes(), Member: e.query.takeString("member")}
 	for _, cursor := range e.query.takeList("cursor") {
-		cursors = append(cursors, client.Cursor(cursor))
+		confirmation.Cursors = append(confirmation.Cursors, client.Cursor(cursor))
 	}
 	if err := e.query.finish(); err != nil {
 		return err
 	}
 	ctx := e.request.Context()
-	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, prefixes); err != nil {
+	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, confirmation.Prefixes); err != nil {
 		return err
 	}
-	if err := g.client.ConfirmCursors(ctx, group, prefixes, cursors); err != nil {
+	if err := g.client.ConfirmCursors(ctx, confirmation); err != nil {
 		return err
 	}
 	e.writeJSON(http.StatusOK, []byte("{}"))

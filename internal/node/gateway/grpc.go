@@ -200,8 +200,8 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
 			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
 		},
-		appendAssignment: func(buffer []byte, shards []uint32) []byte {
-			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Assignments: []*rootdiffv1.Assignment{{Shards: shards}}})
+		appendAssignment: func(buffer []byte, assignment *rootdiffv1.Assignment) []byte {
+			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Assignments: []*rootdiffv1.Assignment{assignment}})
 		},
 		send: newSendFunction(stream, account, dataPolicy),
 	}

@@ -153,7 +153,7 @@ func (g *Gateway) serveFollow(e *exchange) error {
 		Shards: q.takeShards(), PartitionIndex: uint32(q.takeNumber("partition_index", 32)), PartitionCount: uint32(q.takeNumber("partition_count", 32)),
 		Prefixes: q.takePrefixes(), KeysOnly: q.takeBool("keys_only"), OldValues: q.takeBool("old_values"),
 		Cursors: q.takeList("cursor"), AllowResnapshot: q.takeBool("allow_resnapshot"), ConsumerName: q.takeString("consumer_name"),
-		Group: q.takeString("group"), Member: q.takeString("member"),
+		Group: q.takeString("group"), Member: q.takeString("member"), KeepAlive: q.takeBool("keep_alive"),
 	}
 	e.takeCompression()
 	if err := q.finish(); err != nil {

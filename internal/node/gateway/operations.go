@@ -231,12 +231,12 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			AllowResnapshot: request.AllowResnapshot, ConsumerName: request.ConsumerName, DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}
-		if request.Group != "" || request.Member != "" {
+		if request.Group != "" || request.Member != "" || request.KeepAlive {
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil)
-			if err := addGroupOptions(&options, request, cancel, func(shards []uint32) error {
-				return outbox.appendData(ctx, func(buffer []byte) []byte { return sink.appendAssignment(buffer, shards) })
+			if err := addGroupOptions(&options, request, cancel, func(assignment *rootdiffv1.Assignment) error {
+				return outbox.appendData(ctx, func(buffer []byte) []byte { return sink.appendAssignment(buffer, assignment) })
 			}); err != nil {
 				return err
 			}

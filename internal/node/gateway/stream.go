@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
@@ -44,7 +45,7 @@ type streamSink struct {
 	account         *admission.Account
 	appendHeartbeat func(buffer []byte, staleShards []uint32) []byte
 	// appendAssignment is set for a Follow.
-	appendAssignment func(buffer []byte, shards []uint32) []byte
+	appendAssignment func(buffer []byte, assignment *rootdiffv1.Assignment) []byte
 	// send owns its argument.
 	send func([]byte) error
 }

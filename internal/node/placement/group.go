@@ -28,14 +28,11 @@ type groupService struct {
 }
 
 func (s groupService) RenewMembership(ctx context.Context, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, error) {
-	if heartbeat.Member == "" {
-		return nil, apierror.New(apierror.InvalidArgument, "member is empty")
-	}
 	return s.agent.forwardGroupHeartbeat(ctx, heartbeat)
 }
 
 func (s groupService) ConfirmCursors(ctx context.Context, request *rootdiffv1.ConfirmCursorsRequest) (*rootdiffv1.ConfirmCursorsResponse, error) {
-	_, err := s.agent.forwardGroupHeartbeat(ctx, &rootdiffv1.GroupHeartbeat{Group: request.Group, Prefixes: request.Prefixes, Cursors: request.Cursors})
+	_, err := s.agent.forwardGroupHeartbeat(ctx, &rootdiffv1.GroupHeartbeat{Group: request.Group, Prefixes: request.Prefixes, Member: request.Member, Cursors: request.Cursors, IsConfirmation: true})
 	return &rootdiffv1.ConfirmCursorsResponse{}, err
 }
 

@@ -117,9 +117,9 @@ func AppendHeartbeat(buffer []byte, staleShards []uint32) []byte {
 	return beginObject(buffer).addNumbers("stale_shards", staleShards).end()
 }
 
-// AppendAssignment appends {"shards"}.
-func AppendAssignment(buffer []byte, shards []uint32) []byte {
-	return beginObject(buffer).addNumbers("shards", shards).end()
+// AppendAssignment appends {"shards", "member"}.
+func AppendAssignment(buffer []byte, shards []uint32, member string) []byte {
+	return beginObject(buffer).addNumbers("shards", shards).addString("member", member).end()
 }
 
 // AppendShardRoot appends {"shard", "epoch", "generation", "root", "cursor", "leader"}.

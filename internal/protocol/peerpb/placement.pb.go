@@ -733,10 +733,9 @@ func (x *GroupProgress) GetSupersededUnixMs() int64 {
 }
 
 type GroupHeartbeats struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// One without a member only confirms cursors.
-	Heartbeats    []*v1.GroupHeartbeat `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Heartbeats    []*v1.GroupHeartbeat   `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
