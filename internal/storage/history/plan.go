@@ -90,11 +90,11 @@ func (p *plan) addRun(r *reader, index int, source runSource) error {
 	return r.loadFences(source.run)
 }
 
-// addSegments adds the sources of the diff between two points after the runs. Whatever lies between two
-// checkpoints is compared as trees, so only the two edges read change sets.
+// addSegments adds the sources of the diff between two points after the runs. In a long range, and in a store without
+// runs, whatever lies between two checkpoints is compared as trees, so only the two edges read change sets.
 func (p *plan) addSegments(r *reader, from, to point) error {
 	first := r.view.findCheckpointAfter(from, to.number)
-	if first == nil {
+	if first == nil || len(r.view.runs) > 0 && to.number-from.number < r.store.environment.policy.maxIndexedSegments {
 		return p.addChangeSets(r, from, to)
 	}
 	last := r.view.findCheckpointBefore(to.number)

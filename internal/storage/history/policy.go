@@ -41,6 +41,9 @@ type policy struct {
 	segmentBatchFiles     int
 	segmentBatchBytes     uint64
 	forwardTier, undoTier tierPolicy
+	// A diff reads the change indexes of up to maxIndexedSegments after the runs, and otherwise compares trees. The indexes
+	// are sequential, while a tree diff reads old leaves from all over the files. Only a backlog of merges exceeds it.
+	maxIndexedSegments uint32
 	// minBaseMergeBytes keeps a small base from producing many small undo runs.
 	minBaseMergeBytes uint64
 	// Merged segments are compacted at maxMergedFiles files, or at nodeGarbageRatio times the size of the tree.
@@ -81,6 +84,7 @@ var defaultPolicy = policy{
 	segmentBatchBytes:       16 << 20,
 	forwardTier:             failpoint.SelectLimit(tierPolicy{10, 8}, tierPolicy{3, 2}),
 	undoTier:                failpoint.SelectLimit(tierPolicy{16, 6}, tierPolicy{3, 2}),
+	maxIndexedSegments:      failpoint.SelectLimit[uint32](64, 4),
 	minBaseMergeBytes:       failpoint.SelectLimit[uint64](32<<20, 16<<10),
 	maxMergedFiles:          failpoint.SelectLimit(192, 8),
 	nodeGarbageRatio:        8,
