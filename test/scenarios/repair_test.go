@@ -3,11 +3,14 @@
 package scenarios
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,36 +19,76 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
-// writeFlushedHistory gives shard 0 several large files on each node, and returns a root from each.
-func writeFlushedHistory(c *Cluster) (roots []wire.Root) {
-	for round := 0; len(roots) < 4 || len(listLargeFiles(c, 0)) < 3 || len(listLargeFiles(c, 1)) < 3 || len(listLargeFiles(c, 2)) < 3; round++ {
-		c.PutKeys(fmt.Sprintf("parcel/%d/", round), 200, 64<<10)
-		current := c.ListRoots()[0]
-		roots = append(roots, wire.Root{Position: current.Position, Hash: current.Root})
+const historyRoundCount = 4
+
+// readRoundValues returns the values with the given indexes in each round.
+func readRoundValues(c *Cluster, roundCount int, indexes ...int) (values [][]byte) {
+	for round := range roundCount {
+		for _, index := range indexes {
+			record, err := c.Client.Get(c.newContext(), fmt.Appendf(nil, "parcel/%d/%07d", round, index))
+			require.NoError(c.t, err)
+			values = append(values, record.Value)
+		}
 	}
+	return values
+}
+
+// writeFlushedHistory writes enough to shard 0 for several flushes, and returns the root after each round.
+func writeFlushedHistory(c *Cluster) (roots []wire.Root) {
+	for round := range historyRoundCount {
+		c.PutKeys(fmt.Sprintf("parcel/%d/", round), 200, 64<<10)
+		roots = append(roots, *convertRoot(c.ListRoots()[0]))
+	}
+	c.VerifyReplicas()
+	waitForMerges(c)
 	return roots
 }
 
-// listLargeFiles returns the files of shard 0 on a node that hold values, oldest first.
-func listLargeFiles(c *Cluster, index int) (paths []string) {
-	candidates, err := filepath.Glob(filepath.Join(c.Nodes()[index].DataDirectory, "shards", "0000", "*"))
+func listShardFiles(c *Cluster, index int) []string {
+	paths, err := filepath.Glob(filepath.Join(c.Nodes()[index].DataDirectory, "shards", "0000", "*.*"))
 	require.NoError(c.t, err)
-	for _, path := range candidates {
-		if info, err := os.Stat(path); err == nil && info.Size() > 32<<10 && !strings.HasSuffix(path, ".tmp") {
-			paths = append(paths, path)
-		}
-	}
 	return paths
 }
 
-// flipBit changes one bit of a file in place, at a fraction of its size.
-func flipBit(t *testing.T, path string, fraction float64) {
+// waitForMerges waits until no file of shard 0 is being written, and none has changed for two maintenance intervals.
+func waitForMerges(c *Cluster) {
+	var previous []string
+	changedAt := time.Now()
+	WaitUntil(c.t, Timeout, func() error {
+		paths := slices.Concat(listShardFiles(c, 0), listShardFiles(c, 1), listShardFiles(c, 2))
+		if !slices.Equal(paths, previous) || slices.ContainsFunc(paths, func(path string) bool { return filepath.Ext(path) == ".tmp" }) {
+			previous, changedAt = paths, time.Now()
+		}
+		if time.Since(changedAt) < 2*time.Second {
+			return fmt.Errorf("the files are still changing: %v", paths)
+		}
+		return nil
+	})
+}
+
+// damageValues flips a bit in every copy that a node's files have of values. Random values are stored raw.
+func damageValues(c *Cluster, index int, values [][]byte) {
+	damagedCount := 0
+	for _, path := range listShardFiles(c, index) {
+		data, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		for _, value := range values {
+			// A block may end within one of the two parts.
+			if offset := max(bytes.Index(data, value[1000:1016]), bytes.Index(data, value[1016:1032])); offset >= 0 {
+				flipBit(c.t, path, int64(offset))
+				damagedCount++
+			}
+		}
+	}
+	require.Positive(c.t, damagedCount)
+}
+
+// flipBit changes one bit of a file in place.
+func flipBit(t *testing.T, path string, offset int64) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer file.Close()
-	info, err := file.Stat()
-	require.NoError(t, err)
-	data, offset := make([]byte, 1), int64(float64(info.Size())*fraction)
+	data := make([]byte, 1)
 	_, err = file.ReadAt(data, offset)
 	require.NoError(t, err)
 	data[0] ^= 1
@@ -69,13 +112,13 @@ func TestTwoDamagedReplicasAndAnEmptyOneHeal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startParallel(t, localcluster.Config{ShardCount: 1})
 			roots := writeFlushedHistory(c)
+			first, second := readRoundValues(c, historyRoundCount, 10, 110), readRoundValues(c, historyRoundCount, 20, 120)
 			if isRestarted {
 				c.Kill(0)
 				c.Kill(1)
 			}
-			first, second := listLargeFiles(c, 0), listLargeFiles(c, 1)
-			flipBit(t, first[0], 0.1)
-			flipBit(t, second[len(second)-1], 0.5)
+			damageValues(c, 0, first)
+			damageValues(c, 1, second)
 			eraseNode(c, 2)
 			if isRestarted {
 				c.StartNodes(0, 1)
@@ -91,7 +134,7 @@ func TestScrubReportsDamageUntilItIsRepaired(t *testing.T) {
 	c := startParallel(t, localcluster.Config{ShardCount: 1, ExtraArguments: []string{"--scrub-period", "2s", "--repair-rate", "10MiB"}})
 	roots := writeFlushedHistory(c)
 	damaged, others := c.FindRoles(0)
-	flipBit(t, listLargeFiles(c, damaged)[0], 0.1)
+	damageValues(c, damaged, readRoundValues(c, 1, 10))
 	c.WaitForMetric(damaged, "rootdiff_incomplete_replicas", 1)
 	output, err := c.RunCommand(damaged, "status", "--check")
 	require.Error(t, err, output)
@@ -119,7 +162,23 @@ func TestDamagedLeaderDoesNotBlockARebuild(t *testing.T) {
 	c := startParallel(t, localcluster.Config{ShardCount: 1})
 	roots := writeFlushedHistory(c)
 	leader, followers := c.FindRoles(0)
-	flipBit(t, listLargeFiles(c, leader)[0], 0.1)
+	damageValues(c, leader, readRoundValues(c, 1, 10))
 	eraseNode(c, followers[0])
 	c.VerifyHistory(followers[0], 0, roots)
+}
+
+func TestScrubFindsDamageInTheLogOfARunningNode(t *testing.T) {
+	c := startParallel(t, localcluster.Config{ShardCount: 1, ExtraArguments: []string{"--scrub-period", "2s"}})
+	c.PutKeys("parcel/", 100, 1024)
+	c.VerifyReplicas()
+	directory := c.Nodes()[1].DataDirectory
+	flipBit(t, filepath.Join(directory, "log", "0000000000000001.log"), 200)
+	WaitUntil(t, Timeout, func() error {
+		if paths, _ := filepath.Glob(filepath.Join(directory, "damaged-*")); len(paths) != 1 {
+			return fmt.Errorf("expected one directory of moved files, actual %v", paths)
+		}
+		return nil
+	})
+	c.PutKeys("later/", 100, 64)
+	c.VerifyReplicas()
 }

@@ -28,11 +28,15 @@ func writeRounds(c *Cluster, roundCount int) (roots []wire.Root) {
 
 const roundKeyCount, roundBytes = 500, 2 << 20
 
-func TestReturningReplicaFetchesOnlyWhatItMissed(t *testing.T) {
-	// This binary keeps 3 MiB of log for an absent replica.
+// buildSmallLimitsBinary returns a node binary that keeps 3 MiB of log for an absent replica, and merges small runs.
+func buildSmallLimitsBinary(t *testing.T) string {
 	binary := filepath.Join(t.TempDir(), "rootdiff")
 	require.NoError(t, planted.Build(binary, []string{failpoint.SmallLimits}))
-	c := startParallel(t, localcluster.Config{ShardCount: 1, Binary: binary})
+	return binary
+}
+
+func TestReturningReplicaFetchesOnlyWhatItMissed(t *testing.T) {
+	c := startParallel(t, localcluster.Config{ShardCount: 1, Binary: buildSmallLimitsBinary(t)})
 	roots := writeRounds(c, 20)
 	c.VerifyReplicas()
 	leader, followers := c.FindRoles(0)
@@ -58,15 +62,12 @@ func TestReturningReplicaFetchesOnlyWhatItMissed(t *testing.T) {
 
 func TestNewReplicaVotesBeforeItHasHistory(t *testing.T) {
 	// At this rate the history takes about 8 s.
-	c := startParallel(t, localcluster.Config{ShardCount: 1, ExtraArguments: []string{"--repair-rate", "8MiB"}})
-	roots := writeRounds(c, 35)
+	c := startParallel(t, localcluster.Config{ShardCount: 1, Binary: buildSmallLimitsBinary(t), ExtraArguments: []string{"--repair-rate", "4MiB"}})
+	roots := writeRounds(c, 22)
 	c.VerifyReplicas()
-	leader, followers := c.FindRoles(0)
+	waitForMerges(c)
+	_, followers := c.FindRoles(0)
 	rebuilt, other := followers[0], followers[1]
-	// Without a recent flush the log would supply the history.
-	require.NoError(t, c.Terminate(leader))
-	c.StartNodes(leader)
-	c.WaitUntilHealthy()
 	eraseNode(c, rebuilt)
 	c.WaitForMetric(rebuilt, "rootdiff_incomplete_replicas", 1)
 	c.VerifyReplicas(rebuilt)

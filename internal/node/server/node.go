@@ -102,15 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer lock.Close()
 
-	err = runNode(ctx, config)
-	if lost, ok := errors.AsType[*lostLogError](err); ok {
-		if err := quarantineData(config, lost); err != nil {
-			return err
-		}
-		config.JoinAddresses = append(slices.Clone(config.JoinAddresses), lost.peerAddresses...)
-		return runNode(ctx, config)
-	}
-	return err
+	return runUntilLogIsIntact(ctx, config)
 }
 
 func runNode(parent context.Context, config Config) (err error) {
@@ -130,6 +122,7 @@ func runNode(parent context.Context, config Config) (err error) {
 	if err = n.start(ctx); err == nil {
 		n.logger.Info("node started", "grpc_address", config.AdvertiseAddress, "http_address", config.getAdvertisedHTTPAddress())
 		go n.runHealth(ctx)
+		go n.runLogScrub(ctx)
 		n.runMaintenance(ctx)
 	}
 	switch {
@@ -274,7 +267,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	n.host, err = multiraft.NewHost(multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
 		Health: n.health, GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() },
-		Admission: &n.admission, Logger: n.logger, OnFatal: n.fail, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
+		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
 	})
 	if err != nil {
 		return err

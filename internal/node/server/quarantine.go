@@ -1,11 +1,16 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
 // maxRejoinAddresses bounds the peers that a node which lost its log asks to readmit it.
@@ -32,6 +37,49 @@ func (n *node) newLostLogError(cause error) error {
 		}
 	}
 	return lost
+}
+
+// runUntilLogIsIntact starts the node again after it has found its log damaged or lost.
+func runUntilLogIsIntact(ctx context.Context, config Config) error {
+	for hasRejoined := false; ; {
+		err := runNode(ctx, config)
+		lost, isLost := errors.AsType[*lostLogError](err)
+		switch {
+		case isLost && !hasRejoined:
+			if err := quarantineData(config, lost); err != nil {
+				return err
+			}
+			config.JoinAddresses, hasRejoined = slices.Concat(config.JoinAddresses, lost.peerAddresses), true
+		case errors.Is(err, errRunningLogDamaged) && ctx.Err() == nil:
+			config.Logger.Error("restarting to recover the log", "error", err)
+			hasRejoined = false
+		default:
+			return err
+		}
+	}
+}
+
+// errRunningLogDamaged is the failure of a node whose log had opened. A start that cannot open it has a lostLogError.
+var errRunningLogDamaged = errors.New("found damage while running")
+
+// handleLogFailure stops the node after a failure of its replication.
+func (n *node) handleLogFailure(err error) {
+	if errors.Is(err, raftlog.ErrDamaged) {
+		err = fmt.Errorf("%w: %w", errRunningLogDamaged, err)
+	}
+	n.fail(err)
+}
+
+// runLogScrub verifies the log twice per scrub period. An idle node keeps the same file for months.
+func (n *node) runLogScrub(ctx context.Context) {
+	const fileInterval = 100 * time.Millisecond
+	for number := uint64(0); wait.Sleep(ctx, fileInterval) && (number > 0 || wait.Sleep(ctx, n.config.ScrubPeriod/2)); {
+		var err error
+		number, err = n.log.VerifyFile(number + 1)
+		if errors.Is(err, raftlog.ErrDamaged) {
+			n.handleLogFailure(err)
+		}
+	}
 }
 
 // quarantineData moves the node's state aside, so that it rejoins as if its disk were empty. Nothing

@@ -38,6 +38,8 @@ const (
 	HistoryQuery_KIND_FILES HistoryQuery_Kind = 5
 	// The contents of file, in several answers.
 	HistoryQuery_KIND_FILE_CONTENTS HistoryQuery_Kind = 6
+	// The files that the current state needs, if the last flush is not past to and they have no known damage.
+	HistoryQuery_KIND_STATE_FILES HistoryQuery_Kind = 7
 )
 
 // Enum value maps for HistoryQuery_Kind.
@@ -50,6 +52,7 @@ var (
 		4: "KIND_RECORDS",
 		5: "KIND_FILES",
 		6: "KIND_FILE_CONTENTS",
+		7: "KIND_STATE_FILES",
 	}
 	HistoryQuery_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -59,6 +62,7 @@ var (
 		"KIND_RECORDS":       4,
 		"KIND_FILES":         5,
 		"KIND_FILE_CONTENTS": 6,
+		"KIND_STATE_FILES":   7,
 	}
 )
 
@@ -255,8 +259,10 @@ type HistoryAnswer struct {
 	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// Another answer to the same query follows.
 	HasContinuation bool `protobuf:"varint,6,opt,name=has_continuation,json=hasContinuation,proto3" json:"has_continuation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The generation of the oldest root in the files, if older history exists.
+	PartialSince  uint64 `protobuf:"varint,7,opt,name=partial_since,json=partialSince,proto3" json:"partial_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryAnswer) Reset() {
@@ -331,11 +337,18 @@ func (x *HistoryAnswer) GetHasContinuation() bool {
 	return false
 }
 
+func (x *HistoryAnswer) GetPartialSince() uint64 {
+	if x != nil {
+		return x.PartialSince
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\xb3\x03\n" +
+	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\xc9\x03\n" +
 	"\fHistoryQuery\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.rootdiff.peer.v1.HistoryQuery.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -343,7 +356,7 @@ const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x11.rootdiff.v1.RootR\x02to\x12\x1b\n" +
 	"\tafter_key\x18\x05 \x01(\fR\bafterKey\x12)\n" +
 	"\x10after_generation\x18\x06 \x01(\x04R\x0fafterGeneration\x121\n" +
-	"\x04file\x18\a \x01(\v2\x1d.rootdiff.peer.v1.HistoryFileR\x04file\"\x8e\x01\n" +
+	"\x04file\x18\a \x01(\v2\x1d.rootdiff.peer.v1.HistoryFileR\x04file\"\xa4\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_FIRST_ROOT\x10\x01\x12\x0e\n" +
@@ -353,18 +366,20 @@ const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\fKIND_RECORDS\x10\x04\x12\x0e\n" +
 	"\n" +
 	"KIND_FILES\x10\x05\x12\x16\n" +
-	"\x12KIND_FILE_CONTENTS\x10\x06\"S\n" +
+	"\x12KIND_FILE_CONTENTS\x10\x06\x12\x14\n" +
+	"\x10KIND_STATE_FILES\x10\a\"S\n" +
 	"\vHistoryFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xcd\x01\n" +
+	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xf2\x01\n" +
 	"\rHistoryAnswer\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12\x19\n" +
 	"\blast_key\x18\x03 \x01(\fR\alastKey\x123\n" +
 	"\x05files\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.HistoryFileR\x05files\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12)\n" +
-	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation2V\n" +
+	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12#\n" +
+	"\rpartial_since\x18\a \x01(\x04R\fpartialSince2V\n" +
 	"\aHistory\x12K\n" +
 	"\x04Read\x12\x1e.rootdiff.peer.v1.HistoryQuery\x1a\x1f.rootdiff.peer.v1.HistoryAnswer(\x010\x01B@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 

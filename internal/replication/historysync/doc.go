@@ -6,7 +6,7 @@
 // a [Builder] replays the pages through the ordinary writer of a new store. It compares the hash of every root, so
 // nothing that a source got wrong is ever installed. None of this depends on the file format.
 //
-// Where a source is intact and all of its history is needed, [Fetcher.CopyFiles] copies its files, which costs no hashing.
+// A replica that has nothing copies the files of one intact source instead, which takes a tenth of the CPU time.
 //
 // A store that does not begin at the empty root is seeded: its first root is loaded in steps, each of which
 // publishes a seed root. Those have epoch 0, which no real root but the empty one has, and no source offers them.

@@ -51,6 +51,8 @@ func (s *LocalSource) Query(ctx context.Context, query *peerpb.HistoryQuery, rec
 		err = s.readRecords(query, answer)
 	case peerpb.HistoryQuery_KIND_FILES:
 		err = s.listFiles(answer)
+	case peerpb.HistoryQuery_KIND_STATE_FILES:
+		err = s.listStateFiles(query, answer)
 	case peerpb.HistoryQuery_KIND_FILE_CONTENTS:
 		writer := &answerWriter{receive: receive}
 		err = s.copyFile(query.File, writer)
@@ -157,9 +159,20 @@ func (s *LocalSource) listFiles(answer *peerpb.HistoryAnswer) error {
 	if s.PartialSince > 0 || s.IsDamaged {
 		return errors.New("the replica's history is partial or damaged")
 	}
-	for _, file := range s.ListFiles() {
-		answer.Files = append(answer.Files, &peerpb.HistoryFile{Name: file.Name, Bytes: file.Bytes, Checksum: file.Checksum})
+	answer.Files = formatFiles(s.ListFiles())
+	return nil
+}
+
+func (s *LocalSource) listStateFiles(query *peerpb.HistoryQuery, answer *peerpb.HistoryAnswer) error {
+	root, _, err := s.ReadDurableState()
+	if err != nil {
+		return err
 	}
+	if s.IsDamaged || root.Generation > query.To.GetGeneration() {
+		return fmt.Errorf("the replica is damaged, or its last flush at %s is too late", root.Position)
+	}
+	files, partialSince := s.ListStateFiles()
+	answer.Files, answer.PartialSince = formatFiles(files), max(partialSince, s.PartialSince)
 	return nil
 }
 

@@ -22,7 +22,7 @@ const (
 	// repairSuffix marks a replacement with all history under construction. Unless the replica's history is
 	// partial, it also records that the replica is damaged.
 	repairSuffix = ".repair"
-	// copySuffix marks an unfinished copy of a peer's files, which then becomes the replacement.
+	// copySuffix marks an unfinished copy of a peer's files, which then gets fetchSuffix or repairSuffix.
 	copySuffix = ".copy"
 )
 

@@ -211,7 +211,8 @@ func (m *Manager) startRepairIfNeeded(ctx context.Context, shard uint32, slot *r
 	group := slot.group
 	// A replica that has caught up from the log after all will not continue an interrupted snapshot.
 	if group != nil && !slot.isCleanedUp && !group.GetStatus().ConfirmedAt.IsZero() {
-		slot.isCleanedUp = m.removeDirectory(shard, fetchSuffix) == nil
+		slot.isCleanedUp = m.removeDirectory(shard, fetchSuffix) == nil &&
+			(m.needsRepair(group) || slot.stopTask != nil || m.removeDirectory(shard, copySuffix) == nil)
 	}
 	if group == nil || !m.needsRepair(group) || slot.stopTask != nil {
 		return

@@ -100,6 +100,15 @@ func (t *repairTask) copyFilesIfPartial(ctx context.Context) error {
 	if err != nil || len(names) > 0 || replica == nil || replica.partialSince == 0 {
 		return err
 	}
+	// The peer that supplied the state still has most of those files.
+	if !m.hasDirectory(t.shard, copySuffix) && replica.store.GetDamage() == nil {
+		source := replica.openSource()
+		err := m.linkStore(t.shard, source, nil, copySuffix)
+		source.Close()
+		if err != nil {
+			return err
+		}
+	}
 	fetcher := m.newFetcher(t.shard, listMemberNodes(t.group))
 	defer fetcher.Close()
 	fetcher.Pace = m.newPacer()

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
@@ -26,7 +25,8 @@ import (
 // receiver fetches the contents from all replicas, because only it knows what it has already:
 //
 //   - A returning replica replays the change sets that it has missed, onto links to its own files.
-//   - A new replica loads the records at the root, and votes. Its history is then partial, until a repair has copied the rest.
+//   - A new replica copies one peer's files without the old history, replays up to the root, and votes. Its history is then
+//     partial, until a repair has copied the rest. If no peer is intact, it loads the records at the root from all of them.
 //
 // In version 1 the sender exports all its files. Either form ends with the idempotency keys.
 
@@ -36,15 +36,10 @@ const (
 	partialMarkerPrefix = "partial-since-"
 )
 
-// maxReplayedDiskBytes is the size up to which a new replica replays all history at once, which then takes less
-// time than installing a second directory.
-var maxReplayedDiskBytes = failpoint.SelectLimit[uint64](4<<20, 64<<10)
-
 // snapshotReference precedes the node IDs and the shard state. Its fields are exported for encoding/binary.
 type snapshotReference struct {
 	Magic                 [len(referenceMagic)]byte
 	Root                  wire.Root
-	DiskBytes             uint64
 	NodeCount, StateBytes uint32
 }
 
@@ -77,7 +72,7 @@ func (r *Replica) writeReference(output io.Writer, nodeIDs []uint32) (state []by
 	if err != nil {
 		return nil, err
 	}
-	reference := snapshotReference{[4]byte([]byte(referenceMagic)), root, uint64(r.store.Stats().DiskBytes), uint32(len(nodeIDs)), uint32(len(state))}
+	reference := snapshotReference{[4]byte([]byte(referenceMagic)), root, uint32(len(nodeIDs)), uint32(len(state))}
 	for _, part := range []any{reference, nodeIDs, state} {
 		if err := binary.Write(output, binary.LittleEndian, part); err != nil {
 			return nil, err
@@ -165,9 +160,9 @@ func (t *fetchTask) getPath() string { return t.manager.getPath(t.shard, fetchSu
 // errNoStart means that the directory holds nothing to continue from.
 var errNoStart = errors.New("the directory has no usable root")
 
-// run tries the starting points in order of cost: an interrupted transfer, the replica's own files, and nothing.
+// run tries the starting points in order of cost: an interrupted transfer, the replica's own files, a peer's files, and nothing.
 func (t *fetchTask) run(ctx context.Context) (err error) {
-	for _, prepare := range []func(context.Context) (*historysync.Builder, error){t.resumeTransfer, t.linkOwnFiles, t.startEmpty} {
+	for _, prepare := range []func(context.Context) (*historysync.Builder, error){t.resumeTransfer, t.linkOwnFiles, t.copyPeerFiles, t.startEmpty} {
 		var builder *historysync.Builder
 		builder, err = prepare(ctx)
 		if err == nil {
@@ -222,45 +217,60 @@ func (t *fetchTask) linkOwnFiles(ctx context.Context) (*historysync.Builder, err
 	if err != nil {
 		return nil, err
 	}
-	var names []string
-	for _, file := range source.ListFiles() {
-		names = append(names, file.Name)
-	}
+	var extraNames []string
 	if partialSince > 0 {
-		names = append(names, getPartialMarkerName(partialSince))
+		extraNames = append(extraNames, getPartialMarkerName(partialSince))
 	}
-	// A directory with only some of the links would pass as an older store.
-	const linkSuffix = fetchSuffix + temporarySuffix
-	if err := m.config.FS.RemoveAll(m.getPath(t.shard, linkSuffix)); err != nil {
-		return nil, err
-	}
-	if err := linkFiles(m.config.FS, livePath, m.getPath(t.shard, linkSuffix), names); err != nil {
-		return nil, err
-	}
-	if err := m.renameDurably(m.getPath(t.shard, linkSuffix), t.getPath()); err != nil {
+	if err := m.linkStore(t.shard, source, extraNames, fetchSuffix); err != nil {
 		return nil, err
 	}
 	return t.resumeTransfer(ctx)
 }
 
-func (t *fetchTask) startEmpty(ctx context.Context) (*historysync.Builder, error) {
-	m, start := t.manager, t.reference.Root
-	first, err := t.fetcher.FindFirstRoot(ctx)
-	isComplete := err == nil && (t.reference.DiskBytes <= maxReplayedDiskBytes || first.Compare(start.Position) >= 0)
-	if isComplete && first.Compare(start.Position) < 0 {
-		start = first
+// linkStore atomically creates the directory with suffix, with links to the replica's files. With only some of them
+// it could pass as an older store.
+func (m *Manager) linkStore(shard uint32, source *historysync.LocalSource, names []string, suffix string) error {
+	for _, file := range source.ListFiles() {
+		names = append(names, file.Name)
 	}
+	temporaryPath := m.getPath(shard, suffix+temporarySuffix)
+	if err := m.config.FS.RemoveAll(temporaryPath); err != nil {
+		return err
+	}
+	if err := linkFiles(m.config.FS, m.getPath(shard, ""), temporaryPath, names); err != nil {
+		return err
+	}
+	return m.renameDurably(temporaryPath, m.getPath(shard, suffix))
+}
+
+func (t *fetchTask) copyPeerFiles(ctx context.Context) (*historysync.Builder, error) {
+	m, copyPath := t.manager, t.manager.getPath(t.shard, copySuffix)
+	partialSince, err := t.fetcher.CopyStateFiles(ctx, m.config.History, copyPath, t.reference.Root)
+	if errors.Is(err, historysync.ErrNoIntactPeer) && len(t.fetcher.Peers) > 0 && ctx.Err() == nil {
+		return nil, errNoStart
+	} else if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(m.markPartial(copyPath, partialSince), m.removeDirectory(t.shard, repairSuffix)); err != nil {
+		return nil, err
+	}
+	if err := m.renameDurably(copyPath, t.getPath()); err != nil {
+		return nil, err
+	}
+	return t.resumeTransfer(ctx)
+}
+
+func (t *fetchTask) startEmpty(context.Context) (*historysync.Builder, error) {
+	m := t.manager
 	if err := errors.Join(m.resetDirectory(t.shard, fetchSuffix), m.removeDirectory(t.shard, repairSuffix)); err != nil {
 		return nil, err
 	}
-	if !isComplete && start.Generation > 0 {
-		if err := m.writePartialMarker(t.getPath(), start.Generation); err != nil {
-			return nil, err
-		}
+	if err := m.markPartial(t.getPath(), t.reference.Root.Generation); err != nil {
+		return nil, err
 	}
 	builder, err := historysync.OpenBuilder(m.config.History, t.getPath())
 	if err == nil {
-		builder.StartAt(start)
+		builder.StartAt(t.reference.Root)
 	}
 	return builder, err
 }
@@ -269,7 +279,11 @@ func getPartialMarkerName(generation uint64) string {
 	return fmt.Sprint(partialMarkerPrefix, generation)
 }
 
-func (m *Manager) writePartialMarker(directory string, generation uint64) error {
+// markPartial makes directory durable, with a marker unless generation is 0.
+func (m *Manager) markPartial(directory string, generation uint64) error {
+	if generation == 0 {
+		return fsync.SyncDirectory(m.config.FS, directory)
+	}
 	file, err := m.config.FS.Create(m.config.FS.PathJoin(directory, getPartialMarkerName(generation)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ func (batch *Batch) AppendEntries(group GroupID, entries []*raftpb.Entry) {
 		batch.records = append(batch.records, record{
 			kind: kindEntry, group: group, index: entry.GetIndex(), term: entry.GetTerm(),
 			extra: uint64(entry.GetType()), data: entry.Data,
-			entry: entry, dataChecksum: computeDataChecksum(entry.Data),
+			entry: entry, dataBytes: uint32(len(entry.Data)), dataChecksum: computeDataChecksum(entry.Data),
 		})
 	}
 }

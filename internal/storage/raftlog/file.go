@@ -111,15 +111,19 @@ func (file *logFile) decodeHeader(data []byte) error {
 	return nil
 }
 
+func findFile(files []*logFile, position int64) *logFile {
+	return files[sort.Search(len(files), func(i int) bool { return files[i].startPosition > position })-1]
+}
+
 func readEntryData(files []*logFile, location entryLocation) ([]byte, error) {
 	if location.length == 0 {
 		return nil, nil
 	}
-	file := files[sort.Search(len(files), func(i int) bool { return files[i].startPosition > location.position })-1]
+	file := findFile(files, location.position)
 	offset := file.getOffset(location.position)
 	data := make([]byte, location.length)
 	if _, err := file.handle.ReadAt(data, offset); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("read log file %d at offset %d: %w", file.number, offset, err)
+		return nil, fmt.Errorf("read log file %d at offset %d: %w", file.number, offset, classifyReadError(err))
 	}
 	if actual := computeDataChecksum(data); actual != location.checksum {
 		return nil, fmt.Errorf("%w: file %d, offset %d: expected checksum %08x, actual %08x",

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -143,6 +144,7 @@ func (group *Group) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, er
 		index := low + uint64(i)
 		data, err := readEntryData(files, location)
 		if err != nil {
+			err = errors.Join(err, log.removeIndex(findFile(files, location.position).number))
 			return nil, log.recordFailure(fmt.Errorf("group %d, entry %d: %w", group.id, index, err))
 		}
 		entries[i] = &raftpb.Entry{Term: new(location.term), Index: new(index), Type: new(location.entryType), Data: data}
@@ -233,7 +235,7 @@ func (state *groupState) appendEntry(change *record, dataPosition int64) error {
 		state.cached = slices.Delete(state.cached, max(0, len(state.cached)-len(discarded)), len(state.cached))
 	}
 	location := entryLocation{
-		term: change.term, position: dataPosition, length: uint32(len(change.data)),
+		term: change.term, position: dataPosition, length: change.dataBytes,
 		checksum: change.dataChecksum, entryType: raftpb.EntryType(change.extra),
 	}
 	state.locations = append(state.locations, location)

@@ -31,6 +31,7 @@ type Log struct {
 	// maintenanceMutex serialises the creation and release of files.
 	maintenanceMutex sync.Mutex
 	freeFiles        []freeFile
+	indexedNumber    uint64 // of the last file that needs no new index
 
 	// syncMutex serialises frames and their callbacks.
 	syncMutex     sync.Mutex

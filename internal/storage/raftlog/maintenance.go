@@ -80,7 +80,7 @@ func (log *Log) maintainFiles() {
 	if log.GetFailure() != nil {
 		return
 	}
-	err := errors.Join(log.releaseFiles(), log.prepareNextFile())
+	err := errors.Join(log.releaseFiles(), log.prepareNextFile(), log.writeNextIndex())
 	if err == nil {
 		return
 	}
@@ -189,7 +189,7 @@ func (log *Log) releaseFile(file *logFile) error {
 
 	fs, path := log.config.FS, log.getPath(file.number, logSuffix)
 	info, err := file.handle.Stat()
-	if err := errors.Join(err, file.handle.Close()); err != nil {
+	if err := errors.Join(err, file.handle.Close(), log.removeIndex(file.number)); err != nil {
 		return err
 	}
 	if len(log.freeFiles) < maxFreeFileCount {

@@ -22,8 +22,11 @@ func (p *filePrefetcher) prefetchAfter(number uint64) {
 	}
 }
 
-// readFile leaves errors to the replay, which reads the same bytes.
+// readFile leaves errors to the replay, which reads the same bytes. It skips a file that has an index.
 func (p *filePrefetcher) readFile(number uint64) {
+	if _, err := p.log.config.FS.Stat(p.log.getPath(number, indexSuffix)); err == nil {
+		return
+	}
 	handle, err := p.log.config.FS.Open(p.log.getPath(number, logSuffix))
 	if err != nil {
 		return

@@ -32,8 +32,9 @@ type record struct {
 	data               []byte
 
 	// The remaining fields are not encoded.
-	entry        *raftpb.Entry // to be cached; nil during recovery
-	dataChecksum uint32
+	entry *raftpb.Entry // to be cached; nil during recovery
+	// dataBytes and dataChecksum describe the data of an entry, which an index omits.
+	dataBytes, dataChecksum uint32
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

@@ -157,7 +157,7 @@ func (replay *recovery) replayFile(number uint64) error {
 	if err := window.selectFile(handle); err != nil {
 		return err
 	}
-	encodedHeader, err := window.readAt(0, fileHeaderBytes)
+	encodedHeader, err := window.readHeader()
 	if err != nil {
 		return err
 	}
@@ -175,6 +175,13 @@ func (replay *recovery) replayFile(number uint64) error {
 		return err
 	}
 
+	if index := log.readIndex(file); index != nil {
+		log.indexedNumber = number
+		if err := replay.replayIndex(file, index); err != nil {
+			return fmt.Errorf("%w: index: %w", ErrDamaged, err)
+		}
+		return nil
+	}
 	log.activeFrameCount = 0
 	for {
 		offset := file.getOffset(log.pending.position)
@@ -197,12 +204,18 @@ func (replay *recovery) replayFile(number uint64) error {
 	}
 }
 
+func (log *Log) checkSuccessor(header frameHeader) error {
+	previous := log.lastFrame.header
+	if previous.sequence != 0 && (header.sequence != previous.sequence+1 || header.chain != computeChain(previous.chain, header.payloadChecksum)) {
+		return fmt.Errorf("frame %d is not the successor of frame %d", header.sequence, previous.sequence)
+	}
+	return nil
+}
+
 func (replay *recovery) replayFrame(header frameHeader, payload []byte) error {
 	log := replay.log
-	if previous := log.lastFrame.header; previous.sequence != 0 {
-		if header.sequence != previous.sequence+1 || header.chain != computeChain(previous.chain, header.payloadChecksum) {
-			return fmt.Errorf("frame %d is not the successor of frame %d", header.sequence, previous.sequence)
-		}
+	if err := log.checkSuccessor(header); err != nil {
+		return err
 	}
 	log.pending.position += frameHeaderBytes + int64(len(payload))
 	for len(payload) > 0 {
@@ -212,7 +225,7 @@ func (replay *recovery) replayFrame(header frameHeader, payload []byte) error {
 		}
 		payload = remainder
 		if change.kind == kindEntry {
-			change.dataChecksum = computeDataChecksum(change.data)
+			change.dataBytes, change.dataChecksum = uint32(len(change.data)), computeDataChecksum(change.data)
 		} else {
 			change.data = append([]byte(nil), change.data...)
 		}

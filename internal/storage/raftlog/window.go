@@ -31,6 +31,23 @@ func (window *fileWindow) selectFile(handle vfs.File) error {
 	return err
 }
 
+// readHeader reads no more than the file's header, since an index may make the rest unnecessary.
+func (window *fileWindow) readHeader() ([]byte, error) {
+	if window.fileBytes < fileHeaderBytes {
+		return nil, nil
+	}
+	header := make([]byte, fileHeaderBytes)
+	_, err := window.handle.ReadAt(header, 0)
+	return header, classifyReadError(err)
+}
+
+func classifyReadError(err error) error {
+	if diskerror.IsDataLoss(err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
 // readAt returns at least minBytes from offset on, or the remainder of the file if that is shorter.
 // The result is valid until the next call.
 func (window *fileWindow) readAt(offset int64, minBytes uint64) ([]byte, error) {
@@ -43,10 +60,7 @@ func (window *fileWindow) readAt(offset int64, minBytes uint64) ([]byte, error) 
 		window.start, window.data = offset, slices.Grow(window.data[:0], size)[:size]
 		if _, err := window.handle.ReadAt(window.data, offset); err != nil {
 			window.data = window.data[:0]
-			if diskerror.IsDataLoss(err) {
-				err = fmt.Errorf("%w: %w", ErrDamaged, err)
-			}
-			return nil, err
+			return nil, classifyReadError(err)
 		}
 	}
 	return window.data[offset-window.start:], nil
@@ -61,6 +75,15 @@ func (window *fileWindow) readFrame(offset int64, salt uint64) (header frameHead
 	data, err = window.readAt(offset, frameHeaderBytes+header.length)
 	payload, isValid = header.getPayload(data)
 	return header, payload, isValid, err
+}
+
+// readDurableFrame is readFrame for a frame that is known to have been synced.
+func (window *fileWindow) readDurableFrame(offset int64, salt uint64) (frameHeader, []byte, error) {
+	header, payload, isValid, err := window.readFrame(offset, salt)
+	if err == nil && !isValid {
+		err = fmt.Errorf("%w: the frame at offset %d is invalid", ErrDamaged, offset)
+	}
+	return header, payload, err
 }
 
 // findFrameHeader reports whether a valid header with salt starts at or after offset.

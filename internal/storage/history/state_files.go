@@ -1,0 +1,57 @@
+package history
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+)
+
+// minOmittedDivisor keeps a copy whole unless the undo runs are at least this fraction of the other files. Omitting
+// less would not be worth the second pass that fetches them.
+const minOmittedDivisor = 4
+
+// ListStateFiles is ListFiles without the undo runs, which only older roots need. The files that remain are bounded by
+// a few times the live data, whatever the retention. partialSince is the generation of their oldest root, or 0 if no
+// file is omitted. A directory with these files opens after CompleteStateFiles.
+func (f *Frozen) ListStateFiles() (files []FileInfo, partialSince uint64) {
+	current := f.store.view.Load()
+	files, undoCount := f.ListFiles(), max(current.getBaseIndex(), 0)
+	sumBytes := func(files []FileInfo) (byteCount int64) {
+		for _, file := range files {
+			byteCount += file.Bytes
+		}
+		return byteCount
+	}
+	hasRoots := slices.ContainsFunc(current.runs[:undoCount], func(run *runFile) bool { return run.RootCount > 0 })
+	if !hasRoots || sumBytes(files[:undoCount]) < sumBytes(files[undoCount:])/minOmittedDivisor {
+		return files, 0
+	}
+	return files[undoCount:], current.runs[undoCount].End.Root.Generation
+}
+
+// CompleteStateFiles adds the empty run that stands for omitted undo runs, as after their expiry.
+func (e *Environment) CompleteStateFiles(directory string) error {
+	filesystem := e.config.FS
+	names, err := filesystem.List(directory)
+	findRun := func(kind runKind) int {
+		return slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, runKindNames[kind]+runSuffix) })
+	}
+	if err != nil || findRun(baseRun) < 0 || findRun(undoRun) >= 0 {
+		return err
+	}
+	encoded, _, err := segment.ReadMetadata(filesystem, filesystem.PathJoin(directory, names[findRun(baseRun)]))
+	if err != nil {
+		return err
+	}
+	base, err := decodeRunMetadata(encoded)
+	if err != nil {
+		return err
+	}
+	writer, err := (&Store{environment: e, directory: directory}).createRunWriter(runMetadata{FirstNumber: 1, Kind: undoRun, IsExpired: true, End: base.End})
+	if err != nil {
+		return err
+	}
+	_, err = writer.commit()
+	return err
+}
