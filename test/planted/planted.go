@@ -29,7 +29,7 @@ var hookPatches = []Patch{
 // and clients close idle streams and connections. The patched binary
 // must also run the check, since that holds the clients.
 var LargeCluster = []Patch{
-	{"internal/node/placement/planner/roles.go", "minimumRelayCount      = 8", "minimumRelayCount = 2"},
+	{"internal/node/placement/planner/roles.go", "minimumRelayCount   = 8", "minimumRelayCount = 2"},
 	{"internal/protocol/rpc/pool_sweep.go", "keptConnectionCount = 16", "keptConnectionCount = 1"},
 	{"client/node.go", "keptStreamCount        = 16", "keptStreamCount = 0"},
 	{"client/node.go", "idleStreamTicks        = 30", "idleStreamTicks = 2"},

@@ -58,7 +58,7 @@ func getReconnectTimeout(state *peerpb.ClusterState) time.Duration {
 // isSilenceInconclusive reports whether a slow or failed leader or delegate can explain the silence after h. A broken
 // call is no evidence against that, because a timeout also causes one. It requires l.mutex.
 func (l *leader) isSilenceInconclusive(state *peerpb.ClusterState, h heartbeat, now time.Time) bool {
-	return hasDelegates(state) && min(now.Sub(h.receivedAt), now.Sub(l.listeningSince), now.Sub(l.majoritySilentAt)) < getReconnectTimeout(state)
+	return min(now.Sub(h.receivedAt), now.Sub(l.listeningSince), now.Sub(l.majoritySilentAt)) < getReconnectTimeout(state)
 }
 
 // getBusyInterval returns the heartbeat interval while something waits for reports. It grows with the
@@ -150,7 +150,7 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 	}
 	if silentCount >= liveCount {
 		l.majoritySilentAt = now
-		if hasDelegates(state) && !l.agent.hasLeader() {
+		if !l.agent.hasLeader() {
 			l.listeningSince = now // This node's own heartbeat fails too, so the repair grace must not run either.
 		}
 	}

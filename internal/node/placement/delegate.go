@@ -11,11 +11,11 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 )
 
-// In a large cluster, each block of consecutive node IDs sends its heartbeats to one of its nodes, the
+// Each block of consecutive node IDs sends its heartbeats to its first node without another role, the
 // delegate, which forwards them in batches. The leader then holds a connection per block instead of one
-// per node. It names the delegates, and a node whose delegate fails returns to it. See journal/scale.md.
+// per node. It names the delegates, and a node whose delegate fails returns to it.
 const (
-	// blockNodeCount is the size of a block. A cluster of one block has no delegate.
+	// blockNodeCount is the size of a block.
 	blockNodeCount = 32
 	// minBatchWindow is the least time for which a delegate collects heartbeats into one batch.
 	minBatchWindow = 50 * time.Millisecond
@@ -29,8 +29,6 @@ const (
 	// it forwarded a request.
 	directSyncDuration = 5 * time.Second
 )
-
-func hasDelegates(state *peerpb.ClusterState) bool { return countMembers(state) > blockNodeCount }
 
 // heartbeatBatch is immutable once it has left its queue. response is nil if forwarding failed.
 type heartbeatBatch struct {
@@ -141,7 +139,7 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 // chooseDelegate returns the first live node of nodeID's block that has no other role, or 0 if nodeID
 // should send its heartbeats to the leader.
 func (l *leader) chooseDelegate(state *peerpb.ClusterState, nodeID uint32, now time.Time) uint32 {
-	if !hasDelegates(state) || isHostedOn(state.Metadata, nodeID) {
+	if isHostedOn(state.Metadata, nodeID) {
 		return 0
 	}
 	l.mutex.Lock()

@@ -34,12 +34,10 @@ func init() {
 
 func TestRemovedNodesDoNotCountTowardTheSize(t *testing.T) {
 	d := newDraft(newTestState(500, 1))
-	require.True(t, hasDelegates(d.ClusterState))
 	for id := uint32(6); id <= 500; id++ {
 		d.editNode(id).State = nodeRemoved
 	}
-	require.False(t, hasDelegates(d.ClusterState))
-	require.Zero(t, getSearchInterval(d.ClusterState))
+	require.Equal(t, getSearchInterval(newTestState(5, 1)), getSearchInterval(d.ClusterState))
 	require.Equal(t, getBusyInterval(newTestState(5, 1)), getBusyInterval(d.ClusterState))
 }
 

@@ -124,8 +124,8 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	return response, nil
 }
 
-// receiveHeartbeat records a report and then holds the call, unless the node can move to a delegate or,
-// in a cluster with delegates, has just found this leader and may have requests that wait for the answer.
+// receiveHeartbeat records a report and then holds the call, unless the node can move to a delegate or
+// has just found this leader and may have requests that wait for the answer.
 func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncRequest, record *peerpb.NodeRecord) error {
 	if !isRegistered(record, request.Node, request.DiskId) {
 		if err := l.mutate(ctx, func(d *draft) error { d.registerNode(request.Node, request.DiskId); return nil }); err != nil {
@@ -134,7 +134,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 	}
 	now := time.Now()
 	previous := l.recordHeartbeat(request, 0, now)
-	if hasDelegates(l.agent.getState()) && (previous.delegateID != 0 || !previous.isLive(now)) {
+	if previous.delegateID != 0 || !previous.isLive(now) {
 		return nil
 	}
 	if request.AcceptsDelegate && l.chooseDelegate(l.agent.getState(), request.Node.Id, now) != 0 {
@@ -167,7 +167,7 @@ func (l *leader) markDisconnected(nodeID uint32, isFromCall func(heartbeat) bool
 }
 
 // holdHeartbeat waits until there is something to send, interval has passed since receivedAt, or roleContext
-// ends. In a large cluster it waits for a while in any case, so that a burst of changes reaches each
+// ends. It waits for a quarter of the busy interval in any case, so that a burst of changes reaches each
 // node as one delta. It fails if ctx ends.
 func (a *Agent) holdHeartbeat(ctx, roleContext context.Context, request *peerpb.SyncRequest, receivedAt time.Time, interval time.Duration) error {
 	current := a.view.Load()

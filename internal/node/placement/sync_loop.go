@@ -20,12 +20,9 @@ const (
 	maxSearchCallCount = 4
 )
 
-// getSearchInterval returns 0 for a cluster without delegates. A short repair grace shortens it.
+// getSearchInterval grows with the cluster. A short repair grace shortens it.
 func getSearchInterval(state *peerpb.ClusterState) time.Duration {
-	if !hasDelegates(state) {
-		return 0
-	}
-	limit := max(time.Duration(state.Config.RepairGraceMs)*time.Millisecond, livenessTimeout) / 3
+	limit := max(time.Duration(state.Config.GetRepairGraceMs())*time.Millisecond, livenessTimeout) / 3
 	return min(time.Duration(countMembers(state))*time.Second/maxSearchesPerSecond, limit)
 }
 
@@ -194,12 +191,12 @@ func (s *syncLoop) closeConnection(address string) {
 	}
 }
 
-// takeCandidate returns the next address of the search. With delegates a new list has failedAddress
+// takeCandidate returns the next address of the search. A new list has failedAddress
 // last, because calls are limited and its connection may be open but silent.
 func (s *syncLoop) takeCandidate(failedAddress string) (address string) {
 	if len(s.candidates) == 0 {
 		s.candidates = s.listSyncCandidates()
-		if index := slices.Index(s.candidates, failedAddress); index >= 0 && hasDelegates(s.getState()) {
+		if index := slices.Index(s.candidates, failedAddress); index >= 0 {
 			s.candidates = append(slices.Delete(s.candidates, index, index+1), failedAddress)
 		}
 	}

@@ -143,6 +143,9 @@ func (s *simulation) setZoneHealth(zone string, health Health) {
 
 func getSpread(counts []int) int { return slices.Max(counts) - slices.Min(counts) }
 
+// founderID is the node that "cluster init" reached.
+const founderID = 1
+
 func TestInitialPlacementIsEvenAndStable(t *testing.T) {
 	for _, c := range []struct{ nodes, zones, shards, replicas, maxPerZone, voters int }{
 		{1, 1, 8, 1, 1, 1}, {3, 1, 512, 3, 3, 3}, {4, 1, 7, 3, 3, 3}, {5, 1, 512, 3, 3, 5}, {5, 5, 512, 3, 1, 5}, {6, 3, 512, 3, 1, 5},
@@ -158,7 +161,10 @@ func TestInitialPlacementIsEvenAndStable(t *testing.T) {
 			require.Zero(t, s.moveCount)
 			require.Zero(t, s.leaderChangeCount)
 			require.Len(t, s.Metadata.Nodes, c.voters)
-			require.Equal(t, len(s.Nodes) < separateRolesNodeCount, s.Metadata.Nodes[0] == founderID, "the founder keeps leading, except in a large cluster")
+			require.EqualValues(t, founderID, s.Metadata.Nodes[0], "the founder keeps leading")
+			if c.nodes >= c.voters+8 {
+				require.Equal(t, s.Relays, subtractIDs(s.Relays, s.Metadata.Nodes), "no voter relays")
+			}
 			require.Len(t, s.countPerZone(s.Metadata.Nodes), min(c.zones, c.voters))
 			require.Len(t, s.Relays, min(c.nodes, 8))
 			require.Len(t, s.countPerZone(s.Relays), min(c.zones, 8))

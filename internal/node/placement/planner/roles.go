@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// founderID is the node that "cluster init" reached.
-const founderID = 1
-
 // CountMetadataVoters returns how many voters the metadata group should have.
 func CountMetadataVoters(activeNodeCount int) int {
 	switch {
@@ -20,19 +17,14 @@ func CountMetadataVoters(activeNodeCount int) int {
 }
 
 // planMetadata makes at most one change to the metadata group. Its present leader stays the preferred
-// one, because a new leader must first learn the state of every node. The exception is the founder of a large
-// cluster: all nodes joined through it at once, which left its heap fragmented. See journal/scale.md.
+// one, because a new leader must first learn the state of every node.
 func (p *plan) planMetadata() {
 	group := &p.Metadata
 	if !group.canChange() {
 		return
 	}
 	nodes := p.chooseMetadataVoters()
-	if group.Report.Leader == founderID && len(p.Nodes) >= separateRolesNodeCount && len(nodes) > 1 && p.isHealthy(group) && slices.Equal(nodes, group.Nodes) {
-		if candidate := p.findLeaderCandidate(&Group{Nodes: removeID(nodes, founderID), Report: group.Report}); nodes[0] == founderID && candidate != nil {
-			nodes = moveToFront(nodes, candidate.ID)
-		}
-	} else if leader := p.nodesByID[group.Report.Leader]; slices.Contains(nodes, group.Report.Leader) && leader.canLead() {
+	if leader := p.nodesByID[group.Report.Leader]; slices.Contains(nodes, group.Report.Leader) && leader.canLead() {
 		nodes = moveToFront(nodes, leader.ID)
 	} else if !p.nodesByID[nodes[0]].canLead() {
 		if candidate := p.findLeaderCandidate(&Group{Nodes: nodes, Report: group.Report}); candidate != nil {
@@ -146,9 +138,8 @@ func (p *plan) dropMetadataVoter() []uint32 {
 }
 
 const (
-	minimumRelayCount      = 8
-	subscribersPerRelay    = 400
-	separateRolesNodeCount = 100
+	minimumRelayCount   = 8
+	subscribersPerRelay = 400
 )
 
 // planRelays keeps the relays that work and fills up with lightly loaded nodes, spread over hosts and then zones. It is the
@@ -157,11 +148,11 @@ func (p *plan) planRelays() {
 	relayCount := max(minimumRelayCount, (p.SubscriberCount+subscribersPerRelay-1)/subscribersPerRelay)
 	var relays []uint32
 	hasUnknown := slices.ContainsFunc(p.Nodes, func(n Node) bool { return n.Health == Unknown })
-	// Relaying and leading the metadata group each cost in proportion to the cluster, so a large one keeps them apart.
+	// Relaying and leading the metadata group each cost in proportion to the cluster, so they stay apart where they can.
 	var excluded []uint32
-	if len(p.receivers) >= separateRolesNodeCount {
-		excluded = p.Metadata.Nodes
-		p.receivers = slices.DeleteFunc(slices.Clone(p.receivers), func(n *nodeLoad) bool { return slices.Contains(excluded, n.ID) })
+	nonVoters := slices.DeleteFunc(slices.Clone(p.receivers), func(n *nodeLoad) bool { return slices.Contains(p.Metadata.Nodes, n.ID) })
+	if len(nonVoters) >= relayCount {
+		excluded, p.receivers = p.Metadata.Nodes, nonVoters
 	}
 	for _, id := range p.Relays {
 		if node := p.nodesByID[id]; node != nil && !node.IsDraining && !node.IsUnhealthy && !slices.Contains(excluded, id) && (node.Health == Live || node.Health == Unknown) {
