@@ -16,7 +16,7 @@ mkdir -p "$source_directory"/internal/{testing,tools}
 cp -r internal/testing/bench "$source_directory/internal/testing/"
 cp -r internal/tools/localcluster "$source_directory/internal/tools/"
 cp cmd/rootdiff/bench*.go "$source_directory/cmd/rootdiff/"
-rm "$source_directory/internal/testing/bench/rootdiffdriver/client_options.go"
+rm "$source_directory/internal/testing/bench/"{rootdiffdriver/client_options.go,interfaces/reconciliation.go}
 
 # The packages of internal/ were not grouped in the first release.
 if [[ -d $source_directory/internal/wire ]]; then

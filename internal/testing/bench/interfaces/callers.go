@@ -31,6 +31,7 @@ type caller interface {
 	getValue(ctx context.Context, key string) ([]byte, error)
 	scanRecords(ctx context.Context, prefix string) (recordCount int, err error)
 	readDiff(ctx context.Context, selection diffSelection) (changeCount int, err error)
+	followSnapshot(ctx context.Context) (changeCount int, err error)
 }
 
 type clientCaller struct{ client *client.Client }

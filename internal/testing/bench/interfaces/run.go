@@ -57,12 +57,38 @@ func (o *Options) Validate() error {
 	if o.RecordCount < 1 || o.CallerCount < 2 || o.CaseDuration <= 0 {
 		return fmt.Errorf("%d records, %d callers, duration %s: expected at least 1, at least 2, and a positive duration", o.RecordCount, o.CallerCount, o.CaseDuration)
 	}
-	for _, operation := range o.Operations {
-		if known := []string{"put", "get", "scan", "diff", "snapshot"}; !slices.Contains(known, operation) {
+	return validateOperations(o.Operations, []string{"put", "get", "scan", "diff", "snapshot"})
+}
+
+func validateOperations(operations, known []string) error {
+	for _, operation := range operations {
+		if !slices.Contains(known, operation) {
 			return fmt.Errorf("operation is %q, expected one of %q", operation, known)
 		}
 	}
 	return nil
+}
+
+type namedCaller struct {
+	name string
+	caller
+}
+
+// openCallers returns every interface to node, the command line last.
+func openCallers(store *client.Client, node localcluster.Node, callerCount int) (callers []namedCaller, closeCallers func(), err error) {
+	connection, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		return nil, nil, err
+	}
+	transport := &http.Transport{MaxIdleConnsPerHost: callerCount}
+	callers = []namedCaller{
+		{"client", clientCaller{store}},
+		{"grpc", grpcCaller{rootdiffv1.NewStoreClient(connection), false}},
+		{columnsInterface, grpcCaller{rootdiffv1.NewStoreClient(connection), true}},
+		{"http", httpCaller{&http.Client{Transport: transport}, node.HTTPAddress}},
+		{"cli", commandCaller{node.Argv[0], node.GRPCAddress, localcluster.GetEnvironment()}},
+	}
+	return callers, func() { transport.CloseIdleConnections(); _ = connection.Close() }, nil
 }
 
 // Run times every case. It fails at the first error or wrong answer.
@@ -78,23 +104,11 @@ func Run(ctx context.Context, options Options) (rows []Row, err error) {
 		return nil, err
 	}
 	defer store.Close()
-	connection, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	callers, closeCallers, err := openCallers(store, node, options.CallerCount)
 	if err != nil {
 		return nil, err
 	}
-	defer connection.Close()
-	transport := &http.Transport{MaxIdleConnsPerHost: options.CallerCount}
-	defer transport.CloseIdleConnections()
-	callers := []struct {
-		name string
-		caller
-	}{
-		{"client", clientCaller{store}},
-		{"grpc", grpcCaller{rootdiffv1.NewStoreClient(connection), false}},
-		{columnsInterface, grpcCaller{rootdiffv1.NewStoreClient(connection), true}},
-		{"http", httpCaller{&http.Client{Transport: transport}, node.HTTPAddress}},
-		{"cli", commandCaller{node.Argv[0], node.GRPCAddress, localcluster.GetEnvironment()}},
-	}
+	defer closeCallers()
 	cases, err := prepareCases(ctx, store, options)
 	if err != nil {
 		return nil, err

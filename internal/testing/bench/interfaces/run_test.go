@@ -32,3 +32,14 @@ func TestEveryInterfaceAnswersEveryCase(t *testing.T) {
 	options.Operations = []string{"list"}
 	require.ErrorContains(t, options.Validate(), `operation is "list"`)
 }
+
+func TestEveryInterfaceAnswersEveryBulkCase(t *testing.T) {
+	options := BulkOptions{Cluster: localcluster.Config{Binary: clustertest.GetBinary(t), Temporary: true, NodeCount: 1}, RecordCount: 10_000, RepeatCount: 1}
+	require.NoError(t, options.Validate())
+	rows, err := RunBulk(t.Context(), options)
+	require.NoError(t, err)
+	require.Len(t, rows, 3*5+4+3)
+	var text strings.Builder
+	require.NoError(t, WriteBulkText(&text, rows))
+	require.Regexp(t, `reconcile +client +10000`, text.String())
+}
