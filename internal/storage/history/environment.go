@@ -23,8 +23,10 @@ import (
 const (
 	defaultMemoryBytes  = 1792 << 20
 	defaultMaxOpenFiles = 8192
-	// The block tables of a day of runs take about 1% of the memory of their tree.
-	minBlockTableBytes, treeBytesPerBlockTableByte = 64 << 20, 64
+	minBlockTableBytes  = 64 << 20
+	// The block tables of a day of runs take about 1% of the memory of their tree, and so do their fences. The
+	// limits for each leave room for trees of three times their budget.
+	treeBytesPerIndexByte = 32
 
 	maxConcurrentFlushes = 8
 	// Merges take about a third of the storage CPU of the writes.
@@ -138,7 +140,7 @@ func NewEnvironment(config Config) *Environment { return newEnvironment(config, 
 func newEnvironment(config Config, limits policy) *Environment {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
-	config.CacheBytes = cmp.Or(config.CacheBytes, config.MemoryBytes/8)
+	config.CacheBytes = cmp.Or(config.CacheBytes, config.MemoryBytes/8) + config.ExtraTreeBytes/treeBytesPerIndexByte
 	config.TreeBytes = cmp.Or(config.TreeBytes, config.MemoryBytes/8*5) + config.ExtraTreeBytes
 	// From 16 KiB, where even internal nodes are evicted, to 2 MiB, where the trees fit.
 	config.TreeBytes = failpoint.SelectLimit(config.TreeBytes, 16<<10<<(config.JitterSeed%8))
@@ -153,7 +155,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 	environment := &Environment{
 		config: config,
 		policy: limits,
-		files:  segment.NewFileCache(config.FS, cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles), max(minBlockTableBytes, config.TreeBytes/treeBytesPerBlockTableByte)),
+		files:  segment.NewFileCache(config.FS, cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles), max(minBlockTableBytes, config.TreeBytes/treeBytesPerIndexByte)),
 		cache: otter.Must(&otter.Options[cacheKey, cacheEntry]{
 			MaximumWeight: uint64(config.CacheBytes),
 			Weigher:       weighCacheEntry,
