@@ -31,7 +31,7 @@ var nodeLayers = [][]string{
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
 	{"internal/storage/segment"},
 	{"internal/security/certificate", "internal/base/fsync", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/bulkencode", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
-	{"internal/base/diskerror", "internal/base/atomicfile"},
+	{"internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile"},
 }
 
 // listDependencies returns the transitive dependencies of a package, with "." as the path of this module.

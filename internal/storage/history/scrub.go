@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/directio"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
 
@@ -109,7 +110,7 @@ func (e *Environment) scrubStores() error {
 // scrubFile returns an error if it could not tell whether file is intact. It pins no file, so it delays no deletion.
 func (s *Store) scrubFile(file FileInfo, pacer *scrubPacer) error {
 	filesystem := s.environment.config.FS
-	err := segment.CopyVerified(pacer, filesystem, filesystem.PathJoin(s.directory, file.Name), file.Bytes)
+	err := segment.CopyVerified(pacer, directio.FS{FS: filesystem}, filesystem.PathJoin(s.directory, file.Name), file.Bytes)
 	if err == nil || errors.Is(err, ErrClosed) {
 		return nil
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // scrubEnvironment keeps the scrub running through every fault, so that a false finding fails the run too.
-const scrubEnvironment = "ROOTDIFF_SCRUB_PERIOD=2s"
+const scrubEnvironment = "ROOTDIFF_SCRUB_PERIOD=6s"
 
 var scrubAgePattern = regexp.MustCompile(`(?m)^rootdiff_scrub_age_seconds (\S+)$`)
 

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package directio
+
+func enableDirectReads(uintptr) bool { return false }
