@@ -28,13 +28,16 @@ func (r *run) putAndWait(ctx context.Context, key, value string) error {
 }
 
 func (r *run) waitForKey(ctx context.Context, key string) (value string, err error) {
+	// The key never appears if its worker has failed.
+	ctx, cancel := context.WithTimeout(ctx, r.options.ConvergenceTimeout)
+	defer cancel()
 	for {
 		record, err := r.control.Get(ctx, []byte(key))
 		if !errors.Is(err, client.ErrNotFound) {
 			return string(record.Value), err
 		}
 		if err := wait.SleepOrError(ctx, coordinationPollInterval); err != nil {
-			return "", err
+			return "", fmt.Errorf("waiting for key %q: %w", key, err)
 		}
 	}
 }

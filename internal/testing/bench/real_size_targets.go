@@ -19,8 +19,8 @@ func listRealSizeTargets(result *Result) []Target {
 	for _, phase := range result.Phases {
 		if keyCount := details[formatDetailName(phase.Name, keyCountFigure)]; keyCount > 0 && !phase.HasFault {
 			catchUpWriteP99Ms = max(catchUpWriteP99Ms, phase.Write.P99Ms)
-			if phase.ServerCores > 0 {
-				cores := phase.ServerCores - result.findPhase(livePhaseName).ServerCores
+			// A smaller difference is within the variation of the live writes' CPU use.
+			if cores := phase.ServerCores - result.findPhase(livePhaseName).ServerCores; cores > phase.ServerCores/4 {
 				details[formatDetailName(phase.Name, "cpu_us_per_key")] = 1e6 * cores * phase.Seconds / keyCount
 			}
 		}

@@ -119,16 +119,26 @@ func (r *run) runRealSize(ctx context.Context) (err error) {
 		return err
 	}
 	for _, step := range steps {
-		if err := r.waitForWorkers(ctx); err != nil {
-			return err
-		}
-		if err := step.execute(s, ctx, step.name); err != nil {
+		if err := s.runStep(ctx, step); err != nil {
 			// The diffs so far are still worth checking.
 			return errors.Join(fmt.Errorf("%s: %w", step.name, err), r.stopLoad(), r.checkDiffs())
 		}
 	}
 	s.endStalls()
 	return r.verifyCopies(ctx, s.peakConsumers)
+}
+
+func (s *realSizeRun) runStep(ctx context.Context, step realSizeStep) error {
+	// A run that breaks off in a fault keeps the verdict on the steps before it.
+	if step.name == "storm" || step.name == "node-loss" {
+		if err := errors.Join(s.stopLoad(), s.checkDiffs(), s.warmUp(ctx)); err != nil {
+			return err
+		}
+	}
+	if err := s.waitForWorkers(ctx); err != nil {
+		return err
+	}
+	return step.execute(s, ctx, step.name)
 }
 
 // selectSteps returns the steps of --steps, or else all that the run can do.
