@@ -58,7 +58,7 @@ type Config struct {
 	GetFormatVersion func() uint32
 	// IsDiskLow makes expiry free smaller amounts of garbage. Default: false.
 	IsDiskLow func() bool
-	// Yield is called by merges after every few milliseconds of work, and may delay them. Default: no delay.
+	// Yield is called by merges and flushes after every few milliseconds of work, and may delay them. Default: no delay.
 	Yield func(ctx context.Context, worked time.Duration)
 	// Logger receives background failures. Default: discard.
 	Logger *slog.Logger
@@ -71,7 +71,9 @@ type Environment struct {
 	files  *segment.FileCache
 	cache  *otter.Cache[cacheKey, cacheEntry]
 
-	flushPacer                             flushPacer
+	// sealedBytes is the size of the memtables whose flush is waiting or running.
+	sealedBytes                            atomic.Int64
+	flushTurn                              chan struct{}
 	flushSlots, compactionSlots, readSlots chan struct{}
 	footerTicker                           *time.Ticker
 	stop                                   chan struct{}
@@ -160,7 +162,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 			MaximumWeight: uint64(config.CacheBytes),
 			Weigher:       weighCacheEntry,
 		}),
-		flushPacer:      flushPacer{startSlot: make(chan struct{}, 1)},
+		flushTurn:       make(chan struct{}, 1),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, max(minConcurrentCompactions, runtime.GOMAXPROCS(0)/processorsPerCompaction)),
 		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), maxReadGoroutines)),

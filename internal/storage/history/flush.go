@@ -26,7 +26,7 @@ func (s *Store) Flush(state []byte, done func(error)) {
 		return
 	}
 	environment, byteCount := s.environment, s.active.getMemoryBytes()
-	environment.flushPacer.sealedBytes.Add(byteCount)
+	environment.sealedBytes.Add(byteCount)
 	number, err := s.sealMemtable(state)
 	previous, current := s.lastFlush, &flush{make(chan struct{}), make(chan struct{})}
 	s.lastFlush = current
@@ -37,10 +37,11 @@ func (s *Store) Flush(state []byte, done func(error)) {
 			<-previous.written
 		}
 		if err == nil {
-			environment.flushPacer.acquireStartSlot(byteCount, environment.config.UnflushedBytes, s.closed)
+			endTurn := environment.awaitFlushTurn(byteCount, s.closed)
 			err = s.writeSealedMemtables(number)
+			s.background.Go(endTurn)
 		}
-		environment.flushPacer.sealedBytes.Add(-byteCount)
+		environment.sealedBytes.Add(-byteCount)
 		s.runningFlushCount.Add(-1)
 		close(current.written)
 		if previous != nil {

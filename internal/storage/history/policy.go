@@ -118,7 +118,7 @@ func (s *Store) ShouldFlush() bool {
 	}
 	memoryBytes, unflushed := float64(active.getMemoryBytes()), s.environment.getUnflushedBudget()
 	// Sealed memtables do not count, or every store would flush until the first flushes had ended.
-	unflushed.usedBytes -= s.environment.flushPacer.sealedBytes.Load()
+	unflushed.usedBytes -= s.environment.sealedBytes.Load()
 	ageMs := float64(active.ClockMs - active.sets[0].supersededMs)
 	return memoryBytes >= s.flushJitter*float64(limits.maxMemtableBytes) ||
 		float64(len(active.sets)) >= s.flushJitter*float64(limits.maxMemtableRoots) ||
