@@ -49,3 +49,28 @@ func TestFollowListsAShardUntilItsCopyCoversTheOutage(t *testing.T) {
 	close(resume)
 	waitUntil(t, "no shard is stale", func() bool { return staleCount.Load() == 0 })
 }
+
+func TestFollowListsAShardThatHasFallenBehind(t *testing.T) {
+	t.Parallel()
+	client := startFakeCluster(t, 2).newClient(t, Config{})
+	var batchCount, staleCount atomic.Int32
+	options := FollowOptions{Concurrency: 2, OnHeartbeat: func(staleShards []uint32) { staleCount.Store(int32(len(staleShards))) }}
+	resume := make(chan struct{})
+	runInBackground(t, func(ctx context.Context) error {
+		return client.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
+			batchCount.Add(1)
+			if len(batch.Changes) > 0 {
+				select {
+				case <-resume:
+				case <-ctx.Done():
+				}
+			}
+			return nil
+		})
+	})
+	waitUntil(t, "the snapshots arrive", func() bool { return batchCount.Load() == 2 })
+	putValue(t, client, "key", "delivered late")
+	waitUntil(t, "its shard is listed", func() bool { return staleCount.Load() == 1 })
+	close(resume)
+	waitUntil(t, "no shard is stale", func() bool { return staleCount.Load() == 0 })
+}

@@ -392,7 +392,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	shard.cursor, shard.handlerFailureCount = cursor, 0
 	if page.Done {
 		shard.isBehind, shard.behindSince = shard.hasUnreadChanges(), startedAt
-		shard.storedPosition = target.Position
+		shard.storedPosition, shard.hasBeenCurrent = target.Position, shard.hasBeenCurrent || !shard.isResumed
 	}
 	if isShortLiveDiff {
 		f.startPushes(shard, call, startedAt)
