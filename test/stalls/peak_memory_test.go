@@ -46,7 +46,7 @@ func encodeIncompleteGRPCPut(t *testing.T) []byte {
 }
 
 // sendAndStall sends request on count connections, and keeps them open and unread until ctx ends.
-func sendAndStall(ctx context.Context, t *testing.T, address string, request []byte, count int, interval time.Duration) (wait func()) {
+func sendAndStall(ctx context.Context, t *testing.T, address string, request []byte, count int) (wait func()) {
 	var clients sync.WaitGroup
 	for range count {
 		connection, err := net.Dial("tcp", address)
@@ -54,7 +54,6 @@ func sendAndStall(ctx context.Context, t *testing.T, address string, request []b
 		require.NoError(t, connection.(*net.TCPConn).SetReadBuffer(16<<10))
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
 		clients.Go(func() { _, _ = connection.Write(request) }) // The node may refuse it.
-		time.Sleep(interval)
 	}
 	return clients.Wait
 }
@@ -72,19 +71,20 @@ func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newShardedFixture(t, 16)
-			address, interval := f.node.HTTPAddress, time.Duration(0)
+			address := f.node.HTTPAddress
 			if testCase.isGRPC {
-				// gRPC buffers a message before the node can see it, so the bound includes 350 ms of arrivals.
-				address, interval = f.node.GRPCAddress, 3*time.Millisecond
+				address = f.node.GRPCAddress
 			}
 			ctx, disconnect := context.WithCancel(t.Context())
-			defer sendAndStall(ctx, t, address, testCase.request, slowClientCount, interval)()
+			defer sendAndStall(ctx, t, address, testCase.request, slowClientCount)()
 			defer disconnect()
 			var peakBytes int
 			for index := range 30 {
 				if index == 20 {
 					f.requireSmallDiff(t)
 					f.requirePut(t, 100)
+					_, err := rootdiffv1.NewStoreClient(f.dialGRPC(t)).Put(t.Context(), &rootdiffv1.PutRequest{Key: []byte("prompt")})
+					require.NoError(t, err)
 					disconnect()
 				}
 				peakBytes = max(peakBytes, f.readNumber(t, "/metrics", "go_memstats_heap_inuse_bytes"))

@@ -110,18 +110,20 @@ func (a *Account) Reserve(ctx context.Context, priority Priority, byteCount int,
 	if a.tryReserve(priority, byteCount) {
 		return nil
 	}
-	w := a.beginWait(priority, byteCount, make(chan struct{}, 1))
-	b.mutex.Unlock()
-	select {
-	case <-w.wake:
-	case <-time.After(timeout):
-	case <-ctx.Done():
+	if timeout > 0 {
+		w := a.beginWait(priority, byteCount, make(chan struct{}, 1))
+		b.mutex.Unlock()
+		select {
+		case <-w.wake:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
+		b.mutex.Lock()
+		if w.heapIndex < 0 {
+			return nil
+		}
+		a.cancelWait(w)
 	}
-	b.mutex.Lock()
-	if w.heapIndex < 0 {
-		return nil
-	}
-	a.cancelWait(w)
 	b.stats.RefusalCount++
 	return apierror.New(apierror.Overloaded, "the request needs %d bytes, and this node holds %d for its clients; limit is %d", byteCount, b.stats.UsedBytes, b.getCeilingBytes(priority))
 }

@@ -3,15 +3,17 @@ package admission
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // WrapRegistrar returns a registrar whose services count as transfers while they wait for their one request
-// message. gRPC buffers a message before it reveals its size, so nothing can be reserved; a stalled one is
-// estimated as the largest valid write.
+// message. A stalled one is estimated as the largest valid write.
 func (b *Budget) WrapRegistrar(inner grpc.ServiceRegistrar) grpc.ServiceRegistrar {
 	return registrar{inner, b}
 }
@@ -39,10 +41,61 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 	r.inner.RegisterService(&wrapped, service)
 }
 
+// upload is the reservation of a call whose request message has not arrived.
+type upload struct {
+	account       *Account
+	reservedBytes int
+	end           func()
+	// stop keeps the end of the call from starting a goroutine for end.
+	stop func() bool
+}
+
+type uploadKey struct{}
+
+// NewUploadHandle makes each call of methods reserve memory for its request message, or fail with overloaded, before
+// gRPC reads that. gRPC buffers a message before it reveals its size, so the reservation is that of the largest value.
+// Only a connection's first unfinished call reserves so much: a client may send the headers of a thousand
+// small calls before their messages.
+func (b *Budget) NewUploadHandle(methods ...string) tap.ServerInHandle {
+	const laterCallBytes = 4 << 10
+	var busyConnections sync.Map
+	return func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		client, found := peer.FromContext(ctx)
+		if !found || !slices.Contains(methods, call.FullMethodName) {
+			return ctx, nil
+		}
+		u := &upload{reservedBytes: wire.MaxValueBytes}
+		_, isBusy := busyConnections.LoadOrStore(client.Addr, nil)
+		if isBusy {
+			u.reservedBytes = laterCallBytes
+		}
+		u.account = b.OpenAccount(ctx, func() int { return wire.MaxBatchBytes - u.reservedBytes })
+		u.end = sync.OnceFunc(func() {
+			u.account.Close()
+			if !isBusy {
+				busyConnections.Delete(client.Addr)
+			}
+		})
+		// This runs on the connection's reader, which must not wait.
+		if err := u.account.Reserve(ctx, Interactive, u.reservedBytes, 0); err != nil {
+			u.end()
+			return ctx, err
+		}
+		u.stop = context.AfterFunc(ctx, u.end) // The handler may never run.
+		return context.WithValue(ctx, uploadKey{}, u), nil
+	}
+}
+
 func (b *Budget) receiveRequest(ctx context.Context, receive func(any) error, request any) error {
-	account := b.OpenAccount(ctx, func() int { return wire.MaxBatchBytes })
-	account.BeginTransfer(0)
-	defer account.EndTransfer(0)
+	u, found := ctx.Value(uploadKey{}).(*upload)
+	if found {
+		defer u.stop()
+		defer u.end()
+	} else {
+		u = &upload{account: b.OpenAccount(ctx, func() int { return wire.MaxBatchBytes })}
+	}
+	u.account.BeginTransfer(0)
+	defer u.account.EndTransfer(0)
 	return receive(request)
 }
 

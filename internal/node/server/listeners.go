@@ -75,7 +75,8 @@ func startListeners(n *node) (_ *listeners, err error) {
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
 	}
 
-	options := slices.Concat(rpc.NewServerOptions(), n.newLimitOptions(), authenticator.NewServerOptions(), n.newStartupInterceptors())
+	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)
+	options := slices.Concat(rpc.NewServerOptions(), n.newLimitOptions(), authenticator.NewServerOptions(reserveUpload), n.newStartupInterceptors())
 	if n.certificates != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
 		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())

@@ -20,9 +20,17 @@ const (
 )
 
 // NewServerOptions returns interceptors that authenticate every call but health checks, and that
-// admit only nodes to the peer services. Other services authorize with GetPrincipal.
-func (a *Authenticator) NewServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.InTapHandle(a.checkHeaders), grpc.ChainUnaryInterceptor(a.interceptCall), grpc.ChainStreamInterceptor(a.interceptStream)}
+// admit only nodes to the peer services. Other services authorize with GetPrincipal. A server has only one tap
+// handle, so the caller's laterHandles run inside it, for the calls whose headers pass.
+func (a *Authenticator) NewServerOptions(laterHandles ...tap.ServerInHandle) []grpc.ServerOption {
+	handleHeaders := func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		ctx, err := a.checkHeaders(ctx, call)
+		for index := 0; err == nil && index < len(laterHandles); index++ {
+			ctx, err = laterHandles[index](ctx, call)
+		}
+		return ctx, err
+	}
+	return []grpc.ServerOption{grpc.InTapHandle(handleHeaders), grpc.ChainUnaryInterceptor(a.interceptCall), grpc.ChainStreamInterceptor(a.interceptStream)}
 }
 
 func getAuthorization(ctx context.Context) string {
