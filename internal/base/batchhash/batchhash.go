@@ -1,6 +1,6 @@
 // Package batchhash computes the SHA-256 digests of many short messages. With AVX-512 it hashes 16
-// messages at once, one per vector lane; elsewhere it calls crypto/sha256 for each.
-// journal/write-path.md has the measurements.
+// messages at once, one per vector lane. With the SHA extensions it interleaves two, which is faster for a
+// few messages. Elsewhere it calls crypto/sha256 for each.
 package batchhash
 
 import "crypto/sha256"

@@ -18,11 +18,16 @@ func generateMessages(count int, getLength func(index int) int) []Message {
 	return messages
 }
 
+var implementations = map[string]func([]Message){"serial": computeSumsSerially, "batch": ComputeSums}
+
 func checkSums(t *testing.T, messages []Message) {
-	ComputeSums(messages)
-	for index, message := range messages {
-		expected := sha256.Sum256(append([]byte{message.Domain}, message.Data...))
-		require.Equal(t, expected, *message.Sum, "message %d of %d with %d bytes", index, len(messages), len(message.Data))
+	for name, compute := range implementations {
+		compute(messages)
+		for index, message := range messages {
+			expected := sha256.Sum256(append([]byte{message.Domain}, message.Data...))
+			require.Equal(t, expected, *message.Sum, "%s: message %d of %d with %d bytes", name, index, len(messages), len(message.Data))
+			clear(message.Sum[:])
+		}
 	}
 }
 
@@ -41,9 +46,9 @@ func TestRandomBatchesMatchStandardLibrary(t *testing.T) {
 
 // BenchmarkComputeSums hashes values of 150 to 400 bytes.
 func BenchmarkComputeSums(b *testing.B) {
-	for _, count := range []int{4, 8, 16, 128} {
+	for _, count := range []int{1, 4, 8, 12, 16, 128} {
 		messages := generateMessages(count, func(index int) int { return 150 + index*97%250 })
-		for name, compute := range map[string]func([]Message){"serial": computeSumsSerially, "batch": ComputeSums} {
+		for name, compute := range implementations {
 			b.Run(fmt.Sprintf("messages=%d/%s", count, name), func(b *testing.B) {
 				for b.Loop() {
 					compute(messages)

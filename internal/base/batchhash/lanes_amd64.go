@@ -17,8 +17,8 @@ const (
 	laneBytes = 35 * blockBytes
 	// overheadBytes counts the domain, the padding marker and the length.
 	overheadBytes = 1 + 1 + 8
-	// minBatchMessages is the least number of messages for which the lanes beat crypto/sha256.
-	minBatchMessages = 7
+	// minLaneMessages is the least number of messages for which the lanes beat the pairs.
+	minLaneMessages = 12
 )
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
@@ -44,34 +44,53 @@ var lanesPool = sync.Pool{New: func() any { return new(lanes) }}
 
 // ComputeSums sets the Sum of every message.
 func ComputeSums(messages []Message) {
-	if !hasAVX512 || len(messages) < minBatchMessages {
-		computeSumsSerially(messages)
+	if len(messages) == 0 {
 		return
 	}
 	l := lanesPool.Get().(*lanes)
+	switch {
+	case hasAVX512 && (len(messages) >= minLaneMessages || !hasSHAExtensions && len(messages) > 1):
+		l.computeSums(messages)
+	case hasSHAExtensions:
+		computeSumsInPairs(messages, &l.buffers)
+	default:
+		computeSumsSerially(messages)
+	}
+	lanesPool.Put(l)
+}
+
+func (l *lanes) computeSums(messages []Message) {
 	for index := range messages {
 		message := &messages[index]
-		if len(message.Data) > laneBytes-overheadBytes {
+		if !message.fitsLane() {
 			message.computeSum()
 			continue
 		}
-		if l.startMessage(bits.TrailingZeros16(^l.activeMask), message); l.activeMask == 1<<laneCount-1 {
+		l.startMessage(bits.TrailingZeros16(^l.activeMask), message)
+		if l.activeMask == 1<<laneCount-1 {
 			l.finishShortestMessages()
 		}
 	}
 	for l.activeMask != 0 {
 		l.finishShortestMessages()
 	}
-	lanesPool.Put(l)
+}
+
+func (m *Message) fitsLane() bool { return len(m.Data) <= laneBytes-overheadBytes }
+
+// pad returns the blocks of m, in buffer.
+func (m *Message) pad(buffer *[laneBytes]byte) []byte {
+	length := 1 + len(m.Data)
+	padded := buffer[:(len(m.Data)+overheadBytes+blockBytes-1)&^(blockBytes-1)]
+	clear(padded[length:])
+	padded[0], padded[length] = m.Domain, 0x80
+	copy(padded[1:], m.Data)
+	binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(length))
+	return padded
 }
 
 func (l *lanes) startMessage(lane int, message *Message) {
-	length := 1 + len(message.Data)
-	padded := l.buffers[lane][:(len(message.Data)+overheadBytes+blockBytes-1)&^(blockBytes-1)]
-	clear(padded[length:])
-	padded[0], padded[length] = message.Domain, 0x80
-	copy(padded[1:], message.Data)
-	binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(length))
+	padded := message.pad(&l.buffers[lane])
 	for word := range l.state {
 		l.state[word][lane] = initialState[word]
 	}

@@ -93,7 +93,7 @@ TEXT ·compressLanes(SB), NOSPLIT, $0-32
 	MOVQ offsets+16(FP), DX
 	MOVQ blockCount+24(FP), CX
 
-	VBROADCASTI32X4 byteOrder<>(SB), Z31
+	VBROADCASTI32X4 ·byteOrder(SB), Z31
 	VMOVDQU32       0(DI), Z16
 	VMOVDQU32       64(DI), Z17
 	VMOVDQU32       128(DI), Z18
@@ -128,7 +128,7 @@ block:
 	TRANSPOSE_PARTS(Z1, Z5, Z9, Z13)
 	TRANSPOSE_PARTS(Z2, Z6, Z10, Z14)
 	TRANSPOSE_PARTS(Z3, Z7, Z11, Z15)
-	LEAQ roundConstants<>(SB), BX
+	LEAQ ·roundConstants(SB), BX
 	MOVQ $3, R8
 
 rounds:
@@ -199,40 +199,40 @@ rounds:
 	VZEROUPPER
 	RET
 
-DATA byteOrder<>+0(SB)/8, $0x0405060700010203
-DATA byteOrder<>+8(SB)/8, $0x0c0d0e0f08090a0b
-GLOBL byteOrder<>(SB), RODATA|NOPTR, $16
+DATA ·byteOrder+0(SB)/8, $0x0405060700010203
+DATA ·byteOrder+8(SB)/8, $0x0c0d0e0f08090a0b
+GLOBL ·byteOrder(SB), RODATA|NOPTR, $16
 
-DATA roundConstants<>+0(SB)/8, $0x71374491428a2f98
-DATA roundConstants<>+8(SB)/8, $0xe9b5dba5b5c0fbcf
-DATA roundConstants<>+16(SB)/8, $0x59f111f13956c25b
-DATA roundConstants<>+24(SB)/8, $0xab1c5ed5923f82a4
-DATA roundConstants<>+32(SB)/8, $0x12835b01d807aa98
-DATA roundConstants<>+40(SB)/8, $0x550c7dc3243185be
-DATA roundConstants<>+48(SB)/8, $0x80deb1fe72be5d74
-DATA roundConstants<>+56(SB)/8, $0xc19bf1749bdc06a7
-DATA roundConstants<>+64(SB)/8, $0xefbe4786e49b69c1
-DATA roundConstants<>+72(SB)/8, $0x240ca1cc0fc19dc6
-DATA roundConstants<>+80(SB)/8, $0x4a7484aa2de92c6f
-DATA roundConstants<>+88(SB)/8, $0x76f988da5cb0a9dc
-DATA roundConstants<>+96(SB)/8, $0xa831c66d983e5152
-DATA roundConstants<>+104(SB)/8, $0xbf597fc7b00327c8
-DATA roundConstants<>+112(SB)/8, $0xd5a79147c6e00bf3
-DATA roundConstants<>+120(SB)/8, $0x1429296706ca6351
-DATA roundConstants<>+128(SB)/8, $0x2e1b213827b70a85
-DATA roundConstants<>+136(SB)/8, $0x53380d134d2c6dfc
-DATA roundConstants<>+144(SB)/8, $0x766a0abb650a7354
-DATA roundConstants<>+152(SB)/8, $0x92722c8581c2c92e
-DATA roundConstants<>+160(SB)/8, $0xa81a664ba2bfe8a1
-DATA roundConstants<>+168(SB)/8, $0xc76c51a3c24b8b70
-DATA roundConstants<>+176(SB)/8, $0xd6990624d192e819
-DATA roundConstants<>+184(SB)/8, $0x106aa070f40e3585
-DATA roundConstants<>+192(SB)/8, $0x1e376c0819a4c116
-DATA roundConstants<>+200(SB)/8, $0x34b0bcb52748774c
-DATA roundConstants<>+208(SB)/8, $0x4ed8aa4a391c0cb3
-DATA roundConstants<>+216(SB)/8, $0x682e6ff35b9cca4f
-DATA roundConstants<>+224(SB)/8, $0x78a5636f748f82ee
-DATA roundConstants<>+232(SB)/8, $0x8cc7020884c87814
-DATA roundConstants<>+240(SB)/8, $0xa4506ceb90befffa
-DATA roundConstants<>+248(SB)/8, $0xc67178f2bef9a3f7
-GLOBL roundConstants<>(SB), RODATA|NOPTR, $256
+DATA ·roundConstants+0(SB)/8, $0x71374491428a2f98
+DATA ·roundConstants+8(SB)/8, $0xe9b5dba5b5c0fbcf
+DATA ·roundConstants+16(SB)/8, $0x59f111f13956c25b
+DATA ·roundConstants+24(SB)/8, $0xab1c5ed5923f82a4
+DATA ·roundConstants+32(SB)/8, $0x12835b01d807aa98
+DATA ·roundConstants+40(SB)/8, $0x550c7dc3243185be
+DATA ·roundConstants+48(SB)/8, $0x80deb1fe72be5d74
+DATA ·roundConstants+56(SB)/8, $0xc19bf1749bdc06a7
+DATA ·roundConstants+64(SB)/8, $0xefbe4786e49b69c1
+DATA ·roundConstants+72(SB)/8, $0x240ca1cc0fc19dc6
+DATA ·roundConstants+80(SB)/8, $0x4a7484aa2de92c6f
+DATA ·roundConstants+88(SB)/8, $0x76f988da5cb0a9dc
+DATA ·roundConstants+96(SB)/8, $0xa831c66d983e5152
+DATA ·roundConstants+104(SB)/8, $0xbf597fc7b00327c8
+DATA ·roundConstants+112(SB)/8, $0xd5a79147c6e00bf3
+DATA ·roundConstants+120(SB)/8, $0x1429296706ca6351
+DATA ·roundConstants+128(SB)/8, $0x2e1b213827b70a85
+DATA ·roundConstants+136(SB)/8, $0x53380d134d2c6dfc
+DATA ·roundConstants+144(SB)/8, $0x766a0abb650a7354
+DATA ·roundConstants+152(SB)/8, $0x92722c8581c2c92e
+DATA ·roundConstants+160(SB)/8, $0xa81a664ba2bfe8a1
+DATA ·roundConstants+168(SB)/8, $0xc76c51a3c24b8b70
+DATA ·roundConstants+176(SB)/8, $0xd6990624d192e819
+DATA ·roundConstants+184(SB)/8, $0x106aa070f40e3585
+DATA ·roundConstants+192(SB)/8, $0x1e376c0819a4c116
+DATA ·roundConstants+200(SB)/8, $0x34b0bcb52748774c
+DATA ·roundConstants+208(SB)/8, $0x4ed8aa4a391c0cb3
+DATA ·roundConstants+216(SB)/8, $0x682e6ff35b9cca4f
+DATA ·roundConstants+224(SB)/8, $0x78a5636f748f82ee
+DATA ·roundConstants+232(SB)/8, $0x8cc7020884c87814
+DATA ·roundConstants+240(SB)/8, $0xa4506ceb90befffa
+DATA ·roundConstants+248(SB)/8, $0xc67178f2bef9a3f7
+GLOBL ·roundConstants(SB), RODATA|NOPTR, $256
