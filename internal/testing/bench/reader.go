@@ -68,7 +68,12 @@ func (w *writer) performRead(ctx context.Context, read *pendingRead, buffer *[]b
 		return
 	}
 	pool.recordOutcome(read.record.Shard, outcomeRead, read.segment, read.scheduledUs)
-	if !hasDiverged && !slices.ContainsFunc(read.versions, func(version uint32) bool {
+	// Under overload a popular key has thousands of candidates, and generating each would slow the load further.
+	candidates := read.versions
+	if version, isStated := dataset.ParseVersion(record.Value); isStated && slices.Contains(candidates, version) {
+		candidates = []uint32{version}
+	}
+	if !hasDiverged && !slices.ContainsFunc(candidates, func(version uint32) bool {
 		if isAbsent || version == 0 {
 			return isAbsent && version == 0
 		}

@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -88,6 +89,14 @@ func (d *Dataset) appendJSON(buffer []byte, end int, version uint32, random *ran
 		buffer = appendDigits(buffer, random.nextBits(), min(remaining, 12))
 	}
 	return append(buffer, `"}`...)
+}
+
+// ParseVersion returns the version that a JSON value states.
+func ParseVersion(value []byte) (version uint32, isStated bool) {
+	_, rest, _ := bytes.Cut(value, []byte(`"seq":`))
+	digits, _, _ := bytes.Cut(rest, []byte(","))
+	parsed, err := strconv.ParseUint(string(digits), 10, 32)
+	return uint32(parsed), err == nil
 }
 
 var fieldNames = [...]string{"recipient", "address", "weight_g", "destination", "service", "position", "origin", "vehicle", "charge_cents"}
