@@ -136,3 +136,16 @@ func TestAppendsReplaceRaftHeartbeatsUntilTheyStop(t *testing.T) {
 	s.runFor(3 * time.Second)
 	require.Equal(t, term, s.getStatus(1).Term)
 }
+
+func TestFollowersLearnTheCommitOfAnAwaitedEntryAtOnce(t *testing.T) {
+	s := newBusySimulator(t)
+	leader, follower := s.findReplica(1, 0), s.findReplica(3, 0)
+	s.getNode(1).machines.isDeferring = false
+	for range 20 {
+		s.runFor(s.drawDuration(20 * time.Millisecond))
+		index := leader.lastEntry.index + 1
+		s.submitWrite(0, func() {})
+		s.runUntil(time.Second, "the entry is committed", func() bool { return leader.commitIndex >= index })
+		s.runUntil(10*time.Millisecond, "the follower knows the commit", func() bool { return follower.commitIndex >= index })
+	}
+}

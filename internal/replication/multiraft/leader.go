@@ -42,6 +42,8 @@ type leadership struct {
 
 	// isProbing means that the next Ready may hold an empty append that looks for a gap.
 	isProbing bool
+	// awaitedIndex is the last proposal that followers apply at once, so they learn of its commit at once too.
+	awaitedIndex uint64
 	// isTicking is true while Raft's periodic heartbeats are sent.
 	isTicking bool
 
@@ -59,6 +61,8 @@ type peer struct {
 	isReplicating bool
 	// lastAppendIndex is the index before the entries that were sent last.
 	lastAppendIndex uint64
+	// sentCommitIndex is that of the last append.
+	sentCommitIndex uint64
 	// appendedAt is when entries were sent last.
 	appendedAt timestamp
 	// hasUnsentCommit means that since then an append carrying only the commit index was skipped.
@@ -188,10 +192,12 @@ func (r *replica) sendAppend(m *pb.Message) {
 	case len(m.Entries) == 0:
 		// The message carries only the commit index. On a busy group or node the next
 		// append does so too, and otherwise the next tick.
-		if !l.isProbing && (r.lastEntry.index > r.commitIndex || r.worker.now < r.worker.batchingUntil) {
+		isAwaited := p.sentCommitIndex < l.awaitedIndex && l.awaitedIndex <= m.GetCommit()
+		if !l.isProbing && (r.lastEntry.index > r.commitIndex || r.worker.now < r.worker.batchingUntil && !isAwaited) {
 			p.hasUnsentCommit = true
 			return
 		}
+		p.hasUnsentCommit = false
 	case m.GetIndex() == p.lastAppendIndex && m.GetIndex() != 0:
 		// Raft repeats a probe with every heartbeat, which would flood a slow link.
 		if r.readProgress(); !p.isReplicating {
@@ -199,6 +205,9 @@ func (r *replica) sendAppend(m *pb.Message) {
 		}
 	default:
 		p.lastAppendIndex, p.appendedAt, p.hasUnsentCommit = m.GetIndex(), r.worker.now, false
+	}
+	if p != nil {
+		p.sentCommitIndex = m.GetCommit()
 	}
 	r.sendRaftMessage(m)
 }

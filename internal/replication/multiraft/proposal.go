@@ -14,7 +14,7 @@ import (
 // A round that takes k proposals delays the worker's next by the admission interval of k messages and the
 // round itself. Short delays go through a token bucket, so a quiet node adds none. Longer ones end on a grid, so
 // that workers and nodes share fsyncs and packets, and each busy group then proposes once per window.
-var proposalCadence = admission.Cadence{Busy: 20 * time.Millisecond, Overloaded: 80 * time.Millisecond}
+var proposalCadence = admission.Cadence{Busy: 20 * time.Millisecond, Overloaded: 40 * time.Millisecond}
 
 const (
 	// roundMessageCount stands for a round's packets, fsyncs and thread wake-ups,
@@ -200,6 +200,9 @@ func (r *replica) takeProposal() (sizeBytes int) {
 	}
 	l.proposals = append(l.proposals, pendingProposal{r.lastEntry.index + 1, len(proposal.Data), w.now, proposal.Context})
 	l.unappliedBytes += len(proposal.Data)
+	if machine, isDeferring := r.machine.StateMachine.(DeferringMachine); isDeferring && !machine.CanDeferApply(proposal.Data) {
+		l.awaitedIndex = r.lastEntry.index + 1
+	}
 	r.attachReadsToProposal(r.lastEntry.index + 1)
 	r.handleReady()
 	return len(proposal.Data)

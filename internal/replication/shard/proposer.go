@@ -21,14 +21,14 @@ const (
 	// idleWakeInterval is how often an idle leader checks whether its clock must advance.
 	idleWakeInterval = 500 * time.Millisecond
 	// maxEarlyPublishCount is how many roots a shard may publish within the publish interval after it was idle.
-	maxEarlyPublishCount                   = 2
-	minPublishInterval, maxPublishInterval = 25 * time.Millisecond, 150 * time.Millisecond
+	maxEarlyPublishCount = 2
+	minPublishInterval   = 25 * time.Millisecond
 )
 
 // getPublishInterval returns the least time between two roots of a busy shard. Hashing a root, recording it
 // and telling consumers cost more than the writes of one round, so every third round publishes.
 func getPublishInterval(batchWindow time.Duration) time.Duration {
-	return min(max(batchWindow*5/2, minPublishInterval), maxPublishInterval)
+	return max(batchWindow*5/2, minPublishInterval)
 }
 
 // Write is a validated Command and its completion.
