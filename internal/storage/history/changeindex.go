@@ -80,9 +80,11 @@ func encodeChangeIndex(groups *keyGroups, number uint32, writeGroup func([]byte)
 // indexSource yields the composition of the change sets with ordinals in [start, end) of one segment.
 type indexSource struct {
 	readRecord func(tree.Locator, []byte) error
-	number     uint32
-	start, end uint32
-	keyRange   tree.Range
+	// prefetchRecord, unless nil, starts a read.
+	prefetchRecord func(address uint64)
+	number         uint32
+	start, end     uint32
+	keyRange       tree.Range
 
 	fences    wire.Decoder // of the unread groups
 	unread    extent       // the unread groups
@@ -103,6 +105,22 @@ func (s *indexSource) seek(keyRange tree.Range) {
 	s.keyRange = keyRange
 	if bytes.Compare(s.lastKey, keyRange.Start) < 0 {
 		s.group, s.hasEntry = wire.Decoder{}, false
+		s.skipGroups()
+		if s.prefetchRecord != nil && s.fences.Len() > 0 {
+			s.prefetchRecord(uint64(makeLocator(s.number, int(s.unread.Offset))))
+		}
+	}
+}
+
+// skipGroups consumes the fences of the groups that end before the range. It stops at an invalid one.
+func (s *indexSource) skipGroups() {
+	for s.fences.Len() > 0 {
+		fences := s.fences
+		lastKey, length := fences.ReadBytes(), fences.ReadUvarint()
+		if length == 0 || length > uint64(s.unread.Length) || bytes.Compare(lastKey, s.keyRange.Start) >= 0 {
+			return
+		}
+		s.fences, s.unread = fences, extent{s.unread.Offset + uint32(length), s.unread.Length - uint32(length)}
 	}
 }
 
@@ -152,24 +170,22 @@ func (s *indexSource) decodeEntry() (found bool, err error) {
 
 // loadGroup reads the first unread group that has a key at or after the start of the range.
 func (s *indexSource) loadGroup() (found bool, err error) {
-	for s.fences.Len() > 0 {
-		lastKey, length := s.fences.ReadBytes(), s.fences.ReadUvarint()
-		if length == 0 || length > uint64(s.unread.Length) {
-			return false, s.makeDecodeError()
-		}
-		locator := makeLocator(s.number, int(s.unread.Offset))
-		s.unread = extent{s.unread.Offset + uint32(length), s.unread.Length - uint32(length)}
-		if bytes.Compare(lastKey, s.keyRange.Start) < 0 {
-			continue
-		}
-		s.buffer = slices.Grow(s.buffer[:0], int(length))[:length]
-		if err := s.readRecord(locator, s.buffer); err != nil {
-			return false, err
-		}
-		s.group, s.lastKey, s.key = wire.NewDecoder(s.buffer), lastKey, s.key[:0]
-		return true, nil
+	s.skipGroups()
+	if s.fences.Len() == 0 {
+		return false, nil
 	}
-	return false, nil
+	lastKey, length := s.fences.ReadBytes(), s.fences.ReadUvarint()
+	if length == 0 || length > uint64(s.unread.Length) {
+		return false, s.makeDecodeError()
+	}
+	locator := makeLocator(s.number, int(s.unread.Offset))
+	s.unread = extent{s.unread.Offset + uint32(length), s.unread.Length - uint32(length)}
+	s.buffer = slices.Grow(s.buffer[:0], int(length))[:length]
+	if err := s.readRecord(locator, s.buffer); err != nil {
+		return false, err
+	}
+	s.group, s.lastKey, s.key = wire.NewDecoder(s.buffer), lastKey, s.key[:0]
+	return true, nil
 }
 
 // selectVersions reports whether a change set in [start, end) changed the decoded entry's key.

@@ -77,7 +77,13 @@ func (s *Store) runMerge(current *view, task merge) error {
 		}
 	})
 	s.environment.mergeCount.Add(1)
-	return nil
+	// The outputs are in the page cache now, which spares the first reader the load of their fences from the disk.
+	r := s.acquireReader(s.view.Load())
+	defer r.release()
+	for index := range outputs {
+		err = errors.Join(err, r.loadFences(r.getRunReader(task.start+index)))
+	}
+	return err
 }
 
 // writeOutputs returns durable runs in the order of view.runs. After a failure it leaves no file.

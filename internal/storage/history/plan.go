@@ -53,11 +53,45 @@ func (p *plan) addSnapshot(r *reader, to locatedRoot) error {
 
 // addDiff adds the sources of the diff between two roots.
 func (p *plan) addDiff(r *reader, from, to locatedRoot) error {
+	if r.view.getMemtable(from.number) == nil {
+		r.preloadFences(from, to)
+	}
 	start, err := p.addRuns(r, from, to, false)
 	if err != nil || to.number < start.number {
 		return err
 	}
 	return p.addSegments(r, start, to.point)
+}
+
+// preloadFences opens in parallel the files of a diff whose fences are not cached. Each takes several reads in turn.
+// The sources repeat a failed load, and report its error.
+func (r *reader) preloadFences(from, to locatedRoot) {
+	var loads []func(*reader)
+	current, environment := r.view, r.store.environment
+	isCached := func(key cacheKey) bool {
+		key.storeID = r.store.id
+		_, found := environment.cache.GetEntryQuietly(key)
+		return found
+	}
+	for index := current.findRunIndex(from.root.Generation); index < len(current.runs); index++ {
+		if run := current.runs[index]; run.StartGeneration < to.root.Generation && !isCached(cacheKey{run: run}) {
+			loads = append(loads, func(r *reader) { _ = r.loadFences(r.getRunReader(index)) })
+		}
+	}
+	files := current.getRetainedFiles()
+	for _, file := range files[:min(len(files), int(environment.policy.maxIndexedSegments))] {
+		if number := file.End.Number; from.number <= number && number <= to.number && !isCached(file.getSectionKey(file.Fences)) {
+			loads = append(loads, func(r *reader) { _, _ = r.readSection(file, file.Fences) })
+		}
+	}
+	if len(loads) < 2 {
+		return
+	}
+	environment.runInParallel(len(loads), func(index int) {
+		loader := r.store.acquireReader(current)
+		defer loader.release()
+		loads[index](loader)
+	})
 }
 
 // addRuns adds the part of a diff that lies in runs, and returns the point at which the rest starts.
@@ -148,7 +182,7 @@ func (p *plan) makeIndexSource(r *reader, number uint32, start, end int) (*index
 	file := r.view.files[r.view.findFileIndex(number)]
 	fences, err := r.readSection(file, file.Fences)
 	return &indexSource{
-		readRecord: r.readRecord, number: number, start: uint32(start), end: uint32(end),
+		readRecord: r.readRecord, prefetchRecord: file.PrefetchAt, number: number, start: uint32(start), end: uint32(end),
 		fences: wire.NewDecoder(fences), unread: file.Changes, skipCount: &p.entriesRead,
 	}, err
 }

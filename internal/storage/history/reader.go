@@ -125,12 +125,16 @@ func (r *reader) readState() ([]byte, error) {
 	return r.readExtent(last, last.State)
 }
 
+func (f *segmentFile) getSectionKey(section extent) cacheKey {
+	return cacheKey{locator: makeLocator(f.End.Number, int(section.Offset))}
+}
+
 // readSection returns a section of file from the shared cache. The caller must not modify it.
 func (r *reader) readSection(file *segmentFile, section extent) ([]byte, error) {
 	if section.Length == 0 {
 		return nil, nil
 	}
-	entry, err := r.readCached(cacheKey{locator: makeLocator(file.End.Number, int(section.Offset))}, func() (entry cacheEntry, err error) {
+	entry, err := r.readCached(file.getSectionKey(section), func() (entry cacheEntry, err error) {
 		entry.section, err = r.readExtent(file, section)
 		return entry, err
 	})

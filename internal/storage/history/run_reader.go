@@ -120,16 +120,22 @@ type streamRange struct{ offset, length uint64 }
 
 func (r *streamRange) advanceRange(length uint64) { r.offset, r.length = r.offset+r.length, length }
 
+// findGroup returns the first group from the current one on that ends at or after key.
+func (c *runCursor) findGroup(key []byte) int {
+	fences, first := c.run.fences, c.groupIndex+1
+	if c.groupIndex == len(fences.offsets) || c.groupIndex >= 0 && bytes.Compare(fences.getKey(c.groupIndex), key) >= 0 {
+		return c.groupIndex
+	}
+	return first + sort.Search(len(fences.offsets)-first, func(index int) bool { return bytes.Compare(fences.getKey(first+index), key) >= 0 })
+}
+
 // seekForward moves to the first entry at or after key, and never backward.
 func (c *runCursor) seekForward(key []byte) error {
-	fences := c.run.fences
-	if c.isValid && bytes.Compare(c.key, key) >= 0 || c.groupIndex == len(fences.offsets) {
+	if c.isValid && bytes.Compare(c.key, key) >= 0 || c.groupIndex == len(c.run.fences.offsets) {
 		return nil
 	}
-	if c.groupIndex < 0 || bytes.Compare(fences.getKey(c.groupIndex), key) < 0 {
-		first := c.groupIndex + 1
-		c.groupIndex += sort.Search(len(fences.offsets)-first, func(index int) bool { return bytes.Compare(fences.getKey(first+index), key) >= 0 })
-		c.group = entryDecoder{}
+	if index := c.findGroup(key); index != c.groupIndex {
+		c.groupIndex, c.group = index-1, entryDecoder{}
 	}
 	for {
 		if err := c.advanceEntry(); err != nil || !c.isValid || bytes.Compare(c.key, key) >= 0 {
@@ -251,14 +257,25 @@ func (r *runReader) readRoot(ordinal int) (root wire.Root, supersededMs uint64, 
 	return root, supersededMs, err
 }
 
-// countRootsUpTo returns the number of the run's roots at or before position.
+// countRootsUpTo returns the number of the run's roots at or before position. Each probe may be a disk read, so
+// two of every three interpolate by generation, and the third bisects.
 func (r *runReader) countRootsUpTo(position wire.Position) (count int, err error) {
-	count = sort.Search(int(r.file.RootCount), func(ordinal int) bool {
-		var root wire.Root
-		if err == nil {
-			root, _, err = r.readRoot(ordinal)
+	end, lowGeneration, highGeneration := int(r.file.RootCount), r.file.StartGeneration, r.file.End.Root.Generation
+	for step := 0; count < end; step++ {
+		fraction := 0.5
+		if step%3 < 2 && lowGeneration <= position.Generation && position.Generation < highGeneration {
+			fraction = float64(position.Generation-lowGeneration) / float64(highGeneration-lowGeneration)
 		}
-		return err != nil || root.Compare(position) > 0
-	})
-	return count, err
+		ordinal := min(count+int(fraction*float64(end-count)), end-1)
+		root, _, err := r.readRoot(ordinal)
+		if err != nil {
+			return 0, err
+		}
+		if root.Compare(position) > 0 {
+			end, highGeneration = ordinal, root.Generation
+		} else {
+			count, lowGeneration = ordinal+1, root.Generation
+		}
+	}
+	return count, nil
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
+// prefetchedValueBlocks holds the values that one run has for a short range.
+const prefetchedValueBlocks = 8
+
 // runSource yields the composition of a run's versions with generations in (from, to]. A base run
 // yields all its keys as additions.
 type runSource struct {
@@ -25,7 +28,12 @@ type runSource struct {
 	isConsumed   bool // the cursor's entry has been yielded or skipped
 }
 
-func (s *runSource) seek(keyRange tree.Range) { s.keyRange, s.isSeekNeeded = keyRange, true }
+// seek starts the read of the first keys, and next that of their values, so the reads of all sources overlap.
+func (s *runSource) seek(keyRange tree.Range) {
+	s.keyRange, s.isSeekNeeded = keyRange, true
+	cursor := &s.run.scan
+	cursor.keys.Prefetch(uint64(cursor.findGroup(keyRange.Start)), 2)
+}
 
 func (s *runSource) next(current *change) (bool, error) {
 	cursor := &s.run.scan
@@ -37,9 +45,13 @@ func (s *runSource) next(current *change) (bool, error) {
 		if s.isSeekNeeded && err == nil {
 			err = cursor.seekForward(s.keyRange.Start)
 		}
+		isFirst := s.isSeekNeeded
 		s.isConsumed, s.isSeekNeeded = false, false
 		if !cursor.isValid || isPastEnd(cursor.key, s.keyRange.End) {
 			return false, err
+		}
+		if kind := s.run.file.Kind; isFirst && kind != undoRun {
+			s.run.streams[primaryStream].Prefetch(cursor.primary.offset/uint64(kind.getStreamFormat(primaryStream).BlockBytes), prefetchedValueBlocks)
 		}
 		s.isConsumed = true
 		if found, err := s.selectVersions(current); found || err != nil {

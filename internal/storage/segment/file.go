@@ -193,6 +193,21 @@ func (f *File) prefetchChunk(offset int64, readCount int) {
 	}
 }
 
+// PrefetchAt has the kernel start to read the two blocks from address on, in a file without streams.
+func (f *File) PrefetchAt(address uint64) { f.prefetchBlocks(address/BlockBytes, 2) }
+
+// prefetchBlocks ignores errors, which the read of the blocks reports.
+func (f *File) prefetchBlocks(number uint64, count int) {
+	if f.acquire() != nil {
+		return
+	}
+	defer f.mutex.RUnlock()
+	if first, extentEnd := f.table.findBlocks(number); first < extentEnd {
+		start := f.table.getOffset(first)
+		_ = f.handle.Prefetch(start, f.table.getOffset(min(first+count, extentEnd))-start)
+	}
+}
+
 // readStoredBlock reads the stored form of one block into buffer.
 func (f *File) readStoredBlock(number uint64, buffer *[maxStoredBlockBytes]byte, prefetchReadCount int) ([]byte, error) {
 	if err := f.acquire(); err != nil {

@@ -131,6 +131,13 @@ func (r *StreamReader) Reset(file *File, format StreamFormat, bytesRead *int) {
 	r.file, r.format, r.bytesRead, r.block, r.windowEnds = file, format, bytesRead, nil, r.windowEnds[:0]
 }
 
+// Prefetch has the kernel start to read count blocks from index on, unless the reader has the first.
+func (r *StreamReader) Prefetch(index uint64, count int) {
+	if index-r.windowStart >= uint64(len(r.windowEnds)) {
+		r.file.prefetchBlocks(r.format.getBlockNumber(index), count)
+	}
+}
+
 // ReadBlock returns a block that is valid until the next call, and must not be modified.
 func (r *StreamReader) ReadBlock(index uint64) ([]byte, error) {
 	if r.block != nil && r.blockIndex == index {
