@@ -84,6 +84,8 @@ they are rewritten and serve point reads.
 |---|---|
 | A tree of losers with offset-value codes, in place of a binary heap | 23 hours at an eighth of the size: 1.70–1.89 µs per key to 1.32–1.44, three runs each |
 | Change indexes in place of a tree diff among the unmerged segments | With frequent checkpoints, a cold diff of one minute read 32 MB instead of 651 |
+| Sources announce their first blocks to the kernel, unopened files open in parallel, roots are found by interpolation | A cold prefix of 570 keys: 12–42 ms to 4–11 ms, nine alternating runs each on a busy disk |
+| Runs turn off the kernel's read-ahead, and scans prefetch three extents of each stream | Little for an hour, which needs most of each file: 2.6–2.9 s against 3.0–3.2. A cold 23 hours had read 5.1 GB, mostly values of undo runs that it skips |
 | Pages are no longer built in eight parallel parts | None by itself. Each part would seek in every run, and clients now read key ranges in parallel. The parts' split keys were also how a filtered cursor got a key from outside its filter |
 
 A wrong guess: that a merge could find every value as a diff does, by skipping the runs between its ends. A merge also copies the versions in between, whose values lie in exactly

@@ -16,6 +16,8 @@ const (
 	defaultPageBytes = 1 << 20
 	// maxUnchangedKeys bounds the keys that one page examines and finds reverted.
 	maxUnchangedKeys = 16 << 10
+	// A page that examines minScanKeys keys is probably followed by more.
+	minScanKeys = 768
 	// maxChangeOverheadBytes bounds the tag and the three lengths of a packed change.
 	maxChangeOverheadBytes = 9
 )
@@ -126,7 +128,7 @@ func buildPage(r *reader, request DiffRequest) (page DiffPage, err error) {
 	}
 	page.ChangeCount, page.LastKey, page.Done = len(b.changes), bytes.Clone(b.lastKey), done
 	page.NodesRead, page.ChangeEntriesRead = b.plan.getNodesRead(), b.plan.entriesRead
-	page.BytesRead = b.reader.blocks.BytesRead + b.reader.runBytesRead + b.values.bytesRead
+	page.BytesRead = b.reader.blocks.BytesRead + b.reader.runUsage.BytesRead + b.values.bytesRead
 	return page, nil
 }
 
@@ -205,6 +207,9 @@ func (b *pageBuilder) selectChanges() (done bool, err error) {
 func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
 	if b.unchangedCount >= maxUnchangedKeys {
 		return true, nil
+	}
+	if len(b.changes)+b.unchangedCount == minScanKeys {
+		b.reader.startScan()
 	}
 	next, err := b.plan.next(&b.keys)
 	if err != nil {

@@ -151,6 +151,7 @@ func (j *mergeJob) describeOutputs() []runMetadata {
 
 func (j *mergeJob) copyContents() error {
 	r := j.reader
+	r.startScan()
 	if j.kind == rebuildBase {
 		return j.copySnapshot()
 	}
@@ -161,7 +162,6 @@ func (j *mergeJob) copyContents() error {
 		return err
 	}
 	if j.kind == mergeSegments {
-		r.blocks.PrefetchReadCount = 1
 		r.blocks.RetainBlocks()
 	}
 	if j.kind == mergeIntoBase && r.view.runs[j.start].Kind == baseRun {

@@ -124,11 +124,11 @@ func (p *plan) addRun(r *reader, index int, source runSource) error {
 	return r.loadFences(source.run)
 }
 
-// addSegments adds the sources of the diff between two points after the runs. In a long range, and in a store without
-// runs, whatever lies between two checkpoints is compared as trees, so only the two edges read change sets.
+// addSegments adds the sources of the diff between two points after the runs. Unless the change indexes
+// cost less, whatever lies between two checkpoints is compared as trees, so only the two edges read change sets.
 func (p *plan) addSegments(r *reader, from, to point) error {
 	first := r.view.findCheckpointAfter(from, to.number)
-	if first == nil || len(r.view.runs) > 0 && to.number-from.number < r.store.environment.policy.maxIndexedSegments {
+	if first == nil || r.prefersIndexes(from.number, to.number) {
 		return p.addChangeSets(r, from, to)
 	}
 	last := r.view.findCheckpointBefore(to.number)
@@ -139,6 +139,19 @@ func (p *plan) addSegments(r *reader, from, to point) error {
 		return err
 	}
 	return p.addFromTree(r, first.getTreeRef(), last, to)
+}
+
+// prefersIndexes reports whether a range of unmerged segments is short, and has fewer changes than the tree has keys.
+func (r *reader) prefersIndexes(firstNumber, lastNumber uint32) bool {
+	current := r.view
+	if len(current.runs) == 0 || lastNumber-firstNumber >= r.store.environment.policy.maxIndexedSegments {
+		return false
+	}
+	var changeCount uint64
+	for _, file := range current.files[current.findFileIndex(firstNumber):current.findFileIndex(lastNumber)] {
+		changeCount += file.ChangeCount
+	}
+	return changeCount < current.active.KeyCount
 }
 
 // addFromTree adds the tree diff from origin to checkpoint, and the change sets from there to a point.

@@ -23,9 +23,9 @@ type reader struct {
 	blocks segment.Reader
 	buffer []byte
 
-	runs         []*runReader // by index in view.runs
-	hasUsedRuns  bool
-	runBytesRead int
+	runs        []*runReader // by index in view.runs
+	hasUsedRuns bool
+	runUsage    segment.StreamUsage
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -46,7 +46,7 @@ func (r *reader) release() {
 			}
 		}
 	}
-	r.hasUsedRuns, r.runBytesRead = false, 0
+	r.hasUsedRuns, r.runUsage = false, segment.StreamUsage{}
 	readerPool.Put(r)
 }
 
@@ -68,6 +68,9 @@ func (s *Store) read(operation func(*reader) error) error {
 	}
 	return ErrClosed
 }
+
+// startScan makes the kernel read ahead of r, which is about to read much of the files that it uses.
+func (r *reader) startScan() { r.runUsage.IsScan, r.blocks.PrefetchReadCount = true, 1 }
 
 // copyFromMemory fills destination if the record is in a memtable.
 func (r *reader) copyFromMemory(locator tree.Locator, destination []byte) bool {

@@ -63,7 +63,8 @@ func (b *replayBatch) readEdits(r *reader, tail *plan) error {
 // restoreTree applies the segments after the last checkpoint to its tree, and verifies the root.
 // state is that of the last flush. The store is not shared yet, so s.mutex is not needed.
 func (s *Store) restoreTree(r *reader, state []byte) error {
-	s.isReplaying, s.interval.startedAt, r.blocks.PrefetchReadCount = true, time.Now(), 1
+	s.isReplaying, s.interval.startedAt = true, time.Now()
+	r.startScan()
 	checkpoint := r.view.findCheckpointBefore(s.active.Number)
 	s.tree = tree.Open(checkpoint.getTreeRef(), &s.loader)
 	for _, file := range r.view.files[r.view.findFileIndex(checkpoint.Number+1):] {

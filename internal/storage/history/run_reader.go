@@ -49,14 +49,14 @@ func (r *reader) getRunReader(index int) *runReader {
 	}
 	run, file := r.runs[index], r.view.runs[index]
 	if run.file != file {
-		run.selectFile(file, &r.runBytesRead)
+		run.selectFile(file, &r.runUsage)
 		r.hasUsedRuns = true
 	}
 	return run
 }
 
 // selectFile takes nil to drop the references to a file.
-func (r *runReader) selectFile(file *runFile, bytesRead *int) {
+func (r *runReader) selectFile(file *runFile, usage *segment.StreamUsage) {
 	r.file, r.fences, r.soughtKey = file, nil, r.soughtKey[:0]
 	var handle *segment.File
 	kind := baseRun
@@ -64,11 +64,11 @@ func (r *runReader) selectFile(file *runFile, bytesRead *int) {
 		handle, kind = file.File, file.Kind
 	}
 	for id := range r.streams {
-		r.streams[id].Reset(handle, kind.getStreamFormat(uint8(id)), bytesRead)
+		r.streams[id].Reset(handle, kind.getStreamFormat(uint8(id)), usage)
 	}
 	for _, cursor := range [...]*runCursor{&r.scan, &r.lookup} {
 		cursor.run, cursor.groupIndex, cursor.isValid = r, -1, false
-		cursor.keys.Reset(handle, kind.getStreamFormat(keyStream), bytesRead)
+		cursor.keys.Reset(handle, kind.getStreamFormat(keyStream), usage)
 	}
 }
 

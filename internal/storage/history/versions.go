@@ -23,6 +23,7 @@ func (f *Frozen) ScanVersions(from, to wire.Root, after VersionID, visit func(*V
 		if err != nil {
 			return err
 		}
+		r.startScan()
 		var versions plan
 		if err := versions.addVersionSources(r, locatedFrom, locatedTo); err != nil {
 			return err

@@ -177,7 +177,7 @@ func TestStreamsAreReadBackInAnyOrder(t *testing.T) {
 	defer file.Close()
 	for index, expected := range contents {
 		var reader StreamReader
-		reader.Reset(file, formats[index], new(int))
+		reader.Reset(file, formats[index], &StreamUsage{IsScan: true})
 		for range 100 {
 			start := random.IntN(len(expected))
 			actual := make([]byte, min(random.IntN(1<<random.IntN(21)), len(expected)-start))

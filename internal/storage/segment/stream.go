@@ -20,8 +20,8 @@ const (
 	maxReadAheadBytes = 64 << 10
 	// maxReadAheadGap is the number of skipped blocks up to which reads count as sequential.
 	maxReadAheadGap = 2
-	// A read of minScanReadBytes follows several sequential ones, and starts a prefetch.
-	minScanReadBytes = 12 << 10
+	// prefetchedExtentCount is how far a scan prefetches each stream, from the extent that it reads on.
+	prefetchedExtentCount = 3
 	// prefetchLifetimeSeconds is how long a prefetched extent is assumed to stay in the page cache.
 	prefetchLifetimeSeconds = 2
 )
@@ -109,12 +109,20 @@ func (s *Stream) writeRemainder() {
 	}
 }
 
+// StreamUsage is shared by the StreamReaders of one goroutine.
+type StreamUsage struct {
+	// BytesRead counts stored bytes.
+	BytesRead int
+	// IsScan makes the readers prefetch whole extents.
+	IsScan bool
+}
+
 // StreamReader reads one stream of a File, on one goroutine at a time. It keeps the last block, and
 // doubles the size of its file reads while the blocks that it is asked for are nearly consecutive.
 type StreamReader struct {
-	file      *File
-	format    StreamFormat
-	bytesRead *int
+	file   *File
+	format StreamFormat
+	usage  *StreamUsage
 
 	block      []byte // nil, or the contents of block blockIndex
 	blockIndex uint64
@@ -126,9 +134,9 @@ type StreamReader struct {
 	windowEnds  []int
 }
 
-// Reset selects a stream and keeps the reader's memory. Reads add their stored bytes to bytesRead.
-func (r *StreamReader) Reset(file *File, format StreamFormat, bytesRead *int) {
-	r.file, r.format, r.bytesRead, r.block, r.windowEnds = file, format, bytesRead, nil, r.windowEnds[:0]
+// Reset selects a stream and keeps the reader's memory.
+func (r *StreamReader) Reset(file *File, format StreamFormat, usage *StreamUsage) {
+	r.file, r.format, r.usage, r.block, r.windowEnds = file, format, usage, nil, r.windowEnds[:0]
 }
 
 // Prefetch has the kernel start to read count blocks from index on, unless the reader has the first.
@@ -159,12 +167,12 @@ func (r *StreamReader) loadBlock(index uint64) (block []byte, err error) {
 			maxBytes = min(len(r.window)*5/2, maxReadAheadBytes)
 		}
 		r.windowStart = index
-		r.window, r.windowEnds, err = r.file.readStoredBlocks(number, maxBytes, r.window[:0], r.windowEnds[:0])
+		r.window, r.windowEnds, err = r.file.readStoredBlocks(number, maxBytes, r.usage.IsScan, r.window[:0], r.windowEnds[:0])
 		if err != nil {
 			r.windowEnds = r.windowEnds[:0]
 			return nil, err
 		}
-		*r.bytesRead += len(r.window)
+		r.usage.BytesRead += len(r.window)
 	}
 	start := 0
 	if index > r.windowStart {
@@ -196,7 +204,7 @@ func (r *StreamReader) ReadAt(offset uint64, destination []byte) error {
 
 // readStoredBlocks reads one block and those that follow it in its extent, up to maxBytes in all. It
 // appends the end offset of each to ends.
-func (f *File) readStoredBlocks(number uint64, maxBytes int, buffer []byte, ends []int) ([]byte, []int, error) {
+func (f *File) readStoredBlocks(number uint64, maxBytes int, isScan bool, buffer []byte, ends []int) ([]byte, []int, error) {
 	if err := f.acquire(); err != nil {
 		return buffer, ends, err
 	}
@@ -205,7 +213,7 @@ func (f *File) readStoredBlocks(number uint64, maxBytes int, buffer []byte, ends
 	if first == extentEnd {
 		return buffer, ends, fmt.Errorf("%w: block %#x is not stored", ErrCorrupt, number)
 	}
-	if maxBytes >= minScanReadBytes {
+	if isScan {
 		f.prefetchExtents(number)
 	}
 	for index, byteCount := first, 0; index < extentEnd; index++ {
@@ -220,11 +228,11 @@ func (f *File) readStoredBlocks(number uint64, maxBytes int, buffer []byte, ends
 	return buffer, ends, readExactly(f.handle, buffer, f.table.getOffset(first))
 }
 
-// prefetchExtents has the kernel read the extent of a stored block, and the next one of its stream. The caller
+// prefetchExtents has the kernel read the extent of a stored block, and the next ones of its stream. The caller
 // holds mutex for reading.
 func (f *File) prefetchExtents(number uint64) {
 	table, first, now := &f.table, f.table.findExtent(number), time.Now().Unix()
-	for position := first; position < min(first+2, len(table.prefetchedAt)); position++ {
+	for position := first; position < min(first+prefetchedExtentCount, len(table.prefetchedAt)); position++ {
 		extent, prefetchedAt := table.byNumber[position], &table.prefetchedAt[position]
 		if extent.firstNumber>>streamShift == number>>streamShift && uint64(now-prefetchedAt.Load()) > prefetchLifetimeSeconds {
 			prefetchedAt.Store(now)
