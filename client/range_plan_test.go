@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -168,4 +169,28 @@ func TestDamagedCompressedPageIsAnError(t *testing.T) {
 	})
 	_, _, err := readDiff(t, client, DiffOptions{}, 0)
 	require.ErrorIs(t, err, ErrInternal)
+}
+
+func TestScanMergesKeysWithLongCommonPrefixes(t *testing.T) {
+	t.Parallel()
+	client := startFakeCluster(t, 7).newClient(t, Config{})
+	random, expected := rand.New(rand.NewPCG(1, 0)), []string{"k"}
+	for range 300 {
+		// Keys that end early equal those that continue with zero bytes in their first 16.
+		key := "k" + strings.Repeat("\x00", random.IntN(24))
+		expected = append(expected, key+fmt.Sprint(random.IntN(30))[:random.IntN(2)])
+	}
+	slices.Sort(expected)
+	expected = slices.Compact(expected)
+	for _, key := range expected {
+		require.NoError(t, client.PutAsync(t.Context(), []byte(key), nil, nil))
+	}
+	require.NoError(t, client.Flush(t.Context()))
+	var actual []string
+	for record, err := range client.Scan(t.Context(), ScanOptions{Prefix: []byte("k")}) {
+		require.NoError(t, err)
+		actual = append(actual, string(record.Key))
+	}
+	assert.Equal(t, expected, actual)
+	waitUntil(t, "the read-ahead memory is released", func() bool { return client.readAheadBytes.Load() == 0 })
 }

@@ -2,9 +2,10 @@ package client
 
 import (
 	"bytes"
-	"container/heap"
 	"context"
+	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
@@ -14,6 +15,8 @@ import (
 
 // scanBufferBytes is divided among the shards of a scan. Each holds one page and prefetches another.
 const scanBufferBytes = 16 << 20
+
+const scanPrefetchBytes = 2 << 10
 
 // maxLimitedPageChanges is the share of a limit above which a shard is read as if there were none, in parallel.
 const maxLimitedPageChanges = 1 << 16
@@ -49,53 +52,82 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 	if err != nil {
 		return err
 	}
-	pageBytes := uint32(wire.GetConstantPageBytes(scanBufferBytes / len(shards)))
 	// Twice a shard's expected share of the limit makes a second page rare.
 	pageChanges := min(options.Limit, options.Limit/uint64(len(shards))*2+8)
 	if pageChanges > maxLimitedPageChanges {
 		pageChanges = 0
 	}
+	s := &scanState{ctx: ctx, options: &options, shardCount: len(shards), bufferBytes: scanBufferBytes, pageChanges: uint32(pageChanges)}
 	scanners := make([]shardScanner, len(shards))
 	for index, shard := range shards {
-		scanners[index] = shardScanner{ctx: ctx, pageBytes: pageBytes, pageChanges: uint32(pageChanges), reusesBytes: options.ReuseBytes,
-			reader: diffReader{cluster: cluster, selection: selection, shard: shard, lastKey: options.AfterKey}}
+		scanners[index] = shardScanner{scanState: s, reader: diffReader{cluster: cluster, selection: selection, shard: shard, lastKey: options.AfterKey}}
 		scanners[index].startPage()
 	}
-	var merger scannerHeap
+	merger := make(scannerHeap, 0, len(scanners))
 	for index := range scanners {
-		if found, err := scanners[index].readNext(); err != nil {
+		found, err := scanners[index].readNext()
+		if err != nil {
 			return err
-		} else if found {
-			heap.Push(&merger, &scanners[index])
+		}
+		if found {
+			merger = append(merger, scanners[index].newHeapEntry())
 		}
 	}
+	// A sorted slice is a heap.
+	slices.SortFunc(merger, func(first, second heapEntry) int {
+		return bytes.Compare(first.scanner.change.Key, second.scanner.change.Key)
+	})
 	for recordCount := uint64(1); len(merger) > 0; recordCount++ {
-		if change := &merger[0].change; !yield(Record{Key: change.Key, Value: change.Value}, nil) || recordCount == options.Limit {
+		scanner := merger[0].scanner
+		if !yield(Record{Key: scanner.change.Key, Value: scanner.change.Value}, nil) || recordCount == options.Limit {
 			return nil
 		}
-		if found, err := merger[0].readNext(); err != nil {
+		found, err := scanner.readNext()
+		switch last := len(merger) - 1; {
+		case err != nil:
 			return err
-		} else if found {
-			heap.Fix(&merger, 0)
-		} else {
-			heap.Pop(&merger)
+		case !found:
+			merger[:last].replaceFirst(merger[last])
+			merger = merger[:last]
+		case last > 0:
+			merger.replaceFirst(scanner.newHeapEntry())
 		}
 	}
 	return nil
 }
 
+// scanState is what the scanners of one scan share.
+type scanState struct {
+	ctx     context.Context
+	options *ScanOptions
+	// bufferBytes is the size of one page of every shard.
+	shardCount, bufferBytes int
+	pageChanges             uint32
+	isLong                  bool
+}
+
+// growBuffer enlarges the pages of a scan of many shards that has turned out to be long, with up to half of the
+// client's free read-ahead memory. Each page costs its replica a seek in every run of the shard's history.
+func (s *scanState) growBuffer(client *Client) {
+	s.isLong = true
+	for heldCount := 0; s.bufferBytes < s.shardCount*wire.FullPageBytes/2 && client.reserveReadAhead(s.ctx, heldCount) != nil; heldCount++ {
+		s.bufferBytes += wire.MaxPageBytes / 2
+	}
+}
+
 // shardScanner iterates over the snapshot of one shard.
 type shardScanner struct {
-	ctx                    context.Context
-	reader                 diffReader
-	pageBytes, pageChanges uint32
-	reusesBytes            bool
+	change  Change
+	changes wire.ChangeReader
+	// uncachedBytes is the end of the page that has not been prefetched into the CPU cache.
+	uncachedBytes []byte
+	*scanState
+	reader    diffReader
+	pageCount int
 	// buffer holds changes, if it can be recycled.
 	buffer []byte
 	// call is the request for the next page, or nil after the last.
-	call    *readCall
-	changes wire.ChangeReader
-	change  Change
+	call *readCall
 }
 
 func (s *shardScanner) startPage() {
@@ -103,11 +135,22 @@ func (s *shardScanner) startPage() {
 		s.reader.toKind, s.pageChanges = rootUnset, 4
 		time.Sleep(2 * time.Millisecond)
 	}
-	s.call = s.reader.startPage(s.reader.cluster.newRead(s.ctx, s.reader.shard, pagesField), s.pageBytes, s.pageChanges)
+	s.pageCount++
+	if s.pageCount > 2 && !s.isLong {
+		s.growBuffer(s.reader.cluster.client)
+	}
+	pageBytes := uint32(wire.GetConstantPageBytes(s.bufferBytes / s.shardCount))
+	s.call = s.reader.startPage(s.reader.cluster.newRead(s.ctx, s.reader.shard, pagesField), pageBytes, s.pageChanges)
 }
 
 // readNext sets s.change, or returns false at the end of the shard.
 func (s *shardScanner) readNext() (bool, error) {
+	// The pages of all shards exceed the CPU cache, so each is fetched a few records at a time.
+	if s.changes.Len()-len(s.uncachedBytes) < scanPrefetchBytes/4 {
+		byteCount := min(len(s.uncachedBytes), scanPrefetchBytes)
+		prefetchBytes(s.uncachedBytes[:byteCount])
+		s.uncachedBytes = s.uncachedBytes[byteCount:]
+	}
 	for !s.changes.Next(&s.change) {
 		if err := s.changes.Err(); err != nil {
 			return false, s.reader.newMalformedPageError(err)
@@ -115,36 +158,71 @@ func (s *shardScanner) readNext() (bool, error) {
 		if s.call == nil {
 			return false, nil
 		}
-		page, err := s.reader.cluster.client.waitForPage(s.ctx, s.call)
-		if err != nil {
+		if err := s.takePage(); err != nil {
 			return false, err
-		}
-		if _, err := s.reader.advance(page); err != nil {
-			return false, err
-		}
-		if s.reusesBytes {
-			rpc.RecycleBuffer(s.buffer)
-			s.buffer = s.call.buffer
-		}
-		prefetchBytes(page.Changes)
-		s.call, s.changes = nil, wire.NewChangeReader(page.Changes)
-		if !page.Done {
-			s.startPage()
 		}
 	}
 	return true, nil
 }
 
-// scannerHeap orders scanners by their current key.
-type scannerHeap []*shardScanner
+func (s *shardScanner) takePage() error {
+	page, err := s.reader.cluster.client.waitForPage(s.ctx, s.call)
+	if err != nil {
+		return err
+	}
+	if _, err := s.reader.advance(page); err != nil {
+		return err
+	}
+	if s.options.ReuseBytes {
+		rpc.RecycleBuffer(s.buffer)
+		s.buffer = s.call.buffer
+	}
+	s.call, s.changes, s.uncachedBytes = nil, wire.NewChangeReader(page.Changes), page.Changes
+	if !page.Done {
+		s.startPage()
+	}
+	return nil
+}
 
-func (h scannerHeap) Len() int           { return len(h) }
-func (h scannerHeap) Less(i, j int) bool { return bytes.Compare(h[i].change.Key, h[j].change.Key) < 0 }
-func (h scannerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *scannerHeap) Push(scanner any)  { *h = append(*h, scanner.(*shardScanner)) }
+// heapEntry has the 16 bytes of a scanner's key that follow the scan's prefix, which decide most comparisons
+// without a cache miss.
+type heapEntry struct {
+	high, low uint64
+	scanner   *shardScanner
+}
 
-func (h *scannerHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+func (s *shardScanner) newHeapEntry() heapEntry {
+	var head [16]byte
+	copy(head[:], s.change.Key[min(len(s.options.Prefix), len(s.change.Key)):])
+	return heapEntry{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), s}
+}
+
+func (e *heapEntry) isBefore(other *heapEntry) bool {
+	if e.high != other.high {
+		return e.high < other.high
+	}
+	if e.low != other.low {
+		return e.low < other.low
+	}
+	return bytes.Compare(e.scanner.change.Key, other.scanner.change.Key) < 0
+}
+
+// scannerHeap is a binary heap of scanners by their current key.
+type scannerHeap []heapEntry
+
+// replaceFirst does nothing to an empty heap.
+func (h scannerHeap) replaceFirst(entry heapEntry) {
+	index := 0
+	for child := 1; child < len(h); index, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].isBefore(&h[child]) {
+			child++
+		}
+		if !h[child].isBefore(&entry) {
+			break
+		}
+		h[index] = h[child]
+	}
+	if index < len(h) {
+		h[index] = entry
+	}
 }

@@ -71,7 +71,7 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 			}
 			var outputMutex sync.Mutex
 			return ignoreInterrupt(ctx, command.client.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
-				lines := bulkencode.EncodeChanges(batch.Changes, func(buffer []byte, change *client.Change) []byte {
+				lines := bulkencode.AppendInParallel(nil, batch.Changes, func(buffer []byte, change *client.Change) []byte {
 					return append(jsonform.AppendShardChange(buffer, batch.Shard, change, filter.Fields), '\n')
 				})
 				outputMutex.Lock()

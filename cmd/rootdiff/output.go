@@ -29,6 +29,8 @@ type dataCommand struct {
 	client *client.Client
 	stdout *bufio.Writer
 	isHex  bool
+	// isOutputLong is true once a chunk has been large.
+	isOutputLong bool
 }
 
 // newDataRunner returns a RunE function that gives run a client and buffered output.
@@ -120,6 +122,10 @@ func (c *dataCommand) writeChunk(chunk []byte) error {
 	defer rpc.RecycleBuffer(chunk)
 	if err := c.stdout.Flush(); err != nil {
 		return err
+	}
+	if !c.isOutputLong && len(chunk) > c.stdout.Size()/2 {
+		c.isOutputLong = true
+		enlargePipe(c.OutOrStdout())
 	}
 	_, err := c.OutOrStdout().Write(chunk)
 	return err

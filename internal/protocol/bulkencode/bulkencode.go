@@ -3,6 +3,7 @@ package bulkencode
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -12,6 +13,9 @@ const (
 	// A scan is encoded in chunks of about chunkBytes, of which at most pendingChunkCount wait to be written.
 	chunkBytes        = 256 << 10
 	pendingChunkCount = 4
+	// A batch is encoded in up to parallelPartCount parts of at least minPartChangeCount changes.
+	parallelPartCount  = 4
+	minPartChangeCount = 512
 	// The usual size of what a format adds to each item, and to a page.
 	itemOverheadBytes = 48
 	pageOverheadBytes = 512
@@ -43,6 +47,29 @@ func EncodeChanges(changes []client.Change, appendChange func([]byte, *client.Ch
 	buffer := GrowForChanges(nil, changes)
 	for index := range changes {
 		buffer = appendChange(buffer, &changes[index])
+	}
+	return buffer
+}
+
+// AppendInParallel appends what appendChange appends for each change, with several goroutines if there are many. It
+// is for a client.Batch, which cannot be encoded ahead of time. It may move buffer as GrowForChanges does.
+func AppendInParallel(buffer []byte, changes []client.Change, appendChange func([]byte, *client.Change) []byte) []byte {
+	buffer = GrowForChanges(buffer, changes)
+	partSize := max(len(changes)/parallelPartCount+1, minPartChangeCount)
+	firstCount := min(partSize, len(changes))
+	var parts []chan []byte
+	for part := range slices.Chunk(changes[firstCount:], partSize) {
+		encoded := make(chan []byte, 1)
+		go func() { encoded <- EncodeChanges(part, appendChange) }()
+		parts = append(parts, encoded)
+	}
+	for index := range changes[:firstCount] {
+		buffer = appendChange(buffer, &changes[index])
+	}
+	for _, part := range parts {
+		encoded := <-part
+		buffer = append(buffer, encoded...)
+		rpc.RecycleBuffer(encoded)
 	}
 	return buffer
 }

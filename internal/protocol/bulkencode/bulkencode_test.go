@@ -54,3 +54,16 @@ func TestWriteErrorEndsTheScan(t *testing.T) {
 	require.ErrorIs(t, err, errWrite)
 	require.Less(t, actualCount, uint64(recordCount/10))
 }
+
+func TestParallelEncodingEqualsSerial(t *testing.T) {
+	appendChange := func(buffer []byte, change *client.Change) []byte { return appendLine(buffer, change.Key, change.Value) }
+	for _, changeCount := range []int{0, 1, minPartChangeCount, minPartChangeCount + 1, 10_000} {
+		var changes []client.Change
+		for record, err := range generateRecords(changeCount) {
+			if err == nil {
+				changes = append(changes, client.Change{Key: record.Key, Value: record.Value})
+			}
+		}
+		require.Equal(t, "head"+string(EncodeChanges(changes, appendChange)), string(AppendInParallel([]byte("head"), changes, appendChange)))
+	}
+}

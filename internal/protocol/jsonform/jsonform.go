@@ -4,8 +4,11 @@
 package jsonform
 
 import (
+	"bytes"
+
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -74,13 +77,10 @@ func AppendScanEnd(buffer []byte, recordCount uint64) []byte {
 // "caught_up", "depth", "changes"}, with "epoch", "generation" and "root" if the batch ends a diff.
 func AppendBatch(buffer []byte, batch *client.Batch, fields Fields) []byte {
 	o := beginObject(buffer).addBatchFields(batch).addName("changes")
-	o = append(o, '[')
-	for index := range batch.Changes {
-		if index > 0 {
-			o = append(o, ',')
-		}
-		o = AppendChange(o, &batch.Changes[index], fields)
-	}
+	o = bulkencode.AppendInParallel(append(o, '['), batch.Changes, func(buffer []byte, change *client.Change) []byte {
+		return append(AppendChange(buffer, change, fields), ',')
+	})
+	o = bytes.TrimSuffix(o, []byte(","))
 	return append(o, ']').end()
 }
 
