@@ -46,6 +46,8 @@ func (s *Store) findDueBase(current *view) *segmentFile {
 		liveBytes += base.End.LiveBytes
 	case len(files)-current.findFileIndex(current.baseNumber+1) >= limits.maxMergedFiles:
 		return base
+	case isDiskLow:
+		liveBytes *= 2
 	case base.End.ClockMs >= horizonMs:
 		// The nodes are the same for any amount of garbage, so fewer compactions cost less.
 		liveBytes *= limits.nodeGarbageRatio / 2
