@@ -1,0 +1,53 @@
+# Consumer groups, and what `consumer list` may claim
+
+Options without figures were rejected by reasoning and not built.
+
+## Problem
+
+A fleet divided the shards with fixed partitions. When one of three members died, 171 of 512 shards stayed unread until an operator noticed.
+
+## Where the leases live
+
+| Option | Verdict |
+|---|---|
+| Lease keys in the shards | 3,000 members would write 6,000 times a second through the commit path and into the retained history, and ring doorbells |
+| Lease entries in the metadata log | An fsync on five voters per batch of heartbeats, for state that is worthless after 2 s |
+| Rendezvous hashing over a member list | No coordinator state, but uneven: a member's share of 512 shards among 32 varies by about a quarter. No orderly handover |
+| **The metadata leader's memory, rebuilt from the members' claims** | Chosen |
+
+Leases need no durability because they are no fence; the cursor swap is. That also makes it safe for members to keep reading without a coordinator. Each node batches
+heartbeats for 20 ms, so the leader gets at most 50 calls a second per node, and plans each group once per call.
+
+A new coordinator must not give every shard to the first member that reaches it. A heartbeat that lists shards, in a group that has been silent for a lease, shows that
+the silence may have been the coordinator's own. The group then waits up to 4 s, or until every shard is claimed. This one rule covers a failover, a pause and a partition.
+
+A group is a name with its prefixes. Keying it by name alone would let a token for one prefix take shards from another tenant's group.
+
+## Changing a member's shards
+
+Each assignment stops the follower, after its handlers have returned, and starts another. Changing the shards of a running follower would save one root read per kept shard,
+and add states to the client's most intricate type. A takeover is dominated by the lease, so it was not built.
+
+## gRPC and HTTP
+
+The node follows on the member's behalf and cannot call back for cursors. Those in the request may be hours old when a shard is gained, or expired. A member with its own
+cursors therefore has a fixed ID, and its stream ends when it gains a shard; the reconnect that it needs anyway brings fresh ones.
+
+The first version renewed the lease for as long as the stream was open, so a stopped process kept its shards. TCP cannot tell it from a slow reader, since the kernel keeps
+acknowledging. `keep_alive` makes the lease run from the member's own calls. It is off by default because a plain `curl` or `EventSource` would get no shard.
+
+## Stored cursors
+
+They ride on every fourth heartbeat and are replicated every 10 s, or in the next round after a member leaves. A repeat is a diff from an older root, so it omits a key that
+was delivered and has changed back since. Writing each target to the cluster before delivering it would close that, and put a Raft commit in front of every batch. The guide
+restricts stored cursors to event keys instead.
+
+## Lag
+
+The gateway reported as applied whatever it had handed to its socket, so a follower that was stopped for 75 s showed a lag of 0. Its lag is now unknown. A group's lag comes
+from confirmed cursors, dated against the generations in the nodes' heartbeats. Reading each cursor's age from its shard would be exact, at one diff per confirmed cursor.
+
+Dropping an offline instance once newer ones cover its shards would clean up after a change of the partition count. It would also hide a dead consumer that merely shares a name,
+which was the reported fault. `consumer remove --offline` does it on request.
+
+## Figures
