@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -63,12 +64,12 @@ func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string)
 	}
 }
 
-// callGroups makes one call to the node at *address, or to any node if that is empty. After a failure
+// callGroups makes one call to the node at *address, or to a relay if that is empty. After a failure
 // *address names another node. method is a method expression of rootdiffv1.GroupsClient.
 func callGroups[Request, Response any](ctx context.Context, c *cluster, address *string,
 	method func(rootdiffv1.GroupsClient, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request) (*Response, *Error) {
 	if *address == "" {
-		*address = append(c.sampleAddresses(), c.client.config.Endpoints[0])[0]
+		*address = c.routing.Load().drawGroupAddress("")
 	}
 	connection, err := c.client.getConnection(*address)
 	if err != nil {
@@ -84,9 +85,20 @@ func callGroups[Request, Response any](ctx context.Context, c *cluster, address 
 		return nil, refusal
 	}
 	failedAddress := *address
-	*address = append(slices.DeleteFunc(shuffle(c.routing.Load().addresses), func(other string) bool { return other == failedAddress }), failedAddress)[0]
+	*address = c.routing.Load().drawGroupAddress(failedAddress)
 	c.client.refreshTopology()
 	return nil, convertStreamError(failedAddress, err)
+}
+
+// drawGroupAddress returns a relay, so that few nodes need a connection to the coordinator. After a failure it
+// returns any other node, since the client may be cut off from every relay.
+func (t *routingTable) drawGroupAddress(failedAddress string) string {
+	if failedAddress == "" && len(t.relayIDs) > 0 {
+		if address, found := t.findAddress(t.relayIDs[rand.N(len(t.relayIDs))]); found {
+			return address
+		}
+	}
+	return append(slices.DeleteFunc(shuffle(t.addresses), func(address string) bool { return address == failedAddress }), failedAddress)[0]
 }
 
 // followGroup runs a member of options.Group on one cluster until it fails or ctx ends.

@@ -166,12 +166,28 @@ func (s *syncLoop) sendHeartbeat(address string, isDelegated bool) (*peerpb.Sync
 	} else if s.leaderID.Swap(0) != 0 && s.ctx.Err() == nil {
 		s.config.Logger.Debug("lost the metadata leader", "address", address, "is_delegated", isDelegated, "error", err)
 	}
-	for openAddress, activeAt := range s.activeAt {
-		if isInUse := openAddress == address && response.GetIsRecorded(); !isInUse && time.Since(activeAt) >= getSearchInterval(s.getState()) {
-			s.closeConnection(openAddress)
-		}
+	if response.GetIsRecorded() {
+		s.closeIdleConnections(address)
+	} else {
+		s.closeIdleConnections("")
 	}
 	return response, err
+}
+
+// closeIdleConnections keeps the connection to usedAddress. A forwarded request may be using any other, because a voter
+// learns of a new leader before its heartbeat is recorded. Those then stay open until they count as silent.
+func (s *syncLoop) closeIdleConnections(usedAddress string) {
+	s.leaderCalls.mutex.Lock()
+	defer s.leaderCalls.mutex.Unlock()
+	idleLimit := getSearchInterval(s.getState())
+	if s.leaderCalls.count > 0 {
+		idleLimit = max(idleLimit, syncTimeout)
+	}
+	for address, activeAt := range s.activeAt {
+		if address != usedAddress && time.Since(activeAt) >= idleLimit {
+			s.closeConnection(address)
+		}
+	}
 }
 
 // closeSearchConnections leaves only the connection to the delegate, since idle ones cost the voters memory.
