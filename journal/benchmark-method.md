@@ -44,3 +44,25 @@ The rejected options were ruled out by arithmetic, not built.
 - **Proxies accepted connections for a dead node.** The write gap after a kill was about 655 ms with them and 155–299 ms without. A proxy now refuses connections
   while its node does.
 - **Random-order loading** of a shard whose tree exceeds its memory budget cost 15–30 µs per write, so the catch-up workloads import in key order.
+
+## Ordinary traffic and real-size shards
+
+The first workloads were the product's best case: 8 writers that owned disjoint shards, Zipf keys, 10,000 keys per shard, consumers that shared their roots.
+The same release passed 600,000 writes/s there, and on 12 machines with real-size shards failed 300,000/s of the new traffic with an apply p99 of 58 s.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What does a conditional write wait for? | Its own round trip: the most popular key gets 790 conditional writes a second at 300,000/s, which needs a latency of 1.2 ms from any store. Conditions on uniform keys only: 0.03% of them would ever wait | The key's earlier writes. Later ones queue behind it and leave together, so a popular key's latency is at most two round trips |
+| Where is the writers' record? | In both processes, kept equal by replaying operation counts. The replay paused the load between phases, and at 2 billion records it would double 40 GB | Only in the writers' process, behind `net/rpc`. Every report covers all earlier acknowledgements, which also removed the holding back of arrivals |
+| What does a failed write do to the check? | Leaving its shard unchecked: an overload fails writes on every shard | Its key is written again at the end, and every copy is checked |
+| How is a diff of a real-size shard checked? | A fingerprint per key: 8 bytes for each key and fleet, and a cache miss per change. A fingerprint of the copy: it needs old values, which a plain diff lacks | Sums over the diff itself, per key range. The writers replay their journal between the same two positions afterwards |
+| How does a day pass in minutes? | A fixed pace: it must suit the slowest build | The retention period is set to the time that the last 24 hours of writes took |
+| A slow disk without root | `strace` delay injection stops the node at every system call; `io.max` needs a delegated cgroup | A seccomp notification on `fsync` and `fdatasync` |
+| Keeping workers in step | Clock times, as in `peak`: the steps take anything from 1 s to minutes | Barrier keys in the store |
+
+What went wrong:
+
+- **The first run on 9 machines filled their disks.** The release keeps 345 bytes per record after a load in random order, and 412 per write. Its series needs 12 machines with 20 GB each.
+- **That run's second attempt broke off after its catch-ups, before their diffs were checked.** They are now checked before the first fault too.
+- **CPU per delivered key came out negative** on 12 machines, where the live writes alone took 19–22 cores. It is now left out unless the catch-up took a quarter of the CPU time.
+- **Expiring the load's history saved no disk** in the end (2,087 MB against 2,023 MB per replica after an hour, one run each): most of the excess is merged segments that await compaction. The option was removed.
