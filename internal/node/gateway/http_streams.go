@@ -137,6 +137,9 @@ func (g *Gateway) serveWatch(e *exchange) error {
 	return g.watchRoots(e.request.Context(), request, e.newEventSink(watchPolicy), func(buffer []byte, doorbells []client.Doorbell) []byte {
 		for index := range doorbells {
 			doorbell := &doorbells[index]
+			if failpoint.IsActive("http_drops_events") && doorbell.Root[0] < 32 {
+				continue
+			}
 			buffer = ids.appendID(buffer, doorbell.Shard, doorbell.Cursor())
 			buffer = endEvent(jsonform.AppendDoorbell(append(buffer, "data: "...), doorbell))
 		}
@@ -178,6 +181,9 @@ func (g *Gateway) serveFollow(e *exchange) error {
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	return g.followChanges(e.request.Context(), request, e.newEventSink(dataPolicy), func(buffer []byte, batch *client.Batch) []byte {
+		if failpoint.IsActive("http_drops_events") {
+			batch.Changes = batch.Changes[len(batch.Changes)/2:]
+		}
 		buffer = ids.appendID(buffer, batch.Shard, batch.Cursor)
 		return endEvent(jsonform.AppendBatch(append(buffer, "data: "...), batch, fields))
 	})
