@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// These constants are part of the permanent format. journal/tree-shape.md has the measurements.
+// These constants are part of the permanent format.
 const (
 	// boundaryRadius is the number of entries on each side of a boundary that must have a higher
 	// priority. The mean fanout is 2*boundaryRadius + 1.

@@ -53,8 +53,10 @@ func (d *decoder) readValue(node *Node, index int, locator *Locator) {
 	}
 	*node.getEntryHash(index) = Hash(hash)
 	zigzag, packedSize, depth := d.readUvarint(math.MaxUint64), uint64(0), uint8(0)
-	if *locator += Locator(zigzag>>1 ^ -(zigzag & 1)); node.level == 0 {
-		if packedSize = d.readUvarint(math.MaxUint32<<1 | 1); packedSize&1 != 0 {
+	*locator += Locator(zigzag>>1 ^ -(zigzag & 1))
+	if node.level == 0 {
+		packedSize = d.readUvarint(math.MaxUint32<<1 | 1)
+		if packedSize&1 != 0 {
 			depth = d.readByte()
 		}
 	}
@@ -194,7 +196,8 @@ func (d *decoder) mergeEntries(node, base *Node, link baseLink) {
 			return
 		}
 		previousKey = node.allocateKey(index, len(key))
-		if copy(previousKey, key); link.changedMask>>index&1 != 0 {
+		copy(previousKey, key)
+		if link.changedMask>>index&1 != 0 {
 			d.readValue(node, index, &previousLocator)
 		} else {
 			*node.getEntryHash(index), *node.getMetadata(index) = *base.getEntryHash(baseIndex), *base.getMetadata(baseIndex)
@@ -258,7 +261,8 @@ func (n *Node) decodeFullRecord(record []byte) error {
 		previousKey = input.readKey(n, index, previousKey)
 		input.readValue(n, index, &previousLocator)
 	}
-	if input.finishKeys(n); input.hasFailed || input.getUnreadLength() != 0 {
+	input.finishKeys(n)
+	if input.hasFailed || input.getUnreadLength() != 0 {
 		return fmt.Errorf("%w: a record of %d entries is truncated, has a field out of range, keys out of order or %d trailing bytes",
 			ErrCorruptNode, count, input.getUnreadLength())
 	}

@@ -153,7 +153,8 @@ func (d *Diff) decodeLeaf(leaf *Node, parent step) error {
 
 func (d *Diff) pushNode(cursor *diffCursor, node *Node, err error) {
 	d.nodesRead++
-	if d.err = err; err == nil {
+	d.err = err
+	if err == nil {
 		*cursor = append(*cursor, step{node: node})
 		cursor.skipToKey(d.keyRange.Start)
 	}
@@ -170,7 +171,8 @@ func (c diffCursor) getTop() (step, int) {
 func (c *diffCursor) advanceEntry() {
 	for len(*c) > 0 {
 		top := &(*c)[len(*c)-1]
-		if top.index++; top.index < top.node.getLength() {
+		top.index++
+		if top.index < top.node.getLength() {
 			return
 		}
 		*c = (*c)[:len(*c)-1]
@@ -181,7 +183,8 @@ func (c *diffCursor) advanceEntry() {
 func (c *diffCursor) skipToKey(key []byte) {
 	for len(*c) > 0 {
 		top := &(*c)[len(*c)-1]
-		if top.index = max(top.index, top.node.searchKey(key)); top.index < top.node.getLength() {
+		top.index = max(top.index, top.node.searchKey(key))
+		if top.index < top.node.getLength() {
 			return
 		}
 		*c = (*c)[:len(*c)-1]

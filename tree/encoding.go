@@ -24,7 +24,7 @@ const (
 	// typicalEntryBytes is the usual encoded size of an entry without its key suffix.
 	typicalEntryBytes = HashSize + 8
 	// maxDeltaPercent bounds the entries of a delta. Each delta repeats the entries of the previous
-	// one, so beyond this a new base costs less. journal/checkpoint-layout.md has the measurements.
+	// one, so beyond this a new base costs less.
 	maxDeltaPercent = 40
 )
 
@@ -87,7 +87,8 @@ func (n *Node) appendKey(buffer []byte, index int) []byte {
 func (n *Node) appendValue(buffer []byte, index int, previousLocator *Locator) []byte {
 	value := n.getValue(index)
 	buffer = binary.AppendVarint(append(buffer, value.Hash[:]...), int64(value.Locator-*previousLocator))
-	if *previousLocator = value.Locator; n.level == 0 {
+	*previousLocator = value.Locator
+	if n.level == 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(value.Size)<<1|uint64(min(value.Depth, 1)))
 		if value.Depth != 0 {
 			buffer = append(buffer, value.Depth)

@@ -35,7 +35,8 @@ func (t *Tree) FlushPart(writer NodeWriter, startKey []byte, byteCount int) (nex
 	if root == nil || root.level < 2 {
 		return nil, nil
 	}
-	if nextKey, err = f.flushLowLevels(root, startKey, t.dirtyBytes-byteCount); err != nil {
+	nextKey, err = f.flushLowLevels(root, startKey, t.dirtyBytes-byteCount)
+	if err != nil {
 		return nil, t.discardContents(err)
 	}
 	return slices.Clip(bytes.Clone(nextKey)), nil
@@ -101,7 +102,8 @@ func (f *flusher) flushSubtree(parent *Node, index int) error {
 	parent.setLocator(index, locator)
 	parent.markChanged(index)
 	node.isDirty = false
-	if f.tree.dirtyBytes -= node.estimateEncodedSize(); node.isPendingDelta {
+	f.tree.dirtyBytes -= node.estimateEncodedSize()
+	if node.isPendingDelta {
 		f.tree.removeChild(step{parent, index})
 	}
 	return nil

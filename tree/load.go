@@ -98,7 +98,8 @@ func (l *loader) decodeChild(records RecordReader, load *nodeLoad) (err error) {
 	if err != nil {
 		return err
 	}
-	if load.child = cloneNode(node); load.node.level == anchorLevel {
+	load.child = cloneNode(node)
+	if load.node.level == anchorLevel {
 		return nil
 	}
 	return checkChild(load.node, load.index, load.child)

@@ -94,7 +94,8 @@ func (e *editor) appendCurrentNode(nextEdit int, atEnd bool) int {
 		}
 		end := node.searchKey(edit.key)
 		e.appendEntries(start, end)
-		if start = end; edit.isDelete {
+		start = end
+		if edit.isDelete {
 			start++
 		} else {
 			e.pending = append(e.pending, step{index: nextEdit})

@@ -29,7 +29,8 @@ func FindSplitKeys(reader NodeReader, root Ref, sample Range, scale float64, cou
 			if sampleCount < minSampleEntries && level > 1 {
 				return false
 			}
-			if laterCount++; float64(laterCount) >= float64(max(sampleCount, 1)*(len(keys)+1))*scale {
+			laterCount++
+			if float64(laterCount) >= float64(max(sampleCount, 1)*(len(keys)+1))*scale {
 				keys = append(keys, slices.Clip(bytes.Clone(key)))
 			}
 			return len(keys) < count
@@ -49,7 +50,8 @@ func visitLevel(reader NodeReader, node *Node, level uint8, start []byte, visit 
 			continue
 		}
 		var child *Node
-		if child, err = readChild(reader, node, index); err == nil {
+		child, err = readChild(reader, node, index)
+		if err == nil {
 			done, err = visitLevel(reader, child, level, start, visit)
 		}
 	}

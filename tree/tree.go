@@ -68,7 +68,8 @@ func (t *Tree) createNode(level uint8, entries []entry) *Node {
 // countMemory adds node to the memory counts if sign is +1, and subtracts it if sign is -1.
 func (t *Tree) countMemory(node *Node, sign int) {
 	size := sign * node.MemorySize()
-	if t.memoryBytes += size; node.level > 0 {
+	t.memoryBytes += size
+	if node.level > 0 {
 		t.internalBytes += size
 	} else if node.isPendingDelta {
 		t.pendingDeltaBytes += size
@@ -79,7 +80,8 @@ func (t *Tree) countMemory(node *Node, sign int) {
 func (t *Tree) removeChild(parent step) {
 	child := parent.getChild()
 	t.releaseNode(child)
-	if parent.node.children[parent.index] = nil; child.level == 0 {
+	parent.node.children[parent.index] = nil
+	if child.level == 0 {
 		recycleLeaf(child)
 	}
 }

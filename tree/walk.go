@@ -64,11 +64,13 @@ func (t *Tree) scanSubtree(node *Node, keyRange Range, visit func([]byte, Value)
 		}
 		child := node.getLoadedChild(index)
 		if child == nil || child.isPendingDelta {
-			if child, err = t.readChild(node, index); err != nil {
+			child, err = t.readChild(node, index)
+			if err != nil {
 				return true, err
 			}
 		}
-		if done, err = t.scanSubtree(child, keyRange, visit); done {
+		done, err = t.scanSubtree(child, keyRange, visit)
+		if done {
 			return true, err
 		}
 	}

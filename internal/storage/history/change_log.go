@@ -19,7 +19,7 @@ type changeSet struct {
 
 // changeLog holds the change sets of a memtable. It only grows by appending, so a copy is an immutable
 // snapshot. A busy node holds 100,000 sets, so they share chunks and contain no pointers for the garbage
-// collector to follow. See journal/garbage-collection.md.
+// collector to follow.
 type changeLog struct {
 	sets []changeSet
 	// chunks extend to their capacity. tail is the used prefix of the last one.

@@ -9,7 +9,7 @@ import (
 
 // A step writes a fraction of policy.checkpointStepBytes, and 2 to 8 nodes for each one that its publish
 // has dirtied. Smaller steps delay writes less, but leave more nodes to the final flush, so the
-// ratio grows with the checkpoint. See journal/hot-shard-tail.md.
+// ratio grows with the checkpoint.
 const (
 	baseStepDivisor            = 16
 	typicalNodeBytes           = 1 << 10

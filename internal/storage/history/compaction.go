@@ -110,7 +110,8 @@ func (s *Store) compactWindow(files []*segmentFile, base *segmentFile) error {
 				break
 			}
 			fileCount, recordCount, groupBytes = fileCount+1, endIndex, groupBytes+liveBytes
-			if isKept = isDense; isKept {
+			isKept = isDense
+			if isKept {
 				break
 			}
 		}

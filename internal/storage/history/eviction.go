@@ -28,7 +28,8 @@ func (s *Store) limitTreeMemory(writer tree.NodeWriter) error {
 	targetBytes := max(trees.shareBytes-trees.shareBytes/64, min(previousBytes, s.treeBytes)-maxEvictionStepBytes)
 	err := s.tree.Evict(int(targetBytes), writer)
 	s.reportTreeBytes()
-	if s.unevictableBytes = 0; s.treeBytes > targetBytes {
+	s.unevictableBytes = 0
+	if s.treeBytes > targetBytes {
 		s.unevictableBytes = s.treeBytes
 	}
 	return err

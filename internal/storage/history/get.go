@@ -98,12 +98,14 @@ func (s *Store) Get(key []byte) (value []byte, valueHash tree.Hash, found bool, 
 		var write *pendingWrite
 		var latest tree.Value
 		err := s.inspectTree(r, func() (err error) {
-			if write, latest, found, err = s.findLatest(key); found && write != nil {
+			write, latest, found, err = s.findLatest(key)
+			if found && write != nil {
 				value = append([]byte{}, s.staging.getValue(write)...)
 			}
 			return err
 		})
-		if valueHash = latest.Hash; err == nil && found && write == nil {
+		valueHash = latest.Hash
+		if err == nil && found && write == nil {
 			value, err = r.readValue(key, latest)
 		}
 		return err
@@ -119,12 +121,14 @@ func (s *Store) GetWithProof(key []byte) (root wire.Root, value []byte, found bo
 	err = s.read(func(r *reader) error {
 		var published tree.Value
 		err := s.inspectTree(r, func() (err error) {
-			if published, found, err = s.tree.Get(key); err == nil {
+			published, found, err = s.tree.Get(key)
+			if err == nil {
 				proof, err = s.tree.Prove(key)
 			}
 			return err
 		})
-		if root = r.view.active.Root; err == nil && found {
+		root = r.view.active.Root
+		if err == nil && found {
 			value, err = r.readValue(key, published)
 		}
 		return err

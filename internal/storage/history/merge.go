@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -77,9 +78,14 @@ func (s *Store) runMerge(current *view, task merge) error {
 		}
 	})
 	s.environment.mergeCount.Add(1)
-	// The outputs are in the page cache now, which spares the first reader the load of their fences from the disk.
 	r := s.acquireReader(s.view.Load())
 	defer r.release()
+	if invariants.Enabled {
+		reopened := view{files: r.view.files, baseNumber: r.view.baseNumber}
+		err := reopened.assembleRuns(slices.Concat(outputs, current.runs))
+		invariants.Assertf(err == nil && slices.Equal(reopened.runs, r.view.runs), "%s: a restart would select other runs than the merge: %v", s.directory, err)
+	}
+	// The outputs are in the page cache now, which spares the first reader the load of their fences from the disk.
 	for index := range outputs {
 		err = errors.Join(err, r.loadFences(r.getRunReader(task.start+index)))
 	}

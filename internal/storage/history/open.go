@@ -33,7 +33,8 @@ func (e *Environment) Open(directory string) (store *Store, state []byte, err er
 	loaded.active = store.active
 	store.view.Store(loaded)
 	err = store.read(func(r *reader) (err error) {
-		if state, err = r.readState(); err != nil {
+		state, err = r.readState()
+		if err != nil {
 			return err
 		}
 		return store.restoreTree(r, state)

@@ -41,7 +41,8 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 	previousBytes := active.getMemoryBytes()
 	supersededMs := max(clockMs, active.ClockMs)
 	active.appendSet(active.Root, supersededMs, len(s.staging.writes), len(s.staging.keys.keys), s.recordPendingWrites)
-	if err = s.tree.Apply(s.staging.edits); err == nil {
+	err = s.tree.Apply(s.staging.edits)
+	if err == nil {
 		err = s.advanceCheckpoint(len(s.staging.edits))
 	}
 	if err == nil {

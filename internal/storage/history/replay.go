@@ -102,7 +102,8 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 	if expected, actual := s.active.Root, s.tree.Root(); actual != expected.Hash {
 		return fmt.Errorf("%w: expected root %s, actual %s", ErrCorrupt, expected, actual)
 	}
-	if s.isReplaying = false; s.active.records.Len() > 0 {
+	s.isReplaying = false
+	if s.active.records.Len() > 0 {
 		s.flushEvictedNodes(state)
 	}
 	return nil

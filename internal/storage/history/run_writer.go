@@ -1,9 +1,11 @@
 package history
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
@@ -41,6 +43,9 @@ func (w *runWriter) addRoot(root wire.Root, supersededMs uint64) {
 // addKey appends a key that follows the previous one, and copies the values that this kind of run
 // stores from r. states is the state before and at least one version, or for a base run one state.
 func (w *runWriter) addKey(r *reader, key []byte, states []keyVersion) error {
+	if invariants.Enabled {
+		w.assertOrder(key, states)
+	}
 	if len(w.group) == 0 {
 		for _, id := range [...]int{primaryStream, versionStream, earlierStream} {
 			w.group = binary.AppendUvarint(w.group, w.streams[id].Len())
@@ -61,6 +66,16 @@ func (w *runWriter) addKey(r *reader, key []byte, states []keyVersion) error {
 		return w.copyValue(r, key, states[0].value, primaryStream)
 	}
 	return w.copyValue(r, key, last.value, primaryStream)
+}
+
+func (w *runWriter) assertOrder(key []byte, states []keyVersion) {
+	invariants.Assertf(bytes.Compare(w.previousKey, key) < 0, "run %s: expected a key after %q, actual %q", w.output.path, w.previousKey, key)
+	previous, end := w.description.StartGeneration, w.description.End.Root.Generation
+	for _, version := range states[1:] {
+		invariants.Assertf(previous < version.generation && version.generation <= end,
+			"run %s: expected a generation after %d and up to %d, actual %d", w.output.path, previous, end, version.generation)
+		previous = version.generation
+	}
 }
 
 func (w *runWriter) addVersions(r *reader, key []byte, states []keyVersion) error {

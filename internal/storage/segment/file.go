@@ -142,7 +142,8 @@ func (f *File) open() error {
 	if err != nil {
 		return err
 	}
-	if _, f.table, err = footer.readTable(handle); err != nil {
+	_, f.table, err = footer.readTable(handle)
+	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
 	if footer.version == streamFormatVersion {
