@@ -93,10 +93,10 @@ func (o *outbox) setHeartbeat(staleShards []uint32) {
 	}
 }
 
-// flush sends what the outbox holds and returns its size.
+// flush sends what the outbox holds and returns its size without the heartbeat.
 func (o *outbox) flush(sink streamSink) (byteCount int, err error) {
 	o.mutex.Lock()
-	data := o.data
+	data, byteCount := o.data, len(o.data)
 	o.account.Release(cap(data)) // sink.send charges the transfer.
 	if o.hasHeartbeat {
 		data = sink.appendHeartbeat(data, o.staleShards)
@@ -107,7 +107,7 @@ func (o *outbox) flush(sink streamSink) (byteCount int, err error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	return len(data), sink.send(data)
+	return byteCount, sink.send(data)
 }
 
 // runStream sends what produce puts into its outbox, until either fails.
@@ -134,8 +134,9 @@ func (g *Gateway) runStream(ctx context.Context, sink streamSink, limitBytes int
 			g.logger.Debug("stream ended", "error", err)
 			return err
 		}
-		if byteCount < streamChunkBytes {
-			// The burst of a whole interval lets a stream that keeps to the cadence pass without delay.
+		if byteCount > 0 && byteCount < streamChunkBytes {
+			// The burst of a whole interval lets a stream that keeps to the cadence pass without delay. Heartbeats
+			// are free, since they would use up that burst.
 			now := time.Now()
 			interval := g.admission.GetInterval(now, admission.FrameCadence, int(g.streamCount.Load()))
 			time.Sleep(pacer.AddCost(now, interval, 2*interval))
