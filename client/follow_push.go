@@ -1,8 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -36,6 +36,30 @@ type pushedCall struct {
 	page  rootdiffv1.PageReadResult
 	to    wire.Root
 	depth uint8
+}
+
+// pushedCallPool holds the calls, with the memory of their changes, that a handler with ReuseBytes has finished.
+var pushedCallPool = sync.Pool{New: func() any { return new(pushedCall) }}
+
+// newPushedCall copies push. A quota charges the length of the changes, so they then get no spare capacity.
+func (f *follower) newPushedCall(push *wire.Push) (pushed *pushedCall) {
+	if f.options.ReuseBytes && f.quota == nil {
+		pushed = pushedCallPool.Get().(*pushedCall)
+		pushed.call.pooledPush = pushed
+	} else {
+		pushed = new(pushedCall)
+	}
+	page := &pushed.page
+	page.Changes, page.ChangeCount, page.Done = append(page.Changes[:0], push.Changes...), push.ChangeCount, true
+	pushed.call.result, pushed.to, pushed.depth = page, push.To, push.Depth
+	return pushed
+}
+
+// recyclePush follows the last use of call.
+func recyclePush(call *readCall) {
+	if call.pooledPush != nil {
+		pushedCallPool.Put(call.pooledPush)
+	}
 }
 
 // startPushes follows the handling of a diff that a doorbell caused and that fitted in one page.
@@ -94,13 +118,7 @@ func (f *follower) receivePush(shard *followedShard, s *pushSubscription, push *
 		f.quota != nil && byteCount > 0 && !f.quota.GrowPage(byteCount):
 		f.stopPushes(shard)
 	default:
-		pushed := &pushedCall{to: push.To, depth: push.Depth}
-		pushed.call.result, pushed.page.Changes, pushed.page.ChangeCount, pushed.page.Done = &pushed.page, push.Changes, push.ChangeCount, true
-		if f.quota != nil {
-			// The changes would keep their whole message in memory, which has the pushes of other consumers.
-			pushed.page.Changes = bytes.Clone(push.Changes)
-		}
-		shard.queuedPushes = append(shard.queuedPushes, pushed)
+		shard.queuedPushes = append(shard.queuedPushes, f.newPushedCall(push))
 		f.reservedBytes += byteCount
 	}
 	f.enqueueShard(shard)

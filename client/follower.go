@@ -331,6 +331,7 @@ func (f *follower) sendNotifications(w *worker) bool {
 
 func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	call, reader := shard.call, &shard.reader
+	defer recyclePush(call)
 	defer f.releaseQuota(shard.takeQuota())
 	f.dropCall(shard)
 	if call.err != nil {

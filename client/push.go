@@ -9,6 +9,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -51,7 +52,8 @@ type pushSubscription struct {
 	id     uint64
 	shard  uint32
 	stream *pushStream
-	// receive gets consecutive pushes, and then at most one end. It must not block. Calls can overlap only with the end.
+	// receive gets consecutive pushes, and then at most one end. It must not block or retain the changes. Only
+	// the end can overlap with another call.
 	receive func(*pushSubscription, wire.Push)
 	// isFallback is true on a replica that substitutes for the shard's primary one.
 	isFallback bool
@@ -123,11 +125,11 @@ func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection 
 	if err == nil {
 		go h.sendRequests(ctx, stream, call)
 	}
+	var message rpc.Reused
 	for err == nil {
-		var message rootdiffv1.Pushes
 		err = call.RecvMsg(&message)
 		if err == nil {
-			err = h.deliverPushes(stream, message.Pushes)
+			err = h.deliverPushes(stream, message.Data)
 		}
 	}
 	stream.cancel()
@@ -172,8 +174,12 @@ func (h *pushHub) sendRequests(ctx context.Context, stream *pushStream, call grp
 	}
 }
 
-func (h *pushHub) deliverPushes(stream *pushStream, packed []byte) error {
-	for decoder := wire.NewDecoder(packed); decoder.Len() > 0; {
+func (h *pushHub) deliverPushes(stream *pushStream, encoded []byte) error {
+	var message rootdiffv1.Pushes
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	for decoder := wire.NewDecoder(message.Pushes); decoder.Len() > 0; {
 		push := decoder.ReadPush()
 		if err := decoder.Err(); err != nil {
 			return err

@@ -121,7 +121,7 @@ func startPushFixture(t *testing.T) *pushFixture {
 		}
 	})
 	f.client = f.fake.newClient(t, Config{})
-	options := FollowOptions{OnError: func(error) {}, LoadCursors: func(context.Context) (map[uint32]Cursor, error) {
+	options := FollowOptions{ReuseBytes: true, OnError: func(error) {}, LoadCursors: func(context.Context) (map[uint32]Cursor, error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		return map[uint32]Cursor{0: f.cursor}, nil
