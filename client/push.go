@@ -57,10 +57,12 @@ type pushSubscription struct {
 	receive func(*pushSubscription, wire.Push)
 	// isFallback is true on a replica that substitutes for the shard's primary one.
 	isFallback bool
+	prefixes   [][]byte
 
-	// position is the target of the last push. awaited is a doorbell that it has been behind for lateTickCount ticks.
-	position, awaited wire.Position
-	lateTickCount     int
+	// root is the target of the last push. awaited is a doorbell that it has been behind for lateTickCount ticks.
+	root          wire.Root
+	awaited       wire.Position
+	lateTickCount int
 	// ageTickCount counts from the last push, or on a fallback replica from the start.
 	ageTickCount int
 }
@@ -73,7 +75,8 @@ func (h *pushHub) subscribe(nodeID uint32, isFallback bool, reader *diffReader, 
 	if stream == nil {
 		return nil
 	}
-	s := &pushSubscription{id: h.cluster.lastRequestID.Add(1), shard: reader.shard, stream: stream, receive: receive, isFallback: isFallback, position: reader.from.Position}
+	s := &pushSubscription{id: h.cluster.lastRequestID.Add(1), shard: reader.shard, stream: stream, receive: receive, isFallback: isFallback,
+		prefixes: reader.selection.prefixes, root: reader.from}
 	stream.subscriptions[s.id] = s
 	stream.unsentRequests = append(stream.unsentRequests, &rootdiffv1.PushSubscription{Id: s.id, Shard: s.shard, From: reader.from.ToProto(),
 		Prefixes: reader.selection.prefixes, KeysOnly: reader.selection.keysOnly, OldValues: reader.selection.oldValues})
@@ -204,10 +207,10 @@ func (h *pushHub) recordPush(stream *pushStream, push *wire.Push) (*pushSubscrip
 	case s == nil:
 	case push.IsEnd:
 		delete(stream.subscriptions, s.id)
-	case push.FromGeneration != s.position.Generation || push.To.Compare(s.position) <= 0:
+	case push.FromGeneration != s.root.Generation || push.To.Compare(s.root.Position) <= 0:
 		return nil, wire.ErrMalformed
 	default:
-		s.position = push.To.Position
+		s.root = push.To
 		if !s.isFallback {
 			s.ageTickCount = 0
 		}
@@ -217,17 +220,22 @@ func (h *pushHub) recordPush(stream *pushStream, push *wire.Push) (*pushSubscrip
 
 // handleTick ends the subscriptions that are late, stale or unused, and reports whether there are streams.
 func (h *pushHub) handleTick(isLate bool) bool {
-	var ended, timedOut []*pushSubscription
+	var ended, timedOut, probed []*pushSubscription
 	doorbells := &h.cluster.hub
 	doorbells.mutex.RLock()
 	h.mutex.Lock()
 	for nodeID, stream := range h.streams {
+		earlierCount := len(probed)
 		for _, s := range stream.subscriptions {
 			isTimedOut, isExpired := s.countTick(doorbells.roots[s.shard].Position, isLate)
 			if isTimedOut {
 				timedOut = append(timedOut, s)
 			}
-			if isTimedOut || isExpired || !doorbells.confirmed.hasShard(s.shard) {
+			isSuspect := isTimedOut || !doorbells.confirmed.hasShard(s.shard)
+			if isSuspect && len(probed) == earlierCount {
+				probed = append(probed, s)
+			}
+			if isSuspect || isExpired {
 				s.cancelLocked()
 				ended = append(ended, s)
 			}
@@ -243,6 +251,9 @@ func (h *pushHub) handleTick(isLate bool) bool {
 	hasStreams := len(h.streams) > 0
 	h.mutex.Unlock()
 	doorbells.mutex.RUnlock()
+	for _, s := range probed {
+		h.probeNode(s)
+	}
 	for _, s := range timedOut {
 		h.cluster.avoidPageReplica(s.shard, s.stream.nodeID)
 	}
@@ -252,12 +263,31 @@ func (h *pushHub) handleTick(isLate bool) bool {
 	return hasStreams
 }
 
+// probeNode requests an empty diff from the node of s, which has ended, so that the page stream detects a
+// partition while it lasts. The connection would otherwise stay open with unacknowledged bytes, and TCP's
+// retransmission backoff would stall the first pages after healing.
+func (h *pushHub) probeNode(s *pushSubscription) {
+	node := h.cluster.getNode(s.stream.nodeID)
+	if node == nil {
+		return
+	}
+	stream, err := node.getExchange(pageLane)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(h.cluster.lifetime)
+	cancel() // The call is not retried.
+	call := h.cluster.newRead(ctx, s.shard, pagesField)
+	call.setRequest(&rootdiffv1.PageRead{Id: call.id, Shard: s.shard, From: s.root.ToProto(), To: s.root.ToProto(), Prefixes: s.prefixes})
+	_ = stream.enqueue(nil, call) // A stream that has failed needs no probe.
+}
+
 // countTick compares s with the latest doorbell. After a late tick, pushes may be waiting for a goroutine that
 // has not run yet, so such a tick decides only at twice the limit.
 func (s *pushSubscription) countTick(latest wire.Position, isLate bool) (isTimedOut, isExpired bool) {
 	s.ageTickCount++
 	s.lateTickCount++
-	if s.position.Compare(s.awaited) >= 0 {
+	if s.root.Compare(s.awaited) >= 0 {
 		s.awaited, s.lateTickCount = latest, 0
 	}
 	isTimedOut = s.lateTickCount >= 2*pushTimeoutTicks || s.lateTickCount >= pushTimeoutTicks && !isLate

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -242,29 +243,35 @@ func TestHandlerErrorDiscardsQueuedPushes(t *testing.T) {
 
 func TestFaultyPushesFallBackToPages(t *testing.T) {
 	for name, scenario := range map[string]struct {
-		fault          func(*wire.Push) bool
-		expectedNodeID uint32
+		fault           func(*wire.Push) bool
+		expectedNodeIDs []uint32
 	}{
-		"ended":           {func(push *wire.Push) bool { push.IsEnd = true; return true }, 2},
-		"not consecutive": {func(push *wire.Push) bool { push.FromGeneration++; return true }, 2},
-		"withheld":        {func(*wire.Push) bool { return false }, 3},
+		"ended":           {func(push *wire.Push) bool { push.IsEnd = true; return true }, []uint32{2}},
+		"not consecutive": {func(push *wire.Push) bool { push.FromGeneration++; return true }, []uint32{2}},
+		// Node 2 gets only a probe.
+		"withheld": {func(*wire.Push) bool { return false }, []uint32{2, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startPushFixture(t)
 			f.fake.runLocked(func() { f.fake.pushes.fault = scenario.fault })
 			f.writeKey()
 			f.waitForCopy()
-			f.fake.runLocked(func() { assert.Equal(t, []uint32{scenario.expectedNodeID}, f.pageNodeIDs) })
+			waitUntil(t, "the expected nodes got page requests", func() (isEqual bool) {
+				f.fake.runLocked(func() { isEqual = slices.Equal(scenario.expectedNodeIDs, slices.Sorted(slices.Values(f.pageNodeIDs))) })
+				return isEqual
+			})
 		})
 	}
 }
 
-func TestStaleShardEndsItsSubscription(t *testing.T) {
+func TestStaleShardEndsItsSubscriptionAndRevealsASilentNode(t *testing.T) {
 	f := startPushFixture(t)
 	f.fake.runLocked(func() {
 		for _, node := range f.fake.nodes {
 			node.isStale = true
 		}
+		f.fake.nodes[1].isSilent = true
 	})
 	waitUntil(t, "the subscription is cancelled", func() bool { return f.getPushes().subscriptionCount == 0 })
+	waitUntil(t, "the node is down", f.client.cluster.Load().getNode(2).isDown)
 }

@@ -76,6 +76,8 @@ type relayPlanner struct {
 
 	tick                            int
 	retry, hedge, move, silentRelay backoff
+	// blindHedgeTick is the earliest hedge for which nothing suggests that another relay does better.
+	blindHedgeTick int
 	// uncovered and listed are buffers.
 	uncovered, listed shardSet
 }
@@ -197,9 +199,13 @@ func (p *relayPlanner) planSources(routing *routingTable) {
 		if p.hedge.dueTick <= p.tick {
 			p.hedge.dueTick = p.tick + 1 + p.random.IntN(minHedgeTicks)
 		}
+		p.blindHedgeTick = p.tick + maxHedgeTicks - p.random.IntN(maxHedgeTicks/2)
 	case p.tick < p.retry.dueTick || hasLiveSource && p.tick < p.hedge.dueTick:
-	case !slices.ContainsFunc(p.sources, func(source *relaySource) bool { return source.mayConfirm(needed) }):
-		p.openSource(p.takeCandidate(needed, hasLiveSource), needed)
+	case slices.ContainsFunc(p.sources, func(source *relaySource) bool { return source.mayConfirm(needed) }):
+	case !hasLiveSource:
+		p.openSource(p.takeCandidate(nil), needed)
+	default:
+		p.planHedge(needed)
 	}
 	if hasLiveSource {
 		p.planMove()
@@ -262,27 +268,36 @@ func (p *relayPlanner) isOpen(relayID uint32) bool {
 	return slices.ContainsFunc(p.sources, func(source *relaySource) bool { return source.relayID == relayID })
 }
 
-// takeCandidate returns the next relay to ask for shards, or 0. A pass that ends refreshes the topology.
-// A hedge prefers relays that host many of the shards, since a shard's quorum is on their side of a partition.
-func (p *relayPlanner) takeCandidate(shards shardSet, isHedge bool) (bestID uint32) {
+// planHedge asks another relay for stale shards. It prefers relays that host many of them, since a shard's quorum
+// is on their side of a partition. If there is none and most shards are confirmed, the stale ones probably have
+// no quorum. Every client would then dial just as the cluster recovers, so the hedge waits.
+func (p *relayPlanner) planHedge(stale shardSet) {
 	const scoreLevelCount = 4
-	hostedCounts, shardCount := map[uint32]int{}, max(1, shards.countShards())
-	if isHedge {
-		for shard := range shards.iterateShards {
-			for _, nodeID := range p.routing.getReplicas(shard) {
-				hostedCounts[nodeID]++
+	scores, staleCount := map[uint32]int{}, stale.countShards()
+	for shard := range stale.iterateShards {
+		for _, nodeID := range p.routing.getReplicas(shard) {
+			if slices.Contains(p.routing.relayIDs, nodeID) && !p.isOpen(nodeID) {
+				scores[nodeID] += scoreLevelCount
 			}
 		}
 	}
+	isBlind := 2*staleCount < p.shards.countShards()
+	for nodeID := range scores {
+		scores[nodeID] /= staleCount
+		isBlind = isBlind && scores[nodeID] == 0
+	}
+	if !isBlind || p.tick >= p.blindHedgeTick {
+		p.openSource(p.takeCandidate(scores), stale)
+	}
+}
+
+// takeCandidate returns the untried relay with the highest score and then the best rank, or 0. A pass that
+// ends refreshes the topology.
+func (p *relayPlanner) takeCandidate(scores map[uint32]int) (bestID uint32) {
 	for range 2 {
-		bestScore := -1
-		for rank, id := range p.ranking {
-			score := 0
-			if rank < len(p.routing.relayIDs) {
-				score = scoreLevelCount * hostedCounts[id] / shardCount
-			}
-			if score > bestScore && !p.isOpen(id) && !slices.Contains(p.triedIDs, id) {
-				bestID, bestScore = id, score
+		for _, id := range p.ranking {
+			if (bestID == 0 || scores[id] > scores[bestID]) && !p.isOpen(id) && !slices.Contains(p.triedIDs, id) {
+				bestID = id
 			}
 		}
 		if bestID != 0 || len(p.triedIDs) == 0 && len(p.ranking) > 0 {

@@ -135,6 +135,8 @@ func TestClientGetsEachShardFromItsSideOfAPartition(t *testing.T) {
 func TestShardWithoutQuorumCostsFewHedgesAndNoOtherShard(t *testing.T) {
 	runWithSeeds(t, 1000, 8, func(s *relaySimulation) {
 		s.confirms = func(_, shard uint32) bool { return shard != 30 }
+		s.runTicks(maxHedgeTicks/2 - 1)
+		require.Len(t, s.openedIDs, 1, "a short outage costs no connection")
 		for range 600 {
 			s.runTicks(1)
 			require.Equal(t, simulatedShardCount-1, s.countConfirmedShards())
