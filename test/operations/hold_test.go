@@ -49,15 +49,22 @@ func (a *archive) followArchive(options client.FollowOptions) archiveVersion {
 	return archiveVersion{maps.Clone(a.contents), slices.Collect(maps.Values(roots))}
 }
 
-// waitForExpiry keeps writing until every root of version is refused.
-func (a *archive) waitForExpiry(version archiveVersion) {
-	for deadline := time.Now().Add(waitTimeout); slices.ContainsFunc(version.roots, func(root client.ShardRoot) bool {
-		err := a.store.Diff(a.newContext(), client.DiffOptions{Shard: root.Shard, From: root.Cursor, Prefixes: [][]byte{[]byte(archivePrefix)}, KeysOnly: true}, func(client.Page) error { return nil })
+// dropExpiredRoots returns version with only the roots that are still served.
+func (a *archive) dropExpiredRoots(version archiveVersion) archiveVersion {
+	version.roots = slices.DeleteFunc(slices.Clone(version.roots), func(root client.ShardRoot) bool {
+		options := client.DiffOptions{Shard: root.Shard, From: root.Cursor, Prefixes: [][]byte{[]byte(archivePrefix)}, KeysOnly: true}
+		err := a.store.Diff(a.newContext(), options, func(client.Page) error { return nil })
 		if err != nil {
 			require.ErrorIs(a.t, err, client.ErrResnapshotRequired)
 		}
-		return err == nil
-	}); time.Sleep(200 * time.Millisecond) {
+		return err != nil
+	})
+	return version
+}
+
+// waitForExpiry keeps writing until every root of version is refused.
+func (a *archive) waitForExpiry(version archiveVersion) {
+	for deadline := time.Now().Add(waitTimeout); len(a.dropExpiredRoots(version).roots) > 0; time.Sleep(200 * time.Millisecond) {
 		require.True(a.t, time.Now().Before(deadline), "the roots did not expire")
 		a.addVersion(1000)
 	}
@@ -84,7 +91,8 @@ func TestHeldCursorsOutliveRetentionRestartsAndRebuilds(t *testing.T) {
 		data.addVersion(1000)
 	}
 	data.waitForExpiry(unheldVersion)
-	data.waitForExpiry(data.versions[len(data.versions)-1])
+	expiredVersion := data.versions[len(data.versions)-1]
+	data.waitForExpiry(expiredVersion)
 	data.versions = []archiveVersion{searchVersion, billingVersion}
 	data.verifyDiffs()
 	assert.Positive(t, c.sumMetric("rootdiff_cluster_max_held_bytes"))
@@ -111,4 +119,35 @@ func TestHeldCursorsOutliveRetentionRestartsAndRebuilds(t *testing.T) {
 	data.waitForExpiry(searchVersion)
 	data.versions = []archiveVersion{billingVersion}
 	data.verifyDiffs()
+
+	// The group's return widens its hold over expired roots. Each is refused, or exact if its files are still whole.
+	var mutex sync.Mutex
+	resume, contents := make(chan struct{}), maps.Clone(billingVersion.contents)
+	c.startFollower(client.FollowOptions{Group: "billing", StoreCursors: true, Prefixes: [][]byte{[]byte(archivePrefix)}}, func(ctx context.Context, batch *client.Batch) error {
+		select {
+		case <-resume:
+		case <-ctx.Done():
+		}
+		assert.False(t, batch.SnapshotBegin)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, change := range batch.Changes {
+			contents[string(change.Key)] = string(change.Value)
+			if change.Kind == client.ChangeDelete {
+				delete(contents, string(change.Key))
+			}
+		}
+		return nil
+	})
+	time.Sleep(4 * time.Second)
+	data.addVersion(1000)
+	data.versions = []archiveVersion{data.dropExpiredRoots(expiredVersion)}
+	t.Logf("%d expired roots are served again", len(data.versions[0].roots))
+	data.verifyDiffs()
+	close(resume)
+	c.waitUntil(func(collect *assert.CollectT) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		assert.True(collect, maps.Equal(data.contents, contents))
+	})
 }

@@ -108,7 +108,13 @@ func (a *archive) verifyDiffs() {
 				return nil
 			}))
 		}
-		require.True(a.t, maps.Equal(a.contents, contents), "version %d: the diffs lead to %d keys, expected %d with other contents", index, len(contents), len(a.contents))
+		isUnread := func(key, _ string) bool {
+			return !slices.ContainsFunc(version.roots, func(root client.ShardRoot) bool { return root.Shard == keyspace.LocateKey([]byte(key), shardCount) })
+		}
+		expected := maps.Clone(a.contents)
+		maps.DeleteFunc(expected, isUnread)
+		maps.DeleteFunc(contents, isUnread)
+		require.True(a.t, maps.Equal(expected, contents), "version %d: the diffs lead to %d keys, expected %d with other contents", index, len(contents), len(expected))
 	}
 }
 
