@@ -101,6 +101,11 @@ A test crashes before each write of a conversion and of an expiry with a hold, a
 A held root needs the versions that it contains, so expiry merges the expired undo runs into one with only those. That is at most one compressed copy of the values that have changed since:
 0.3 KB per key for random values of 250 bytes in the test. Holds share that run. Each later expiry rewrites it, once there is a quarter as much garbage.
 
+## A backlog
+
+Ten real-size replicas on 8 cores, loaded as fast as they could be, filled 20 GB where 14 GB remained once the merges had caught up. Merges yielded to writes until a store had 192
+unmerged files, and two slots were too few. A store now counts as behind at 96 MiB of values, and then gets a slot of a second set and does not yield. That was not measured again on those machines.
+
 ## A full disk
 
 With 64 shards on 512 MiB, shortening the retention made every store flush at once, because expiry needs a checkpoint. The flushes took the whole reserve, and a node then waited for space for good.

@@ -29,7 +29,7 @@ const (
 	treeBytesPerIndexByte = 32
 
 	maxConcurrentFlushes = 8
-	// Merges take about a third of the storage CPU of the writes.
+	// Merges and compactions take nearly half of the storage CPU of the writes. Stores with a backlog have as many slots again.
 	minConcurrentCompactions, processorsPerCompaction = 2, 4
 	// footersPerMaintenanceInterval bounds the disk reads of verifyFooters, over all stores.
 	footersPerMaintenanceInterval = 100
@@ -72,12 +72,12 @@ type Environment struct {
 	cache  *otter.Cache[cacheKey, cacheEntry]
 
 	// sealedBytes is the size of the memtables whose flush is waiting or running.
-	sealedBytes                            atomic.Int64
-	flushTurn                              chan struct{}
-	flushSlots, compactionSlots, readSlots chan struct{}
-	footerTicker                           *time.Ticker
-	stop                                   chan struct{}
-	maintenance                            sync.WaitGroup
+	sealedBytes                                          atomic.Int64
+	flushTurn                                            chan struct{}
+	flushSlots, compactionSlots, backlogSlots, readSlots chan struct{}
+	footerTicker                                         *time.Ticker
+	stop                                                 chan struct{}
+	maintenance                                          sync.WaitGroup
 
 	storeCount, treeBytes, unflushedBytes        atomic.Int64
 	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
@@ -154,6 +154,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 	if config.IsDiskLow == nil {
 		config.IsDiskLow = func() bool { return false }
 	}
+	compactionSlotCount := max(minConcurrentCompactions, runtime.GOMAXPROCS(0)/processorsPerCompaction)
 	environment := &Environment{
 		config: config,
 		policy: limits,
@@ -164,7 +165,8 @@ func newEnvironment(config Config, limits policy) *Environment {
 		}),
 		flushTurn:       make(chan struct{}, 1),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
-		compactionSlots: make(chan struct{}, max(minConcurrentCompactions, runtime.GOMAXPROCS(0)/processorsPerCompaction)),
+		compactionSlots: make(chan struct{}, compactionSlotCount),
+		backlogSlots:    make(chan struct{}, compactionSlotCount),
 		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), maxReadGoroutines)),
 		footerTicker:    time.NewTicker(limits.maintenanceInterval / footersPerMaintenanceInterval),
 		stop:            make(chan struct{}),

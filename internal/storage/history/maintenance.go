@@ -52,15 +52,21 @@ func (s *Store) scheduleMaintenance(now time.Time) {
 // compact runs merges and compactions until none is due. It takes a slot for each, so the stores take turns.
 func (s *Store) compact() error {
 	for {
+		slots, backlogSlots := s.environment.compactionSlots, s.environment.backlogSlots
+		if !s.hasMergeBacklog() {
+			backlogSlots = nil
+		}
 		select {
-		case s.environment.compactionSlots <- struct{}{}:
+		case slots <- struct{}{}:
+		case backlogSlots <- struct{}{}:
+			slots = backlogSlots
 		case <-s.closed:
 			return ErrClosed
 		}
 		hasWorked, err := s.runMaintenanceStep()
 		s.RecordDamage(err)
 		err = errors.Join(err, s.deleteObsoleteFiles())
-		<-s.environment.compactionSlots
+		<-slots
 		if !hasWorked || err != nil {
 			return err
 		}
@@ -104,11 +110,12 @@ func (s *Store) postponeIfDamaged(kind mergeKind, err error) error {
 	return err
 }
 
-// A merge must leave these fractions of the disk free, and at most maxDiskMarginBytes. Both are below the
-// reserve at which a node refuses writes, so that expiry proceeds on a full disk.
+// A merge must leave a fraction of the disk free, and at most maxDiskMarginBytes. Expiry and merges of segments
+// free space, so they may use the reserve at which a node refuses writes. The large merges of runs may not, or
+// their temporary files would make it refuse.
 const (
-	mergeDiskMarginDivisor, expiryDiskMarginDivisor = 32, 256
-	maxDiskMarginBytes                              = 2 << 30
+	expiryMarginDivisor, segmentMarginDivisor, runMarginDivisor = 256, 32, 16
+	maxDiskMarginBytes                                          = 5 << 30
 )
 
 // EstimateExpiryBytes returns the disk space that expiry may need before it frees any: to flush every
@@ -128,12 +135,17 @@ func (e *Environment) EstimateExpiryBytes() uint64 {
 func (e *Environment) reserveDiskSpace(directory string, task *merge) bool {
 	reservedBytes := uint64(e.reservedDiskBytes.Add(int64(task.outputBytes)))
 	usage, err := e.config.FS.GetDiskUsage(directory)
-	marginBytes := usage.TotalBytes / mergeDiskMarginDivisor
-	if task.kind == rebuildBase || task.kind == expireRuns {
-		marginBytes = usage.TotalBytes / expiryDiskMarginDivisor
+	var marginBytes uint64
+	switch {
+	case task.isForExpiry:
+		marginBytes = min(usage.TotalBytes/expiryMarginDivisor, maxDiskMarginBytes)
+	case task.kind == mergeSegments:
+		marginBytes = min(usage.TotalBytes/segmentMarginDivisor, maxDiskMarginBytes)
+	default:
+		marginBytes = min(usage.TotalBytes/runMarginDivisor, maxDiskMarginBytes) + e.EstimateExpiryBytes()
 	}
 	// A filesystem in memory reports no usage.
-	if err != nil || task.outputBytes == 0 || usage.AvailBytes >= reservedBytes+min(marginBytes, maxDiskMarginBytes) {
+	if err != nil || task.outputBytes == 0 || usage.AvailBytes >= reservedBytes+marginBytes {
 		return true
 	}
 	e.reservedDiskBytes.Add(-int64(task.outputBytes))

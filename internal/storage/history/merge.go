@@ -39,6 +39,7 @@ type merge struct {
 	holds      holdList // those that expireRuns keeps
 	// outputBytes estimates the disk space of the output.
 	outputBytes uint64
+	isForExpiry bool
 }
 
 // mergeCheckKeys is the number of keys between two checks for a failed write and for Close.
@@ -301,7 +302,7 @@ func (j *mergeJob) yieldIfDue() {
 	if worked < mergeSliceDuration || config.Yield == nil {
 		return
 	}
-	if len(store.view.Load().getRetainedFiles()) < store.environment.policy.maxMergedFiles && !config.IsDiskLow() {
+	if !store.hasMergeBacklog() && !config.IsDiskLow() {
 		config.Yield(context.Background(), worked)
 	}
 	j.resumedAt = time.Now()

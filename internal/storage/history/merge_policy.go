@@ -37,8 +37,10 @@ func (s *Store) listDueMerges(current *view) (due []merge) {
 	if len(current.runs) == 0 && current.baseNumber > 0 {
 		return []merge{p.makeBaseRebuild(current.getBoundary(current.baseNumber))}
 	}
+	runExpiry, baseExpiry := p.planRunExpiry(), p.planBaseExpiry()
+	runExpiry.isForExpiry, baseExpiry.isForExpiry = true, true
 	for _, task := range [...]merge{
-		p.planRunExpiry(), p.planBaseExpiry(), p.planBaseMerge(),
+		runExpiry, baseExpiry, p.planBaseMerge(),
 		p.planRunMerge(p.baseIndex+1, len(p.runs), p.limits.forwardTier), p.planRunMerge(1, p.baseIndex, p.limits.undoTier),
 		p.planSegmentMerge(),
 	} {
@@ -199,4 +201,17 @@ func (m *metadata) estimateHistoryBytes() uint64 {
 		return m.PayloadBytes
 	}
 	return min(m.PayloadBytes, m.ChangeCount*(m.End.LiveBytes/m.End.KeyCount))
+}
+
+// maxBacklogBatches is the number of batches of unmerged segments from which merges no longer yield to other
+// work. Those segments take three times the disk space of runs, and slow down every long diff.
+const maxBacklogBatches = 6
+
+func (s *Store) hasMergeBacklog() bool {
+	limits, files := &s.environment.policy, s.view.Load().getRetainedFiles()
+	var payloadBytes uint64
+	for _, file := range files[:min(len(files), maxBacklogBatches*limits.segmentBatchFiles)] {
+		payloadBytes += file.estimateHistoryBytes()
+	}
+	return len(files) >= maxBacklogBatches*limits.segmentBatchFiles || payloadBytes >= maxBacklogBatches*limits.segmentBatchBytes
 }
