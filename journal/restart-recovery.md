@@ -67,3 +67,32 @@ The state machine and the log cannot change atomically. An intent record was unn
 index from the machine, and entries up to the machine's index are skipped. So a restored machine beside an old log, even one with a
 conflicting tail, is harmless. A machine beyond the end of the log was at first treated as damage, which could lose writes; see
 [library-review.md](library-review.md).
+
+## A clean stop
+
+A planned reboot beside a dead node stalled every shard that they shared. Can the node leave a proof when it stops?
+
+**Not for free.** Let N stop, with peers X and Y. Suppose that from this disk N may continue with either of them alone. Then run N with X, commit, restore the
+disk, and run N with Y, which was cut off. N and Y see exactly what they see in a first start, so they continue, and the commits are lost. Any sound protocol must
+therefore make every start from that disk reach a node that every confirmation needs. That includes a start with a current marker.
+
+| Option | Why not |
+|---|---|
+| A "clean" flag on the disk | The restored copy has it too |
+| A token at all peers, which any one confirms | The case above |
+| A majority of the witnesses confirms, and half must hear of each start | Covers a node that dies during the reboot, but every graceful restart would then wait for peers outside its shards' quorums. With three nodes it gains nothing |
+| Witnesses that store the token on disk | Their disks can be rolled back too. In memory, a restart safely forgets it |
+| Take a refused connection as proof that the witness has restarted | A firewall looks the same |
+| **All of up to three witnesses confirm, once; each start must reach one** | Chosen, and used only if a peer is down at the stop |
+
+The price is a new stall: a node that is stopped beside a dead one waits for a witness, even if the dead one has returned and the witnesses have died. A shutdown of the
+whole cluster would hit that, so a peer that announced its own stop within 10 s does not count as down.
+
+The simulation stops a node beside a dead one, runs it while a random minority is cut off, restores the disk, and leaves it with that minority. 500 schedules pass.
+
+| Removed | Schedules that fail, of 100 |
+|---|--:|
+| The wait for a witness | 4 |
+| Confirming only to the first process | 43 |
+| The witness's process ID | 23 |
+| The need for all witnesses | 10 |

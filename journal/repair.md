@@ -1,0 +1,46 @@
+# Finding and repairing damage
+
+## Problem
+
+Nothing read old history unless a consumer asked for it, and any failed checksum gave up the whole replica. One flipped bit in a different file on each of
+two replicas, and then a new disk in the third, stopped the shard for good: each damaged replica waited to be rebuilt from the other. `EIO` was not damage
+at all, so a leader with a bad sector failed every snapshot and stayed the leader.
+
+## Options for the repair
+
+| Option | Why not |
+|---|---|
+| Fetch the bad block from a peer | The design asked for this. But replicas flush and merge at different points, so no peer has that block |
+| Make the files identical, by flushing at log positions | Flushes follow each node's memory and log, and merges its load. Every future change of the layout would have to be deterministic too |
+| Parity blocks in each file | Repairs a bit without a peer, but not a lost file, and not the files that exist |
+| Rewrite only the damaged file, from a peer's versions | Needs a repair routine for each kind of file, and tree nodes refer to addresses within them. The layout was being replaced on the same day |
+| Copy an intact replica | The fastest if there is one, and what a rebuild does. The problem was that there was none |
+| **Replay the history into a new directory** | Chosen |
+
+The replay needs three reads from a store: its roots, the versions between two roots in key order, and the records at a root. It writes through the ordinary
+writer, and checks every root hash. When history moved into sorted runs, those reads were ported and the repair did not change. Its price is the CPU time
+of all retained writes, about 10 µs each with the merges, so ten minutes of a core for a day of a real-size shard. Only the pages that the replica cannot read travel.
+
+A scan stops at the first unreadable block, and another replica continues after the last version. Two replicas can still both be stuck, if each needs a
+damaged block for a different root of the same span; halving the span separates them.
+
+## What I had wrong
+
+- **Expiry.** The oldest retained root expires while its records are being loaded. My first plan was to start some seconds later and wait for the horizon to get
+  there. Freezing a view that ignores the horizon is simpler, and also lets a snapshot outlast a short retention.
+- **A replica that cannot open is still a source.** A restart replays the newest files, so damage there closed both replicas. `OpenFrozen` skips the tree.
+- **The leader must not rebuild such a replica yet.** It may hold the only intact copy of what the other lacks. No voter is removed until another is complete.
+- **Tests that damage "the oldest file"** became flaky with merges, which deleted it. They now look for the bytes of a known value.
+
+## The scrub
+
+Each pass takes half of the period, so any byte is read within one period wherever it falls in two passes. The default of 12 h reads a node of 450 GB at 21 MB/s.
+It uses `O_DIRECT`: through the page cache, a node whose data fits in memory would never read its disk. It does not yield to load, since the period is a promise.
+
+The log is scrubbed too, because an idle node keeps one file for months. Damage there cannot be repaired in place, so the node rejoins as if its disk were empty.
+
+## What is left
+
+- A file whose trailer is damaged has no readable metadata. A running replica has that in memory and repairs itself. One that restarts first cannot open, and is no source.
+- Idempotency runs are not scrubbed. They live for 14 minutes.
+- Between held roots, one change set can hold the whole shard, and the replay keeps it in memory.
