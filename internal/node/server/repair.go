@@ -12,6 +12,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
 )
 
+// Up to 12 repairs and snapshots hold two spans each, so together they take about a tenth of the memory limit.
+const (
+	spanMemoryDivisor = 256
+	maxSpanBytes      = 64 << 20
+)
+
 // historyService implements the History service.
 type historyService struct {
 	peerpb.UnimplementedHistoryServer
@@ -39,7 +45,7 @@ func (n *node) startRepairs() (stop func()) {
 	}))
 	return n.shards.StartRepairs(shard.RepairConfig{
 		NodeID: n.identity.NodeID, NewPeerSource: peers.NewSource, BytesPerSecond: n.config.RepairBytesPerSecond,
-		Yield: n.scheduler.Yield, IsDiskLow: n.isDiskLow, Logger: n.logger,
+		SpanBytes: int(min(n.config.MemoryLimitBytes/spanMemoryDivisor, maxSpanBytes)), Yield: n.scheduler.Yield, IsDiskLow: n.isDiskLow, Logger: n.logger,
 	})
 }
 

@@ -1,6 +1,7 @@
 package historysync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,15 +14,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
-// Versions arrive in key order and are replayed in root order, so those of a span of roots are held in memory.
-// Each span is sized for spanBytes by the density of the previous one, and is shortened if it reaches twice that.
-var spanBytes = failpoint.SelectLimit(64<<20, 32<<10)
-
 const (
 	initialSpanRoots = 256
 	maxSpanGrowth    = 8
 	// versionOverheadBytes is the memory of a version apart from its encoding.
-	versionOverheadBytes = 64
+	versionOverheadBytes = 144
+	defaultSpanBytes     = 16 << 20
 )
 
 // ErrUnreadable is wrapped by the error of a query that no source could answer.
@@ -33,6 +31,10 @@ type Fetcher struct {
 	Local *LocalSource
 	// Peers take turns, which spreads the load. An unreachable one leaves the list, and is asked only if the others fail.
 	Peers []Source
+	// SpanBytes sizes the spans of roots whose versions are held in memory, since those arrive in key order and are
+	// replayed in root order. Two spans exist at a time, each of up to twice this size. A source reads a whole run
+	// for each span within it, so larger spans cost it less. Default: 16 MiB.
+	SpanBytes int
 	// Pace is called with the size of each page before the next is read. It may be nil.
 	Pace func(ctx context.Context, byteCount int) error
 
@@ -44,6 +46,10 @@ func (f *Fetcher) Close() {
 	for _, source := range slices.Concat(f.Peers, f.unreachablePeers) {
 		source.Close()
 	}
+}
+
+func (f *Fetcher) getSpanBytes() int {
+	return failpoint.SelectLimit(cmp.Or(f.SpanBytes, defaultSpanBytes), 32<<10)
 }
 
 func (f *Fetcher) listSources() []Source {
@@ -196,7 +202,7 @@ func (f *Fetcher) fetchSpan(ctx context.Context, roots []history.RootRecord) (*s
 		if err != nil || answer.IsDone {
 			return result, err
 		}
-		if result.byteCount > 2*spanBytes && len(result.changes) > 1 {
+		if result.byteCount > 2*f.getSpanBytes() && len(result.changes) > 1 {
 			result.halve()
 		}
 	}
@@ -219,7 +225,7 @@ func (f *Fetcher) fetchSpans(ctx context.Context, from, target wire.Root, emit f
 		}
 		count := len(next.changes)
 		roots, from = roots[count:], roots[count].Root
-		spanRoots = min(max(count*spanBytes/max(next.byteCount, 1), 1), spanRoots*maxSpanGrowth, rootsPerPage)
+		spanRoots = min(max(count*f.getSpanBytes()/max(next.byteCount, 1), 1), spanRoots*maxSpanGrowth, rootsPerPage)
 		if err := emit(next); err != nil {
 			return err
 		}

@@ -5,10 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+const (
+	// maxCopiesPerPeer is enough to fill a link. Further shards wait for whichever of their peers is free first, so a
+	// fast link takes more of them than a slow one, and the first replicas vote long before the last.
+	maxCopiesPerPeer   = 2
+	permitPollInterval = 20 * time.Millisecond
 )
 
 // ErrNoIntactPeer means that no reachable peer has all history without known damage.
@@ -25,30 +35,50 @@ func formatFiles(files []history.FileInfo) (messages []*peerpb.HistoryFile) {
 	return messages
 }
 
-// CopyFiles makes directory a copy of one peer's last flush, with all history.
-func (f *Fetcher) CopyFiles(ctx context.Context, environment *history.Environment, directory string) error {
-	_, err := f.copyListedFiles(ctx, environment, directory, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_FILES})
-	return err
+// fileOffer is the list of files of one source.
+type fileOffer struct {
+	source Source
+	*peerpb.HistoryAnswer
 }
 
-// CopyStateFiles makes directory a copy of one peer's last flush at or before target, which may lack old history.
-// partialSince is then the generation of its oldest root, and otherwise 0.
+// CopyFiles makes directory a copy of one peer's last flush, with all history. It keeps the files that directory has already.
+func (f *Fetcher) CopyFiles(ctx context.Context, environment *history.Environment, directory string) error {
+	isPresent, err := environment.ListImportedFiles(directory)
+	if err != nil {
+		return err
+	}
+	offers, err := f.listBestOffers(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_FILES}, isPresent)
+	if err != nil {
+		return err
+	}
+	return f.copyOffer(ctx, environment, directory, offers[0], isPresent)
+}
+
+// CopyStateFiles is CopyFiles for a flush at or before target, and may omit old history. partialSince is then the
+// generation of the oldest root, and otherwise 0.
 func (f *Fetcher) CopyStateFiles(ctx context.Context, environment *history.Environment, directory string, target wire.Root) (partialSince uint64, err error) {
-	listing, err := f.copyListedFiles(ctx, environment, directory, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_STATE_FILES, To: target.ToProto()})
+	isPresent, err := environment.ListImportedFiles(directory)
 	if err != nil {
 		return 0, err
 	}
-	return listing.PartialSince, environment.CompleteStateFiles(directory)
+	offers, err := f.listBestOffers(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_STATE_FILES, To: target.ToProto()}, isPresent)
+	if err != nil {
+		return 0, err
+	}
+	offer, release, err := acquireFirstPermit(ctx, offers)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	if err := f.copyOffer(ctx, environment, directory, offer, isPresent); err != nil {
+		return 0, err
+	}
+	return offer.PartialSince, environment.CompleteStateFiles(directory)
 }
 
-// copyListedFiles keeps the files that directory has already, and selects the peer that has the most bytes in common with them.
-func (f *Fetcher) copyListedFiles(ctx context.Context, environment *history.Environment, directory string, query *peerpb.HistoryQuery) (listing *peerpb.HistoryAnswer, _ error) {
-	isPresent, err := environment.ListImportedFiles(directory)
-	if err != nil {
-		return nil, err
-	}
-	var selected Source
-	selectedBytes := int64(-1)
+// listBestOffers returns the offers that have the most bytes in common with the present files, at least one.
+func (f *Fetcher) listBestOffers(ctx context.Context, query *peerpb.HistoryQuery, isPresent map[history.FileInfo]bool) (best []fileOffer, _ error) {
+	var bestBytes int64
 	for _, source := range f.listSources() {
 		answer, err := f.querySource(ctx, source, query)
 		var commonBytes int64
@@ -57,37 +87,63 @@ func (f *Fetcher) copyListedFiles(ctx context.Context, environment *history.Envi
 				commonBytes += file.Bytes
 			}
 		}
-		if err == nil && commonBytes > selectedBytes {
-			selected, listing, selectedBytes = source, answer, commonBytes
+		if err == nil && commonBytes > bestBytes {
+			best, bestBytes = nil, commonBytes
+		}
+		if err == nil && commonBytes == bestBytes {
+			best = append(best, fileOffer{source, answer})
 		}
 	}
-	if selected == nil {
+	if len(best) == 0 {
 		return nil, errors.Join(ErrNoIntactPeer, ctx.Err())
 	}
+	return best, nil
+}
+
+func acquireFirstPermit(ctx context.Context, offers []fileOffer) (_ fileOffer, release func(), _ error) {
+	for {
+		for _, offer := range offers {
+			permits := offer.source.GetCopyPermits()
+			if permits == nil {
+				return offer, func() {}, nil
+			}
+			select {
+			case permits <- struct{}{}:
+				return offer, func() { <-permits }, nil
+			default:
+			}
+		}
+		if err := wait.SleepOrError(ctx, permitPollInterval); err != nil {
+			return fileOffer{}, nil, err
+		}
+	}
+}
+
+func (f *Fetcher) copyOffer(ctx context.Context, environment *history.Environment, directory string, offer fileOffer, isPresent map[history.FileInfo]bool) error {
 	// An open stream would keep a peer from deleting files for as long as the copy lasts.
-	for _, source := range f.listSources() {
-		if source != selected && source != Source(f.Local) {
+	for _, source := range slices.Concat(f.Peers, f.unreachablePeers) {
+		if source != offer.source {
 			source.Close()
 		}
 	}
 	var keptNames []string
-	for _, file := range listing.Files {
+	for _, file := range offer.Files {
 		if isPresent[parseFile(file)] {
 			keptNames = append(keptNames, file.Name)
 		}
 	}
 	if err := environment.KeepImportedFiles(directory, keptNames); err != nil {
-		return nil, err
+		return err
 	}
-	for _, file := range listing.Files {
+	for _, file := range offer.Files {
 		if isPresent[parseFile(file)] {
 			continue
 		}
-		if err := environment.ImportFile(directory, file.Bytes, func(output io.Writer) error { return f.copyFile(ctx, selected, file, output) }); err != nil {
-			return nil, fmt.Errorf("copy file %s: %w", file.Name, err)
+		if err := environment.ImportFile(directory, file.Bytes, func(output io.Writer) error { return f.copyFile(ctx, offer.source, file, output) }); err != nil {
+			return fmt.Errorf("copy file %s: %w", file.Name, err)
 		}
 	}
-	return listing, nil
+	return nil
 }
 
 func (f *Fetcher) copyFile(ctx context.Context, source Source, file *peerpb.HistoryFile, output io.Writer) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -57,6 +58,9 @@ type Peers struct {
 	ResolveAddress func(nodeID uint32) (address string, found bool)
 	// ObserveBytes receives the size of each answer.
 	ObserveBytes func(byteCount int)
+
+	// copyPermits maps a node ID to its chan struct{}.
+	copyPermits sync.Map
 }
 
 // NewSource returns the Source of a node's replica. It connects at its first query, and again after a failure.
@@ -73,6 +77,11 @@ type remoteSource struct {
 	stream       peerpb.History_ReadClient
 	address      string
 	connection   *grpc.ClientConn
+}
+
+func (s *remoteSource) GetCopyPermits() chan struct{} {
+	permits, _ := s.peers.copyPermits.LoadOrStore(s.nodeID, make(chan struct{}, maxCopiesPerPeer))
+	return permits.(chan struct{})
 }
 
 func (s *remoteSource) Close() {

@@ -22,6 +22,8 @@ type Source interface {
 	// Query calls receive with each answer, which is valid during the call. An error that does not come from
 	// receive means that the source is unreachable.
 	Query(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error
+	// GetCopyPermits returns the semaphore of the copies of state files from the source's node, or nil for no limit.
+	GetCopyPermits() chan struct{}
 	Close()
 }
 
@@ -32,6 +34,9 @@ type LocalSource struct {
 	PartialSince uint64
 	IsDamaged    bool
 }
+
+// GetCopyPermits implements Source.
+func (s *LocalSource) GetCopyPermits() chan struct{} { return nil }
 
 // Query implements Source. Its pages are not compressed.
 func (s *LocalSource) Query(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error {

@@ -17,7 +17,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
-func init() { pageBytes, rootsPerPage, spanBytes = 4<<10, 16, 16<<10 }
+func init() { pageBytes, rootsPerPage = 4<<10, 16 }
 
 // shardFixture has replicas that apply the same writes and flush at different points.
 type shardFixture struct {
@@ -95,6 +95,7 @@ func (f *shardFixture) flipBit(directory string, fraction float64) {
 }
 
 func (f *shardFixture) buildStore(directory string, fetcher *Fetcher, start wire.Root) (err error) {
+	fetcher.SpanBytes = 16 << 10
 	builder, err := OpenBuilder(f.environment, directory)
 	require.NoError(f, err)
 	defer func() { require.NoError(f, builder.Close()) }()
@@ -215,4 +216,21 @@ func TestCopyContinuesWithTheSamePeer(t *testing.T) {
 	require.NoError(t, (&Fetcher{Peers: []Source{second}}).CopyFiles(t.Context(), f.environment, "/copy"))
 	require.Equal(t, second.ListFiles(), f.openSource("/copy").ListFiles())
 	require.True(t, f.readHistory(first.LocalSource, f.roots[0]) == f.readHistory(f.openSource("/copy"), f.roots[0]))
+}
+
+// busySource is a peer whose permits are all taken.
+type busySource struct{ *meteredSource }
+
+func (busySource) GetCopyPermits() chan struct{} { return make(chan struct{}) }
+
+func TestStateIsCopiedFromThePeerThatIsFree(t *testing.T) {
+	f := newShardFixture(t, 6, 30)
+	busy, free := f.openPeer("/replica0"), f.openPeer("/replica1")
+	for index, peers := range [][]Source{{busySource{busy}, free}, {free, busySource{busy}}} {
+		_, err := (&Fetcher{Peers: peers}).CopyStateFiles(t.Context(), f.environment, fmt.Sprint("/copy", index), f.roots[30])
+		require.NoError(t, err)
+		require.Zero(t, busy.sentBytes)
+	}
+	_, err := (&Fetcher{Peers: []Source{free}}).CopyStateFiles(t.Context(), f.environment, "/too-early", f.roots[29])
+	require.ErrorIs(t, err, ErrNoIntactPeer)
 }

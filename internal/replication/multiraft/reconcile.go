@@ -118,7 +118,7 @@ func (r *replica) handleCreateReply(from ReplicaID, reply *createReply) {
 }
 
 // removeExtraVoter removes a voter on an undesired node, and reports whether it
-// acted. A working one stays until every desired node has a caught-up voter. The
+// acted. A working one stays until every desired node has a caught-up voter with all history. The
 // leader never removes itself: it yields, and its successor removes it.
 func (r *replica) removeExtraVoter(desired []NodeID) bool {
 	if len(r.configuration.voters) <= len(desired) {
@@ -126,7 +126,7 @@ func (r *replica) removeExtraVoter(desired []NodeID) bool {
 	}
 	isComplete := !slices.ContainsFunc(desired, func(node NodeID) bool {
 		id := r.configuration.findReplica(node)
-		return id != r.id && (!r.configuration.isVoter(id) || !r.findPeer(id).isCaughtUp)
+		return id != r.id && (!r.configuration.isVoter(id) || !r.findPeer(id).isCaughtUp || !r.findPeer(id).hasCompleteHistory())
 	})
 	for _, p := range r.leadership.peers {
 		isDownOrDamaged := r.worker.tickCount-p.replyTick > stableTicks || p.reply.flags&flagDamaged != 0
@@ -136,9 +136,7 @@ func (r *replica) removeExtraVoter(desired []NodeID) bool {
 			return true
 		}
 	}
-	// An incomplete successor would yield again.
-	hasCompleteSuccessor := slices.ContainsFunc(r.leadership.peers, func(p *peer) bool { return r.canTakeOver(p) && p.hasCompleteHistory() })
-	return isComplete && hasCompleteSuccessor && !slices.Contains(desired, r.id.GetNodeID()) &&
+	return isComplete && !slices.Contains(desired, r.id.GetNodeID()) &&
 		r.worker.tickCount >= r.leadership.transferRetryTick && r.yieldLeadership()
 }
 

@@ -90,3 +90,16 @@ func TestSimulationWithReplacedStates(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveKeepsTheOldReplicaUntilTheNewHasAllHistory(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 4)
+	old := s.findReplica(3, 0)
+	s.setDesiredNodes(0, 1, 2, 4)
+	s.runUntil(5*time.Second, "a replica on node 4", func() bool { return s.findReplica(4, 0) != nil })
+	s.findReplica(4, 0).group.SetHistoryProblem("partial")
+	s.runFor(10 * time.Second)
+	require.True(t, s.getStatus(4).Serving)
+	require.False(t, old.isClosed)
+	s.findReplica(4, 0).group.SetHistoryProblem("")
+	s.runUntil(time.Second, "the removal", func() bool { return old.isClosed })
+}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -41,6 +42,8 @@ type RepairConfig struct {
 	NewPeerSource func(nodeID, shard uint32) historysync.Source
 	// BytesPerSecond limits what the repairs of a node read, together.
 	BytesPerSecond int64
+	// SpanBytes is historysync.Fetcher.SpanBytes.
+	SpanBytes int
 	// Yield follows each step of a repair, and may delay the next.
 	Yield func(ctx context.Context, worked time.Duration)
 	// IsDiskLow must not block.
@@ -55,6 +58,8 @@ type repairs struct {
 	// slots maps a shard to its *repairSlot.
 	slots          sync.Map
 	completedCount atomic.Uint64
+	// restoreCount is the number of running calls of Restore.
+	restoreCount atomic.Int32
 }
 
 // repairSlot tracks one shard's directory.
@@ -151,7 +156,7 @@ func listMemberNodes(group *multiraft.Group) []uint32 {
 
 // newFetcher returns a fetcher that reads the replicas of shard on other nodes, in random order.
 func (m *Manager) newFetcher(shard uint32, nodeIDs []uint32) *historysync.Fetcher {
-	fetcher := &historysync.Fetcher{}
+	fetcher := &historysync.Fetcher{SpanBytes: m.repairs.config.SpanBytes}
 	for _, index := range rand.Perm(len(nodeIDs)) {
 		if nodeIDs[index] != m.repairs.config.NodeID {
 			fetcher.Peers = append(fetcher.Peers, m.repairs.config.NewPeerSource(nodeIDs[index], shard))
@@ -245,6 +250,10 @@ func (m *Manager) repairUntilDone(ctx context.Context, task *repairTask, permits
 			return
 		}
 		logger.Warn("the repair of the replica has failed, and will be repeated", "error", err)
+		// Nodes of the first release offer no history, but they can rebuild a replica.
+		if errors.Is(err, historysync.ErrUnreadable) && m.config.GetFormatVersion() == wire.FormatVersion1 {
+			task.group.ReportDamage(err)
+		}
 		if errors.Is(err, errDiskLow) || errors.Is(err, historysync.ErrRootMismatch) || errors.Is(err, history.ErrCorrupt) {
 			// The next attempt reports a lasting failure.
 			_ = errors.Join(m.resetDirectory(task.shard, repairSuffix), m.removeDirectory(task.shard, copySuffix))

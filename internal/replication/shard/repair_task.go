@@ -111,7 +111,14 @@ func (t *repairTask) copyFilesIfPartial(ctx context.Context) error {
 	}
 	fetcher := m.newFetcher(t.shard, listMemberNodes(t.group))
 	defer fetcher.Close()
-	fetcher.Pace = m.newPacer()
+	pace := m.newPacer()
+	fetcher.Pace = func(ctx context.Context, byteCount int) error {
+		// Replicas that do not vote yet need the network first.
+		for m.repairs.restoreCount.Load() > 0 && ctx.Err() == nil {
+			wait.Sleep(ctx, repairPollInterval)
+		}
+		return pace(ctx, byteCount)
+	}
 	err = fetcher.CopyFiles(ctx, m.config.History, m.getPath(t.shard, copySuffix))
 	if errors.Is(err, historysync.ErrNoIntactPeer) {
 		return nil

@@ -84,6 +84,8 @@ func (r *Replica) writeReference(output io.Writer, nodeIDs []uint32) (state []by
 // Restore implements multiraft.MachineFactory.
 func (m *Manager) Restore(ctx context.Context, shard multiraft.GroupID, snapshot io.Reader) error {
 	m.getSlot(shard).detach()
+	m.repairs.restoreCount.Add(1)
+	defer m.repairs.restoreCount.Add(-1)
 	input, restore := bufio.NewReader(snapshot), m.restoreExport
 	if magic, _ := input.Peek(len(referenceMagic)); string(magic) == referenceMagic {
 		restore = m.restoreReference

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -62,12 +63,26 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
-func BenchmarkRecoverOneGiB(b *testing.B) {
+func BenchmarkRecoverFourGiB(b *testing.B) {
 	config := newBenchmarkConfig(b)
 	log := openLog(b, config)
-	appendRoundRobin(b, log, benchmarkEntryBytes, 512, 1<<40, func() bool { return log.Stats().RetainedBytes < 1<<30 })
-	require.NoError(b, log.Close())
-	for b.Loop() {
-		require.NoError(b, openLog(b, config).Close())
+	appendRoundRobin(b, log, benchmarkEntryBytes, 512, 1<<40, func() bool { return log.Stats().RetainedBytes < 4<<30 })
+	for range log.Stats().FileCount {
+		log.maintainFiles()
 	}
+	require.NoError(b, log.Close())
+	recoverLog := func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, openLog(b, config).Close())
+		}
+	}
+	b.Run("indexed", recoverLog)
+	paths, err := filepath.Glob(filepath.Join(config.Directory, "*"+indexSuffix))
+	require.NoError(b, err)
+	for _, path := range paths {
+		require.NoError(b, os.Remove(path))
+	}
+	// A log that is open indexes its files again.
+	config.RetentionBytes = 1 << 40
+	b.Run("unindexed", recoverLog)
 }

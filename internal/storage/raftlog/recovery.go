@@ -131,12 +131,14 @@ func (log *Log) listFiles() ([]uint64, error) {
 	return numbers, nil
 }
 
-// EstimateRecoveryBytes returns the size of the files in directory that Open would replay. It leaves
+// EstimateRecoveryBytes returns the size of the files in directory that Open would read whole. It leaves
 // errors to Open.
 func EstimateRecoveryBytes(directory string) (byteCount uint64) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && strings.HasSuffix(entry.Name(), logSuffix) {
+		number, isLog := strings.CutSuffix(entry.Name(), logSuffix)
+		isIndexed := slices.ContainsFunc(entries, func(other os.DirEntry) bool { return other.Name() == number+indexSuffix })
+		if info, err := entry.Info(); err == nil && isLog && !isIndexed {
 			byteCount += uint64(info.Size())
 		}
 	}

@@ -1,0 +1,42 @@
+# Bringing a replica up to date
+
+## Problem
+
+A snapshot was one stream of all the leader's files. A wiped node voted only once it had a day of history, 123 s for 21 GB, and an interruption started again. A node that
+outran the log got the same copy: with the log limited to 3 MiB, a replica that had missed 10.5 MB received 52.8 MB, all that the shard had.
+
+## The receiver decides
+
+The leader cannot know what a replica has. So a snapshot now holds only the sessions and names a root, and the receiver fetches the rest with the reads that
+[the repair](repair.md) uses. Raft is unchanged. It always builds a second directory and renames it: replaying into the live store would leave, after a crash, contents
+that are ahead of their sessions. Hard links make that copy free.
+
+## A returning replica
+
+One shard of 3.9 million records missed 2.1 million uniform writes, which took 279 MB of log. It received 249 MB, in 20 s and 40 CPU-s on a loaded machine, merges included.
+Its two sources used 5.5 CPU-s each. Versions travel in key order under zstd, which is why they are smaller than the log.
+
+Copying the peer's newer runs would take less CPU, but a peer's runs start at its own flush points and refer to its own older values.
+
+## A new replica
+
+| Option | One shard, on one machine | 10 shards, 8 cores, two peers | Per shard |
+|---|--:|--:|--:|
+| Load the records at the root | 14 s | 8 voters after 37 s, all after 70 s | 310 MB, 24 CPU-s; then all files again |
+| **Copy a peer's files without the undo runs** | 4 s for 1.8 GB, 11 s for 2.7 GB | 5 voters after 60 s, not all after 125 s | 1,300 MB, 14 CPU-s; then only the undo runs |
+
+Each figure is from one run. I built the first, because it is independent of the format, and expected it to be cheap in key order. It is 6 µs per key: the tree, the flush,
+and merges that compress every value several times. The second became simple once expiry could replace undo runs by an empty one.
+
+On separate machines the first was faster, because those links carried only 60 and 190 MB/s. The second stays the default: it moves fewer bytes until the history is complete,
+it needs no space for a second copy, and it is three times as fast where the network is not the limit. The first remains for a shard without an intact peer.
+
+That run showed two faults, which were fixed afterwards. Half of the shards had picked the slow link at random, and all of them finished at the end; a node now copies two shards per peer, and
+the next takes whichever peer is free. And the history of the first eight shards took the network from the state of the last two; it now waits.
+
+The floor for a slice's node is its 14 GB of state over its network, which is 56 s at the 250 MB/s of those machines. Half of that state is forward runs and old tree nodes.
+
+## Partial history
+
+A replica that lacks old roots cannot tell them from expired ones, so it answers `unavailable`. That is done in the store, where no reader can forget it. The marker is an empty file
+in the directory, so it is installed and removed by the same renames as the data.
