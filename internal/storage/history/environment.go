@@ -29,7 +29,7 @@ const (
 	treeBytesPerIndexByte = 32
 
 	maxConcurrentFlushes = 8
-	// Merges and compactions take nearly half of the storage CPU of the writes. Stores with a backlog have as many slots again.
+	// Merges and compactions take nearly half of the storage CPU of the writes. Stores with a backlog have twice as many slots in addition.
 	minConcurrentCompactions, processorsPerCompaction = 2, 4
 	// footersPerMaintenanceInterval bounds the disk reads of verifyFooters, over all stores.
 	footersPerMaintenanceInterval = 100
@@ -166,7 +166,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 		flushTurn:       make(chan struct{}, 1),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, compactionSlotCount),
-		backlogSlots:    make(chan struct{}, compactionSlotCount),
+		backlogSlots:    make(chan struct{}, 2*compactionSlotCount),
 		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), maxReadGoroutines)),
 		footerTicker:    time.NewTicker(limits.maintenanceInterval / footersPerMaintenanceInterval),
 		stop:            make(chan struct{}),
