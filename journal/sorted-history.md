@@ -8,9 +8,9 @@ hour's diff cost 9 µs of CPU per key, and a retained write 440 bytes.
 
 ## Method
 
-`experiments/sorted-history` loads 3.9M keys and ages them by hours of 2.16M writes: 15 per root, 4% inserts, 4% deletes, 2% reverts, JSON values of 250 bytes,
+A driver that was not kept used one `history.Store` directly, with a simulated clock; `experiments/sorted-history` does the same to Pebble. Each loads 3.9M keys in key order and ages them by hours of 2.16M writes: 15 per root, 4% inserts, 4% deletes, 2% reverts, JSON values of 250 bytes,
 a flush every 18 simulated seconds. Unless stated, each figure is from one run on its own virtual machine of 4 cores. **Those machines differed by up to 1.5 times in
-speed**, so only larger differences in CPU count. Byte counts repeat. The CPU per write includes 1.5 µs for generating it. Diffs are pages of 1 MiB on one goroutine, without a network.
+speed**, so only larger differences in CPU count. Byte counts repeat. The CPU per write includes 1.5 µs for generating it. Diffs are pages of 1 MiB on one goroutine, without a network. "Cold" evicts the store's files from the page cache first.
 
 ## Options
 

@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"archive/zip"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -136,6 +137,16 @@ func (g *generator) writeIdempotentKeys() {
 	require.NoError(g.t, writers.Wait())
 }
 
+// holdGroup leaves a group with cursors in the cluster, and a hold on them.
+func (g *generator) holdGroup() {
+	ctx, cancel := context.WithTimeout(g.t.Context(), 4*time.Second)
+	defer cancel()
+	err := g.Client.Follow(ctx, client.FollowOptions{Group: "fixture", StoreCursors: true}, func(context.Context, *client.Batch) error { return nil })
+	require.ErrorIs(g.t, err, context.DeadlineExceeded)
+	output, err := g.RunCommand(0, "consumer", "hold", "fixture", "--limit", "72h")
+	require.NoError(g.t, err, output)
+}
+
 // restartNodes makes each replica flush a segment that is no checkpoint, and starts a new epoch.
 func (g *generator) restartNodes() {
 	for index := range nodeCount {
@@ -197,6 +208,7 @@ func (g *generator) writeHistory() {
 		g.writeUntilRunsExist(kind)
 	}
 	g.writeIdempotentKeys()
+	g.holdGroup()
 	g.writeSparseRounds()
 	time.Sleep(checkpointDelay)
 	g.writeRounds(2, 20)
