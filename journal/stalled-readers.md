@@ -42,3 +42,30 @@ and 2 to 32 ms in all cases once they had stalled. `Exchange` first kept 128 MiB
 
 - All gateway streams of a node are one consumer to the page scheduler, so a small diff can wait behind the pages of large ones that are being read.
 - An idle stream holds no response and is not counted. Only the limits on connections and their streams bound its goroutines.
+
+## One budget, charged before the read
+
+The limit above counted only stalled responses, after the fact. With `--memory-limit 1GiB`, 3,000 slow uploads took a node to 2.4–3.9 GiB, and slow followers that then
+disconnected to 2.4–4.7 GiB. By the code, the unanswered requests of an ended follower also kept all its pages alive, and one small page kept its whole message.
+
+Requests now reserve before they read, and the eviction above runs only while the budget is short. Both open points are closed: a gateway's streams share the
+budget and the [scheduler](admission.md) by consumer, and an idle stream is charged.
+
+| Option | Verdict |
+|---|---|
+| Reserve a follow's whole read-ahead of 8 MiB | 32 followers would fill a budget of 256 MiB. A follow reserves per page |
+| Reserve the largest value for each get | Gets that wait for an unavailable shard would fill it. A read that proves too large is discarded, and repeated with its size |
+| Grow a reservation by waiting | Requests that each hold half deadlock. Hence the same discard |
+| Charge a gRPC upload only once it has stalled | Built first. A burst of 3,072 reached 2,023 MiB, since gRPC had buffered them all by then |
+| Reserve 1 MiB at the headers of each gRPC write | A client may send 1,000 headers before their messages. Only a connection's first unfinished call reserves that |
+
+One node, one run each. The first two columns are the peak heap with 768 slow clients and a limit of 256 MiB, and the last the peak RSS with 3,072 and 1 GiB.
+
+| Slow clients | Before, MiB | After, MiB | After, at 1 GiB |
+|---|--:|--:|--:|
+| HTTP uploads | 918 | 165–229 | 920 |
+| Chunked HTTP uploads | 972 | 165–229 | 928 |
+| HTTP followers | 326 | 165–229 | 1,038 |
+| gRPC uploads | 829 | 165–229 | 789 |
+
+Not charged: a message of the routed protocol that is still arriving (at most 16 MiB per stream), and a leader's pending writes, which have their own limit of 256 MiB.
