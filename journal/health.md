@@ -23,7 +23,10 @@ every node, the work would then go round: so a node keeps reporting what the wor
 **Found by an existing test.** When all nodes pause for 2 s at a time, they rarely run together, and one compared its delay with a summary from before the pauses.
 A peer now counts only if it was heard in the last second.
 
-The thresholds on single events remain beside the verdict, because they act within 1.5 s and the verdict takes four.
+**Found by the check.** A Raft worker that was blocked in a read of the log handled no reports, so its node had no peers and called itself healthy. Reports are now handled where they arrive.
+
+The thresholds on single events remain beside the verdict, because they act within a second and the verdict takes four. That for a stalled write fell from 1.5 s to 0.7 s,
+after `bench failover` had a write gap of 2.4 s with a slow disk: its syncs queue behind each other, and took 0.3 to over 1 s.
 
 ## Resources and blocking calls
 

@@ -10,8 +10,8 @@ import (
 // peerLifetime is the time without a probe or a report after which a link is forgotten.
 const peerLifetime = 3 * Period
 
-// Report is a probe from the leader of some shard to a node that follows it, or that node's reply. Both travel
-// in the packets of the shard's heartbeats.
+// Report is a probe from the leader of some shard to a node that follows it, in the packet of a heartbeat, or
+// that node's reply.
 type Report struct {
 	Summary
 	IsReply bool

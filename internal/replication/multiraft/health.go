@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
@@ -49,12 +50,19 @@ func (r *replica) sendHealthProbe(to ReplicaID) {
 	}
 }
 
-func (w *worker) handleHealthReport(m message, report *healthReport) {
-	if monitor := w.host.config.Health; monitor != nil {
-		if reply, hasReply := monitor.HandleReport(m.from.GetNodeID(), w.host.convertTimestamp(w.now), report.Report); hasReply {
-			w.send(transport.Control, message{group: m.group, from: m.to, to: m.from, body: &healthReport{reply}})
+// takeHealthReports handles the reports among the messages from a node, and returns the other messages. It runs on
+// the transport's goroutine, so that a node whose workers are blocked still has its peers' figures.
+func (h *Host) takeHealthReports(from NodeID, messages []message) []message {
+	return slices.DeleteFunc(messages, func(m message) bool {
+		report, isHealth := m.body.(*healthReport)
+		if !isHealth || h.config.Health == nil {
+			return isHealth
 		}
-	}
+		if reply, hasReply := h.config.Health.HandleReport(from, h.scheduler.getTime(), report.Report); hasReply {
+			h.config.Transport.Send(from, transport.Control, appendMessage(nil, message{group: m.group, from: m.to, to: m.from, body: &healthReport{reply}}))
+		}
+		return true
+	})
 }
 
 // beginOperation starts a use of resource in this round.

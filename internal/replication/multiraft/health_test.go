@@ -131,6 +131,29 @@ func TestUniformlySlowClusterMovesNothing(t *testing.T) {
 	}
 }
 
+func TestNodeWithBlockedWorkersStaysUnhealthy(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	p := s.getNode(1).process
+	monitor := p.host.config.Health
+	monitor.Begin(health.Process, p.getTime())
+	p.areWorkersBlocked = true
+	for second := range 20 {
+		s.runFor(time.Second)
+		monitor.Update(p.getTime()) // The server does this too.
+		if second >= 5 {
+			require.Contains(t, monitor.GetProblem(), "the process stops")
+		}
+	}
+}
+
+func TestLeaderWithAStalledDiskYieldsBeforeTheVerdict(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.runFor(time.Second)
+	s.getNode(1).diskStalledUntil = s.now + 3*time.Second
+	s.submitWrite(0, func() {})
+	s.runUntil(900*time.Millisecond, "another leader", func() bool { return s.getStatus(2).IsLeader })
+}
+
 func TestOneLongPauseIsNoVerdict(t *testing.T) {
 	s := newHealthSimulator(t, 3)
 	s.getNode(1).pausedUntil = s.now + 8*time.Second

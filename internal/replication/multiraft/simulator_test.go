@@ -102,12 +102,13 @@ type simulatedNode struct {
 // simulatedProcess is the scheduler and transport of one run of a node.
 type simulatedProcess struct {
 	transport.Transport
-	simulator     *simulator
-	node          *simulatedNode
-	host          *Host
-	log           *raftlog.Log
-	deadlines     map[*worker]time.Duration
-	isSyncPending bool
+	simulator         *simulator
+	node              *simulatedNode
+	host              *Host
+	log               *raftlog.Log
+	deadlines         map[*worker]time.Duration
+	isSyncPending     bool
+	areWorkersBlocked bool
 }
 
 func newSimulator(t *testing.T, seed uint64, nodeCount int) *simulator {
@@ -305,7 +306,7 @@ func (p *simulatedProcess) scheduleRound(w *worker, delay time.Duration) {
 	}
 	p.deadlines[w] = deadline
 	p.schedule(delay, func() {
-		if p.deadlines[w] != deadline {
+		if p.deadlines[w] != deadline || p.areWorkersBlocked {
 			return
 		}
 		delete(p.deadlines, w)

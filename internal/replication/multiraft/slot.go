@@ -126,10 +126,6 @@ func (w *worker) destroyMachine(slot *groupSlot, onDestroyed func()) {
 
 // routeMessage passes a message to its replica, or answers for a replica that does not exist.
 func (w *worker) routeMessage(m message) {
-	if report, isHealth := m.body.(*healthReport); isHealth {
-		w.handleHealthReport(m, report)
-		return
-	}
 	slot := w.slots[m.group]
 	switch body := m.body.(type) {
 	case *createRequest:

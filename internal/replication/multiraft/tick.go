@@ -12,7 +12,10 @@ const (
 	// write that takes slowDiskTicks until slowDiskMemoryTicks later.
 	slowDiskTicks       = ticksPerSecond / 2
 	slowDiskMemoryTicks = 5 * ticksPerSecond
-	// stalledDiskTicks is the age of a write at which leaders yield.
+	// yieldingDiskTicks is the age of a write at which leaders yield. By then, the peers whose disks are as slow
+	// have said so, and are not chosen.
+	yieldingDiskTicks = slowDiskTicks + 2*heartbeatIntervalTicks
+	// stalledDiskTicks is the age of a write at which replicas stop campaigning.
 	stalledDiskTicks = 3 * ticksPerSecond / 2
 )
 
