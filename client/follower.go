@@ -99,7 +99,8 @@ func (q *shardQueue) getFirst() *followedShard { return q.items[q.head] }
 
 func (q *shardQueue) pop() *followedShard {
 	shard := q.items[q.head]
-	if q.head++; 2*q.head >= len(q.items) {
+	q.head++
+	if 2*q.head >= len(q.items) {
 		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
 	}
 	return shard
@@ -211,7 +212,8 @@ func (f *follower) requestPages() {
 		if shard.reconciler != nil {
 			reader = &shard.reconciler.diffReader
 		} else if !reader.isMidDiff() {
-			if reader.toKind = rootUnset; !shard.needsCurrentRoot {
+			reader.toKind = rootUnset
+			if !shard.needsCurrentRoot {
 				reader.toKind, reader.to = rootExact, shard.latest
 			}
 			shard.callDepth, shard.depth = shard.depth, wire.MaxDepth
@@ -294,7 +296,8 @@ func (f *follower) runNextJob(w *worker) bool {
 		return hasNotified
 	default:
 		shard := f.ready.pop()
-		if shard.isReady = false; shard.hasPage() {
+		shard.isReady = false
+		if shard.hasPage() {
 			f.deliverPage(w, shard)
 		}
 	}
@@ -308,7 +311,8 @@ func (f *follower) sendNotifications(w *worker) bool {
 	}
 	var isHeartbeatDue bool
 	if f.options.OnHeartbeat != nil {
-		if w.staleShards, isHeartbeatDue = f.subscription.takeHeartbeat(w.staleShards); isHeartbeatDue {
+		w.staleShards, isHeartbeatDue = f.subscription.takeHeartbeat(w.staleShards)
+		if isHeartbeatDue {
 			w.staleShards = f.addOutdatedShards(w.staleShards)
 		}
 	}
@@ -411,7 +415,8 @@ func (f *follower) callHandler(w *worker, reader *diffReader, page *rootdiffv1.P
 			w.batch, w.changes = nil, nil
 		}
 	}()
-	if w.changes, err = reader.parseChanges(w.changes, page); err != nil {
+	w.changes, err = reader.parseChanges(w.changes, page)
+	if err != nil {
 		return err
 	}
 	// An empty batch keeps the depth of its doorbells, so that a handler that writes on every batch ends.

@@ -81,7 +81,8 @@ func (f *frame) parseMessage(data []byte) (err error) {
 			return errMalformedFrame
 		}
 		value := data[tagSize : tagSize+valueSize]
-		if data = data[tagSize+valueSize:]; fieldType == protowire.BytesType {
+		data = data[tagSize+valueSize:]
+		if fieldType == protowire.BytesType {
 			value, _ = protowire.ConsumeBytes(value)
 		}
 		switch field {

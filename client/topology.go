@@ -121,7 +121,8 @@ func (c *Client) getCluster(ctx context.Context) (*cluster, error) {
 		if current != nil {
 			return current, nil
 		}
-		if lastError = err; err != nil && isPermanent(err.Code) {
+		lastError = err
+		if err != nil && isPermanent(err.Code) {
 			return nil, err
 		}
 	}

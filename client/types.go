@@ -139,7 +139,7 @@ type WatchOptions struct {
 	Cursors []Cursor
 	// OnHeartbeat receives the watched shards that have no recent quorum confirmation (all of them
 	// while no relay is reachable), about three times a second. It never runs concurrently with the
-	// handler.
+	// handler. In the first second, it is not called before every shard has been confirmed.
 	OnHeartbeat func(staleShards []uint32)
 	// ReuseDoorbells makes the handler's slice valid only until it returns, which saves an allocation of about
 	// 100 bytes per doorbell. It is off by default because a retained slice would be overwritten. Turn it on

@@ -20,7 +20,7 @@ const (
 )
 
 // readWindow sizes a Follow's read-ahead by the rate at which it takes pages. Pages beyond that would
-// only wait in socket buffers, ahead of doorbells and heartbeats. See journal/catch-up-admission.md.
+// only wait in socket buffers, ahead of doorbells and heartbeats.
 type readWindow struct {
 	// recentBytes is the sum of the pages' sizes, decayed exponentially until updatedAt.
 	recentBytes float64

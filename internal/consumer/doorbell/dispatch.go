@@ -105,7 +105,8 @@ func (r *Relay) runStep(cohortIndex int) (cost time.Duration, hasCohort bool) {
 func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Duration) bool {
 	if count := s.unservedVisits.Load(); count > 0 && s.unservedVisits.CompareAndSwap(count, count+1) {
 		wasInTime := s.blockedDuration < SlowSubscriberTimeout
-		if s.blockedDuration += elapsed; wasInTime && s.blockedDuration >= SlowSubscriberTimeout {
+		s.blockedDuration += elapsed
+		if wasInTime && s.blockedDuration >= SlowSubscriberTimeout {
 			r.stats.SlowSubscriberDisconnects++
 			s.disconnect(ErrSlowSubscriber)
 		}

@@ -21,7 +21,7 @@ const (
 	// stateRefreshAge is the age of a reported confirmation beyond which a doorbell brings a new one.
 	stateRefreshAge = 500 * time.Millisecond
 	// A restarted replica publishes its root before a quorum confirms it, and a confirmation wakes no source.
-	// Until the first one, a source reads the status every confirmationPollInterval. See journal/reconnection.md.
+	// Until the first one, a source reads the status every confirmationPollInterval.
 	confirmationPollInterval = 20 * time.Millisecond
 )
 
@@ -117,7 +117,8 @@ func (s *source) adoptRequest(r *Relay, request *peerpb.FeedRequest) error {
 	s.request = request
 	shardCount := uint32(len(r.config.Slots.slots))
 	if request.IsCollected {
-		if shardCount = r.config.GetTopology().GetShardCount(); shardCount == 0 {
+		shardCount = r.config.GetTopology().GetShardCount()
+		if shardCount == 0 {
 			return r.newNoShardMapError()
 		}
 	}

@@ -101,7 +101,8 @@ func (r *Relay) addSubscriber(s *subscriber, shards []uint32, topology *rootdiff
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.table.prepareEntries(topology)
-	if s.selection = r.selections[string(key)]; s.selection == nil {
+	s.selection = r.selections[string(key)]
+	if s.selection == nil {
 		s.selection = &selection{key: string(key), shards: shards}
 		r.selections[s.selection.key] = s.selection
 		for _, shard := range shards {
@@ -129,7 +130,8 @@ func (r *Relay) removeSubscriber(s *subscriber) {
 	close(s.frames)
 	r.stats.SubscriberCount--
 	s.cohort.subscribers = slices.DeleteFunc(s.cohort.subscribers, func(other *subscriber) bool { return other == s })
-	if s.selection.subscriberCount--; s.selection.subscriberCount == 0 {
+	s.selection.subscriberCount--
+	if s.selection.subscriberCount == 0 {
 		delete(r.selections, s.selection.key)
 		for _, shard := range s.selection.shards {
 			r.table.entries[shard].selectionCount--

@@ -12,7 +12,7 @@ import (
 )
 
 // A dial cannot tell a partition from a long round trip. It fails after connectTimeout, but one such handshake
-// per route continues, and a later dial takes its connection. See journal/reconnection.md.
+// per route continues, and a later dial takes its connection.
 const (
 	lateHandshakeTimeout = 5 * time.Second
 	// lateConnectionLifetime covers a caller's backoff, and the dial of another address of the same host.

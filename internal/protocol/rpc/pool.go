@@ -68,7 +68,8 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	connection := &pooledConnection{dial: p.redials.wrapDialer(p.dial)}
 	options := slices.Concat(NewDialOptions(), []grpc.DialOption{grpc.WithContextDialer(connection.dialSocket)}, p.options)
 	var err error
-	if connection.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...); err != nil {
+	connection.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...)
+	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "address %q: %v", address, err)
 	}
 	p.connections[address] = connection

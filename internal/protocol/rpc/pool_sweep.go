@@ -32,7 +32,8 @@ func (p *Pool) closeIdleConnections() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for address, sweepCount := range p.recentAddresses {
-		if p.recentAddresses[address]--; sweepCount == 1 {
+		p.recentAddresses[address]--
+		if sweepCount == 1 {
 			delete(p.recentAddresses, address)
 		}
 	}

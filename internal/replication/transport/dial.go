@@ -71,7 +71,8 @@ func (s *supervisor) connectSession() bool {
 			if s.stopIfIdle(1, min(dialIdleTimeout, s.transport.config.IdleTimeout)) {
 				return false
 			}
-			if tickCount++; tickCount == unreachableTicks && !round.hasFailure {
+			tickCount++
+			if tickCount == unreachableTicks && !round.hasFailure {
 				s.reportEvent(PeerUnreachable, errors.New("no response to connection attempts"))
 			}
 		case <-s.redialSignal:
