@@ -181,13 +181,13 @@ func (e *exchange) submitKeyRead(request *rootdiffv1.KeyRead) {
 		complete(nil, err)
 		return
 	}
-	startRead := func(err error) {
+	readValue := func(err error) {
 		if err != nil {
 			complete(nil, err)
 			return
 		}
 		// The callback runs on an apply worker, which must not wait for a disk or a client.
-		go func() {
+		startRead(func() {
 			select {
 			case e.readSlots <- struct{}{}:
 			case <-e.done:
@@ -200,12 +200,12 @@ func (e *exchange) submitKeyRead(request *rootdiffv1.KeyRead) {
 				err = apierror.New(apierror.Unavailable, "read key %q: %v", request.Key, err)
 			}
 			complete(response, err)
-		}()
+		})
 	}
 	if request.WithProof {
-		replica.ReadCurrentRoot(func(_ wire.Root, err error) { startRead(err) })
+		replica.ReadCurrentRoot(func(_ wire.Root, err error) { readValue(err) })
 	} else {
-		replica.AwaitCurrent(startRead)
+		replica.AwaitCurrent(readValue)
 	}
 }
 
