@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -343,9 +346,17 @@ func TestFullBufferBlocksAndLargeWritesAreSplit(t *testing.T) {
 func TestUnsentWriteTimesOutAsNotApplied(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
+	// Another test's cluster can get the port of a stopped node.
+	var isStopped atomic.Bool
+	client := fake.newClient(t, Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		if isStopped.Load() {
+			return nil, syscall.ECONNREFUSED
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
 	_, err := client.GetShardCount(t.Context())
 	require.NoError(t, err)
+	isStopped.Store(true)
 	client.config.Timeout = 200 * time.Millisecond
 	for nodeID := uint32(1); nodeID <= fakeNodeCount; nodeID++ {
 		fake.nodes[nodeID-1].server.Stop()
