@@ -1,0 +1,72 @@
+# The fixed costs of a round of writes
+
+## Problem
+
+With 64 writers that each write to every shard, the nodes took 15 cores at 80,000 writes/s and 18 at 300,000. Profiles of five nodes on an idle 32-core EPYC, with
+5M records and seven full readers, by cores:
+
+| Part | 80,000/s | 300,000/s | Paid per |
+|---|--:|--:|---|
+| gRPC, sockets and the scheduler | 5.9 | 4.1 | Message: about 45 µs at the node, for one to four writes |
+| Raft, its log and its transport | 2.4 | 1.7 | Entry: about 100 µs over three replicas |
+| Submitting, sessions, transactions, compression | 1.2 | 2.3 | Write |
+| Tree, change sets and flushes | 2.9 | 6.7 | Write: 7 µs on each replica |
+| Live diffs and doorbells | 1.7 | 1.8 | Consumer and root |
+
+No function has 3%. Nearly all of the time is cache misses and system calls: a group's state has left the caches by its next round.
+
+## Method
+
+Separate runs differ by more than most changes gain. So an instrumented build read a switch for each change from a file, and one run of `peak` alternated between the variants
+every 1.5 s, three times each, sampling the processes' CPU time and the client's latency. The machine that was meant to be idle was often not, which hid the smaller effects.
+**Only the gains that a figure below supports are measured.** The others rest on the profile.
+
+## Changes
+
+| Change | Why | Alone |
+|---|---|---|
+| **Send slots.** A node names the time at which a message arrives just before its next round. The client sends once per round, and the node answers once | A write that is sent earlier only waits at the node | At 80,000/s the writers' process takes 3.0–3.4 cores instead of 4.8, in two runs, and the nodes about 1 less. The median write is 2 ms slower |
+| **A window of 20 ms instead of 10** | Half the entries | 13.5 cores instead of 16.2 at 80,000/s. The median write takes 22 ms instead of 15 |
+| **Appends replace Raft's heartbeats** | An unsent commit index set off a heartbeat at every tick, and each response a probe: 8 messages per 50 ms beside 10 for the entries | Within noise. With the slots and pushed diffs, Raft's library fell from 1.05 to 0.55 cores at 80,000/s |
+| **A proposal confirms the gets before it**; other gets start four times per window | A ReadIndex took four messages that no other group shared | About 0.7 cores at 80,000/s, at the edge of the noise. The median get takes 14 ms instead of 4 at a window of 40 ms, and 4 instead of 2 at 20 ms with only the first half of the change |
+| **Followers apply at publish points**, several entries in one batch of lookups | Fewer wake-ups, and the leaves are still cached at the publish | Within noise |
+| **Leaders' entries go first**, and results reach the Raft worker with its next round | A round's follower work took every processor just when the next round's messages arrived | Within noise |
+| **Sessions are prefetched**, and a single result needs no allocation | Four dependent cache misses per write and replica | 0.68 → 0.16 cores at 300,000/s, of which about 0.15 moved to the prefetch |
+| **Results are encoded as they arrive** | Two allocations per write | 0.26 → 0.15 cores at 300,000/s |
+| **Every third round publishes** | Hashing the upper levels, and a diff per root | Within noise for the store. 100 ms instead of 25 saved 0.7 cores of pulled diffs at 80,000/s |
+| **Two SHA-256 messages are interleaved** | Hosts without AVX-512 spent 0.9 cores at 300,000/s in serial hashing | 180–200 ns per value instead of 300–320 (`BenchmarkComputeSums`) |
+| **Gets reuse goroutines** | Growing a stack was a third of a get's 20 µs | Not measured alone |
+
+The slot needs no clock comparison. The node adds the time until its round, less a quarter of the window, to the send time that the message carries. A slow message makes the next one earlier.
+
+## What failed
+
+- **Wrong guess: that slots alone would save four cores.** In the first comparison they saved one. Most of the remaining messages were pulled diffs and gets, which the first profile had not told apart from writes.
+- **A window of up to 80 ms.** It doubled at a queueing delay of 7 ms, which every busy round has. At 300,000/s the median write took 62 ms, against 50 with a fixed 20 ms.
+- **Each node's rounds at its own offset.** The same CPU, and a p99 of 33–38 ms against 36–59 at 80,000/s, but no better at 300,000/s. Not kept, as in [garbage-collection.md](garbage-collection.md).
+- **A margin of 40% of the window**, and **a window of 15 ms** at 300,000/s: no better, and worse.
+- **`PREFETCHT0` of a leaf as soon as its address is known**, instead of reading its header first: lookups took 1.6–1.8 s against 1.4–1.6 in `BenchmarkBusyNode`.
+- **Gets in the writes' message** while the window is 40 ms (`experiments/latency-patches/gets-in-send-slots.patch`). It would remove a get's last two messages, but makes it as slow as a write. No clean measurement was
+  possible, so it was not kept.
+
+## Roofline
+
+The estimate of 20 µs per write came from a tree that is in the cache. On a machine whose 32 hardware threads are all busy, the profile at 550,000 writes/s has, per write:
+
+| Part | µs | What bounds it |
+|---|--:|---|
+| Lookups and tree updates | 5.7 | Three or four dependent cache misses, and a leaf of 24 lines, on each replica |
+| Hashing values and nodes | 4.0 | About 30 SHA-256 blocks per write and replica, which the released tree format fixes |
+| Staging and change sets | 2.3 | Copies into memory that is not cached |
+| Flushes | 4.6 | Three fifths are the kernel's: fresh pages of the page cache |
+| Entries: encoding, decoding, sessions, results | 4.0 | |
+| Raft, log and peers | 1.9 | |
+| Client messages, gets, scheduler, collector | 6.6 | |
+| **Without consumers** | **29** | |
+
+So 300,000 writes/s take at least 8.7 cores before the first consumer, and before the costs per entry and message that a window of 20 ms adds: the target of 9 is out of reach with three
+hashing replicas. The load leaves the nodes about 20 cores, of which 3,000 consumers take 3, which allows about 590,000 writes/s. At 80,000/s the store alone takes 2.5 cores, 25,000 entries a
+second 1.5, and the consumers' 30,000 frames and their pushes 2.5.
+
+A write waits up to one window for its slot, a quarter for the round, and 8–10 ms for the commit. One that follows a conditional write of its key waits a second window, and more than 1% do. The p99 therefore
+cannot be below about 55 ms at a window of 20 ms. A window of 10 ms allows 30 ms, but takes about three more cores, which at 300,000/s this machine does not have.
