@@ -16,6 +16,8 @@ func TestScenarioPushingReplicaFails(t *testing.T) {
 	load := c.StartLoad("", 64)
 	for index := range c.Nodes() {
 		c.WaitForMetric(index, "rootdiff_pushes_total", 100)
+	}
+	for index := range c.Nodes() {
 		c.Kill(index)
 		load.WaitForWrites(200)
 		c.StartNodes(index)
