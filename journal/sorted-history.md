@@ -48,6 +48,8 @@ Two more layouts were rejected by arithmetic, and not built.
   An entry takes about a fiftieth of the time of a node, so the measured cases are all faster.
 - **Two old roots that are close together** cost a scan of their run's keys, about 0.2 s in a real-size undo run. Merges wait until an eighth as much newer history exists, so a diff to the current root never pays much for that.
 - **A point read** of a merged value takes two blocks, not one: 10.2–14.6 µs against 7.3–11.9, for the same store before and after its conversion, on one busy machine.
+- **A tiny, busy shard.** With 390 keys, a diff across 39,000 writes costs 2.5–2.9 µs per key against 2.1–2.2 in format 1, in three alternating runs, because it now reads runs and a tree diff.
+  Across 3,900 writes, before any merge, both cost 2.0–2.3. When 100 such consumers return at once, reading and expanding the same segment blocks is 17% of a node's CPU; a shared cache of blocks was not built.
 - **Each write is copied four more times:** into a forward run, into a larger one, with the base, and into an undo run. That is 4.9 µs.
 
 ## Where a write's CPU goes
