@@ -42,6 +42,7 @@ type Options struct {
 	HistoryMultiple   int
 	Faults            []string
 
+	SettleTimeout time.Duration
 	Hours         int
 	Steps         []string
 	PeakRate      float64
@@ -94,6 +95,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.HistoryMultiple, "history-multiple", 10, "catch-up: repeat with this many times the writes; 0 skips it")
 	flags.StringSliceVar(&o.Faults, "faults", faultNames, "failover: the faults to inject")
 	flags.IntVar(&o.Hours, "hours", 1, "real-size: hours of writes that age the shards; beyond 24, history expires")
+	flags.DurationVar(&o.SettleTimeout, "settle-timeout", time.Minute, "real-size: longest wait for the nodes' merges, after the load and after each quarter of the last hour")
 	flags.StringSliceVar(&o.Steps, "steps", nil, "real-size: any of "+strings.Join(listRealSizeSteps(), ", ")+" (default: all that are possible)")
 	flags.Float64Var(&o.PeakRate, "peak-rate", 0, "real-size: writes per second in the steps steady, node-loss and restart (default: --rate)")
 	flags.Float64SliceVar(&o.CapacityRates, "capacity-rates", nil, "real-size: rates that the step capacity offers in turn")

@@ -176,9 +176,6 @@ func (s *realSizeRun) loadAndAge(ctx context.Context) error {
 	if err := s.writeRecords(); err != nil {
 		return err
 	}
-	if err := s.waitForWorkers(ctx); err != nil {
-		return err
-	}
 	if err := s.waitUntilSettled(ctx); err != nil {
 		return err
 	}
@@ -208,11 +205,14 @@ func (s *realSizeRun) loadAndAge(ctx context.Context) error {
 }
 
 // waitUntilSettled lets the nodes finish the merges and compactions that an hour written in seconds has left
-// behind, as they would have within a real hour. It waits for at most the run's duration.
+// behind, as they would have within a real hour. It waits for at most --settle-timeout.
 func (s *realSizeRun) waitUntilSettled(ctx context.Context) error {
+	if err := s.waitForWorkers(ctx); err != nil {
+		return err
+	}
 	s.setStage("settling")
 	start, interval := time.Now(), min(time.Second, s.options.Duration/6)
-	for before := s.readUsage(ctx); before.CPUTime > 0 && time.Since(start) < s.options.Duration && wait.Sleep(ctx, interval); {
+	for before := s.readUsage(ctx); before.CPUTime > 0 && time.Since(start) < s.options.SettleTimeout && wait.Sleep(ctx, interval); {
 		after := s.readUsage(ctx)
 		if subtractCPUTime(after, before).Seconds() < settledCoresPerNode*float64(s.info.NodeCount)*interval.Seconds() {
 			break
@@ -297,6 +297,12 @@ func (s *realSizeRun) writeHour(ctx context.Context, ageHours int) (err error) {
 				return err
 			}
 			*series.roots = append(*series.roots, roots)
+			// Unmerged, an hour takes three times the disk.
+			if series.roots == &s.spreadRoots && index%(rootCount/4) == 0 {
+				if err := s.waitUntilSettled(ctx); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return advanceTo(1)

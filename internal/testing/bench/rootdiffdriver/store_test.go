@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func requireExactRun(t *testing.T, config Config, options bench.Options) {
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	options.AddFlags(flags)
-	require.NoError(t, flags.Parse(strings.Fields("--scale 0.005 --shards 16 --duration 3s --warm-up 200ms --history-multiple 2 --convergence-timeout 3m")))
+	require.NoError(t, flags.Parse(strings.Fields("--scale 0.005 --shards 16 --duration 3s --warm-up 200ms --history-multiple 2 --settle-timeout 1s --convergence-timeout 3m")))
 	result, err := bench.Run(t.Context(), options, New(config))
 	require.NoError(t, err)
 	require.NoError(t, result.WriteText(t.Output()))
