@@ -30,6 +30,8 @@ damaged block for a different root of the same span; halving the span separates 
   there. Freezing a view that ignores the horizon is simpler, and also lets a snapshot outlast a short retention.
 - **A replica that cannot open is still a source.** A restart replays the newest files, so damage there closed both replicas. `OpenFrozen` skips the tree.
 - **The leader must not rebuild such a replica yet.** It may hold the only intact copy of what the other lacks. No voter is removed until another is complete.
+- **Expired roots between held ones.** Each replica keeps different ones. A repair that took its list of roots from itself asked the others for a span that ended at a root
+  they had dropped, for good. The fault `bit_rot` found it. Expired roots are now skipped, so the whole gap is one change set.
 - **Tests that damage "the oldest file"** became flaky with merges, which deleted it. They now look for the bytes of a known value.
 
 ## The scrub

@@ -124,7 +124,7 @@ func (b *Builder) finishSeed(ctx context.Context, fetcher *Fetcher) error {
 		return err
 	}
 	b.seed, b.isResumable = nil, false
-	return b.publishRoot(history.RootRecord{Root: root}, 0)
+	return b.publishRoot(root, 0)
 }
 
 // Advance replays the change sets from the store's root to target.
@@ -141,21 +141,18 @@ func (b *Builder) Advance(ctx context.Context, fetcher *Fetcher, target wire.Roo
 	fetch := func(ctx context.Context, emit func(*span) error) error {
 		return fetcher.fetchSpans(ctx, from, target, emit)
 	}
-	err := runPipeline(ctx, fetch, func(next *span) error {
+	return runPipeline(ctx, fetch, func(next *span) error {
 		for index, set := range next.changes {
 			if err := b.stageChanges(set); err != nil {
 				return err
 			}
-			if err := b.publishRoot(next.roots[index+1], next.roots[index].SupersededMs); err != nil {
+			if err := b.publishRoot(next.roots[index+1].Root, next.roots[index].SupersededMs); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if actual := b.store.GetCurrentRoot(); err == nil && actual != target {
-		return fmt.Errorf("%w: expected %s, actual %s", ErrRootMismatch, target, actual)
-	}
-	return err
+
 }
 
 func (b *Builder) stageChanges(set changeSet) error {
@@ -169,18 +166,15 @@ func (b *Builder) stageChanges(set changeSet) error {
 	return nil
 }
 
-// publishRoot accepts another hash for an expired root. Between held roots, a source may have dropped the versions
-// of a root that another still lists. No reader can name the result, and the next retained root is checked.
-func (b *Builder) publishRoot(expected history.RootRecord, clockMs uint64) error {
+func (b *Builder) publishRoot(expected wire.Root, clockMs uint64) error {
 	actual, _, err := b.store.Publish(expected.Position, clockMs)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case actual == expected.Root:
-		b.markResumable()
-	case !expected.IsExpired:
-		return fmt.Errorf("%w: expected %s, actual %s", ErrRootMismatch, expected.Root, actual)
 	}
+	if actual != expected {
+		return fmt.Errorf("%w: expected %s, actual %s", ErrRootMismatch, expected, actual)
+	}
+	b.markResumable()
 	return nil
 }
 

@@ -80,10 +80,14 @@ func (f *Fetcher) querySource(ctx context.Context, source Source, query *peerpb.
 	return answer, err
 }
 
-// fetchPage returns the first answer that has no error and that check, unless it is nil, accepts.
-func (f *Fetcher) fetchPage(ctx context.Context, query *peerpb.HistoryQuery, check func(*peerpb.HistoryAnswer) error) (*peerpb.HistoryAnswer, error) {
+func (f *Fetcher) fetchPage(ctx context.Context, query *peerpb.HistoryQuery) (*peerpb.HistoryAnswer, error) {
+	return f.fetchPageFrom(ctx, f.listSources(), query, nil)
+}
+
+// fetchPageFrom returns the first answer that has no error and that check, unless it is nil, accepts.
+func (f *Fetcher) fetchPageFrom(ctx context.Context, sources []Source, query *peerpb.HistoryQuery, check func(*peerpb.HistoryAnswer) error) (*peerpb.HistoryAnswer, error) {
 	errs := []error{ErrUnreadable}
-	for _, source := range f.listSources() {
+	for _, source := range sources {
 		answer, err := f.querySource(ctx, source, query)
 		if err == nil && check != nil {
 			err = check(answer)
@@ -135,17 +139,34 @@ func (f *Fetcher) FindFirstRoot(ctx context.Context) (wire.Root, error) {
 	return slices.MaxFunc(completeRoots, func(a, b history.RootRecord) int { return a.Compare(b.Position) }).Root, nil
 }
 
-// fetchRoots returns from and at least one of its successors, none of them past target.
+// fetchRoots returns from and at least one of its successors, none of them past target. It omits expired roots, which
+// lie between held ones: each replica has dropped different ones, so the others could not supply a span that ends there.
+// Peers go first, because a local store that is not open cannot tell which roots have expired.
 func (f *Fetcher) fetchRoots(ctx context.Context, from, target wire.Root) (roots []history.RootRecord, err error) {
-	_, err = f.fetchPage(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_ROOTS, From: from.ToProto()}, func(answer *peerpb.HistoryAnswer) (err error) {
-		roots, err = decodeRoots(answer.Data)
-		roots = roots[:sort.Search(len(roots), func(index int) bool { return roots[index].Compare(target.Position) > 0 })]
-		if err == nil && len(roots) < 2 {
-			err = fmt.Errorf("the replica lists no root after %s and up to %s", from.Position, target.Position)
+	for len(roots) < 2 {
+		var page []history.RootRecord
+		sources := f.listSources()
+		if f.Local != nil {
+			sources = append(sources[1:], f.Local)
 		}
-		return err
-	})
-	return roots, err
+		_, err = f.fetchPageFrom(ctx, sources, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_ROOTS, From: from.ToProto()}, func(answer *peerpb.HistoryAnswer) (err error) {
+			page, err = decodeRoots(answer.Data)
+			page = page[:sort.Search(len(page), func(index int) bool { return page[index].Compare(target.Position) > 0 })]
+			if err == nil && len(page) < 2 {
+				err = fmt.Errorf("the replica lists no root after %s and up to %s", from.Position, target.Position)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if roots == nil {
+			roots = []history.RootRecord{page[0]}
+		}
+		from = page[len(page)-1].Root
+		roots = append(roots, slices.DeleteFunc(page[1:], func(root history.RootRecord) bool { return root.IsExpired && root.Root != target })...)
+	}
+	return roots, nil
 }
 
 // span is a sequence of change sets: changes[i] leads from roots[i] to roots[i+1].
@@ -191,7 +212,7 @@ func (f *Fetcher) fetchSpan(ctx context.Context, roots []history.RootRecord) (*s
 	query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_VERSIONS, From: roots[0].ToProto()}
 	for {
 		query.To = result.roots[len(result.changes)].ToProto()
-		answer, err := f.fetchPage(ctx, query, nil)
+		answer, err := f.fetchPage(ctx, query)
 		if errors.Is(err, ErrUnreadable) && len(result.changes) > 1 {
 			result.halve()
 			continue
@@ -240,7 +261,7 @@ type recordPage struct{ changes, lastKey []byte }
 func (f *Fetcher) fetchRecords(ctx context.Context, root wire.Root, afterKey []byte, emit func(recordPage) error) error {
 	query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_RECORDS, To: root.ToProto(), AfterKey: afterKey}
 	for {
-		answer, err := f.fetchPage(ctx, query, nil)
+		answer, err := f.fetchPage(ctx, query)
 		if err != nil {
 			return fmt.Errorf("records at %s: %w", root.Position, err)
 		}

@@ -101,6 +101,12 @@ func (s *LocalSource) findFirstRoot(answer *peerpb.HistoryAnswer) error {
 	}
 }
 
+// HasExpired reports whether the store knows that root, which must not be past its own, has expired.
+func (s *LocalSource) HasExpired(root wire.Root) bool {
+	roots, _ := s.ListRoots(root.Position, 1)
+	return len(roots) > 0 && root.Generation >= s.PartialSince && (roots[0].IsExpired || roots[0].Root != root)
+}
+
 // listRealRoots returns at least from, and no seed root.
 func (s *LocalSource) listRealRoots(from wire.Root, maxCount int) ([]history.RootRecord, error) {
 	roots, err := s.ListRoots(from.Position, maxCount)

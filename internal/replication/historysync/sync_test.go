@@ -234,3 +234,39 @@ func TestStateIsCopiedFromThePeerThatIsFree(t *testing.T) {
 	_, err := (&Fetcher{Peers: []Source{free}}).CopyStateFiles(t.Context(), f.environment, "/too-early", f.roots[29])
 	require.ErrorIs(t, err, ErrNoIntactPeer)
 }
+
+// gapSource is a replica that has dropped the roots between two generations.
+type gapSource struct {
+	*meteredSource
+	after, before uint64
+}
+
+func (s gapSource) Query(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error {
+	isDropped := func(generation uint64) bool { return s.after < generation && generation < s.before }
+	if query.Kind == peerpb.HistoryQuery_KIND_ROOTS || isDropped(query.From.GetGeneration()) || isDropped(query.To.GetGeneration()) {
+		return receive(&peerpb.HistoryAnswer{Error: "root is not retained"})
+	}
+	return s.meteredSource.Query(ctx, query, receive)
+}
+
+// The damage lies among expired roots that only the damaged replica still lists.
+func TestRepairSkipsExpiredRootsAfterAHeldOne(t *testing.T) {
+	f := newShardFixture(t, 7, 120)
+	held, oldestRetained := f.roots[5], f.roots[100]
+	f.stores[0].SetHolds([]history.Hold{{FromGeneration: held.Generation, ToGeneration: held.Generation}})
+	f.stores[0].SetHorizon(10*100 + 1)
+	f.flipBit("/replica0", 0.3)
+	local := &LocalSource{Frozen: f.stores[0].Freeze()}
+	defer local.Close()
+	peer := gapSource{f.openPeer("/replica1"), held.Generation, oldestRetained.Generation}
+	require.NoError(t, f.buildStore("/repaired", &Fetcher{Local: local, Peers: []Source{peer}}, held))
+	require.Positive(t, peer.sentBytes)
+	request := history.DiffRequest{From: &held, To: f.roots[120], OldValues: true}
+	expected, err := peer.ReadDiffPage(request)
+	require.NoError(t, err)
+	actual, err := f.openSource("/repaired").ReadDiffPage(request)
+	require.NoError(t, err)
+	require.Equal(t, expected.Changes, actual.Changes)
+	require.True(t, local.HasExpired(f.roots[50]))
+	require.False(t, local.HasExpired(held))
+}

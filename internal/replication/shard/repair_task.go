@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +20,7 @@ import (
 
 const (
 	// A repair replays up to the replica's latest flush, in rounds, since flushes continue. The log is not truncated
-	// during the last round, so that follows a round of at most maxShortRound.
+	// during the last round, so that follows a round of at most maxShortRound, or one that shows no further gain.
 	maxShortRound = 2 * time.Second
 	// stepTimeout bounds the wait for a flush, and that for a transfer of leadership.
 	stepTimeout      = 5 * time.Second
@@ -64,12 +65,13 @@ func (t *repairTask) run(ctx context.Context, permits chan struct{}) (err error)
 		return err
 	}
 	t.waitForFlush(ctx)
-	for isLast := false; ; {
+	for isLast, previousDuration := false, time.Duration(math.MaxInt64); ; {
 		startedAt := time.Now()
 		if err := t.runRound(ctx, isLast); err != nil || isLast {
 			return err
 		}
-		isLast = time.Since(startedAt) <= maxShortRound
+		duration := time.Since(startedAt)
+		isLast, previousDuration = duration <= maxShortRound || duration > previousDuration/4*3, duration
 	}
 }
 
@@ -197,10 +199,12 @@ func (t *repairTask) openBuilder(ctx context.Context, fetcher *historysync.Fetch
 	if err != nil {
 		return err
 	}
-	// A copy can be ahead of an open replica, which then flushes again before the next attempt.
-	root, found := t.builder.GetRoot()
-	if found && root.Compare(first.Position) >= 0 && (root.Compare(target.Position) <= 0 || t.manager.GetReplica(t.shard) != nil) {
-		return nil
+	if root, found := t.builder.GetRoot(); found {
+		// A copy can be ahead of an open replica, which then flushes again before the next attempt.
+		isAhead := root.Compare(target.Position) > 0
+		if isAhead && t.manager.GetReplica(t.shard) != nil || !isAhead && root.Compare(first.Position) >= 0 && !fetcher.Local.HasExpired(root) {
+			return nil
+		}
 	}
 	if err := errors.Join(t.closeBuilder(), t.manager.resetDirectory(t.shard, repairSuffix)); err != nil {
 		return err
