@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
 // newUnmergedHarness has a compacted base and later segments in format 1, and has just learned of format 2.
@@ -291,4 +292,59 @@ func TestDamagedBaseDoesNotStopOtherMerges(t *testing.T) {
 	require.ErrorIs(t, h.store.compact(), ErrCorrupt)
 	require.NoError(t, h.store.compact())
 	require.LessOrEqual(t, len(h.store.view.Load().getRetainedFiles()), smallPolicy.segmentBatchFiles)
+}
+
+func TestSlowlyWrittenLargeTreeGetsPeriodicCheckpoints(t *testing.T) {
+	for minDirtyBytes, expectedChanges := range map[int]int{1 << 10: 0, 1 << 30: 2 * writesPerRoot} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			limits := defaultPolicy
+			limits.minPeriodicDirtyBytes, limits.maxIntervalChanges, limits.maintenanceInterval = minDirtyBytes, 5000, time.Hour
+			w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, 5000)
+			w.isUniform = true
+			w.loadKeys()
+			w.flush()
+			w.write(writesPerRoot)
+			w.flush()
+			require.NotZero(t, w.store.interval.changeCount)
+			time.Sleep(limits.checkpointPeriod)
+			w.write(writesPerRoot)
+			w.flush()
+			require.InDelta(t, expectedChanges, w.store.interval.changeCount, 3)
+		})
+	}
+}
+
+func TestStoreWithABacklogNeedsNoOrdinaryMergeSlot(t *testing.T) {
+	h := newHarness(t, 1, Config{FS: vfs.NewMem()}, smallPolicy)
+	h.writeSegments(2 * maxBacklogBatches * smallPolicy.segmentBatchFiles)
+	slots := h.environment.compactionSlots
+	for range cap(slots) {
+		slots <- struct{}{}
+	}
+	done := make(chan error)
+	go func() { done <- h.store.compact() }()
+	require.Eventually(t, func() bool { return !h.store.hasMergeBacklog() }, time.Minute, time.Millisecond)
+	<-slots
+	require.NoError(t, <-done)
+}
+
+func TestDiffOfFewUnmergedChangesReadsNoTree(t *testing.T) {
+	limits := defaultPolicy
+	limits.maintenanceInterval, limits.maxIntervalSegments, limits.segmentBatchFiles = time.Hour, 1, 2
+	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, 2000)
+	w.isUniform = true
+	w.loadKeys()
+	w.writeAndMerge(3, 300)
+	from := w.getRoot(0)
+	for segmentCount := 1; segmentCount <= 10; segmentCount++ {
+		w.write(300)
+		w.flush()
+		nodeCount := w.sumPages(DiffRequest{From: &from, To: w.getRoot(0)}).NodesRead
+		switch segmentCount {
+		case 4:
+			require.Zero(t, nodeCount)
+		case 10:
+			require.NotZero(t, nodeCount, "the changes outnumber the keys")
+		}
+	}
 }
