@@ -7,13 +7,13 @@ With 64 writers that each write to every shard, the nodes took 15 cores at 80,00
 
 | Part | 80,000/s | 300,000/s | Paid per |
 |---|--:|--:|---|
-| gRPC, sockets and the scheduler | 5.9 | 4.1 | Message: about 45 µs at the node, for one to four writes |
+| gRPC, sockets and the scheduler | 5.9 | 4.0 | Message: about 45 µs at the node, for one to four writes |
 | Raft, its log and its transport | 2.4 | 1.7 | Entry: about 100 µs over three replicas |
 | Submitting, sessions, transactions, compression | 1.2 | 2.3 | Write |
 | Tree, change sets and flushes | 2.9 | 6.7 | Write: 7 µs on each replica |
 | Live diffs and doorbells | 1.7 | 1.8 | Consumer and root |
 
-No function has 3%. Nearly all of the time is cache misses and system calls: a group's state has left the caches by its next round.
+Apart from system calls, no function has 3%. Nearly all of the time is cache misses and system calls: a group's state has left the caches by its next round.
 
 ## Method
 
