@@ -15,9 +15,9 @@ type pendingRead struct {
 	record      dataset.Operation
 	segment     *loadSegment
 	scheduledUs int64
-	// versions are the legal answers: the version that was acknowledged when the read was issued, and
-	// every later one. writer.mutex guards them until the read has left its activeKey.
-	versions []uint32
+	// The legal answers are the version that was acknowledged when the read was issued, and every later one.
+	// firstVersionIndex is its index in activeKey.versions, counting the dropped ones.
+	firstVersionIndex int
 }
 
 // issueRead hands a read to an idle reader goroutine, or starts one, which runs until ctx ends.
@@ -25,7 +25,7 @@ func (w *writer) issueRead(ctx context.Context, segment *loadSegment, scheduledU
 	read := &pendingRead{record: w.generator.DrawRead(), segment: segment, scheduledUs: scheduledUs}
 	w.mutex.Lock()
 	key := w.getActiveKey(read.record)
-	read.versions, key.reads = slices.Clone(key.versions), append(key.reads, read)
+	read.firstVersionIndex, key.reads = key.droppedCount+key.acknowledgedIndex, append(key.reads, read)
 	w.mutex.Unlock()
 	w.pendingReads.Add(1)
 	select {
@@ -55,8 +55,18 @@ func (w *writer) performRead(ctx context.Context, read *pendingRead, buffer *[]b
 	record, err := w.connection.Get(ctx, pool.data.AppendKey(nil, number))
 	isAbsent := errors.Is(err, client.ErrNotFound)
 
+	statedVersion, isStated := dataset.ParseVersion(record.Value)
+
 	w.mutex.Lock()
 	key, hasDiverged := w.activeKeys[number], w.divergedKeys[number]
+	// Under overload a popular key has thousands of candidates, and generating each would slow the load further.
+	candidates := key.versions[read.firstVersionIndex-key.droppedCount:]
+	firstVersion := candidates[0]
+	if isStated && slices.Contains(candidates, statedVersion) {
+		candidates = []uint32{statedVersion}
+	} else if err == nil || isAbsent {
+		candidates = slices.Clone(candidates)
+	}
 	key.reads = slices.DeleteFunc(key.reads, func(other *pendingRead) bool { return other == read })
 	w.removeKeyIfIdle(number, key)
 	w.mutex.Unlock()
@@ -68,11 +78,6 @@ func (w *writer) performRead(ctx context.Context, read *pendingRead, buffer *[]b
 		return
 	}
 	pool.recordOutcome(read.record.Shard, outcomeRead, read.segment, read.scheduledUs)
-	// Under overload a popular key has thousands of candidates, and generating each would slow the load further.
-	candidates := read.versions
-	if version, isStated := dataset.ParseVersion(record.Value); isStated && slices.Contains(candidates, version) {
-		candidates = []uint32{version}
-	}
 	if !hasDiverged && !slices.ContainsFunc(candidates, func(version uint32) bool {
 		if isAbsent || version == 0 {
 			return isAbsent && version == 0
@@ -80,6 +85,6 @@ func (w *writer) performRead(ctx context.Context, read *pendingRead, buffer *[]b
 		*buffer = pool.data.AppendValue((*buffer)[:0], number, version)
 		return bytes.Equal(*buffer, record.Value)
 	}) {
-		pool.violations.report("get of key %q: expected version %d or a later one, actual %.100q", pool.data.AppendKey(nil, number), read.versions[0], record.Value)
+		pool.violations.report("get of key %q: expected version %d or a later one, actual %.100q", pool.data.AppendKey(nil, number), firstVersion, record.Value)
 	}
 }

@@ -47,13 +47,36 @@ type writer struct {
 
 // activeKey is the state of a key with writes or reads in progress.
 type activeKey struct {
-	// versions has the last acknowledged version, then those that were sent, then those of heldWrites.
-	versions   []uint32
-	heldWrites []*pendingWrite
-	reads      []*pendingRead
+	// versions has the last acknowledged version at acknowledgedIndex, then those that were sent, then those
+	// of heldWrites. The earlier ones are for reads in progress. No operation may take time in proportion to
+	// its length, because the most popular key gains 7,000 a second while its shard is unavailable.
+	versions          []uint32
+	acknowledgedIndex int
+	// droppedCount counts the versions that preceded versions.
+	droppedCount int
+	heldWrites   []*pendingWrite
+	// reads is in the order of their start.
+	reads []*pendingRead
 }
 
-func (k *activeKey) countSentWrites() int { return len(k.versions) - 1 - len(k.heldWrites) }
+func (k *activeKey) countSentWrites() int {
+	return len(k.versions) - k.acknowledgedIndex - 1 - len(k.heldWrites)
+}
+
+// acknowledgeVersion ends the oldest write, and drops the versions that no read may return.
+func (k *activeKey) acknowledgeVersion() {
+	k.acknowledgedIndex++
+	count := k.acknowledgedIndex
+	if len(k.reads) > 0 {
+		count = k.reads[0].firstVersionIndex - k.droppedCount
+	}
+	if len(k.versions)-count == 1 {
+		k.versions = append(k.versions[:0], k.versions[count]) // Keeps the capacity.
+	} else {
+		k.versions = k.versions[count:]
+	}
+	k.acknowledgedIndex, k.droppedCount = k.acknowledgedIndex-count, k.droppedCount+count
+}
 
 type pendingWrite struct {
 	writer     *writer
@@ -79,7 +102,7 @@ func (p *pendingWrite) complete(result client.WriteResult, err error) {
 	if p.isTracked() {
 		for _, operation := range p.operations {
 			key := w.activeKeys[operation.Number]
-			key.versions = key.versions[:copy(key.versions, key.versions[1:])]
+			key.acknowledgeVersion()
 			if len(key.heldWrites) > 0 && key.countSentWrites() == 0 {
 				w.releasedKeys = append(w.releasedKeys, operation.Number)
 			}
@@ -123,14 +146,15 @@ func (w *writer) getActiveKey(operation dataset.Operation) *activeKey {
 	key := w.activeKeys[operation.Number]
 	if key == nil {
 		key = popOrAllocate(&w.freeKeys)
-		key.versions, w.activeKeys[operation.Number] = append(key.versions[:0], operation.PreviousVersion), key
+		key.versions, key.acknowledgedIndex = append(key.versions[:0], operation.PreviousVersion), 0
+		w.activeKeys[operation.Number] = key
 	}
 	return key
 }
 
 // removeKeyIfIdle needs w.mutex.
 func (w *writer) removeKeyIfIdle(number uint32, key *activeKey) {
-	if len(key.versions) == 1 && len(key.reads) == 0 {
+	if len(key.versions) == key.acknowledgedIndex+1 && len(key.reads) == 0 {
 		delete(w.activeKeys, number)
 		w.freeKeys = append(w.freeKeys, key)
 	}
@@ -179,9 +203,6 @@ func (w *writer) trackWrite(pending *pendingWrite) (isHeld bool) {
 			key.heldWrites, isHeld = append(key.heldWrites, pending), true
 		}
 		key.versions = append(key.versions, operation.Version)
-		for _, read := range key.reads {
-			read.versions = append(read.versions, operation.Version)
-		}
 	}
 	return isHeld
 }
