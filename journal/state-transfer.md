@@ -22,19 +22,21 @@ Copying the peer's newer runs would take less CPU, but a peer's runs start at it
 
 | Option | One shard, on one machine | 10 shards, 8 cores, two peers | Per shard |
 |---|--:|--:|--:|
-| Load the records at the root | 14 s | 8 voters after 37 s, all after 70 s | 310 MB, 24 CPU-s; then all files again |
-| **Copy a peer's files without the undo runs** | 4 s for 1.8 GB, 11 s for 2.7 GB | 5 voters after 60 s, not all after 125 s | 1,300 MB, 14 CPU-s; then only the undo runs |
+| **Load the records at the root** | 14 s | 8 voters after 37 s, all after 70 s | 310 MB, 24 CPU-s; then all files again |
+| Copy a peer's files without the undo runs | 4 s for 1.8 GB, 11 s for 2.7 GB | 5 voters after 60 s, not all after 125 s | 1,300 MB, 14 CPU-s; then only the undo runs |
 
 Each figure is from one run. I built the first, because it is independent of the format, and expected it to be cheap in key order. It is 6 µs per key: the tree, the flush,
 and merges that compress every value several times. The second became simple once expiry could replace undo runs by an empty one.
 
-On separate machines the first was faster, because those links carried only 60 and 190 MB/s. The second stays the default: it moves fewer bytes until the history is complete,
-it needs no space for a second copy, and it is three times as fast where the network is not the limit. The first remains for a shard without an intact peer.
+On separate machines the first was faster, because those links carried only 60 and 190 MB/s. I still made the second the default, expecting that more peers would fill the
+node's network. On 12 machines it then took 117 s for 8 shards and 14.9 GB: each shard crosses one link, and the slowest decides. The time to a third voter matters more than the time to
+all history, and the records lose little on a fast network. So files are now used for the state only up to 256 MiB, where they save the second pass. The price is that a large shard's history
+arrives later by the time of the load, and needs space beside the loaded state. The final combination was not run on separate machines.
 
-That run showed two faults, which were fixed afterwards. Half of the shards had picked the slow link at random, and all of them finished at the end; a node now copies two shards per peer, and
-the next takes whichever peer is free. And the history of the first eight shards took the network from the state of the last two; it now waits.
+The runs with two peers showed two faults, which were fixed afterwards. Half of the shards had picked the slow link at random, and all of them finished at the end; a node now copies two shards per peer, and
+the next takes whichever peer is free. And the history of the first eight shards took the network from the state of the last two; it now waits, and a node receives 16 snapshots at once.
 
-The floor for a slice's node is its 14 GB of state over its network, which is 56 s at the 250 MB/s of those machines. Half of that state is forward runs and old tree nodes.
+For 11 shards on 8 cores, the floor of the records is 33 s of CPU, of which the merges are a third. That of the history is 20 GB over the node's network, 80 s at the 250 MB/s of those machines.
 
 ## Partial history
 

@@ -12,9 +12,9 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
 )
 
-// Up to 12 repairs and snapshots hold two spans each, so together they take about a tenth of the memory limit.
+// Up to 20 repairs and snapshots hold two spans each, so together they take about a tenth of the memory limit.
 const (
-	spanMemoryDivisor = 256
+	spanMemoryDivisor = 400
 	maxSpanBytes      = 64 << 20
 )
 

@@ -24,6 +24,9 @@ const (
 // ErrNoIntactPeer means that no reachable peer has all history without known damage.
 var ErrNoIntactPeer = errors.New("no other replica offers intact files")
 
+// ErrStateTooLarge is returned by CopyStateFiles.
+var ErrStateTooLarge = errors.New("the files of the state exceed the limit")
+
 func parseFile(message *peerpb.HistoryFile) history.FileInfo {
 	return history.FileInfo{Name: message.GetName(), Bytes: message.GetBytes(), Checksum: message.GetChecksum()}
 }
@@ -55,8 +58,8 @@ func (f *Fetcher) CopyFiles(ctx context.Context, environment *history.Environmen
 }
 
 // CopyStateFiles is CopyFiles for a flush at or before target, and may omit old history. partialSince is then the
-// generation of the oldest root, and otherwise 0.
-func (f *Fetcher) CopyStateFiles(ctx context.Context, environment *history.Environment, directory string, target wire.Root) (partialSince uint64, err error) {
+// generation of the oldest root, and otherwise 0. It returns ErrStateTooLarge if every peer's files exceed maxBytes.
+func (f *Fetcher) CopyStateFiles(ctx context.Context, environment *history.Environment, directory string, target wire.Root, maxBytes int64) (partialSince uint64, err error) {
 	isPresent, err := environment.ListImportedFiles(directory)
 	if err != nil {
 		return 0, err
@@ -64,6 +67,16 @@ func (f *Fetcher) CopyStateFiles(ctx context.Context, environment *history.Envir
 	offers, err := f.listBestOffers(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_STATE_FILES, To: target.ToProto()}, isPresent)
 	if err != nil {
 		return 0, err
+	}
+	offers = slices.DeleteFunc(offers, func(offer fileOffer) bool {
+		var byteCount int64
+		for _, file := range offer.Files {
+			byteCount += file.Bytes
+		}
+		return byteCount > maxBytes
+	})
+	if len(offers) == 0 {
+		return 0, ErrStateTooLarge
 	}
 	offer, release, err := acquireFirstPermit(ctx, offers)
 	if err != nil {

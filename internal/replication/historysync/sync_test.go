@@ -227,12 +227,14 @@ func TestStateIsCopiedFromThePeerThatIsFree(t *testing.T) {
 	f := newShardFixture(t, 6, 30)
 	busy, free := f.openPeer("/replica0"), f.openPeer("/replica1")
 	for index, peers := range [][]Source{{busySource{busy}, free}, {free, busySource{busy}}} {
-		_, err := (&Fetcher{Peers: peers}).CopyStateFiles(t.Context(), f.environment, fmt.Sprint("/copy", index), f.roots[30])
+		_, err := (&Fetcher{Peers: peers}).CopyStateFiles(t.Context(), f.environment, fmt.Sprint("/copy", index), f.roots[30], math.MaxInt64)
 		require.NoError(t, err)
 		require.Zero(t, busy.sentBytes)
 	}
-	_, err := (&Fetcher{Peers: []Source{free}}).CopyStateFiles(t.Context(), f.environment, "/too-early", f.roots[29])
+	_, err := (&Fetcher{Peers: []Source{free}}).CopyStateFiles(t.Context(), f.environment, "/too-early", f.roots[29], math.MaxInt64)
 	require.ErrorIs(t, err, ErrNoIntactPeer)
+	_, err = (&Fetcher{Peers: []Source{free}}).CopyStateFiles(t.Context(), f.environment, "/too-large", f.roots[30], 1000)
+	require.ErrorIs(t, err, ErrStateTooLarge)
 }
 
 // gapSource is a replica that has dropped the roots between two generations.

@@ -16,8 +16,8 @@ import (
 
 const (
 	// Snapshots in flight, per node.
-	maxSendingSnapshots   = 4
-	maxReceivingSnapshots = 8
+	maxSendingSnapshots   = 8
+	maxReceivingSnapshots = 16
 	snapshotRetryTicks    = ticksPerSecond / 4
 	// snapshotTrailerBytes is the padded size of the trailer that ends a snapshot's body.
 	snapshotTrailerBytes = 1024

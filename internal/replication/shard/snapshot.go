@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
@@ -25,8 +26,8 @@ import (
 // receiver fetches the contents from all replicas, because only it knows what it has already:
 //
 //   - A returning replica replays the change sets that it has missed, onto links to its own files.
-//   - A new replica copies one peer's files without the old history, replays up to the root, and votes. Its history is then
-//     partial, until a repair has copied the rest. If no peer is intact, it loads the records at the root from all of them.
+//   - A new replica loads the records at the root, and votes. Its history is then partial, until a repair has copied a
+//     peer's files. If the files that hold the state are small, it copies those at once instead.
 //
 // In version 1 the sender exports all its files. Either form ends with the idempotency keys.
 
@@ -35,6 +36,11 @@ const (
 	// partialMarkerPrefix and a generation name an empty file in a directory whose history starts at that generation.
 	partialMarkerPrefix = "partial-since-"
 )
+
+// maxCopiedStateBytes is about 4 s of a slow link. Files need no second pass if they hold all history, but they are
+// five times the size of the compressed records and come from one peer: eight shards of 1.8 GB took 117 s as files
+// and 37 s as records, over links of 60 to 190 MB/s. See journal/state-transfer.md.
+var maxCopiedStateBytes = failpoint.SelectLimit[int64](256<<20, 2<<20)
 
 // snapshotReference precedes the node IDs and the shard state. Its fields are exported for encoding/binary.
 type snapshotReference struct {
@@ -247,8 +253,8 @@ func (m *Manager) linkStore(shard uint32, source *historysync.LocalSource, names
 
 func (t *fetchTask) copyPeerFiles(ctx context.Context) (*historysync.Builder, error) {
 	m, copyPath := t.manager, t.manager.getPath(t.shard, copySuffix)
-	partialSince, err := t.fetcher.CopyStateFiles(ctx, m.config.History, copyPath, t.reference.Root)
-	if errors.Is(err, historysync.ErrNoIntactPeer) && len(t.fetcher.Peers) > 0 && ctx.Err() == nil {
+	partialSince, err := t.fetcher.CopyStateFiles(ctx, m.config.History, copyPath, t.reference.Root, maxCopiedStateBytes)
+	if errors.Is(err, historysync.ErrStateTooLarge) || errors.Is(err, historysync.ErrNoIntactPeer) && len(t.fetcher.Peers) > 0 && ctx.Err() == nil {
 		return nil, errNoStart
 	} else if err != nil {
 		return nil, err
