@@ -51,3 +51,19 @@ Dropping an offline instance once newer ones cover its shards would clean up aft
 which was the reported fault. `consumer remove --offline` does it on request.
 
 ## Figures
+
+`go test -tags cluster -run '^$' -bench Groups ./test/operations`: 5 nodes, 512 idle shards and 3,000 members with a client each, on one 32-core machine. A group has settled
+when every member has its share and has caught up on it. The first two runs were on a machine of their own, whose host was contended; a third there ran out of time before
+this step. The last is the worse of two iterations on a shared machine.
+
+| Groups | All killed and restarted at once | One member of each killed |
+|---|---|---|
+| 1 of 3,000 | 2.5, 2.5, 2.6 s | 2.1, 1.9, 2.1 s |
+| 100 of 30 | 10.2, 5.5, 6.4 s | 2.6, 2.6, 2.6 s |
+
+Two seconds of each rejoin are the old members' leases. With 100 groups the rest includes 15,000 connections and 51,200 first reads; it was not profiled.
+
+Whether groups cost capacity in `peak` is not settled. At 300,000 writes/s, 2 million records and 12 s, alternating three times, the nodes spent 48, 51 and 50 µs per write with
+groups and 55, 49 and 48 with partitions. Apply p99 was 39, 3.5 and 3.4 s against 1.3, 0.8 and 1.8 s, and only one of the six runs passed. The host withheld several times more CPU
+during the runs with groups, and each of them directly followed another `peak`. Four runs at 200,000 writes/s on a shared machine gave the opposite order, 0.4 and 0.8 s against
+1.9 and 4.6 s for the indexers. The suspicion was that late heartbeats end leases and the reassignments add load. In three runs that counted them, there were 0, 2 and 0 after the start.
