@@ -61,6 +61,10 @@ func (t *keyTemplate) decodeObject(text []byte, entry *Entry) (err error) {
 		_ = decoder.Decode(&field) // An absent field stays nil.
 		switch field := field.(type) {
 		case string:
+			// encoding/json would give all unpaired surrogates one key.
+			if json.Unmarshal(fields[t.columns[index]], new(jsonform.Text)) != nil {
+				return "", fmt.Errorf("the field %q, which --key-template names, is not valid Unicode", t.columns[index])
+			}
 			return field, nil
 		case json.Number:
 			return field.String(), nil
