@@ -17,13 +17,16 @@ type shardQuota struct {
 	discardedPageBytes int
 }
 
+// isLive reports whether the next page of s starts a diff that a doorbell caused.
+func (s *followedShard) isLive() bool { return !s.needsCurrentRoot && !s.reader.isMidDiff() }
+
 // reserveQuota reports whether shard may request a page. If not, a worker wakes once it may.
 func (f *follower) reserveQuota(shard *followedShard) bool {
 	if f.quota == nil {
 		return true
 	}
 	byteCount := max(shard.reader.pageBytes, shard.discardedPageBytes)
-	if !f.quota.RequestPage(!shard.needsCurrentRoot && !shard.reader.isMidDiff(), byteCount, f.subscription.wake) {
+	if !f.quota.RequestPage(shard.isLive(), byteCount, f.subscription.wake) {
 		return false
 	}
 	shard.shardQuota = shardQuota{quotaBytes: byteCount}

@@ -224,6 +224,7 @@ func (f *follower) requestPages() {
 		// A single pass frees the reservation of an unavailable shard for the others.
 		call := f.cluster.newRead(f.ctx, reader.shard, pagesField)
 		call.isSinglePass, call.onDone = true, func() { f.handleCallDone(shard, call) }
+		call.isBulk = f.quota != nil && !shard.isLive()
 		shard.call = call
 		f.callCount++
 		f.reserveBytes(shard, reader.pageBytes)

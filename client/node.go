@@ -31,7 +31,7 @@ const (
 	writeLane lane = iota
 	readLane
 	pageLane
-	// rangeLane carries the pages that long diffs request ahead of time.
+	// rangeLane carries the pages that long diffs request ahead of time, and those of a gateway's catch-ups.
 	rangeLane
 	laneCount
 )

@@ -54,6 +54,8 @@ type readCall struct {
 	request rpc.Encodable
 	// isSinglePass makes the call fail once every replica has failed it.
 	isSinglePass bool
+	// isBulk sends a page request on rangeLane, so that the live pages of a gateway's other streams do not wait behind it.
+	isBulk bool
 	// prefetchNodeID, unless 0, sends a page request on rangeLane, to this replica first.
 	prefetchNodeID uint32
 	// encoder, if set, turns the changes of a page into encoded.
@@ -125,6 +127,9 @@ func (r *readCall) sendAttempt() {
 			preferredID = fallback.nodeID
 		}
 		cluster.mutex.RUnlock()
+	}
+	if r.isBulk {
+		lane = rangeLane
 	}
 	stream, err := cluster.selectExchange(r.shard, preferredID, startIndex, lane)
 	if err == nil {

@@ -59,3 +59,53 @@ The count is of tuning values in the code that decides when work runs or is refu
 
 ## Measurements
 
+Each figure is one run. "Before" is 8618c2c with the new workloads. "After" includes the other changes to the write path and the pushes, so no gain of this mechanism alone is known,
+and the change to the flushes was not measured by itself.
+
+**Distance.** Three machines of 6 cores in three zones, 128 shards, `peak` at 30,000 writes/s with 600 consumers. The network's floor was a round trip of 3 ms.
+
+| Round trip between zones | Batch window, ms | Queueing delay, ms | Write p99, ms | Doorbell p99.9, ms | Node cores |
+|---|--:|--:|--:|--:|--:|
+| 2 ms, before | 20 | | 65 | 115 | 7.3 |
+| 2 ms, after | 20 | 4.9 | 60 | 184 | 5.7 |
+| 10 ms, before | 30 | | 93 | 148 | 6.7 |
+| 10 ms, after | 20 | 4.4 | 84 | 215 | 5.7 |
+
+The signal no longer follows the distance. The price is in the doorbells: at this small delay, 200 subscribers of a relay get a tick of 110 ms instead of 50.
+
+**Overload.** Three nodes of one core each, which complete 75,000 to 90,000 writes/s when saturated. 180,000/s were offered for 7 s, with a deadline of 900 ms.
+
+| | Acknowledged | Refused | Unknown | Refusal p99, ms | Write p99 before; from 2 s after, ms |
+|---|--:|--:|--:|--:|--:|
+| Before | 40,982 | 599,515 | 644,380 | 1,737 | 238; 1,212 |
+| After | 576,711 | 663,875 | 49,509 | 1,024 | 158; 324 |
+
+The unknown 4% were sent, and took more than three times the mean latency. At full scale on 32 cores, 1,500,000/s could not be offered: the load generator was 870 ms late, so the
+run says nothing about the nodes.
+
+The window has a price. Above 150 ms of latency, whatever the cause, it shrinks to 64 KiB plus one turn of a shard, at most 1 MiB. One client then writes about 1 MiB per round trip to a node, where it wrote 8 MiB per shard.
+
+**A live HTTP follower beside 1,000 HTTP snapshots**, with 90 writes a second for 10 s:
+
+| Set-up | Before: lag p50; p99; delivered | After |
+|---|---|---|
+| One node on 6 cores, loopback | 960; 4,169 ms; 656 of 889 | 73; 149 ms; all |
+| Three machines; the snapshots saturate the node's link | 1,541; 2,509 ms; 382 of 916 | 287; 1,447 ms; all |
+
+Two earlier runs of the second set-up had a p50 of 0.6 and 5.6 s, before a gateway's catch-up pages had a stream of their own. In the slower one the follower was being pushed to, so
+the congested link is the likelier cause, and that change has no gain that is established. No rule here shares a link.
+
+**Storm and catch-up**, on 32 cores of a noisy host, with 3 million records and 18 s of dropping out:
+
+| `storm` | First doorbells, s | Caught up, s | Write p99 before; during, ms | Apply p99 of those that stayed, ms |
+|---|--:|--:|--:|--:|
+| Before | 6.0 | 6.9 | 74; 190 | 502 |
+| After | 2.9 | 4.9 | 58; 158 | 421 |
+
+The write tail misses its bound of twice the steady one. The load and the nodes used 25 cores, and the generator's own lag had a p99 of 28 ms.
+In `catch-up`, one consumer took 0.12 s. The 300 consumers at different roots had not finished after 16 s, with 14 cores in the nodes and a write p99 of 53 ms. They share no pages. No profile was taken.
+
+## Open
+
+- A replica sees all streams of a gateway as one consumer. They share their gateway equally, but together get the share of one Go client.
+- With all displays on HTTP at 300,000 writes/s, one run failed with an apply p99 of 2.4 s. Its processors waited 236 s for the host in 35 s, so it must be repeated.

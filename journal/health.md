@@ -50,3 +50,15 @@ A node without replicas has no peers, and is never unhealthy. Clients leave such
 In the simulation, with 3 and 7 nodes, the verdict and the handover take 3.6 to 4.7 s for each of seven faults, and no peer is blamed. The same faults on all nodes cause no verdict
 and no election.
 
+
+`bench failover` at 300,000 writes/s with 3 million records, one run on 32 cores of a noisy host, before the last two changes above. The steady write p99 was 199 ms.
+
+| Fault | Longest write gap, ms | Write p99 after 9 s, ms |
+|---|--:|--:|
+| Kill; pause; isolation | 242; 764; 802 | |
+| Paused 80% of the time | 2,855 | 471 |
+| Slow disk | 2,424 | 262 |
+| 5% packet loss | 566 | 283 |
+
+A node with a fifth of its CPU cannot carry its load in the four seconds before the verdict, so its queues grow. At a tenth of the scale, the three gaps were 464, 891 and 316 ms, and the
+tails 42, 77 and 56 ms against a steady 38.
