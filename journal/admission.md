@@ -103,9 +103,12 @@ the congested link is the likelier cause, and that change has no gain that is es
 | After | 2.9 | 4.9 | 58; 158 | 421 |
 
 The write tail misses its bound of twice the steady one. The load and the nodes used 25 cores, and the generator's own lag had a p99 of 28 ms.
-In `catch-up`, one consumer took 0.12 s. The 300 consumers at different roots had not finished after 16 s, with 14 cores in the nodes and a write p99 of 53 ms. They share no pages. No profile was taken.
+In `catch-up`, one consumer took 0.12 s. The 300 consumers at different roots had not finished after 16 s, with 14 cores in the nodes and a write p99 of 53 ms. They share no pages, and at that point had used 235 CPU-s of the nodes, where 5 s of all 32 cores are 160.
+A profile at scale 0.3 has 23% in reading pages, 10% in compressing them and 14% in gRPC's writer. The write tail is partly this mechanism's own: bulk work settles at a delay at
+which even a few writes get a batch window.
 
 ## Open
 
 - A replica sees all streams of a gateway as one consumer. They share their gateway equally, but together get the share of one Go client.
 - With all displays on HTTP at 300,000 writes/s, one run failed with an apply p99 of 2.4 s. Its processors waited 236 s for the host in 35 s, so it must be repeated.
+  At a fifth of the scale, HTTP displays were as late as Go consumers (573 and 549 ms on a busy machine), and the gateway took about 3% of a node's CPU.

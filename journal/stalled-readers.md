@@ -63,9 +63,9 @@ One node, one run each. The first two columns are the peak heap with 768 slow cl
 
 | Slow clients | Before, MiB | After, MiB | After, at 1 GiB |
 |---|--:|--:|--:|
-| HTTP uploads | 918 | 165–229 | 920 |
-| Chunked HTTP uploads | 972 | 165–229 | 928 |
-| HTTP followers | 326 | 165–229 | 1,038 |
-| gRPC uploads | 829 | 165–229 | 789 |
+| HTTP uploads | 918 | 229 | 920 |
+| Chunked HTTP uploads | 972 | 189 | 928 |
+| HTTP followers | 326 | 220 | 1,038 |
+| gRPC uploads, 3 ms apart; at 1 GiB all at once | 829 | 165 | 789 |
 
 Not charged: a message of the routed protocol that is still arriving (at most 16 MiB per stream), and a leader's pending writes, which have their own limit of 256 MiB.
