@@ -56,7 +56,24 @@ as one Zstandard frame per page, which the first release reads. What was then sl
 
 Plain gRPC is bound by the caller's decoder, which allocates three objects per change; `use_columns` avoids that.
 
+## Result
+
+`rootdiff bench bulk --repeats 1` on an otherwise idle machine of 32 cores, alternating with the first release, in seconds. It includes [history in key order](sorted-history.md), whose gain was not
+timed apart. Of three runs of the new version, the first exceeded a limit of 130 s for the whole run, on a contended host, and printed nothing; the others took 100 and 106 s.
+
+| 3.9M records | Go client | gRPC | gRPC with columns | HTTP | CLI |
+|---|--:|--:|--:|--:|--:|
+| Diff of 1.6M keys, first release | 3.2, 3.3, 4.0 | 2.9, 3.0, 5.3 | 2.6, 2.8, 4.0 | 2.8, 4.9, 5.6 | 2.9, 3.0, 3.5 |
+| **The same diff** | 0.57, 0.60 | 0.94, 1.24 | 0.58, 0.66 | 0.39, 0.45 | 0.64, 0.64 |
+| Snapshot | 0.85, 0.92 | **2.30, 2.65** | 1.29, 1.43 | 0.97, 1.02 | 1.37, 1.42 |
+| Scan | 0.65, 0.85 | **2.16, 2.40** | | 1.69, 1.74 | 1.67, 1.73 |
+| Follow from a snapshot | 0.72, 0.76 | **2.06, 2.51** | 1.36, 1.51 | 1.67, 1.83 | **2.65, 2.87** |
+
+The diff took 149 MB instead of 448, and 1.6 to 1.8 µs of the nodes' CPU per key instead of 6.3 to 8.0. `export` took 1.15 and 1.51 s, and `backup create` 2.30 and 2.58 s.
+
 ## Open
+
+`follow` on the command line encodes a batch and then writes it, for one shard in turn. `Encode` for `Follow` would overlap the two.
 
 `bench catch-up`, with 300 consumers at different roots on shards of 390 keys, shares no page. On a machine at a load average of 60 it took 33 s. Building pages was 40% selection,
 33% values, read from the same 4 KiB blocks by every consumer, and 23% compression. A cache of decoded blocks would save about 30%. Sharing a page between consumers whose changed keys are equal

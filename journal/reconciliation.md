@@ -42,6 +42,9 @@ and 16 the hashes cannot exceed 6.5% of a snapshot. Bytes in both directions rel
   case, an outage in which nearly everything changed. Judging by the second level alone was rejected: one rewritten block at the start would hide sparse damage behind it.
 - **Records that travel in about 6 bytes miss the 5%.** A 16-byte hash is then worth three records, so no range can be small. The bound of 1.1 holds for them.
 
+On a shard of 3.9M records with 0.1% wrong (`rootdiff bench bulk`), it sent 6.9 MB, which is 1.9% of the compressed snapshot's 368 MB. It took 1.51 and 1.66 s against the snapshot's 0.85
+and 0.92 s on loopback, and 1.9 to 2.1 µs of the nodes' CPU per record against 1.6.
+
 ## Cursors
 
 The batches in the middle need cursors that advance, or two instances could interleave repairs toward different roots and both pass the swap. They cannot be ordinary mid-snapshot cursors,
