@@ -96,6 +96,9 @@ func validateCursor(cursor string, prefixes [][]byte, topology *rootdiffv1.Topol
 		return apierror.New(apierror.Resnapshot, "shard %d: cursor belongs to another cluster: expected cluster %x, actual %s", info.Shard, topology.ClusterId, info.ClusterID)
 	case !keyspace.CoversFilter(info.Prefixes, prefixes):
 		return apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the group's prefixes %q", info.Shard, info.Prefixes, prefixes)
+	case len(info.LastKey) > 0 && !keyspace.MatchesKey(prefixes, info.LastKey):
+		// Stored cursors reach members that may read only the group's prefixes.
+		return apierror.New(apierror.InvalidArgument, "shard %d: cursor is from the middle of a wider diff, and holds a key outside the group's prefixes %q", info.Shard, prefixes)
 	}
 	return wire.ValidateShard(info.Shard, topology.ShardCount)
 }
