@@ -54,6 +54,8 @@ type diffReader struct {
 	pageBytes int
 	// acceptsEarlierTarget applies to the next page only; see PageRead.accepts_earlier_to.
 	acceptsEarlierTarget bool
+	// includesRevertedKeys is PageRead.includes_reverted_keys.
+	includesRevertedKeys bool
 	plan                 rangePlan
 	// encoder is nil unless DiffOptions.Encode is set.
 	encoder *pageEncoder
@@ -139,7 +141,7 @@ func (r *diffReader) newPageRequest(call *readCall, keys KeyRange, maxBytes, max
 	request := &rootdiffv1.PageRead{Id: call.id, Shard: r.shard, FromIsBare: r.fromKind == rootBare, ToIsBare: r.toKind == rootBare,
 		AfterKey: keys.AfterKey, EndKey: keys.EndKey, RangeBounds: r.selection.getRangeBounds(keys), HashRatio: r.selection.hashRatio,
 		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes / pageDivisor, MaxChanges: maxChanges,
-		AcceptsEarlierTo: r.acceptsEarlierTarget, AcceptsCompression: true}
+		AcceptsEarlierTo: r.acceptsEarlierTarget, AcceptsCompression: true, IncludesRevertedKeys: r.includesRevertedKeys}
 	if maxChanges == 0 {
 		request.SplitBytes = wire.RangeBytes / pageDivisor
 	}

@@ -209,6 +209,8 @@ func (f *follower) requestPages() {
 			continue
 		}
 		reader := &shard.reader
+		// A cursor that the cluster stores trails the consumer, which may have a key from any later root.
+		reader.includesRevertedKeys = f.options.StoreCursors && shard.needsCurrentRoot
 		if shard.reconciler != nil {
 			reader = &shard.reconciler.diffReader
 		} else if !reader.isMidDiff() {

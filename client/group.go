@@ -19,7 +19,10 @@ import (
 
 const groupRetryDelay = 20 * time.Millisecond
 
-var errReassigned = errors.New("the group assigned other shards")
+var (
+	errReassigned   = errors.New("the group assigned other shards")
+	errLeaseExpired = errors.New("the member's lease has expired")
+)
 
 // Confirmation says that the batches of a group up to Cursors are applied.
 type Confirmation struct {
@@ -132,7 +135,7 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 			}
 			hasLoaded = true
 			err = m.followShards(ctx, selection, shards, cursors, handler)
-			if !errors.Is(err, errReassigned) {
+			if !errors.Is(err, errReassigned) && !errors.Is(err, errLeaseExpired) {
 				return err
 			}
 		}
@@ -140,7 +143,7 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 	return context.Cause(ctx)
 }
 
-// waitForAssignment sends the notifications of a member without shards. It returns false if ctx ends.
+// waitForAssignment sends the notifications of a member without shards or without a lease. It returns false if ctx ends.
 func (m *groupMember) waitForAssignment(ctx context.Context) bool {
 	for {
 		select {
@@ -149,7 +152,7 @@ func (m *groupMember) waitForAssignment(ctx context.Context) bool {
 		case <-ctx.Done():
 			return false
 		case <-time.After(wire.GroupHeartbeatInterval):
-			m.sendHeartbeatNotification(nil)
+			m.sendHeartbeatNotification(m.listFollowedShards())
 		}
 	}
 }
@@ -183,6 +186,7 @@ func (m *groupMember) loadInitialCursors(ctx context.Context, hasLoaded bool) (m
 }
 
 // followShards returns errReassigned after the assignment has changed. It lets the running handlers finish first.
+// With StoreCursors it returns errLeaseExpired in place of a handler call, if another member may have the shard.
 func (m *groupMember) followShards(ctx context.Context, selection *diffSelection, shards []uint32, cursors map[uint32]Cursor, handler func(context.Context, *Batch) error) error {
 	options := *m.options
 	options.Shards, options.ConsumerName, options.OnHeartbeat = shards, "", m.sendHeartbeatNotification
@@ -211,6 +215,9 @@ func (m *groupMember) followShards(ctx context.Context, selection *diffSelection
 		defer handlers.RUnlock()
 		if ctx.Err() != nil {
 			return StopFollow(context.Cause(ctx))
+		}
+		if m.options.StoreCursors && !m.hasContinuousLease() {
+			return StopFollow(errLeaseExpired)
 		}
 		shard, cursor := batch.Shard, batch.Cursor
 		if err := handler(handlerContext, batch); err != nil {

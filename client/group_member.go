@@ -42,6 +42,10 @@ type groupMember struct {
 	// cursors has the last handled or loaded cursor of each listed shard, and of each released one until
 	// the coordinator has it.
 	cursors map[uint32]Cursor
+	// leaseEnd is the earliest time at which the coordinator may pass the shards on.
+	leaseEnd time.Time
+	// needsRestart is true, with StoreCursors, from the renewal of an expired lease until the next follower.
+	needsRestart bool
 	// coordinatorError awaits OnError.
 	coordinatorError error
 }
@@ -62,7 +66,7 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 		delay := wire.GroupHeartbeatInterval - time.Since(startedAt)
 		switch {
 		case err == nil:
-			m.adoptAssignment(heartbeat, assignment)
+			m.adoptAssignment(heartbeat, assignment, startedAt)
 			failureCount, answeredAt = 0, time.Now()
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -74,7 +78,7 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 			if time.Since(answeredAt) >= coordinatorErrorInterval {
 				answeredAt = time.Now()
 				m.mutex.Lock()
-				m.coordinatorError = fmt.Errorf("group %q cannot reach its coordinator, so this member keeps its %d shards: %w", heartbeat.Group, len(heartbeat.Shards), err)
+				m.coordinatorError = fmt.Errorf("group %q cannot reach its coordinator, so this member cannot renew the lease of its %d shards: %w", heartbeat.Group, len(heartbeat.Shards), err)
 				m.mutex.Unlock()
 			}
 		}
@@ -125,7 +129,7 @@ func containsShard(sortedShards []uint32, shard uint32) bool {
 	return found
 }
 
-func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, assignment *rootdiffv1.GroupAssignment) {
+func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, assignment *rootdiffv1.GroupAssignment, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	maps.DeleteFunc(m.cursors, func(shard uint32, _ Cursor) bool { return !containsShard(heartbeat.Shards, shard) })
@@ -135,7 +139,9 @@ func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, assi
 		}
 	}
 	m.assignmentCount++
-	if m.assignmentCount == 1 || !slices.Equal(m.assignedShards, assignment.Shards) {
+	m.needsRestart = m.needsRestart || m.options.StoreCursors && len(m.followedShards) > 0 && !time.Now().Before(m.leaseEnd)
+	m.leaseEnd = sentAt.Add(wire.GroupLeaseDuration)
+	if m.assignmentCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, assignment.Shards) {
 		m.assignedShards = assignment.Shards
 		wait.Notify(m.isReassigned)
 	}
@@ -148,8 +154,22 @@ func (m *groupMember) takeAssignment() []uint32 {
 	if slices.ContainsFunc(m.followedShards, func(shard uint32) bool { return !containsShard(m.assignedShards, shard) }) {
 		wait.Notify(m.isReleased)
 	}
-	m.followedShards = m.assignedShards
+	m.followedShards, m.needsRestart = m.assignedShards, false
 	return m.followedShards
+}
+
+// hasContinuousLease reports whether the lease has not expired since takeAssignment. Without a cursor swap nothing
+// else keeps a stale batch from overwriting what the next owner has delivered.
+func (m *groupMember) hasContinuousLease() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.needsRestart && time.Now().Before(m.leaseEnd)
+}
+
+func (m *groupMember) listFollowedShards() []uint32 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clone(m.followedShards)
 }
 
 func (m *groupMember) takeCoordinatorError() error {

@@ -207,6 +207,8 @@ type FollowOptions struct {
 	GroupMember string
 	// StoreCursors continues each shard from the cursor that the cluster has stored for Group, in place
 	// of LoadCursors. Delivery is then at least once: after a crash, the last few seconds are repeated.
+	// Until a shard's first batch with CaughtUp, keys that changed and changed back are delivered too. No
+	// handler call starts while the member cannot renew its lease.
 	StoreCursors bool
 	// NeedsKeepAlive is for a proxy: the member has shards only while somebody calls ConfirmCursors with
 	// its GroupMember about every 500 ms.

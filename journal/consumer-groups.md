@@ -38,9 +38,24 @@ acknowledging. `keep_alive` makes the lease run from the member's own calls. It 
 
 ## Stored cursors
 
-They ride on every fourth heartbeat and are replicated every 10 s, or in the next round after a member leaves. A repeat is a diff from an older root, so it omits a key that
-was delivered and has changed back since. Writing each target to the cluster before delivering it would close that, and put a Raft commit in front of every batch. The guide
-restricts stored cursors to event keys instead.
+They ride on every fourth heartbeat and are replicated every 10 s, or in the next round after a member leaves.
+
+The first version repeated a net diff from the stored cursor. That omits a key which was delivered and has changed back since, so a copy kept the wrong value for good.
+`TestSuccessorDeliversKeysThatChangedBack` shows it for an update, an add and a delete.
+
+| Option | Verdict |
+|---|---|
+| Restrict stored cursors to event keys | The first answer. It left a wrong result under the defaults of `follow --group` |
+| Replicate each target before delivering it | A Raft commit in front of every batch, and a list of targets per shard in the metadata |
+| A new snapshot after each crash | The whole shard for a few seconds of doubt |
+| **Until it has caught up, a new owner gets every key with any version after the stored cursor** | Chosen |
+
+Whatever was delivered came from a root after the stored cursor, and history has the versions of all those roots. So nothing is recorded, and neither the commit path nor a
+stored format changes. The cost is in the first diff after each assignment: it cannot skip by comparing trees, and it includes the keys that were added and deleted. It was not measured.
+
+Two rules cover members that return. One whose lease has expired starts no handler call, and restarts with such a diff; so these members pause while the coordinator is away. One
+that claims a shard which another has owned since must release it and take the stored cursor, because the other may have resumed a diff to an older root. A new coordinator does not
+know the previous owners, and then only the first rule applies. A batch that is applied after a pause cannot be fenced from outside the consumer's database, and the guide says so.
 
 ## Lag
 

@@ -1120,9 +1120,12 @@ type PageRead struct {
 	// need format version 2.
 	RangeBounds [][]byte `protobuf:"bytes,23,rep,name=range_bounds,json=rangeBounds,proto3" json:"range_bounds,omitempty"`
 	// As in ReadRangesRequest. Each change of the page is then the hash of a range, with its end as the key.
-	HashRatio     uint32 `protobuf:"varint,24,opt,name=hash_ratio,json=hashRatio,proto3" json:"hash_ratio,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HashRatio uint32 `protobuf:"varint,24,opt,name=hash_ratio,json=hashRatio,proto3" json:"hash_ratio,omitempty"`
+	// Also returns the keys that are equal at from and to, but differ at a root in between: as an update, or as a
+	// delete if the key is absent. The diff then leads to to from any mixture of those roots. Needs format version 2.
+	IncludesRevertedKeys bool `protobuf:"varint,25,opt,name=includes_reverted_keys,json=includesRevertedKeys,proto3" json:"includes_reverted_keys,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PageRead) Reset() {
@@ -1279,6 +1282,13 @@ func (x *PageRead) GetHashRatio() uint32 {
 		return x.HashRatio
 	}
 	return 0
+}
+
+func (x *PageRead) GetIncludesRevertedKeys() bool {
+	if x != nil {
+		return x.IncludesRevertedKeys
+	}
+	return false
 }
 
 type PageReadResult struct {
@@ -1776,7 +1786,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
 	"\x04root\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04root\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\rR\x06leader\"\xc8\x04\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\"\xfe\x04\n" +
 	"\bPageRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -1802,7 +1812,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x13accepts_compression\x18\x16 \x01(\bR\x12acceptsCompression\x12!\n" +
 	"\frange_bounds\x18\x17 \x03(\fR\vrangeBounds\x12\x1d\n" +
 	"\n" +
-	"hash_ratio\x18\x18 \x01(\rR\thashRatio\"\x88\x03\n" +
+	"hash_ratio\x18\x18 \x01(\rR\thashRatio\x124\n" +
+	"\x16includes_reverted_keys\x18\x19 \x01(\bR\x14includesRevertedKeys\"\x88\x03\n" +
 	"\x0ePageReadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +

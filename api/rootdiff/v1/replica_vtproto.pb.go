@@ -1033,6 +1033,18 @@ func (m *PageRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesRevertedKeys {
+		i--
+		if m.IncludesRevertedKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HashRatio != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashRatio))
 		i--
@@ -2080,6 +2092,9 @@ func (m *PageRead) SizeVT() (n int) {
 	}
 	if m.HashRatio != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HashRatio))
+	}
+	if m.IncludesRevertedKeys {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5303,6 +5318,26 @@ func (m *PageRead) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesRevertedKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesRevertedKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,7 +53,7 @@ func (q *pageQuery) appendParameters(key []byte) []byte {
 	diff := &q.diff
 	key = binary.AppendUvarint(key, uint64(q.shard))
 	var flags byte
-	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues, q.isCompressed} {
+	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues, q.isCompressed, diff.IncludesRevertedKeys} {
 		if isSet {
 			flags |= 1 << bit
 		}

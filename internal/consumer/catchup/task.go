@@ -56,6 +56,7 @@ func (t *task) parseRequest() (err error) {
 	*diff = history.DiffRequest{
 		AfterKey: request.AfterKey, EndKey: request.EndKey, Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
 		MaxBytes: int(min(cmp.Or(request.MaxBytes, maxPageBytes), wire.MaxPageBytes)), MaxChanges: int(request.MaxChanges),
+		IncludesRevertedKeys: request.IncludesRevertedKeys,
 	}
 	if prefixes := request.Prefixes; len(prefixes) > 1 || len(prefixes) == 1 && len(prefixes[0]) == 0 {
 		diff.Prefixes = keyspace.NormalizePrefixes(prefixes)

@@ -65,7 +65,7 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 			g.planTargets(now)
 		}
 		assignment := &rootdiffv1.GroupAssignment{}
-		for _, shardIndex := range g.grantShards(heartbeat.Member) {
+		for _, shardIndex := range g.grantShards(heartbeat.Member, heartbeat.Shards) {
 			shard := g.shards[shardIndex]
 			assignment.Shards = append(assignment.Shards, shard)
 			if cursor := g.progress[shardIndex].Cursor; cursor != "" && !containsShard(heartbeat.Shards, shard) {

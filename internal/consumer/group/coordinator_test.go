@@ -252,6 +252,29 @@ func TestLagFollowsConfirmedCursorsAcrossCoordinators(t *testing.T) {
 	require.Zero(t, record.Report.LagMs)
 }
 
+func TestReturningMemberContinuesFromItsSuccessorsCursor(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	coordinator := NewCoordinator(nil, now)
+	encodeCursor := func(generation uint64) []string {
+		return []string{string((&client.Doorbell{Position: client.Position{Epoch: 1, Generation: generation}}).Cursor())}
+	}
+	sendHeartbeat := func(heartbeat *rootdiffv1.GroupHeartbeat) *rootdiffv1.GroupAssignment {
+		heartbeat.Group, now = "billing", now.Add(wire.GroupHeartbeatInterval)
+		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{heartbeat}, 1, now)[0].Assignment
+	}
+	shards := []uint32{0}
+	require.Equal(t, shards, sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "paused", Shards: shards}).Shards)
+	for len(sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "successor"}).Shards) == 0 {
+		require.Less(t, now.Sub(coordinator.startedAt), time.Minute)
+	}
+	sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "successor", Cursors: encodeCursor(5), IsLeaving: true})
+
+	require.Empty(t, sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "paused", Shards: shards, Cursors: encodeCursor(9)}).Shards)
+	assignment := sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "paused", Cursors: encodeCursor(9)})
+	require.Equal(t, shards, assignment.Shards)
+	require.Equal(t, encodeCursor(5), assignment.Cursors)
+}
+
 func TestInvalidHeartbeatsAreRefused(t *testing.T) {
 	topology := &rootdiffv1.Topology{ClusterId: append(make([]byte, 15), 1), ShardCount: shardCount}
 	foreignCursor := string((&client.Doorbell{}).Cursor())

@@ -28,6 +28,8 @@ type member struct {
 type lease struct {
 	// owner may be reading the shard, and target should. Each is nil or a current member.
 	owner, target *member
+	// lastOwnerID outlasts owner. It is empty until the shard's first owner in this term.
+	lastOwnerID string
 }
 
 // membership holds the members and leases of one group.
@@ -47,9 +49,9 @@ func newMembership(shards []uint32) membership {
 	return membership{shards: shards, leases: make([]lease, len(shards)), members: map[string]*member{}}
 }
 
-// mayWrite reports whether no other member than id owns the shard at index.
+// mayWrite reports whether no other member than id has owned the shard at index since id did.
 func (m *membership) mayWrite(id string, index int) bool {
-	return m.leases[index].owner == nil || m.leases[index].owner == m.members[id]
+	return m.leases[index].lastOwnerID == "" || m.leases[index].lastOwnerID == id
 }
 
 // renewMember records a heartbeat that lists the sorted heldShards, and extends the lease from leaseStart.
@@ -76,8 +78,8 @@ func (m *membership) renewMember(id string, heldShards []uint32, leaseStart, now
 		}
 	}
 	for _, shard := range heldShards {
-		if index, found := slices.BinarySearch(m.shards, shard); found && m.leases[index].owner == nil {
-			m.leases[index], m.isUnbalanced = lease{owner: renewed, target: renewed}, true
+		if index, found := slices.BinarySearch(m.shards, shard); found && m.leases[index].owner == nil && m.mayWrite(id, index) {
+			m.leases[index], m.isUnbalanced = lease{owner: renewed, target: renewed, lastOwnerID: id}, true
 		}
 	}
 }
@@ -165,12 +167,17 @@ func (m *membership) balanceTargets() {
 	}
 }
 
-// grantShards returns the indexes of the shards that member id should read now.
-func (m *membership) grantShards(id string) (indexes []int) {
+// grantShards returns the indexes of the shards that member id should read now. A member that still lists a shard in
+// heldShards after another has owned it must release it first, so that it continues from the stored cursor and not its own.
+func (m *membership) grantShards(id string, heldShards []uint32) (indexes []int) {
 	grantee := m.members[id]
 	for index := range m.leases {
-		if l := &m.leases[index]; grantee != nil && l.target == grantee && (l.owner == nil || l.owner == grantee) {
-			l.owner = grantee
+		l := &m.leases[index]
+		if grantee == nil || l.target != grantee {
+			continue
+		}
+		if l.owner == grantee || l.owner == nil && (m.mayWrite(id, index) || !containsShard(heldShards, m.shards[index])) {
+			l.owner, l.lastOwnerID = grantee, id
 			indexes = append(indexes, index)
 		}
 	}

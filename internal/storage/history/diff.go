@@ -35,6 +35,9 @@ type DiffRequest struct {
 	Prefixes [][]byte
 	// KeysOnly omits all values. Otherwise OldValues adds the values at From.
 	KeysOnly, OldValues bool
+	// IncludesRevertedKeys adds the keys that are equal at From and To, but differ at a root in between. Each is
+	// an update, or a delete if it is absent. A snapshot ignores it.
+	IncludesRevertedKeys bool
 	// MaxBytes (default 1 MiB) bounds Changes, except for a page with a single change. MaxChanges
 	// (default unlimited) bounds ChangeCount.
 	MaxBytes, MaxChanges int
@@ -146,6 +149,8 @@ func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 		return 0, err
 	case from.root.Compare(to.root.Position) > 0:
 		return 0, fmt.Errorf("%w: from %s to %s", ErrReversedRoots, from.root.Position, to.root.Position)
+	case b.request.IncludesRevertedKeys && from.root != to.root:
+		return from.supersededMs, b.plan.addVersionSources(b.reader, from, to)
 	case from.root.Hash == to.root.Hash:
 		return from.supersededMs, nil
 	}
@@ -215,11 +220,14 @@ func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	isEqual, err := b.compareValues(next.key, next.before, next.after)
+	isOmitted := next.isPlaceholder
+	if !b.request.IncludesRevertedKeys || b.request.From == nil {
+		isOmitted, err = b.compareValues(next.key, next.before, next.after)
+	}
 	if err != nil {
 		return false, err
 	}
-	if isEqual || failpoint.IsActive("dropped_delete") && len(b.changes) == 40 && !next.after.isPresent() {
+	if isOmitted || failpoint.IsActive("dropped_delete") && len(b.changes) == 40 && !next.after.isPresent() {
 		b.unchangedCount++
 	} else {
 		// From here on, the sizes are those of the values that the page carries.
@@ -268,10 +276,10 @@ func (b *pageBuilder) encodeChanges() ([]byte, error) {
 	}
 	for index := range b.changes {
 		selected, kind := &b.changes[index], wire.ChangeUpdate
-		if !selected.before.isPresent() {
-			kind = wire.ChangeAdd
-		} else if !selected.after.isPresent() {
+		if !selected.after.isPresent() {
 			kind = wire.ChangeDelete
+		} else if !selected.before.isPresent() {
+			kind = wire.ChangeAdd
 		}
 		values.data = wire.AppendChangeHeader(values.data, kind, selected.depth, selected.key)
 		values.addWithLength(b.reader, selected.key, selected.after)

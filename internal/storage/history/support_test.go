@@ -304,6 +304,9 @@ func (h *harness) checkDiff(fromIndex, toIndex int, request DiffRequest) {
 	if expected := computeDiff(from.contents, h.roots[toIndex].contents, request); !slices.Equal(expected, actual) {
 		require.Equal(h.t, expected, actual, "diff from root %d to root %d", fromIndex, toIndex)
 	}
+	if fromIndex >= 0 && (fromIndex+toIndex)%16 == 0 {
+		h.checkRevertedKeys(fromIndex, toIndex, request)
+	}
 }
 
 // checkRetainedRoots diffs every root against the current one, and recomputes some from a snapshot.
