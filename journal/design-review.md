@@ -75,6 +75,18 @@ The second pass found the first five, and the third fixed them. None loses data.
 | `catchup` has its own page cache, although `history` uses otter | It is two FIFO queues under the service's mutex |
 | `segment` has its own cache of open files | It must not close a file during a read, and otter evicts asynchronously without pinning |
 
+## Review of repair and state transfer
+
+One more model-labelled pass, by reading only unless a test is named: `historysync`, the shard's repair, fetch and directory swaps, the stop witnesses, and both scrubs.
+It found no way to lose an acknowledged write. It did not run mixed-version clusters or inject crashes of its own.
+
+| Finding | Result |
+|---|---|
+| Until a shard's first expiry its horizon is 0, so a replica that had loaded its state as records served diffs from the empty root and from its seed roots. Their net changes were right, but they lacked reverted keys, and a bare root could resolve to a position that no other replica has | A partial store refuses roots of epoch 0: `TestPartialStoreServesNoDiffAcrossItsSeed` |
+| Halving a span halves its byte count, but the remaining versions still refer to every page | Left. By calculation a span then holds up to about 250 MiB in place of 32, and only after a sudden rise in the size of change sets |
+| `confirm-disk` ends the wait for witnesses without a claim. If they stay up and out of reach for that whole run, they later confirm a restored copy of the disk | Left. It takes an override, a lasting partition and a restore |
+| A repair that starts from the files of a peer which has diverged unnoticed fails as unreadable, and keeps those files | Left. It installs nothing wrong, but repeats until their root has expired |
+
 ## Continuous integration
 
 `.ci/run` has three stages, so that no suite with a time bound runs beside one that saturates the CPU. On 16 or more cores the steps of the first stage run

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -271,4 +272,22 @@ func TestRepairSkipsExpiredRootsAfterAHeldOne(t *testing.T) {
 	require.Equal(t, expected.Changes, actual.Changes)
 	require.True(t, local.HasExpired(f.roots[50]))
 	require.False(t, local.HasExpired(held))
+}
+
+// Seed roots are superseded at clock 0, which is not before the horizon until the first expiry.
+func TestPartialStoreServesNoDiffAcrossItsSeed(t *testing.T) {
+	f := newShardFixture(t, 2, 60)
+	first, last := f.roots[30], f.roots[60]
+	require.NoError(t, f.buildStore("/seeded", &Fetcher{Peers: []Source{f.openPeer("/replica0")}}, first))
+	roots, err := f.openSource("/seeded").ListRoots(wire.Position{}, 2)
+	require.NoError(t, err)
+	store, _, err := f.environment.Open("/seeded")
+	require.NoError(t, err)
+	store.MarkPartial()
+	for _, from := range roots {
+		_, err = store.ReadDiffPage(history.DiffRequest{From: &from.Root, To: last, IncludesRevertedKeys: true})
+		require.ErrorIs(t, err, apierror.Unavailable, "from %s", from.Position)
+	}
+	_, err = store.ReadDiffPage(history.DiffRequest{From: &first, To: last})
+	require.NoError(t, err)
 }

@@ -29,7 +29,8 @@ func (r *reader) locateRoot(root wire.Root) (locatedRoot, error) {
 	if err != nil {
 		return located, err
 	}
-	if !found || located.root != root {
+	// The roots of epoch 0 in a partial store are the steps that loaded its first state, and not the shard's history.
+	if !found || located.root != root || root.Epoch == 0 && r.store.isPartial.Load() {
 		return located, fmt.Errorf("%w: %s is unknown or expired", ErrRootNotRetained, root)
 	}
 	return located, r.checkHorizon(located)
