@@ -31,7 +31,10 @@ and merges that compress every value several times. The second became simple onc
 On separate machines the first was faster, because those links carried only 60 and 190 MB/s. I still made the second the default, expecting that more peers would fill the
 node's network. On 12 machines it then took 117 s for 8 shards and 14.9 GB: each shard crosses one link, and the slowest decides. The time to a third voter matters more than the time to
 all history, and the records lose little on a fast network. So files are now used for the state only up to 256 MiB, where they save the second pass. The price is that a large shard's history
-arrives later by the time of the load, and needs space beside the loaded state. The final combination was not run on separate machines.
+arrives later by the time of the load, and needs space beside the loaded state.
+
+On 6 machines with live writes, a wiped node with 8 shards (14.5 GB) then voted in all of them after 49 s, with a write p99 of 35 to 56 ms meanwhile. **Its history was half done after 220 s.** Four
+copies at once brought its disk of 24 GB below twice the reserve, and all four were discarded together, several times. A repair that has run out of space now runs alone; that was not measured.
 
 The runs with two peers showed two faults, which were fixed afterwards. Half of the shards had picked the slow link at random, and all of them finished at the end; a node now copies two shards per peer, and
 the next takes whichever peer is free. And the history of the first eight shards took the network from the state of the last two; it now waits, and a node receives 16 snapshots at once.

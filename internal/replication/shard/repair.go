@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -185,7 +186,7 @@ func (m *Manager) StartRepairs(config RepairConfig) (stop func()) {
 	m.repairs.config, m.repairs.limiter = config, rate.NewLimiter(rate.Limit(config.BytesPerSecond), burstBytes)
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
-	permits := make(chan struct{}, maxConcurrentRepairs)
+	permits := semaphore.NewWeighted(maxConcurrentRepairs)
 	tasks.Go(func() {
 		for wait.Sleep(ctx, repairPollInterval) {
 			for shard, value := range m.repairs.slots.Range {
@@ -210,7 +211,7 @@ func (m *Manager) needsRepair(group *multiraft.Group) bool {
 	return problem != ""
 }
 
-func (m *Manager) startRepairIfNeeded(ctx context.Context, shard uint32, slot *repairSlot, tasks *sync.WaitGroup, permits chan struct{}) {
+func (m *Manager) startRepairIfNeeded(ctx context.Context, shard uint32, slot *repairSlot, tasks *sync.WaitGroup, permits *semaphore.Weighted) {
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	group := slot.group
@@ -231,14 +232,14 @@ func (m *Manager) startRepairIfNeeded(ctx context.Context, shard uint32, slot *r
 	tasks.Go(func() {
 		defer close(finished)
 		defer cancel()
-		m.repairUntilDone(ctx, &repairTask{manager: m, shard: shard, group: group}, permits)
+		m.repairUntilDone(ctx, &repairTask{manager: m, shard: shard, group: group, permitCount: 1}, permits)
 		slot.mutex.Lock()
 		defer slot.mutex.Unlock()
 		slot.stopTask = nil
 	})
 }
 
-func (m *Manager) repairUntilDone(ctx context.Context, task *repairTask, permits chan struct{}) {
+func (m *Manager) repairUntilDone(ctx context.Context, task *repairTask, permits *semaphore.Weighted) {
 	logger := m.repairs.config.Logger.With("shard", task.shard)
 	for failureCount := 1; ; failureCount++ {
 		err := task.run(ctx, permits)
@@ -253,6 +254,10 @@ func (m *Manager) repairUntilDone(ctx context.Context, task *repairTask, permits
 		// Nodes of the first release offer no history, but they can rebuild a replica.
 		if errors.Is(err, historysync.ErrUnreadable) && m.config.GetFormatVersion() == wire.FormatVersion1 {
 			task.group.ReportDamage(err)
+		}
+		// Repairs that fill the disk together also fail together, so each of them then runs alone.
+		if errors.Is(err, errDiskLow) {
+			task.permitCount = maxConcurrentRepairs
 		}
 		if errors.Is(err, errDiskLow) || errors.Is(err, historysync.ErrRootMismatch) || errors.Is(err, history.ErrCorrupt) {
 			// The next attempt reports a lasting failure.

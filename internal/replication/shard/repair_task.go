@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -33,7 +34,9 @@ type repairTask struct {
 	shard   uint32
 	group   *multiraft.Group
 
-	builder *historysync.Builder // nil between attempts
+	// permitCount is how many of the node's maxConcurrentRepairs an attempt takes.
+	permitCount int64
+	builder     *historysync.Builder // nil between attempts
 }
 
 func (t *repairTask) getPath() string { return t.manager.getPath(t.shard, repairSuffix) }
@@ -47,19 +50,17 @@ func (t *repairTask) closeBuilder() (err error) {
 }
 
 // run makes one attempt.
-func (t *repairTask) run(ctx context.Context, permits chan struct{}) (err error) {
+func (t *repairTask) run(ctx context.Context, permits *semaphore.Weighted) (err error) {
 	if err := t.confirmDamage(ctx); err != nil {
 		return err
 	}
 	if err := fsync.CreateDirectory(t.manager.config.FS, t.getPath()); err != nil {
 		return err
 	}
-	select {
-	case permits <- struct{}{}:
-		defer func() { <-permits }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := permits.Acquire(ctx, t.permitCount); err != nil {
+		return err
 	}
+	defer permits.Release(t.permitCount)
 	defer func() { err = errors.Join(err, t.closeBuilder()) }()
 	if err := t.copyFilesIfPartial(ctx); err != nil {
 		return err
@@ -86,9 +87,11 @@ func (t *repairTask) confirmDamage(ctx context.Context) error {
 	}
 	defer source.Close()
 	for _, file := range source.ListFiles() {
-		if err := source.CopyFile(io.Discard, file); errors.Is(err, history.ErrCorrupt) {
+		err := source.CopyFile(io.Discard, file)
+		if errors.Is(err, history.ErrCorrupt) {
 			return nil
-		} else if err = errors.Join(err, ctx.Err()); err != nil {
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
