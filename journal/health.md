@@ -25,6 +25,9 @@ A peer now counts only if it was heard in the last second.
 
 **Found by the check.** A Raft worker that was blocked in a read of the log handled no reports, so its node had no peers and called itself healthy. Reports are now handled where they arrive.
 
+A metadata leader that could open no file handed over its Raft leadership, but its controller ended only behind the stalled applies. It went on recording heartbeats, so its
+successor never learned the verdict, and it stayed a relay. Heartbeats now follow Raft's status.
+
 The thresholds on single events remain beside the verdict, because they act within a second and the verdict takes four. That for a stalled write fell from 1.5 s to 0.7 s,
 after `bench failover` had a write gap of 2.4 s with a slow disk: its syncs queue behind each other, and took 0.3 to over 1 s.
 

@@ -194,3 +194,12 @@ func (l *leader) propose(entry *peerpb.MetadataEntry) bool {
 		return false
 	}
 }
+
+// getCurrentLeader returns nil once Raft has deposed this node. a.leader ends only behind the machine's earlier
+// calls, so on a stalled disk it would go on taking the heartbeats that its successor needs.
+func (a *Agent) getCurrentLeader() *leader {
+	if l := a.leader.Load(); l != nil && l.machine.group.GetStatus().IsLeader {
+		return l
+	}
+	return nil
+}

@@ -29,7 +29,7 @@ func (a *Agent) getStatus(ctx context.Context, request *rootdiffv1.StatusRequest
 	if err != nil {
 		return nil, err
 	}
-	l := a.leader.Load()
+	l := a.getCurrentLeader()
 	if l == nil || isForwarded(ctx) {
 		timeout := statusForwardTimeout
 		if deadline, found := ctx.Deadline(); found {

@@ -102,7 +102,7 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		return nil, apierror.Convert(ctx.Err())
 	}
 	response := &peerpb.SyncResponse{}
-	if l := a.leader.Load(); l != nil && record != nil {
+	if l := a.getCurrentLeader(); l != nil && record != nil {
 		if err := l.receiveHeartbeat(ctx, request, record); err != nil {
 			return nil, err
 		}

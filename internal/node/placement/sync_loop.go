@@ -226,7 +226,7 @@ func (a *Agent) listSyncCandidates() []string {
 	state := a.getState()
 	ids, members := listHosts(state.Metadata), listMembers(state)
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	if a.leader.Load() != nil {
+	if a.getCurrentLeader() != nil {
 		ids = []uint32{a.identity.Load().NodeID}
 	}
 	var addresses []string
