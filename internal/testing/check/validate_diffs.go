@@ -144,7 +144,8 @@ func (h *History) measureFaultFreeTime(start, end time.Duration) time.Duration {
 func validateExpiry(m *model, verdict *Verdict) {
 	expiryAge := getExpiryAge(m.Retention)
 	for _, diff := range m.Diffs {
-		if diff.IsFromInvalid || diff.From == nil || m.Hold.coversShard(diff.Shard) && (diff.IsHeld || !diff.IsRefused) {
+		// Beside a hold, each replica may keep other old roots, so one may serve a page and the next refuse.
+		if diff.IsFromInvalid || diff.From == nil || m.Hold.coversShard(diff.Shard) && (diff.IsHeld || len(diff.Targets) > 0) {
 			continue
 		}
 		// The root was superseded no later than when the root after its last occurrence was first seen.
