@@ -104,6 +104,9 @@ func (s *subscription) close() {
 func (h *doorbellHub) failSubscriptions(err *Error) {
 	for _, s := range h.subscriptions {
 		s.cancel(err)
+		// The next subscribe replaces h.roots and h.confirmed, possibly before the owner of s notices err.
+		clear(s.dirty)
+		s.isHeartbeatDue = false
 	}
 	h.feed.cancel()
 	h.feed, h.subscriptions = nil, nil

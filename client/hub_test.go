@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -81,4 +82,18 @@ func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {
 		s.takeDoorbells(func(shard uint32, depth uint8, _ *wire.Root) { actual[shard] = depth })
 		assert.Equal(t, expected, actual)
 	}
+}
+
+func TestFailedSubscriptionReadsNothingOfALaterFeed(t *testing.T) {
+	const shardCount = 1
+	hub := &doorbellHub{feed: &relayFeed{cancel: func() {}}}
+	s := &subscription{hub: hub, cancel: func(error) {}, isHeartbeatDue: true,
+		shards: newShardSet(shardCount, 0), dirty: newShardSet(shardCount, 0), writtenBack: newShardSet(shardCount)}
+	hub.subscriptions = []*subscription{s}
+	hub.failSubscriptions(apierror.New(apierror.Unauthenticated, "the token is revoked"))
+	// The next subscribe replaces the roots with zero values, and its feed then confirms the shard.
+	hub.roots, hub.confirmed = make([]wire.Root, shardCount), newShardSet(shardCount, 0)
+	s.takeDoorbells(func(shard uint32, _ uint8, root *wire.Root) { t.Errorf("shard %d: unexpected root %s", shard, root) })
+	_, isHeartbeatDue := s.takeHeartbeat(nil)
+	assert.False(t, isHeartbeatDue)
 }

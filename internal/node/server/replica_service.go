@@ -80,11 +80,14 @@ func (s *replicaService) WatchFrames(request *rootdiffv1.WatchFramesRequest, str
 }
 
 func (s *replicaService) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerReport) (*rootdiffv1.ReportConsumerResponse, error) {
-	if err := auth.GetPrincipal(ctx).CheckRight(auth.Read); err != nil {
-		return nil, err
+	principal := auth.GetPrincipal(ctx)
+	// A client of 0.1.0 reports neither prefixes nor shards. Its instance is that of its credential's prefixes.
+	if len(report.Prefixes) == 0 && len(report.Shards) == 0 {
+		report.Prefixes = principal.Prefixes
 	}
-	// Progress moves a hold, so it needs the rights of the consumer that it claims to be.
-	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, report.Prefixes); err != nil && len(report.Shards) > 0 {
+	// A report replaces the lag and the held range of the instance that report.Prefixes selects.
+	err := principal.CheckFilter(auth.Read, report.Prefixes)
+	if err != nil {
 		return nil, err
 	}
 	return &rootdiffv1.ReportConsumerResponse{}, s.node.agent.ReportConsumer(report)
