@@ -39,6 +39,22 @@ every 1.5 s, three times each, sampling the processes' CPU time and the client's
 
 The slot needs no clock comparison. The node adds the time until its round, less a quarter of the window, to the send time that the message carries. A slow message makes the next one earlier.
 
+## Together
+
+A quarter of `peak` on one 8-core machine, load included: `--shards 128 --writers 16 --consumers 750 --records 1000000 --duration 10s`, five nodes, alternating with release 0.1.0, three runs each.
+The newer build also has pushed diffs and the admission mechanism, so the gain is not that of this page alone.
+
+| Writes/s | Build | Nodes' cores | Write p99, ms | Doorbell p99.9 | Apply p99 |
+|--:|---|--:|--:|--:|--:|
+| 20,000 | 0.1.0 | 5.0, 4.7, 4.6 | 266, 172, 242 | 365, 406, 348 | 647, 655, 688 |
+| 20,000 | Now | 4.3, 4.3, 4.2 | 77, 100, 130 | 250, 274, 307 | 307, 324, 385 |
+| 75,000 | 0.1.0 | 4.8, 4.9, 4.7 | 1,524, 479, 483 | 819, 860, 496 | 3,605, 1,671, 1,245: all failed |
+| 75,000 | Now | 4.4, 4.6, 4.6 | 166, 143, 148 | 303, 299, 320 | 397, 401, 447 |
+
+The switches were alternated again on two such machines, six times each, at 20,000 and 60,000 writes/s. **No single one moved the nodes' CPU by more than the noise of 0.3 cores**, which does not confirm the
+0.7 and 1 core above: a node that is short of CPU batches by itself. The slots cut the writers' process from 1.1 to 0.7 cores and from 1.5 to 1.0–1.2. Batching the gets doubled their median, from 4 to 8 ms.
+The first changes to reconsider on a quiet 32-core machine are therefore the batching of gets and the followers' deferred entries.
+
 ## What failed
 
 - **Wrong guess: that slots alone would save four cores.** In the first comparison they saved one. Most of the remaining messages were pulled diffs and gets, which the first profile had not told apart from writes.
@@ -46,8 +62,8 @@ The slot needs no clock comparison. The node adds the time until its round, less
 - **Each node's rounds at its own offset.** The same CPU, and a p99 of 33–38 ms against 36–59 at 80,000/s, but no better at 300,000/s. Not kept, as in [garbage-collection.md](garbage-collection.md).
 - **A margin of 40% of the window**, and **a window of 15 ms** at 300,000/s: no better, and worse.
 - **`PREFETCHT0` of a leaf as soon as its address is known**, instead of reading its header first: lookups took 1.6–1.8 s against 1.4–1.6 in `BenchmarkBusyNode`.
-- **Gets in the writes' message** while the window is 40 ms (`experiments/latency-patches/gets-in-send-slots.patch`). It would remove a get's last two messages, but makes it as slow as a write. No clean measurement was
-  possible, so it was not kept.
+- **Gets in the writes' message** while the window is 40 ms (`experiments/latency-patches/gets-in-send-slots.patch`). It would remove a get's last two messages, but makes it as slow as a write. At 60,000 writes/s on
+  8 cores it gained nothing, so it was not kept.
 
 ## Roofline
 
