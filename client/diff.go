@@ -158,8 +158,8 @@ func (r *diffReader) newMalformedPageError(reason any) *Error {
 	return newMalformedPageError(r.shard, reason)
 }
 
-// advance moves past page and returns the target of its diff. After an error r is unchanged.
-func (r *diffReader) advance(page *rootdiffv1.PageReadResult) (target wire.Root, err error) {
+// consumePage moves past page and returns the target of its diff. After an error r is unchanged.
+func (r *diffReader) consumePage(page *rootdiffv1.PageReadResult) (target wire.Root, err error) {
 	from, to := r.from, r.to
 	if r.fromKind == rootBare {
 		if from, err = wire.ParseRoot(page.From); err != nil {
@@ -262,7 +262,7 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 		if err != nil {
 			return err
 		}
-		target, err := reader.advance(result)
+		target, err := reader.consumePage(result)
 		if err != nil {
 			return err
 		}

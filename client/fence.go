@@ -82,6 +82,6 @@ func (w *shardWriter) handleRefusedFence(fence *writeBatch, refusal *Error) {
 	}
 	w.failureCount = 1
 	if owner != w {
-		owner.advance()
+		owner.dispatchBatches()
 	}
 }

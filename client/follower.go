@@ -358,7 +358,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	}
 	isSnapshot, isFirstPage := reader.fromKind == rootUnset, !reader.isMidDiff()
 	isShortLiveDiff := isFirstPage && page.Done && !shard.needsCurrentRoot
-	target, err := reader.advance(page)
+	target, err := reader.consumePage(page)
 	if err != nil {
 		f.handleReadError(shard, apierror.Convert(err))
 		return

@@ -124,7 +124,7 @@ func (c *Client) openRangeReader(ctx context.Context, shard uint32, prefixes [][
 	defer cancel()
 	page, err := c.waitForPage(ctx, reader.startPage(cluster.newRead(ctx, shard, pagesField), wire.FirstPageBytes, 1))
 	if err == nil {
-		reader.to, err = reader.advance(page)
+		reader.to, err = reader.consumePage(page)
 	}
 	reader.toKind = rootExact
 	return reader, err
@@ -201,7 +201,7 @@ func (r *rangeReader) takePage(call *readCall, page *RangePage) (covered []KeyRa
 	if !isPage {
 		return nil, r.newMalformedPageError("the response is of another type")
 	}
-	r.to, err = r.advance(result)
+	r.to, err = r.consumePage(result)
 	if err != nil {
 		return nil, err
 	}

@@ -210,7 +210,8 @@ func (r *readCall) handleFailure(err *Error) {
 }
 
 func (r *readCall) finish(result readResult, err *Error) {
-	if r.result, r.err = result, err; r.onDone != nil {
+	r.result, r.err = result, err
+	if r.onDone != nil {
 		r.onDone()
 	} else {
 		close(r.done)

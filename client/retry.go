@@ -75,7 +75,8 @@ func (d *silenceDetector) reset() { d.tickCount = 0 }
 // After a late tick, messages may be waiting for a goroutine that has not run yet, so such a tick
 // decides only at twice the limit.
 func (d *silenceDetector) countTick(limit int, isLate bool, pool *rpc.Pool, address string) bool {
-	if d.tickCount++; d.tickCount < limit {
+	d.tickCount++
+	if d.tickCount < limit {
 		return false
 	}
 	if pool.HasUnreadBytes(address) {

@@ -170,7 +170,7 @@ func (s *shardScanner) takePage() error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.reader.advance(page); err != nil {
+	if _, err := s.reader.consumePage(page); err != nil {
 		return err
 	}
 	if s.options.ReuseBytes {

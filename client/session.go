@@ -60,7 +60,7 @@ func (w *shardWriter) handleStreamFailure(stream *exchange, err *Error, mayApply
 	defer w.mutex.Unlock()
 	if w.stream == stream {
 		w.failAllAttempts(err, mayApply)
-		w.advance()
+		w.dispatchBatches()
 	}
 }
 
@@ -109,7 +109,7 @@ func (w *shardWriter) recoverSession() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.isBackingOff = false
-		w.advance()
+		w.dispatchBatches()
 	})
 }
 
@@ -153,11 +153,11 @@ func (w *shardWriter) refuseOldest(err *Error) {
 	for pending, packed := range batch.iterateLive {
 		single := newWriteBatch(batch.ordinal)
 		single.data, single.isClosed = append(single.data, packed...), true
-		w.charge(single.record(pending))
+		w.chargeBytes(single.record(pending))
 		singles = append(singles, single)
 	}
 	w.queue = slices.Replace(w.queue, 0, 1, singles...)
-	w.charge(-batch.chargedBytes)
+	w.chargeBytes(-batch.chargedBytes)
 	batch.recycle()
 }
 
@@ -206,7 +206,7 @@ func (w *shardWriter) discardAbandoned() {
 		if batch.liveCount > 0 || batch.attemptID != 0 {
 			return false
 		}
-		w.charge(-batch.chargedBytes)
+		w.chargeBytes(-batch.chargedBytes)
 		batch.chargedBytes = 0
 		if batch.sequence != 0 {
 			batch.convertToFence()
@@ -224,7 +224,7 @@ func (w *shardWriter) cancelWrite(waiter *writeWaiter, cause error) {
 	if batch := waiter.batch; batch != nil {
 		index := slices.IndexFunc(batch.transactions, func(pending transaction) bool { return pending.waiter == waiter && !pending.isAbandoned })
 		w.abandon(batch, &batch.transactions[index], w.newAbandonError(batch, cause))
-		w.advance()
+		w.dispatchBatches()
 	}
 }
 
@@ -247,7 +247,7 @@ func (w *shardWriter) handleTick(now time.Duration) {
 		}
 		w.cluster.checkWritersBy(batch.earliestDeadline)
 	}
-	w.advance()
+	w.dispatchBatches()
 }
 
 // abandonUntil reports err for the transactions of batch with a deadline up to lastDeadline.
@@ -291,7 +291,7 @@ func (w *shardWriter) abort() {
 		}
 		w.abandonBatch(batch, err)
 	}
-	w.charge(-w.chargedBytes)
+	w.chargeBytes(-w.chargedBytes)
 	w.queue, w.inFlightCount = nil, 0
-	w.advance()
+	w.dispatchBatches()
 }

@@ -110,12 +110,13 @@ func (w *shardWriter) add(operations []Operation, option *WriteOption, pending t
 		batch.data = wire.AppendKeyedTransaction(batch.data, option.depth, option.idempotencyKey, operations)
 	}
 	batch.isClosed = len(batch.data) >= batchBytes || needsOwnBatch
-	w.charge(batch.record(pending))
+	w.chargeBytes(batch.record(pending))
 	w.cluster.checkWritersBy(pending.deadline)
 	if pending.waiter == nil {
 		w.asynchronousCount++
 	}
-	if w.liveCount++; w.liveCount == 1 {
+	w.liveCount++
+	if w.liveCount == 1 {
 		w.cluster.armMonitor()
 	}
 	w.schedule()
@@ -125,7 +126,7 @@ func (w *shardWriter) add(operations []Operation, option *WriteOption, pending t
 	return true, nil
 }
 
-func (w *shardWriter) charge(byteCount int) {
+func (w *shardWriter) chargeBytes(byteCount int) {
 	w.chargedBytes += byteCount
 	w.cluster.client.bufferedBytes.Add(int64(byteCount))
 }
@@ -169,9 +170,10 @@ func (w *shardWriter) schedule() {
 		w.schedule()
 		return
 	}
-	if w.isScheduled = err == nil; err != nil {
+	w.isScheduled = err == nil
+	if err != nil {
 		w.startDrain(err)
-		w.advance()
+		w.dispatchBatches()
 	}
 }
 
@@ -203,7 +205,7 @@ func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *roo
 		request.Transactions, request.IdempotencyKey, request.MayBeApplied = batch.data, batch.idempotencyKey, batch.mayApply
 		buffer = rpc.AppendField(buffer, writesField, request)
 	}
-	w.advance()
+	w.dispatchBatches()
 	return buffer
 }
 
@@ -223,7 +225,7 @@ func (w *shardWriter) handleResult(result *rootdiffv1.ShardWriteResult) {
 	default:
 		w.completeBatch(index, result)
 	}
-	w.advance()
+	w.dispatchBatches()
 }
 
 func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteResult) {
@@ -245,7 +247,7 @@ func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteRe
 	}
 	w.liveCount, w.asynchronousCount = w.liveCount-batch.liveCount, w.asynchronousCount-asynchronousCount
 	if asynchronousCount == 0 {
-		w.charge(-batch.chargedBytes)
+		w.chargeBytes(-batch.chargedBytes)
 		batch.recycle()
 		return
 	}
@@ -254,8 +256,8 @@ func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteRe
 	client.completions.push(completion{batch: batch, result: result, bufferedBytes: &client.bufferedBytes})
 }
 
-// advance restores the invariants after an event, and continues sending.
-func (w *shardWriter) advance() {
+// dispatchBatches restores the invariants after an event, and continues sending.
+func (w *shardWriter) dispatchBatches() {
 	if w.isDraining && w.inFlightCount == 0 {
 		w.recoverSession()
 	}

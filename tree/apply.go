@@ -131,7 +131,8 @@ func (e *editor) applyBatch(hasPath bool) error {
 				}
 			}
 		}
-		if e.edits = remaining; len(e.edits) == 0 {
+		e.edits = remaining
+		if len(e.edits) == 0 {
 			break
 		}
 		if err := e.rechunkLevel(root, level); err != nil {
@@ -171,7 +172,8 @@ func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath
 		e.tree.prefetchNodes(nodes[:len(edits)], purpose)
 		for index, node := range nodes[:len(edits)] {
 			current := &e.paths[index*pathLength+depth]
-			if current.node = node; depth > 0 && level == 0 && depth == pathLength-1 {
+			current.node = node
+			if depth > 0 && level == 0 && depth == pathLength-1 {
 				// A previous edit may have loaded the same pending delta, which recycles node.
 				parent := e.paths[index*pathLength+depth-1]
 				if current.node, err = e.tree.loadChild(parent.node, parent.index); err != nil {
@@ -187,7 +189,8 @@ func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath
 				current.index = min(node.searchKey(edits[index].key), node.getLength()-1)
 			}
 			// Testing for a pending delta here would wait for a cache miss.
-			if nodes[index] = current.getChild(); nodes[index] != nil {
+			nodes[index] = current.getChild()
+			if nodes[index] != nil {
 				continue
 			}
 			if nodes[index], err = e.tree.loadChild(node, current.index); err != nil {

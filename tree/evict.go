@@ -61,7 +61,8 @@ func (e *evictor) visitChild(parent step, startKey []byte) (isStopped bool, err 
 			t.evictionKey = append(t.evictionKey[:0], node.getKey(index)...)
 			return true, nil
 		}
-		if isStopped, err = e.visitChild(step{node, index}, startKey); isStopped || err != nil {
+		isStopped, err = e.visitChild(step{node, index}, startKey)
+		if isStopped || err != nil {
 			return isStopped, err
 		}
 		startKey = nil

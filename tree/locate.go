@@ -103,7 +103,8 @@ func (d *deferredLookups) releaseToPool() {
 
 func (t *Tree) finishLookup(lookup *Lookup, leaf *Node, rootLevel uint8) {
 	entryIndex := leaf.searchKey(lookup.Key)
-	if lookup.Found = leaf.hasKeyAt(entryIndex, lookup.Key); lookup.Found {
+	lookup.Found = leaf.hasKeyAt(entryIndex, lookup.Key)
+	if lookup.Found {
 		lookup.Value = leaf.getValue(entryIndex)
 	}
 	if lookup.Found && rootLevel < maxPathNodes {
@@ -129,7 +130,8 @@ func (t *Tree) descendBatch(root *Node, batch []Lookup, nodes []*Node, parents *
 			entryIndex := min(node.searchKey(lookup.Key), node.getLength()-1)
 			lookup.Path.indexes = lookup.Path.indexes<<pathIndexBits | uint64(entryIndex)
 			parents[index] = step{node, entryIndex}
-			if nodes[index] = node.children[entryIndex]; nodes[index] == nil {
+			nodes[index] = node.children[entryIndex]
+			if nodes[index] == nil {
 				nodes[index] = absentNode
 			}
 		}

@@ -198,7 +198,8 @@ func (f *shardFollower) readRange(ctx context.Context) error {
 			return err
 		}
 		for chunk := range chunks {
-			if err = chunk.Err(); err != nil || handlerErr != nil || len(chunk.Kvs) == 0 {
+			err = chunk.Err()
+			if err != nil || handlerErr != nil || len(chunk.Kvs) == 0 {
 				continue // The client's goroutine ends only once chunks is drained.
 			}
 			for _, record := range chunk.Kvs {

@@ -54,7 +54,8 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 				return newUsageError("--isolation is %q, expected packets or proxies", isolation)
 			}
 			if options.Workload == "failover" && options.HasNetworkFault() && !command.Flags().Changed("endpoints") {
-				if config.Local.PacketFilter = isolation == "packets"; config.Local.PacketFilter && !localcluster.IsInOwnNetwork() {
+				config.Local.PacketFilter = isolation == "packets"
+				if config.Local.PacketFilter && !localcluster.IsInOwnNetwork() {
 					exitCode, err := localcluster.RunInOwnNetwork(command.Context())
 					if err != nil {
 						return fmt.Errorf("run in a network namespace (--isolation proxies needs none): %w", err)

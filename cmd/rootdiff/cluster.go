@@ -36,7 +36,8 @@ func addSettingFlags(command *cobra.Command, retention, repairGrace time.Duratio
 }
 
 func readSettingFlags(command *cobra.Command) (retentionMs, repairGraceMs uint64, err error) {
-	if retentionMs, err = readMilliseconds(command, "retention"); err == nil {
+	retentionMs, err = readMilliseconds(command, "retention")
+	if err == nil {
 		repairGraceMs, err = readMilliseconds(command, "repair-grace")
 	}
 	return retentionMs, repairGraceMs, err

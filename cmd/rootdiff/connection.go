@@ -22,7 +22,8 @@ func (g *globalFlags) loadClientConfig() (config client.Config, err error) {
 		if err != nil {
 			return config, newUsageError("--token-file: %v", err)
 		}
-		if config.Token = string(data); strings.TrimSpace(config.Token) == "" {
+		config.Token = string(data)
+		if strings.TrimSpace(config.Token) == "" {
 			return config, newUsageError("--token-file %s is empty", g.tokenPath)
 		}
 	}

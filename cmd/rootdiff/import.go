@@ -96,7 +96,8 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	if isSeekable || options.isDryRun {
 		start, _ := file.Seek(0, io.SeekCurrent) // Standard input may be a file that is partly read.
 		err := recordfile.Read(ctx, file, options.Options, func(entries []recordfile.Entry) error {
-			if result.RecordCount += int64(len(entries)); len(entries) > 0 {
+			result.RecordCount += int64(len(entries))
+			if len(entries) > 0 {
 				lastLine = entries[len(entries)-1].Line
 			}
 			offset, _ := file.Seek(0, io.SeekCurrent)

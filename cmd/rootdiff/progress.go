@@ -44,7 +44,8 @@ func (p *progressBar) addRecords(stage string, recordCount int64, fraction float
 	if stage != p.stage {
 		p.stage, p.recordCount, p.startedAt, p.drawnAt = stage, 0, time.Now(), time.Time{}
 	}
-	if p.recordCount += recordCount; time.Since(p.drawnAt) < progressInterval {
+	p.recordCount += recordCount
+	if time.Since(p.drawnAt) < progressInterval {
 		return
 	}
 	p.drawnAt = time.Now()

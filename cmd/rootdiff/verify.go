@@ -103,10 +103,12 @@ func loadExpectedRoots(ctx context.Context, command *dataCommand, options *verif
 	case hasRoot && (options.rootsPath != "" || len(expected.shards) > 1):
 		return expected, newUsageError("--root names one shard's root; it excludes --roots and more than one --shard")
 	case hasRoot:
-		if expected.shardCount = options.shardCount; len(expected.shards) == 0 {
+		expected.shardCount = options.shardCount
+		if len(expected.shards) == 0 {
 			expected.shardCount, expected.shards = 1, []uint32{0}
 		}
-		if expected.roots[expected.shards[0]], err = parseRoot(options.root); err == nil && expected.shardCount == 0 {
+		expected.roots[expected.shards[0]], err = parseRoot(options.root)
+		if err == nil && expected.shardCount == 0 {
 			expected.shardCount, err = command.client.GetShardCount(ctx)
 		}
 	case command.Flags().Changed("roots"):
@@ -156,11 +158,13 @@ func (e *expectedRoots) readFile(path string, flagShardCount uint32) error {
 		}
 		e.roots[shard.Shard] = shard.Root
 	}
-	if e.shardCount = uint32(len(decoded.Shards)); e.shardCount == 0 {
+	e.shardCount = uint32(len(decoded.Shards))
+	if e.shardCount == 0 {
 		return newUsageError(`--roots: %s has no list "shards"`, path)
 	}
 	declaredCount := cmp.Or(decoded.ShardCount, flagShardCount)
-	if e.isShardCountAssumed = declaredCount == 0; !e.isShardCountAssumed && declaredCount != e.shardCount {
+	e.isShardCountAssumed = declaredCount == 0
+	if !e.isShardCountAssumed && declaredCount != e.shardCount {
 		return newUsageError("--roots: %s lists %d shards, expected all %d; select shards with --shard", path, e.shardCount, declaredCount)
 	}
 	return nil

@@ -132,7 +132,8 @@ func (c *Cluster) ListRoots() []client.ShardRoot {
 func (c *Cluster) FindRoles(shard uint32) (leader int, others []int) {
 	c.t.Helper()
 	WaitUntil(c.t, Timeout, func() error {
-		if leader = c.FindNodeIndex(c.ListRoots()[shard].Leader); leader < 0 {
+		leader = c.FindNodeIndex(c.ListRoots()[shard].Leader)
+		if leader < 0 {
 			return fmt.Errorf("shard %d has no leader", shard)
 		}
 		return nil

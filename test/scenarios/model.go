@@ -39,7 +39,8 @@ func (c Contents) ApplyChanges(changes []client.Change) error {
 		if found == (change.Kind == client.ChangeAdd) || change.Kind == client.ChangeUpdate && before == after {
 			return fmt.Errorf("%s of key %q does not fit the copy (present: %t, equal value: %t)", change.Kind, key, found, before == after)
 		}
-		if c[key] = after; change.Kind == client.ChangeDelete {
+		c[key] = after
+		if change.Kind == client.ChangeDelete {
 			delete(c, key)
 		}
 	}
@@ -66,7 +67,8 @@ func (m *Model) Record(key string, value []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	contents := m.shards[keyspace.LocateKey([]byte(key), uint32(len(m.shards)))]
-	if contents[key] = valueHash; value == nil {
+	contents[key] = valueHash
+	if value == nil {
 		delete(contents, key)
 	}
 }

@@ -74,7 +74,8 @@ func (c *Cluster) DiffOnReplica(index int, shard uint32, from, to *wire.Root, co
 			require.NoError(c.t, contents.ApplyChanges(changes), "node index %d, shard %d", index, shard)
 		}
 		require.NoError(c.t, reader.Err())
-		if request.AfterKey = page.LastKey; request.To == nil {
+		request.AfterKey = page.LastKey
+		if request.To == nil {
 			request.To = page.To
 		}
 		if page.Done {

@@ -41,7 +41,8 @@ func (b *pageBuffer) addReferences(count int) {
 	if b == nil {
 		return
 	}
-	if b.referenceCount += count; b.referenceCount == 0 {
+	b.referenceCount += count
+	if b.referenceCount == 0 {
 		bufferPools[bits.Len(uint(cap(b.data)-1))].Put(b)
 	}
 }

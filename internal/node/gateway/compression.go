@@ -27,7 +27,7 @@ var getFrameEncoder = sync.OnceValue(func() *zstd.Encoder {
 // takeCompression reads the parameter that makes a streamed response Zstandard. Accept-Encoding does not, because
 // libraries send it unasked: they inflate gzip more slowly than a local network delivers plain text, and some
 // silently drop Zstandard frames after the first.
-func (e *exchange) takeCompression() {
+func (e *httpCall) takeCompression() {
 	name, found := e.query.takeOptional("compression")
 	if found && name != "zstd" {
 		e.query.fail(`parameter "compression" is %q, expected zstd`, name)

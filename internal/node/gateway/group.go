@@ -44,7 +44,7 @@ func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRe
 }
 
 // serveGroupFollow sends no resumable event IDs. EventSource still resumes by itself if the cluster stores the cursors.
-func (g *Gateway) serveGroupFollow(e *exchange, request *rootdiffv1.FollowRequest) error {
+func (g *Gateway) serveGroupFollow(e *httpCall, request *rootdiffv1.FollowRequest) error {
 	if request.Member != "" && e.request.Header.Get("Last-Event-ID") != "" {
 		return errNotResumable
 	}
@@ -59,7 +59,7 @@ func (g *Gateway) serveGroupFollow(e *exchange, request *rootdiffv1.FollowReques
 	})
 }
 
-func (g *Gateway) serveConfirm(e *exchange) error {
+func (g *Gateway) serveConfirm(e *httpCall) error {
 	if err := e.readForm(); err != nil {
 		return err
 	}

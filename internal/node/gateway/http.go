@@ -23,8 +23,8 @@ const (
 	writeChunkBytes = 64 << 10
 )
 
-// exchange is one HTTP request and its response.
-type exchange struct {
+// httpCall is one HTTP request and its response.
+type httpCall struct {
 	request  *http.Request
 	response http.ResponseWriter
 	account  *admission.Account
@@ -37,7 +37,7 @@ type exchange struct {
 	isCompressed bool
 }
 
-type handlersByMethod map[string]func(*Gateway, *exchange) error
+type handlersByMethod map[string]func(*Gateway, *httpCall) error
 
 var (
 	keyHandlers = handlersByMethod{
@@ -76,7 +76,7 @@ func findRoute(path string) (handlers handlersByMethod, pathArgument string) {
 func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
-	e := &exchange{request: request, response: response, account: g.budget.OpenAccount(request.Context(), nil)}
+	e := &httpCall{request: request, response: response, account: g.budget.OpenAccount(request.Context(), nil)}
 	defer e.account.Close()
 	var handlers handlersByMethod
 	handlers, e.pathArgument = findRoute(request.URL.Path)
@@ -100,11 +100,11 @@ func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request)
 	}
 }
 
-func (e *exchange) writeJSON(status int, body []byte) {
+func (e *httpCall) writeJSON(status int, body []byte) {
 	e.writeBody(status, contentTypeJSON, append(body, '\n'))
 }
 
-func (e *exchange) writeBody(status int, contentType string, body []byte) {
+func (e *httpCall) writeBody(status int, contentType string, body []byte) {
 	e.response.Header().Set("Content-Type", contentType)
 	e.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	e.response.WriteHeader(status)
@@ -112,7 +112,7 @@ func (e *exchange) writeBody(status int, contentType string, body []byte) {
 }
 
 // writeError sends err with its status, or as the last item of a stream that has begun.
-func (e *exchange) writeError(err error) {
+func (e *httpCall) writeError(err error) {
 	switch e.streamType {
 	case contentTypeLines:
 		_ = e.writeStream(contentTypeLines, append(jsonform.AppendError(nil, err), '\n'), watchPolicy)
@@ -124,7 +124,7 @@ func (e *exchange) writeError(err error) {
 }
 
 // writeStream sends and recycles a part of a streamed response, and before the first part the header.
-func (e *exchange) writeStream(contentType string, data []byte, policy sendPolicy) error {
+func (e *httpCall) writeStream(contentType string, data []byte, policy sendPolicy) error {
 	if e.streamType == "" {
 		e.streamType = contentType
 		e.response.Header().Set("Content-Type", contentType)
@@ -143,7 +143,7 @@ func (e *exchange) writeStream(contentType string, data []byte, policy sendPolic
 }
 
 // writeWithTimeout writes and flushes data. After a timeout the connection is unusable.
-func (e *exchange) writeWithTimeout(data []byte, policy sendPolicy) error {
+func (e *httpCall) writeWithTimeout(data []byte, policy sendPolicy) error {
 	e.account.BeginTransfer(cap(data))
 	defer e.account.EndTransfer(cap(data))
 	controller := http.NewResponseController(e.response)

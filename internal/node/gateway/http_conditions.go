@@ -27,7 +27,7 @@ var etagPattern = regexp.MustCompile(`^(\*|(W/)?"[^"]*"|[0-9a-fA-F]{64})$`)
 func formatETag(valueHash tree.Hash) string { return `"` + valueHash.String() + `"` }
 
 // parseETags returns the entity tags of header, each as anyETag or in quotes.
-func (e *exchange) parseETags(header string) (tags []string, _ error) {
+func (e *httpCall) parseETags(header string) (tags []string, _ error) {
 	for _, value := range e.request.Header.Values(header) {
 		for tag := range strings.SplitSeq(value, ",") {
 			tag = strings.TrimSpace(tag)
@@ -43,7 +43,7 @@ func (e *exchange) parseETags(header string) (tags []string, _ error) {
 	return tags, nil
 }
 
-func (e *exchange) parseConditionHeaders() (match, noneMatch []string, err error) {
+func (e *httpCall) parseConditionHeaders() (match, noneMatch []string, err error) {
 	match, err = e.parseETags(matchHeader)
 	if err == nil {
 		noneMatch, err = e.parseETags(noneMatchHeader)
@@ -57,7 +57,7 @@ func matchesETag(tags []string, valueHash tree.Hash) bool {
 
 // refuseOtherConditionHeaders refuses every header whose name starts with "If", such as If-Unmodified-Since or a
 // misspelling, except supportedHeaders.
-func (e *exchange) refuseOtherConditionHeaders(expectation string, supportedHeaders ...string) error {
+func (e *httpCall) refuseOtherConditionHeaders(expectation string, supportedHeaders ...string) error {
 	for name := range e.request.Header {
 		if strings.HasPrefix(name, "If") && !slices.Contains(supportedHeaders, name) {
 			return newInvalidArgument("header %s is not supported here; %s", name, expectation)
@@ -67,7 +67,7 @@ func (e *exchange) refuseOtherConditionHeaders(expectation string, supportedHead
 }
 
 // parseCondition sets the condition of operation from the request's headers.
-func (e *exchange) parseCondition(operation *client.Operation) error {
+func (e *httpCall) parseCondition(operation *client.Operation) error {
 	const expectation = "a write takes If-Match with one ETag or *, or If-None-Match: *"
 	if err := e.refuseOtherConditionHeaders(expectation, matchHeader, noneMatchHeader); err != nil {
 		return err

@@ -129,7 +129,7 @@ func (q *query) finish() error {
 }
 
 // checkBodyHeaders refuses a partial or encoded body, which would otherwise be stored as the whole value.
-func (e *exchange) checkBodyHeaders() error {
+func (e *httpCall) checkBodyHeaders() error {
 	if ranges := e.request.Header.Values("Content-Range"); ranges != nil {
 		return newInvalidArgument("Content-Range is %q, expected none: a write replaces the whole value", ranges[0])
 	}
@@ -143,7 +143,7 @@ func (e *exchange) checkBodyHeaders() error {
 
 // receiveBody reads up to maxBytes of the body, each after it is reserved in e.account. A body of unknown
 // length reserves in doubling steps.
-func (e *exchange) receiveBody(maxBytes int) (body []byte, err error) {
+func (e *httpCall) receiveBody(maxBytes int) (body []byte, err error) {
 	stepBytes := shortReadBytes
 	if e.request.ContentLength >= 0 {
 		stepBytes = int(e.request.ContentLength) + 1 // The extra byte lets a read report the end.
@@ -175,7 +175,7 @@ func (e *exchange) receiveBody(maxBytes int) (body []byte, err error) {
 
 // readBody returns the request's body, or too_large without buffering more than limitBytes. The body stays
 // reserved in e.account.
-func (e *exchange) readBody(subject string, limitBytes int) ([]byte, error) {
+func (e *httpCall) readBody(subject string, limitBytes int) ([]byte, error) {
 	if err := e.checkBodyHeaders(); err != nil {
 		return nil, err
 	}
@@ -202,13 +202,13 @@ func (e *exchange) readBody(subject string, limitBytes int) ([]byte, error) {
 }
 
 // discardBody precedes a refusal. A client that sent Expect has not begun its body.
-func (e *exchange) discardBody() {
+func (e *httpCall) discardBody() {
 	if e.request.Header.Get("Expect") == "" {
 		_, _ = e.drainBody()
 	}
 }
 
-func (e *exchange) drainBody() (byteCount int, err error) {
+func (e *httpCall) drainBody() (byteCount int, err error) {
 	e.response.Header().Set("Connection", "close")
 	if err := http.NewResponseController(e.response).SetReadDeadline(time.Now().Add(drainTimeout)); err != nil {
 		return 0, err
@@ -218,7 +218,7 @@ func (e *exchange) drainBody() (byteCount int, err error) {
 }
 
 // hasBody reports whether the request's body has at least one byte, or fails to end.
-func (e *exchange) hasBody() bool {
+func (e *httpCall) hasBody() bool {
 	if e.request.ContentLength >= 0 {
 		return e.request.ContentLength > 0
 	}

@@ -25,7 +25,7 @@ const (
 
 // takeKey returns the key in the path or in the parameter "key". Browsers need the parameter for a
 // key with a "." or ".." segment, which they remove from a path even if it is percent-encoded.
-func (e *exchange) takeKey() []byte {
+func (e *httpCall) takeKey() []byte {
 	key, found := e.query.takeOptional("key")
 	if !found {
 		return []byte(e.pathArgument)
@@ -36,7 +36,7 @@ func (e *exchange) takeKey() []byte {
 	return []byte(key)
 }
 
-func (g *Gateway) serveGet(e *exchange) error {
+func (g *Gateway) serveGet(e *httpCall) error {
 	key, withProof := e.takeKey(), e.query.takeBool("proof")
 	if err := e.query.finish(); err != nil {
 		return err
@@ -70,7 +70,7 @@ func (g *Gateway) serveGet(e *exchange) error {
 }
 
 // parseWriteOptions reads the write headers and finishes the query.
-func (e *exchange) parseWriteOptions() (*rootdiffv1.WriteOptions, error) {
+func (e *httpCall) parseWriteOptions() (*rootdiffv1.WriteOptions, error) {
 	options := &rootdiffv1.WriteOptions{IdempotencyKey: e.request.Header.Get("Idempotency-Key")}
 	if failpoint.IsActive("http_ignores_idempotency_key") {
 		options.IdempotencyKey = ""
@@ -84,7 +84,7 @@ func (e *exchange) parseWriteOptions() (*rootdiffv1.WriteOptions, error) {
 	return options, e.query.finish()
 }
 
-func (g *Gateway) serveWrite(e *exchange) error {
+func (g *Gateway) serveWrite(e *httpCall) error {
 	operation := client.Operation{Kind: client.OperationDelete, Key: e.takeKey()}
 	options, err := e.parseWriteOptions()
 	if err != nil {
@@ -121,7 +121,8 @@ type jsonOperation struct {
 var operationKindsByName = map[string]client.OperationKind{"put": client.OperationPut, "delete": client.OperationDelete, "check": client.OperationCheck}
 
 func (j *jsonOperation) parse() (operation client.Operation, err error) {
-	if operation.Kind = operationKindsByName[j.Kind]; operation.Kind == 0 {
+	operation.Kind = operationKindsByName[j.Kind]
+	if operation.Kind == 0 {
 		return operation, newInvalidArgument("kind is %q, expected put, delete or check", j.Kind)
 	}
 	if err := j.parseCondition(&operation); err != nil {
@@ -175,7 +176,7 @@ func decodeJSON(data []byte, target any) error {
 	return jsonform.CheckUniqueFields(data)
 }
 
-func (g *Gateway) serveBatch(e *exchange) error {
+func (g *Gateway) serveBatch(e *httpCall) error {
 	options, err := e.parseWriteOptions()
 	if err != nil {
 		return err
@@ -198,7 +199,7 @@ func (g *Gateway) serveBatch(e *exchange) error {
 	return err
 }
 
-func (g *Gateway) serveShards(e *exchange) error {
+func (g *Gateway) serveShards(e *httpCall) error {
 	shards := e.query.takeShards()
 	if err := e.query.finish(); err != nil {
 		return err
@@ -222,7 +223,7 @@ func (g *Gateway) serveShards(e *exchange) error {
 	return nil
 }
 
-func (g *Gateway) serveLocate(e *exchange) error {
+func (g *Gateway) serveLocate(e *httpCall) error {
 	key := e.query.takeString("key")
 	if err := e.query.finish(); err != nil {
 		return err

@@ -19,7 +19,7 @@ const maxFormBytes = 8 << 20
 
 const errorEventPrefix = "event: error\ndata: "
 
-func (g *Gateway) serveScan(e *exchange) error {
+func (g *Gateway) serveScan(e *httpCall) error {
 	request := &rootdiffv1.ScanRequest{
 		Prefix: []byte(e.query.takeString("prefix")), AfterKey: []byte(e.query.takeString("after_key")),
 		Limit: e.query.takeNumber("limit", 64), KeysOnly: e.query.takeBool("keys_only"),
@@ -41,11 +41,11 @@ func (g *Gateway) serveScan(e *exchange) error {
 }
 
 // writeLines sends and recycles a part of a response in JSON Lines.
-func (e *exchange) writeLines(lines []byte) error {
+func (e *httpCall) writeLines(lines []byte) error {
 	return e.writeStream(contentTypeLines, lines, dataPolicy)
 }
 
-func (g *Gateway) serveDiff(e *exchange) error {
+func (g *Gateway) serveDiff(e *httpCall) error {
 	request := &rootdiffv1.DiffRequest{
 		Shard: uint32(e.query.parseNumber("shard", e.pathArgument, 32)), From: e.query.takeString("from"), To: e.query.takeString("to"),
 		Prefixes: e.query.takePrefixes(), KeysOnly: e.query.takeBool("keys_only"), OldValues: e.query.takeBool("old_values"),
@@ -69,7 +69,7 @@ func (g *Gateway) serveDiff(e *exchange) error {
 }
 
 // readForm adds the form-encoded body of a POST to the query.
-func (e *exchange) readForm() error {
+func (e *httpCall) readForm() error {
 	if e.request.Method != http.MethodPost {
 		return nil
 	}
@@ -99,7 +99,7 @@ func (g *Gateway) selectShards(ctx context.Context, selection wire.ShardSelectio
 
 func endEvent(buffer []byte) []byte { return append(buffer, '\n', '\n') }
 
-func (e *exchange) newEventSink(policy sendPolicy) streamSink {
+func (e *httpCall) newEventSink(policy sendPolicy) streamSink {
 	return streamSink{
 		account: e.account,
 		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
@@ -114,7 +114,7 @@ func (e *exchange) newEventSink(policy sendPolicy) streamSink {
 	}
 }
 
-func (g *Gateway) serveWatch(e *exchange) error {
+func (g *Gateway) serveWatch(e *httpCall) error {
 	if err := e.readForm(); err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (g *Gateway) serveWatch(e *exchange) error {
 	})
 }
 
-func (g *Gateway) serveFollow(e *exchange) error {
+func (g *Gateway) serveFollow(e *httpCall) error {
 	if err := e.readForm(); err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func (s storeServer) ReadRanges(request *rootdiffv1.ReadRangesRequest, stream gr
 }
 
 // readRangeLines returns the ranges in the body of a POST, or all keys for a GET.
-func (e *exchange) readRangeLines() (ranges []client.KeyRange, err error) {
+func (e *httpCall) readRangeLines() (ranges []client.KeyRange, err error) {
 	if e.request.Method != http.MethodPost {
 		return []client.KeyRange{{}}, nil
 	}
@@ -106,7 +106,7 @@ func (e *exchange) readRangeLines() (ranges []client.KeyRange, err error) {
 	return ranges, nil
 }
 
-func (g *Gateway) serveRanges(e *exchange) (err error) {
+func (g *Gateway) serveRanges(e *httpCall) (err error) {
 	options := client.RangeOptions{
 		Shard: uint32(e.query.parseNumber("shard", e.pathArgument, 32)), To: client.Cursor(e.query.takeString("to")),
 		Prefixes: e.query.takePrefixes(), HashRatio: uint32(e.query.takeNumber("hash_ratio", 32)),

@@ -175,7 +175,8 @@ func describeGroup(record *peerpb.PlacementRecord, observed groupObservation) pl
 func (l *leader) planRound(d *draft, now time.Time) {
 	cluster := &planner.Cluster{Nodes: l.describeNodes(d.ClusterState, now), Relays: d.RelayNodeIds}
 	if len(d.Shards) == 0 {
-		if d.placeShards(slices.Clone(cluster.Nodes)); len(d.Shards) == 0 {
+		d.placeShards(slices.Clone(cluster.Nodes))
+		if len(d.Shards) == 0 {
 			l.finishRemovals(d)
 			return
 		}

@@ -68,13 +68,15 @@ func (s *syncLoop) syncWithLeader() error {
 			return err
 		}
 		if response.GetIsRecorded() {
-			if failureCount = 0; s.delegateID != 0 && !s.hasDelegateFailed() && s.releaseLeaderConnection(s.closeSearchConnections) {
+			failureCount = 0
+			if s.delegateID != 0 && !s.hasDelegateFailed() && s.releaseLeaderConnection(s.closeSearchConnections) {
 				return nil
 			}
 			continue
 		}
 		failedAddress = s.target
-		if s.target, _ = s.ResolveAddress(response.GetLeader()); s.target == failedAddress {
+		s.target, _ = s.ResolveAddress(response.GetLeader())
+		if s.target == failedAddress {
 			s.target = ""
 		}
 		failureCount++
@@ -110,7 +112,8 @@ func (s *syncLoop) syncThroughDelegate() {
 		case response.GetIsRecorded():
 			s.target, _ = s.ResolveAddress(response.Leader)
 		case !s.waitForDelegateRetry(err):
-			if s.failedDelegateID = 0; err != nil {
+			s.failedDelegateID = 0
+			if err != nil {
 				s.failedDelegateID, s.delegateFailedAt = s.delegateID, time.Now()
 			}
 			return

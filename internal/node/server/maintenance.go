@@ -18,7 +18,8 @@ func (n *node) runMaintenance(ctx context.Context) {
 	var memory goheap.IdleReleaser
 	for {
 		memory.ReleaseIfDue()
-		if n.measureDiskSpace(); n.isDiskFull.Load() {
+		n.measureDiskSpace()
+		if n.isDiskFull.Load() {
 			n.reportFullDisk(ctx)
 			// Leaderships that no peer with space can take stay here, and keep serving reads.
 			handoverContext, cancel := context.WithTimeout(ctx, reportTimeout)

@@ -119,7 +119,8 @@ func runNode(parent context.Context, config Config) (err error) {
 			}
 		}
 	}()
-	if err = n.start(ctx); err == nil {
+	err = n.start(ctx)
+	if err == nil {
 		n.logger.Info("node started", "grpc_address", config.AdvertiseAddress, "http_address", config.getAdvertisedHTTPAddress())
 		go n.runHealth(ctx)
 		go n.runLogScrub(ctx)

@@ -54,7 +54,8 @@ func (w *worker) sendBacklog() {
 			w.handleDirtyReplicas()
 		}
 	}
-	if w.backlogAcknowledgements = slices.Delete(w.backlogAcknowledgements, 0, count); w.sentBytes >= limit {
+	w.backlogAcknowledgements = slices.Delete(w.backlogAcknowledgements, 0, count)
+	if w.sentBytes >= limit {
 		w.nextBacklogAt = w.host.getTimestamp() + timestamp(backlogRoundInterval)
 	}
 }

@@ -28,16 +28,17 @@ type indexWaiter struct {
 	reachedTime    timestamp
 }
 
-func (w *indexWaiter) offer(offer timedIndex) {
+func (w *indexWaiter) addTarget(offer timedIndex) {
 	if offer.time <= max(w.reachedTime, w.newest.time) {
 		return
 	}
-	if w.newest = offer; w.oldest.time == 0 {
+	w.newest = offer
+	if w.oldest.time == 0 {
 		w.oldest = offer
 	}
 }
 
-func (w *indexWaiter) advance(appliedIndex uint64) timestamp {
+func (w *indexWaiter) applyIndex(appliedIndex uint64) timestamp {
 	switch {
 	case w.oldest.time == 0:
 	case w.newest.index <= appliedIndex:
@@ -62,8 +63,8 @@ type followerState struct {
 func (r *replica) updateConfirmation() {
 	if r.hasOpenMachine() {
 		appliedIndex := r.group.appliedIndex.Load()
-		r.group.confirmedAt.Store(int64(r.confirmation.advance(appliedIndex)))
-		r.lag.advance(appliedIndex)
+		r.group.confirmedAt.Store(int64(r.confirmation.applyIndex(appliedIndex)))
+		r.lag.applyIndex(appliedIndex)
 	}
 }
 
@@ -98,10 +99,10 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 		return
 	}
 	r.matchedIndex, r.pinnedIndex = m.matchedIndex, m.pinnedIndex
-	r.lag.offer(timedIndex{m.commitIndex, w.now})
+	r.lag.addTarget(timedIndex{m.commitIndex, w.now})
 	// The range check excludes a time from this node's previous process.
 	if int64(m.confirmedAt) >= w.host.startTime.UnixNano() && m.confirmedAt <= w.now {
-		r.confirmation.offer(timedIndex{m.commitIndex, m.confirmedAt})
+		r.confirmation.addTarget(timedIndex{m.commitIndex, m.confirmedAt})
 	}
 	r.updateConfirmation()
 	r.checkDigest(m.majorityDigest)

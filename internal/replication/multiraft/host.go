@@ -198,7 +198,8 @@ func (h *Host) setGroup(id GroupID, group *Group) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	groups := maps.Clone(*h.groups.Load())
-	if groups[id] = group; group == nil {
+	groups[id] = group
+	if group == nil {
 		delete(groups, id)
 	}
 	h.groups.Store(&groups)

@@ -133,7 +133,8 @@ func (r *replica) activateLeaderIfApplied() {
 	r.slot.queue.push(func() {
 		handle.setLeader(!handle.isFailed)
 		r.worker.post(func() {
-			if l.isAcceptingProposals = l.isActive; l.isActive {
+			l.isAcceptingProposals = l.isActive
+			if l.isActive {
 				r.group.Wake()
 				r.sendHeartbeats()
 				r.retryReads()
@@ -200,7 +201,8 @@ func (r *replica) sendAppend(m *pb.Message) {
 		p.hasUnsentCommit = false
 	case m.GetIndex() == p.lastAppendIndex && m.GetIndex() != 0:
 		// Raft repeats a probe with every heartbeat, which would flood a slow link.
-		if r.readProgress(); !p.isReplicating {
+		r.readProgress()
+		if !p.isReplicating {
 			m.Entries = nil
 		}
 	default:
@@ -328,6 +330,6 @@ func (r *replica) confirmLeadership() {
 			p.confirmedAt, p.unconfirmedAt = p.unconfirmedAt, 0
 		}
 	}
-	r.confirmation.offer(timedIndex{r.commitIndex, quorumTime})
+	r.confirmation.addTarget(timedIndex{r.commitIndex, quorumTime})
 	r.updateConfirmation()
 }

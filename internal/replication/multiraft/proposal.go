@@ -177,14 +177,17 @@ func (r *replica) takeProposal() (sizeBytes int) {
 		return 0
 	}
 	// isWoken stays set, which keeps further Wake calls cheap.
-	if l.isProposalDeferred = !r.canPropose(); l.isProposalDeferred {
+	l.isProposalDeferred = !r.canPropose()
+	if l.isProposalDeferred {
 		return 0
 	}
 	r.group.isWoken.Store(false)
 	proposal, wakeAfter := r.machine.TakeProposal(w.host.convertTimestamp(w.now))
-	if l.wakeAt = 0; wakeAfter > 0 {
+	l.wakeAt = 0
+	if wakeAfter > 0 {
 		// A long delay ends early, on a heartbeat, so that idle groups add no wake-ups.
-		if l.wakeAt = w.now + timestamp(wakeAfter); wakeAfter >= 4*heartbeatInterval {
+		l.wakeAt = w.now + timestamp(wakeAfter)
+		if wakeAfter >= 4*heartbeatInterval {
 			l.wakeAt -= l.wakeAt % timestamp(heartbeatInterval)
 		}
 		w.setWakeTimer(l.wakeAt)

@@ -147,7 +147,8 @@ func (r *replica) handlePoll(from ReplicaID, m *poll) {
 
 func (r *replica) handlePollReply(from ReplicaID, reply *pollReply) {
 	// A leader learns its configuration from its own log only.
-	if r.handleReady(); r.leadership != nil {
+	r.handleReady()
+	if r.leadership != nil {
 		return
 	}
 	previous := r.configuration

@@ -57,7 +57,8 @@ func (w *worker) startSelectedReplaySteps(maxStepCount int, isSelected func(*rep
 }
 
 func (r *replica) startReplayStep() {
-	if r.isReplayScheduled = r.needsReplay(); !r.isReplayScheduled {
+	r.isReplayScheduled = r.needsReplay()
+	if !r.isReplayScheduled {
 		return
 	}
 	w := r.worker
@@ -90,7 +91,8 @@ func (r *replica) replayEntries(handle *machineHandle, firstIndex, lastIndex uin
 	for firstIndex <= lastIndex && !handle.isFailed {
 		stored, err := r.log.Entries(firstIndex, lastIndex+1, maxApplyingBytes)
 		if err != nil {
-			if handle.isFailed = true; handle.closing.Err() == nil {
+			handle.isFailed = true
+			if handle.closing.Err() == nil {
 				r.worker.host.fail(fmt.Errorf("group %d: read entries [%d, %d]: %w", r.slot.id, firstIndex, lastIndex, err))
 			}
 			return

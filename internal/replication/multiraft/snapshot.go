@@ -265,7 +265,8 @@ func (r *replica) finishRestore(trailer *snapshotTrailer, err error, done func(e
 
 // handleLogReset needs no check of the sender's term, because the entry is committed.
 func (r *replica) handleLogReset(m *logReset) {
-	if r.handleReady(); r.node == nil || r.machineState != machineDamaged || m.entry.index <= r.commitIndex {
+	r.handleReady()
+	if r.node == nil || r.machineState != machineDamaged || m.entry.index <= r.commitIndex {
 		return
 	}
 	r.stopNode()

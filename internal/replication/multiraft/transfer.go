@@ -92,7 +92,8 @@ func (r *replica) transferLeadership(to ReplicaID) {
 	l, tick := r.leadership, r.worker.tickCount
 	l.transferTarget, l.transferTimeoutTick, l.transferRetryTick = to, tick+transferTimeoutTicks, tick+transferRetryTicks
 	// On a follower Raft would forward the request, and the role may have changed in this round.
-	if r.handleReady(); r.leadership == l {
+	r.handleReady()
+	if r.leadership == l {
 		r.node.TransferLeader(uint64(to))
 		r.markDirty()
 	}

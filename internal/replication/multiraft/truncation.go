@@ -89,7 +89,8 @@ func (w *worker) truncateLogs() {
 				durableIndex = r.appliedIndex // No flush will ever release its entries.
 			}
 		}
-		if index = min(index, durableIndex); index > r.getBaseIndex() {
+		index = min(index, durableIndex)
+		if index > r.getBaseIndex() {
 			r.beginWrite()
 			w.batch.Truncate(r.slot.id, index)
 		}

@@ -150,7 +150,8 @@ func (w *worker) runRound() (deadline timestamp) {
 	w.sendPackets()
 	w.appendBatch()
 
-	if w.deferredUntil = w.findTickDeferral(); len(w.replicas) == 0 {
+	w.deferredUntil = w.findTickDeferral()
+	if len(w.replicas) == 0 {
 		return 0
 	}
 	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline(), w.getReadDeadline(), w.getBacklogDeadline())
@@ -204,7 +205,8 @@ func (w *worker) send(class transport.Class, m message) {
 	p := &w.packets[index]
 	previousBytes := len(p.data)
 	p.data = appendMessage(p.data, m)
-	if w.sentBytes += len(p.data) - previousBytes; len(p.data) >= maxPacketBytes {
+	w.sentBytes += len(p.data) - previousBytes
+	if len(p.data) >= maxPacketBytes {
 		w.sendPacket(p)
 	}
 }
@@ -221,7 +223,8 @@ func (w *worker) sendPacket(p *packet) {
 	if len(p.data) > 0 {
 		w.host.config.Transport.Send(p.to, p.class, p.data)
 	}
-	if p.data = p.data[:0]; cap(p.data) > 2*maxPacketBytes {
+	p.data = p.data[:0]
+	if cap(p.data) > 2*maxPacketBytes {
 		p.data = nil
 	}
 }

@@ -168,7 +168,8 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
 			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
 		}
-		if p.hasUnpublishedWrites = !header.publish; header.publish {
+		p.hasUnpublishedWrites = !header.publish
+		if header.publish {
 			p.publishedAt = now
 		}
 	}

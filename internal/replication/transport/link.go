@@ -155,7 +155,8 @@ func (l *link) discardQueueLocked() {
 func (l *link) stopIfIdle(tickCount int, timeout time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.idleTicks += tickCount; l.isUsed {
+	l.idleTicks += tickCount
+	if l.isUsed {
 		l.isUsed, l.idleTicks = false, 0
 	}
 	if l.idleTicks <= int(timeout/tickInterval) && l.transport.lifetime.Err() == nil {
@@ -232,14 +233,16 @@ func (s *supervisor) watchSession() bool {
 			return false
 		}
 		timeoutTicks, waiting := session.checkProgress()
-		if stalledTicks++; !waiting {
+		stalledTicks++
+		if !waiting {
 			stalledTicks = 0
 		}
 		if stalledTicks > timeoutTicks<<s.backoffShift {
 			s.transport.counters.stalledStreams.Add(1)
 			return true
 		}
-		if healthyTicks += ticksPerWake; stalledTicks > timeoutTicks {
+		healthyTicks += ticksPerWake
+		if stalledTicks > timeoutTicks {
 			healthyTicks = 0
 		} else if healthyTicks >= backoffDecayTicks && s.backoffShift > 0 {
 			healthyTicks = 0

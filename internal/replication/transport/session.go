@@ -77,7 +77,8 @@ func openSession(handshakeContext context.Context, link *link, connection *peerC
 	defer context.AfterFunc(handshakeContext, func() { s.cancel(handshakeContext.Err()) })()
 
 	var err error
-	if s.stream, err = peerpb.NewTransportClient(connection).StreamMessages(s.ctx); err == nil {
+	s.stream, err = peerpb.NewTransportClient(connection).StreamMessages(s.ctx)
+	if err == nil {
 		// Recv reports the cause of a failed Send.
 		_ = s.stream.Send(&peerpb.TransportBatch{
 			Hello: t.buildHello(link.peerID), MessageClass: uint32(link.class), ProcessId: t.processID, StreamNumber: t.streamNumber.Add(1),
@@ -108,7 +109,8 @@ func (s *session) readAcknowledgements() error {
 			return err
 		}
 		s.mutex.Lock()
-		if s.probeSizes = s.probeSizes[min(1, len(s.probeSizes)):]; len(s.probeSizes) == 0 {
+		s.probeSizes = s.probeSizes[min(1, len(s.probeSizes)):]
+		if len(s.probeSizes) == 0 {
 			s.overdueTimer.Stop()
 		}
 		s.mutex.Unlock()
@@ -152,7 +154,8 @@ func (s *session) writeBatches() error {
 		if err := s.writeQueue(queue); err != nil {
 			return err
 		}
-		if queue = (messageQueue{queue.data[:0], queue.endOffsets[:0]}); cap(queue.data) > maxIdleBufferBytes {
+		queue = (messageQueue{queue.data[:0], queue.endOffsets[:0]})
+		if cap(queue.data) > maxIdleBufferBytes {
 			queue = messageQueue{}
 		}
 	}
@@ -181,7 +184,8 @@ func (s *session) writeBatch(batchBytes int) error {
 	batch.AcknowledgementRequested = s.unprobedBytes >= probeBytes || time.Since(s.lastProbeTime) >= probeInterval
 	if batch.AcknowledgementRequested {
 		s.mutex.Lock()
-		if s.probeSizes = append(s.probeSizes, s.unprobedBytes); len(s.probeSizes) == 1 {
+		s.probeSizes = append(s.probeSizes, s.unprobedBytes)
+		if len(s.probeSizes) == 1 {
 			s.overdueTimer.Reset(tickInterval)
 		}
 		s.mutex.Unlock()

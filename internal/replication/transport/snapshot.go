@@ -192,7 +192,8 @@ func (t *GRPC) startProgressReports(body *chunkReader, cancel context.CancelCaus
 				return
 			case <-ticker.C:
 			}
-			if stalledTicks++; body.hasAdvanced.Swap(false) || !body.isWaiting.Load() {
+			stalledTicks++
+			if body.hasAdvanced.Swap(false) || !body.isWaiting.Load() {
 				stalledTicks = 0
 				// A broken stream also fails the handler's Read.
 				_ = body.stream.Send(&peerpb.TransportSnapshotProgress{})

@@ -44,7 +44,8 @@ func (t *keyTable) getKey(index int32) []byte {
 func (t *keyTable) findSlot(key []byte) (slot *keySlot, hash uint32) {
 	mask, hash := uint32(len(t.slots)-1), uint32(maphash.Bytes(keySeed, key))
 	for position := hash; ; position++ {
-		if slot = &t.slots[position&mask]; slot.number == 0 || slot.hash == hash && bytes.Equal(t.getKey(slot.number-1), key) {
+		slot = &t.slots[position&mask]
+		if slot.number == 0 || slot.hash == hash && bytes.Equal(t.getKey(slot.number-1), key) {
 			return slot, hash
 		}
 	}
@@ -75,7 +76,8 @@ func (t *keyTable) reserve(keyCount int) {
 func (t *keyTable) insert(key []byte) (index int32, isNew bool) {
 	t.reserve(len(t.ends) + 1)
 	slot, hash := t.findSlot(key)
-	if isNew = slot.number == 0; isNew {
+	isNew = slot.number == 0
+	if isNew {
 		t.keys = append(t.keys, key...)
 		t.ends = append(t.ends, len(t.keys))
 		*slot = keySlot{hash, int32(len(t.ends))}

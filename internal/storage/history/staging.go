@@ -62,7 +62,8 @@ func (s *Store) getStagedCount() int {
 // releaseStaging requires s.mutex.
 func (s *Store) releaseStaging() {
 	area := s.staging
-	if s.staging = nil; area == nil || cap(area.values)+cap(area.keys.keys) > maxPooledStagingBytes {
+	s.staging = nil
+	if area == nil || cap(area.values)+cap(area.keys.keys) > maxPooledStagingBytes {
 		return
 	}
 	area.keys.reset()
@@ -135,7 +136,8 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 	for index := range writes {
 		write := &writes[index]
 		keyIndex, found := area.keys.findIndex(write.Key)
-		if write.keyIndex = keyIndex; !found {
+		write.keyIndex = keyIndex
+		if !found {
 			p.lookups, p.missing = append(p.lookups, tree.Lookup{Key: write.Key}), append(p.missing, write)
 		}
 	}
@@ -149,7 +151,8 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 	}
 	for index, write := range p.missing {
 		keyIndex, isNew := area.keys.insert(write.Key)
-		if write.keyIndex = keyIndex; isNew {
+		write.keyIndex = keyIndex
+		if isNew {
 			lookup := &p.lookups[index]
 			area.writes = append(area.writes, pendingWrite{before: lookup.Value, after: lookup.Value, path: lookup.Path, isAbsent: !lookup.Found})
 		}
@@ -167,7 +170,8 @@ func (s *Store) Stage(write *Write, depth uint8) (changed bool) {
 	if write.IsDelete == pending.isAbsent && (write.IsDelete || write.valueHash == pending.after.Hash) {
 		return false
 	}
-	if area.stagedCount++; area.stagedCount == 1 || depth < area.minimumDepth {
+	area.stagedCount++
+	if area.stagedCount == 1 || depth < area.minimumDepth {
 		area.minimumDepth = depth
 	}
 	pending.after, pending.isAbsent, pending.isStaged = tree.Value{Depth: depth}, write.IsDelete, true

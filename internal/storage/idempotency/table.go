@@ -97,7 +97,8 @@ func (t *Table) Find(key Fingerprint) (record Record, found bool, err error) {
 	}
 	for _, candidate := range t.runs {
 		if candidate.mayContain(&key) {
-			if record, found, err = t.findInRun(candidate, &key); found || err != nil {
+			record, found, err = t.findInRun(candidate, &key)
+			if found || err != nil {
 				return record, found, err
 			}
 		}
@@ -128,7 +129,8 @@ func (t *Table) loadIndex(target *run, file vfs.File) (err error) {
 	size := int64(target.getIndexBytes())
 	if t.environment.indexBytes.Add(size) <= t.environment.MaxIndexBytes {
 		var index []byte
-		if index, err = target.readIndex(file); err == nil {
+		index, err = target.readIndex(file)
+		if err == nil {
 			target.index = index
 			return nil
 		}

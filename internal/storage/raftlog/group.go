@@ -164,7 +164,8 @@ func (state *groupState) selectEntries(low, high, maxBytes uint64) (entries []*r
 	start, end := int(low-state.baseIndex-1), int(high-state.baseIndex-1)
 	var totalBytes uint64
 	for i := start; i < end; i++ {
-		if totalBytes += uint64(state.locations[i].getSize()); totalBytes > maxBytes && i > start {
+		totalBytes += uint64(state.locations[i].getSize())
+		if totalBytes > maxBytes && i > start {
 			end = i
 		}
 	}

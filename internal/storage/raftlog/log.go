@@ -230,7 +230,8 @@ func (log *Log) Stats() Stats {
 	defer log.mutex.Unlock()
 	stats := log.stats
 	stats.PendingBytes = log.pending.getEndPosition() - log.durablePosition
-	if stats.FileCount = len(log.files); stats.FileCount > 0 {
+	stats.FileCount = len(log.files)
+	if stats.FileCount > 0 {
 		stats.RetainedBytes = log.getRetainedBytesLocked()
 	}
 	return stats
@@ -250,7 +251,8 @@ func (log *Log) Close() (err error) {
 		log.mutex.Lock()
 		log.closed = true
 		log.mutex.Unlock()
-		if err = log.syncPendingLocked(); err == nil && log.Stats().SyncCount > 0 {
+		err = log.syncPendingLocked()
+		if err == nil && log.Stats().SyncCount > 0 {
 			// A frame that changes nothing proves that the one before it was synced,
 			// even if the marker is lost.
 			log.mutex.Lock()

@@ -130,7 +130,8 @@ func (log *Log) prepareNextFile() error {
 	for len(log.freeFiles) > 0 && !recycled {
 		free := log.freeFiles[0]
 		log.freeFiles = log.freeFiles[1:]
-		if recycled = free.size >= capacity/2 && free.size <= 2*capacity; recycled {
+		recycled = free.size >= capacity/2 && free.size <= 2*capacity
+		if recycled {
 			freePath = log.getPath(free.number, freeSuffix)
 		} else if err := log.config.FS.Remove(log.getPath(free.number, freeSuffix)); err != nil {
 			return err

@@ -69,7 +69,8 @@ func (window *fileWindow) readAt(offset int64, minBytes uint64) ([]byte, error) 
 // readFrame returns the frame at offset. isValid is false if it is torn or has another salt.
 func (window *fileWindow) readFrame(offset int64, salt uint64) (header frameHeader, payload []byte, isValid bool, err error) {
 	data, err := window.readAt(offset, frameHeaderBytes)
-	if header, isValid = decodeFrameHeader(data); !isValid || header.salt != salt {
+	header, isValid = decodeFrameHeader(data)
+	if !isValid || header.salt != salt {
 		return header, nil, false, err
 	}
 	data, err = window.readAt(offset, frameHeaderBytes+header.length)

@@ -106,7 +106,8 @@ type shardReader struct {
 
 func (m *Manifest) openShardFile(directory string, shard uint32) (r *shardReader, err error) {
 	r = &shardReader{checksum: sha256.New(), expectedChecksum: m.Shards[shard].FileSHA256}
-	if r.file, err = os.Open(getShardPath(directory, shard)); errors.Is(err, os.ErrNotExist) {
+	r.file, err = os.Open(getShardPath(directory, shard))
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	} else if err != nil {
 		return nil, err
@@ -126,7 +127,8 @@ func (r *shardReader) close() {
 
 // readRecord returns false at the end of the file, after it has compared the file's checksum.
 func (r *shardReader) readRecord() (found bool, err error) {
-	if _, err = r.input.Peek(1); errors.Is(err, io.EOF) {
+	_, err = r.input.Peek(1)
+	if errors.Is(err, io.EOF) {
 		if actual := hex.EncodeToString(r.checksum.Sum(nil)); actual != r.expectedChecksum {
 			return false, r.newDamageError(fmt.Errorf("expected checksum %s, actual %s", r.expectedChecksum, actual))
 		}

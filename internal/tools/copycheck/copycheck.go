@@ -150,7 +150,8 @@ func ReadProof(input io.Reader) (saved SavedProof, err error) {
 		return saved, apierror.New(apierror.InvalidArgument, `expected the output of "get --proof": there is no field "proof_base64"`)
 	}
 	saved = SavedProof{Found: decoded.Found, Root: decoded.Root, proof: decoded.Proof, valueHash: decoded.ValueHash}
-	if saved.Key, err = decoded.GetKey(); err == nil && (decoded.Found || decoded.HasValue()) {
+	saved.Key, err = decoded.GetKey()
+	if err == nil && (decoded.Found || decoded.HasValue()) {
 		saved.Value, err = decoded.GetValue()
 	}
 	return saved, err

@@ -52,7 +52,8 @@ func reservePortBlock() (ports []int, reservation io.Closer, err error) {
 			continue
 		}
 		for port := first; port < first+blockPortCount; port++ {
-			if err = checkPort(port); err == nil {
+			err = checkPort(port)
+			if err == nil {
 				ports = append(ports, port)
 			}
 		}

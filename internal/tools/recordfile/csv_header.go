@@ -69,7 +69,8 @@ func findCSVHeader(start []byte, options *Options) (_ *csvLayout, headerBytes in
 				bestFieldCount, bestError = fieldCount, newLineError(line, err)
 			}
 		}
-		if titleCount++; titleCount > maxTitleLines {
+		titleCount++
+		if titleCount > maxTitleLines {
 			break
 		}
 	}

@@ -35,7 +35,8 @@ func splitJSONArray(input io.Reader, options *Options, submit func(func() ([]Ent
 		_, err = decoder.Token()
 	}
 	if err == nil {
-		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
+		_, err = decoder.Token()
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			return newElementError(number, errors.New("text follows the array"))

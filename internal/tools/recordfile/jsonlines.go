@@ -95,7 +95,8 @@ func (s jsonLinesSyntax) parseChunk(chunk []byte, firstLine int64) ([]Entry, err
 	line := firstLine - 1
 	for text := range bytes.Lines(chunk) {
 		line++
-		if text = bytes.TrimSpace(text); len(text) == 0 {
+		text = bytes.TrimSpace(text)
+		if len(text) == 0 {
 			continue
 		}
 		entry := Entry{Line: line}

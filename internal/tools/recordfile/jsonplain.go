@@ -21,7 +21,8 @@ func (p *plainParser) parseLine(text []byte) (key, value []byte, ok bool) {
 	if !p.skipTokens("{", `"key"`, ":", `"`) {
 		return nil, nil, false
 	}
-	if key, ok = p.readString(); !ok || !p.skipTokens(",", `"value"`, ":", `"`) {
+	key, ok = p.readString()
+	if !ok || !p.skipTokens(",", `"value"`, ":", `"`) {
 		return nil, nil, false
 	}
 	value, ok = p.readString()
@@ -30,7 +31,8 @@ func (p *plainParser) parseLine(text []byte) (key, value []byte, ok bool) {
 
 func (p *plainParser) skipTokens(tokens ...string) (found bool) {
 	for _, token := range tokens {
-		if p.rest, found = bytes.CutPrefix(bytes.TrimLeft(p.rest, " "), []byte(token)); !found {
+		p.rest, found = bytes.CutPrefix(bytes.TrimLeft(p.rest, " "), []byte(token))
+		if !found {
 			return false
 		}
 	}
@@ -48,7 +50,8 @@ func (p *plainParser) readString() (content []byte, ok bool) {
 			return content, true
 		}
 		if character == '\\' {
-			if index++; index == len(text) || unescaped[text[index]] == 0 {
+			index++
+			if index == len(text) || unescaped[text[index]] == 0 {
 				break
 			}
 			character = unescaped[text[index]]

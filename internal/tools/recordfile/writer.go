@@ -48,7 +48,8 @@ func (f Format) AppendRecord(buffer, key, value []byte) []byte {
 	}
 	for _, field := range fields {
 		start := len(buffer)
-		if buffer = base64.StdEncoding.AppendEncode(buffer, field); !isSpreadsheetText(buffer[start:]) {
+		buffer = base64.StdEncoding.AppendEncode(buffer, field)
+		if !isSpreadsheetText(buffer[start:]) {
 			buffer = slices.Insert(buffer, start, textMarker[0])
 		}
 		buffer = append(buffer, ',')
@@ -62,7 +63,8 @@ func appendCSVField(buffer, field []byte) []byte {
 	}
 	buffer = append(buffer, '"')
 	for _, character := range field {
-		if buffer = append(buffer, character); character == '"' {
+		buffer = append(buffer, character)
+		if character == '"' {
 			buffer = append(buffer, '"')
 		}
 	}

@@ -97,7 +97,8 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 		isComplete := true
 		for group := range issued {
 			group.pending.Wait()
-			if isComplete = isComplete && !group.isIncomplete.Load(); !isComplete {
+			isComplete = isComplete && !group.isIncomplete.Load()
+			if !isComplete {
 				continue
 			}
 			result = ImportResult{result.RecordCount + group.recordCount, result.SkippedCount + group.skippedCount.Load(),

@@ -26,13 +26,13 @@ type Rewrite struct {
 	getOperation func(*client.Change) client.Operation
 }
 
-// NewPrefixDeletion deletes the keys that have prefix at roots.
+// NewPrefixDeletion deletes the keys that have prefix at roots, unless they have changed since: an undo could not restore such a change.
 func NewPrefixDeletion(store *client.Client, roots []ShardCursor, prefix []byte) *Rewrite {
 	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) client.Operation {
-		return client.Operation{Kind: client.OperationDelete, Key: change.Key}
+		return client.Operation{Kind: client.OperationDelete, Key: change.Key, Condition: client.ConditionValueHash, ValueHash: tree.HashValue(change.Value)}
 	}}
 	for _, root := range roots {
-		rewrite.diffs = append(rewrite.diffs, client.DiffOptions{Shard: root.Shard, To: root.Cursor, Prefixes: [][]byte{prefix}, KeysOnly: true})
+		rewrite.diffs = append(rewrite.diffs, client.DiffOptions{Shard: root.Shard, To: root.Cursor, Prefixes: [][]byte{prefix}})
 	}
 	return rewrite
 }
