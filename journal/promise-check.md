@@ -425,8 +425,55 @@ All 10,960 shard copies were exact, and no write failed.
 | The zone's loss, repair and restart, which has no latency bound | 713 ms | 713 ms | 1,573 ms | 1,634 ms |
 | The next 10 s | 35 ms | 324 ms | 348 ms | 70 ms |
 
+## Eighth check, after sorted runs, repair, pushes, groups and format 2
+
+This check is model-labelled, and its author wrote none of the code under test.
+
+### Promises
+
+| Promise in the manual | Covered by |
+|---|---|
+| Groups, holds and reconciliation are exact | Their three verdicts, each with a planted bug. The takeover's 3 s are checked against 5 s |
+| Pushed diffs, and diffs in compressed key ranges | `follow_exactly_once` and `diffs_exact`; `-small-limits` divides pages and ranges by 256 |
+| History in runs | The data directories of `-small-limits` runs held base, forward and undo runs |
+| Damage is found and repaired; a stalling node hands its work over; a full disk | The faults `bit_rot`, `stutter`, `frozen_disk`, `stalled_reads`, `no_descriptors` and `disk_full` |
+| A rolling upgrade fails no write | `TestUpgradeFromRelease`, which passed, and the mixed runs below |
+| Stop witnesses | The simulation and one scenario. No fault of the checker stops a node cleanly while another is down |
+| The memory budget, overload, cursors that the cluster stores, groups over HTTP, `Last-Event-ID`, revocation | Their own tests, without the checker's faults |
+
+### Changed tests
+
+Every test that changed or was removed since `da7a993` was read. None had to be restored.
+
+| Change | Judgement |
+|---|---|
+| `TestLongDiffWorkFollowsChangedKeys` runs without merges | It tests the tree diff, which merges bypass. **The merged path then had no bound across shard sizes.** `TestMergedDiffWorkFollowsChangedKeys` adds one; see below |
+| `TestTreeBeyondBudgetWritesLittleMore` runs without merges | As strict: merges would add the same bytes to both sides of its ratio |
+| The dock display's reasons are read from the console | The same two strings are required, and now also that the banner changes only once |
+| `roots_expire` ignores served diffs on the held half of the shards | Narrower, and necessary, since a hold keeps roots. Their contents are still checked by `diffs_exact` |
+| "The disk is full" is no logged error on a node whose disk the checker filled | Limited to that text and those nodes |
+| The tests of `pacing`, `sendlimit`, the flush pacer and the relay trials were removed with their code | Those of `admission`, the flush turn and the relay plan assert the same behaviour. The scenarios and their time bounds are unchanged |
+| Damage that a compaction finds no longer stops the writer; the batch window is 20 ms; more CSV input is accepted; `Last-Event-ID` resumes | Intended changes of behaviour, each asserted in its new form |
+
+A merged diff of 200 keys with old values read 0.42 MB in a shard of 5,000 keys and 1.40 MB in one of 50,000, against 0.75 and 2.08 MB without merges. The old test's limit of 3 times between
+the two sizes does not hold, at 3.3, so the new test bounds the bytes. **With 500,000 keys it read 239,305 entries and 6.2 MB.** Its `from` root directly follows the load, and so probably shares a run with the
+load's last segment, whose keys the diff scans. A diff to the current root can therefore cost a whole run, if the writes slow down sharply just after its `from` root. The answer was exact.
+
+### Runs before the last fixes
+
+These ran for 150 s each, three at a time, on builds from `db62477` to `4e43320`. Other work kept the load average of the 32 cores between 30 and 110.
+
+| Seeds | Run | Result |
+|---|---|---|
+| 2101–2105, 2107–2110, 2112–2116 | 13 with `-small-limits`, 4 of those with `-large-cluster`; 3 with 5 replicas; 297 faults of all 32 kinds; 3,727,603 writes and 22,817 diffs | **2110 violated `cluster_recovers`.** Every other verdict held. Slowest doorbell 0.67 s, slowest takeover 2.5 s |
+| 2106, 2111 | Nodes of `8618c2c`, each of which came back from its first fault as the new build; 64 faults, also emptied, old and damaged disks and moves; 529,017 writes | The format rose after about 70 and 100 s. The group and the hold, which need format 2 from the first seconds on, failed their verdicts and `cluster_recovers`. Every other verdict held |
+
+**Seed 2110.** A stuttering node still had its relay role after 10 s, and lost it at 10.2 s. It had declared itself unhealthy after 3.7 s. The status showed it as not live, and peers logged that it answered no connection attempt, so
+its report probably never reached the metadata leader: on that machine its 20 ms of every 520 gave it almost no CPU. The leader then waits for 5 s of silence and its next round, of up to 1 s. With the 4 s of the verdict, that leaves no margin.
+`convergence` and `staleness_reported` held. It was the only miss in 23 stutters. Neither the limit nor the system was changed.
+
 ## Not covered
 
-Independent faults that overlap on one machine, full disks, failed syncs, TLS, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.
+Independent faults that overlap on one machine, failed syncs, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.
 The Go client drops doorbells that do not advance, and the gateway uses it, so `doorbell_order` tests what a consumer sees and not the relay's own filter. The validators of no-ops, proofs and write-backs have
 invalid histories as tests, but no planted bugs. Heartbeats through HTTP are not validated.
