@@ -68,4 +68,8 @@ One node, one run each. The first two columns are the peak heap with 768 slow cl
 | HTTP followers | 326 | 220 | 1,038 |
 | gRPC uploads, 3 ms apart; at 1 GiB all at once | 829 | 165 | 789 |
 
-Not charged: a message of the routed protocol that is still arriving (at most 16 MiB per stream), and a leader's pending writes, which have their own limit of 256 MiB.
+A message of the routed protocol is a transfer from its header to its last byte. `RecvMsg` cannot tell an idle stream from a stalled upload, and a socket's
+byte count includes other streams, pings and TLS. So `rpc.GuardReceives` reads the header and the payload from gRPC's transport stream. The cost is a
+dependence on three undocumented methods, which a test compares with `RecvMsg`.
+
+Not charged: such a message of up to 32 KiB, and a leader's pending writes, which have their own limit of 256 MiB.

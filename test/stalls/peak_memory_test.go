@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/metadata"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -25,12 +27,15 @@ import (
 // slowClientCount clients would hold three times the node's memory limit.
 const slowClientCount = 3 * memoryLimitBytes / wire.MaxValueBytes
 
-// encodeIncompleteGRPCPut returns what a gRPC client has sent just before the end of a Put of 1 MiB.
-func encodeIncompleteGRPCPut(t *testing.T) []byte {
+// encodeIncompleteGRPCMessage returns what a gRPC client of method has sent just before the end of a message of 1 MiB.
+func (f *fixture) encodeIncompleteGRPCMessage(t *testing.T, method string) []byte {
+	topology, err := rootdiffv1.NewReplicaClient(f.dialGRPC(t)).GetTopology(t.Context(), &rootdiffv1.GetTopologyRequest{})
+	require.NoError(t, err)
 	var headers bytes.Buffer
 	encoder := hpack.NewEncoder(&headers)
 	for _, field := range [][2]string{
-		{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", rootdiffv1.Store_Put_FullMethodName}, {"content-type", "application/grpc"},
+		{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", method}, {"content-type", "application/grpc"},
+		{wire.ClusterIDHeader, hex.EncodeToString(topology.ClusterId)},
 	} {
 		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}
@@ -61,22 +66,23 @@ func sendAndStall(ctx context.Context, t *testing.T, address string, request []b
 func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 	almostWholeValue := make([]byte, wire.MaxValueBytes-1)
 	for name, testCase := range map[string]struct {
-		request []byte
-		isGRPC  bool
+		request    []byte
+		grpcMethod string
 	}{
 		"HTTPUpload":        {request: fmt.Appendf(nil, "PUT /v1/kv/slow HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", wire.MaxValueBytes, almostWholeValue)},
 		"ChunkedHTTPUpload": {request: fmt.Appendf(nil, "PUT /v1/kv/slow HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s", wire.MaxValueBytes, almostWholeValue)},
 		"HTTPFollow":        {request: []byte("GET /v1/follow HTTP/1.1\r\nHost: localhost\r\n\r\n")},
-		"GRPCUpload":        {request: encodeIncompleteGRPCPut(t), isGRPC: true},
+		"GRPCUpload":        {grpcMethod: rootdiffv1.Store_Put_FullMethodName},
+		"ExchangeUpload":    {grpcMethod: rootdiffv1.Replica_Exchange_FullMethodName},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newShardedFixture(t, 16)
-			address := f.node.HTTPAddress
-			if testCase.isGRPC {
-				address = f.node.GRPCAddress
+			address, request := f.node.HTTPAddress, testCase.request
+			if testCase.grpcMethod != "" {
+				address, request = f.node.GRPCAddress, f.encodeIncompleteGRPCMessage(t, testCase.grpcMethod)
 			}
 			ctx, disconnect := context.WithCancel(t.Context())
-			defer sendAndStall(ctx, t, address, testCase.request, slowClientCount)()
+			defer sendAndStall(ctx, t, address, request, slowClientCount)()
 			defer disconnect()
 			var peakBytes int
 			for index := range 30 {
@@ -98,6 +104,34 @@ func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 			f.requirePut(t, wire.MaxValueBytes)
 		})
 	}
+}
+
+func TestStalledExchangeUploadsAreEvictedAndAnIdleStreamIsNot(t *testing.T) {
+	f := newFixture(t)
+	connection := f.dialGRPC(t)
+	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(t.Context(), &rootdiffv1.GetTopologyRequest{})
+	require.NoError(t, err)
+	idle, err := rootdiffv1.NewReplicaClient(connection).Exchange(metadata.AppendToOutgoingContext(t.Context(), wire.ClusterIDHeader, hex.EncodeToString(topology.ClusterId)))
+	require.NoError(t, err)
+	requireResponse := func(keyBytes int) {
+		require.NoError(t, idle.Send(&rootdiffv1.Requests{Reads: []*rootdiffv1.KeyRead{{Key: make([]byte, keyBytes)}}}))
+		for responses := new(rootdiffv1.Responses); len(responses.Reads) == 0; { // Heartbeats are empty.
+			responses, err = idle.Recv()
+			require.NoError(t, err)
+		}
+	}
+	requireResponse(wire.MaxValueBytes)
+
+	ctx, disconnect := context.WithCancel(t.Context())
+	request := f.encodeIncompleteGRPCMessage(t, rootdiffv1.Replica_Exchange_FullMethodName)
+	defer sendAndStall(ctx, t, f.node.GRPCAddress, request, connectionCount)()
+	defer disconnect()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Positive(t, f.readDisconnectCount(t))
+	}, time.Minute, 50*time.Millisecond)
+	requireResponse(1)
+	_, err = f.client.Put(t.Context(), []byte(largeKey), make([]byte, wire.MaxValueBytes))
+	require.NoError(t, err)
 }
 
 func (f *fixture) requirePut(t *testing.T, valueBytes int) {

@@ -73,8 +73,10 @@ type Budget struct {
 	estimatedBytes int64
 	// residentBytes is the part of stats.UsedBytes that ReserveResident has reserved.
 	residentBytes int64
-	waiters       waiterHeap
-	lastSequence  uint64
+	// incompleteBytes is the size of the messages that a streamUpload has begun and not ended.
+	incompleteBytes int64
+	waiters         waiterHeap
+	lastSequence    uint64
 	// transferring holds the accounts that wait for their client.
 	transferring map[*Account]struct{}
 	// isCheckScheduled stays true during a check, so checks do not overlap.

@@ -76,7 +76,9 @@ func startListeners(n *node) (_ *listeners, err error) {
 	}
 
 	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)
-	options := slices.Concat(rpc.NewServerOptions(), n.newLimitOptions(), authenticator.NewServerOptions(reserveUpload), n.newStartupInterceptors())
+	trackUploads := grpc.ChainStreamInterceptor(n.budget.NewStreamUploadInterceptor(rootdiffv1.Replica_Exchange_FullMethodName))
+	// trackUploads replaces RecvMsg, so the authenticator must wrap its stream to check for a revoked token.
+	options := slices.Concat(rpc.NewServerOptions(), []grpc.ServerOption{trackUploads}, n.newLimitOptions(), authenticator.NewServerOptions(reserveUpload), n.newStartupInterceptors())
 	if n.certificates != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
 		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())

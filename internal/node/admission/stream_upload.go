@@ -1,0 +1,62 @@
+package admission
+
+import (
+	"google.golang.org/grpc"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
+
+// maxUntrackedMessageBytes is the size up to which a stream's message takes no lock. It holds no more than the stream itself.
+const maxUntrackedMessageBytes = streamOverheadBytes
+
+// NewStreamUploadInterceptor makes each large message that a stream of method receives a transfer, from its
+// header to its last byte. An idle stream has none. It must be the server's first stream interceptor.
+func (b *Budget) NewStreamUploadInterceptor(method string) grpc.StreamServerInterceptor {
+	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if info.FullMethod != method {
+			return handler(service, stream)
+		}
+		// The responses have another account, so that reading them does not count as progress of an upload.
+		guarded, err := rpc.GuardReceives(stream, streamUpload{b.OpenAccount(stream.Context(), nil)})
+		if err != nil {
+			return err
+		}
+		return handler(service, guarded)
+	}
+}
+
+// streamUpload implements rpc.ReceiveGuard.
+type streamUpload struct{ account *Account }
+
+// BeginReceive cannot wait, since gRPC would buffer the message meanwhile. It refuses a Bulk message only if
+// the incomplete ones alone exceed the Bulk ceiling, which bounds a burst until eviction starts. The rest of the
+// budget does not count: the gateway's writes hold reservations that only their messages on such a stream release.
+func (u streamUpload) BeginReceive(byteCount int) error {
+	if byteCount <= maxUntrackedMessageBytes {
+		return nil
+	}
+	b := u.account.budget
+	b.mutex.Lock()
+	incompleteBytes, limitBytes := b.incompleteBytes, b.getCeilingBytes(Bulk)
+	if GetPriority(byteCount) == Bulk && incompleteBytes > limitBytes {
+		b.stats.RefusalCount++
+		b.mutex.Unlock()
+		return apierror.New(apierror.Overloaded, "the message needs %d bytes, and this node's incomplete messages hold %d; limit is %d", byteCount, incompleteBytes, limitBytes)
+	}
+	b.incompleteBytes += int64(byteCount)
+	b.mutex.Unlock()
+	u.account.BeginTransfer(byteCount)
+	return nil
+}
+
+func (u streamUpload) EndReceive(byteCount int) {
+	if byteCount <= maxUntrackedMessageBytes {
+		return
+	}
+	u.account.EndTransfer(byteCount)
+	b := u.account.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.incompleteBytes -= int64(byteCount)
+}

@@ -1,0 +1,116 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+)
+
+// ReceiveGuard observes the messages of one stream while they arrive.
+type ReceiveGuard interface {
+	// BeginReceive gets a message's size on the wire before its payload is read. An error ends the stream.
+	BeginReceive(byteCount int) error
+	// EndReceive follows each successful BeginReceive, once the read has ended.
+	EndReceive(byteCount int)
+}
+
+// transportStream is the part of gRPC's ServerTransportStream that its RecvMsg reads from. gRPC does not
+// document these methods, but has no other way to get the size of an incomplete message.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+	RecvCompress() string
+}
+
+// GuardReceives returns a stream whose RecvMsg reports to guard, and otherwise behaves as that of a server
+// with NewServerOptions. It does not call stream.RecvMsg, so it belongs in the server's first interceptor.
+func GuardReceives(stream grpc.ServerStream, guard ReceiveGuard) (grpc.ServerStream, error) {
+	actual := grpc.ServerTransportStreamFromContext(stream.Context())
+	transport, isReadable := actual.(transportStream)
+	if !isReadable {
+		return nil, status.Errorf(codes.Internal, "gRPC's transport stream %T does not implement rpc.transportStream", actual)
+	}
+	return &guardedStream{ServerStream: stream, transport: transport, guard: guard}, nil
+}
+
+type guardedStream struct {
+	grpc.ServerStream
+	transport transportStream
+	guard     ReceiveGuard
+	// header is the compression flag and the big-endian size of a message.
+	header [5]byte
+}
+
+func (s *guardedStream) RecvMsg(message any) error {
+	payload, err := s.readPayload()
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return status.Error(codes.Internal, err.Error())
+	}
+	if err != nil {
+		return err
+	}
+	defer payload.Free()
+	encoded := payload
+	if s.header[0] != 0 {
+		encoded, err = s.decompressPayload(payload)
+		if err != nil {
+			return err
+		}
+	}
+	err = codec{maxNestedCount: maxNestedMessageCount}.Unmarshal(encoded, message)
+	if err != nil {
+		return status.Errorf(codes.Internal, "decode the message: %v", err)
+	}
+	return nil
+}
+
+func (s *guardedStream) readPayload() (mem.BufferSlice, error) {
+	err := s.transport.ReadMessageHeader(s.header[:])
+	if err != nil {
+		return nil, err
+	}
+	byteCount := binary.BigEndian.Uint32(s.header[1:])
+	if byteCount > MaxMessageBytes {
+		return nil, status.Errorf(codes.ResourceExhausted, "the message has %d bytes, limit is %d", byteCount, MaxMessageBytes)
+	}
+	err = s.guard.BeginReceive(int(byteCount))
+	if err != nil {
+		return nil, err
+	}
+	defer s.guard.EndReceive(int(byteCount))
+	payload, err := s.transport.Read(int(byteCount))
+	if errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return payload, err
+}
+
+func (s *guardedStream) decompressPayload(payload mem.BufferSlice) (mem.BufferSlice, error) {
+	compressor := encoding.GetCompressor(s.transport.RecvCompress())
+	if s.header[0] != 1 || compressor == nil {
+		return nil, status.Errorf(codes.Internal, "compression flag %d is invalid with grpc-encoding %q", s.header[0], s.transport.RecvCompress())
+	}
+	compressed := payload.Reader()
+	defer compressed.Close()
+	var encoded []byte
+	reader, err := compressor.Decompress(compressed)
+	if err == nil {
+		if closer, isCloser := reader.(io.Closer); isCloser {
+			defer closer.Close()
+		}
+		encoded, err = io.ReadAll(io.LimitReader(reader, MaxMessageBytes+1))
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "decompress the message: %v", err)
+	}
+	if len(encoded) > MaxMessageBytes {
+		return nil, status.Errorf(codes.ResourceExhausted, "the decompressed message exceeds the limit of %d bytes", MaxMessageBytes)
+	}
+	return mem.BufferSlice{mem.SliceBuffer(encoded)}, nil
+}
