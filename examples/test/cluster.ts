@@ -21,7 +21,10 @@ process.on("exit", () => rmSync(binaryDirectory, { recursive: true }));
 export const binaryPath = join(binaryDirectory, "rootdiff");
 execFileSync("go", ["build", "-o", binaryPath, "./cmd/rootdiff"], { cwd: repositoryDirectory });
 
-/** Repeats check until it does not throw, and returns its result. */
+/**
+ * Repeats check until it does not throw, and returns its result. An assert.ok in check needs a message:
+ * without one, Node.js 20 parses the source at every failure, which can block for minutes under tsx.
+ */
 export async function waitUntil<Result>(check: () => Result | Promise<Result>): Promise<Result> {
   for (const deadline = Date.now() + WAIT_TIMEOUT_MS; ; await sleep(50)) {
     try {

@@ -190,7 +190,7 @@ test("a node kill in the middle of a diff resumes on another node without a repe
   warnings.length = 0;
   changeCount = 0;
   isOffline = false;
-  await waitUntil(() => assert.ok(hasLeftKilledNode));
+  await waitUntil(() => assert.ok(hasLeftKilledNode, "the page is still on the killed node"));
   await waitForBanner(page, /waiting for the cluster/);
   const killedNodeURL = proxyURLs[nodes.indexOf(killedNode!)];
   await waitUntil(() => assert.ok(warnings.some((text) => text.includes("no data") && text.includes(`(${killedNodeURL})`)), warnings.join("\n")));

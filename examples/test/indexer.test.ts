@@ -133,7 +133,7 @@ test("two partitions reach every root through a node pause and a node kill", asy
 
   const writes = writeRound(2).then(() => writeRound(3));
   const lineCount = indexers[1].outputLines.length;
-  await waitUntil(() => assert.ok(indexers[1].outputLines.length > lineCount));
+  await waitUntil(() => assert.ok(indexers[1].outputLines.length > lineCount, "no new root"));
   cluster.killNode(killedNode);
   await writes;
   await waitForRoots();

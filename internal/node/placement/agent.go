@@ -19,8 +19,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
-// view is an immutable state with what is derived from it.
-type view struct {
+// stateView is an immutable state with what is derived from it.
+type stateView struct {
 	state    *peerpb.ClusterState // nil until the node has an identity.
 	topology *rootdiffv1.Topology
 	tokens   tokenIndex
@@ -47,7 +47,7 @@ type Agent struct {
 	// firstSavedState is the state that this process stored with a new identity.
 	firstSavedState *peerpb.ClusterState
 
-	view   atomic.Pointer[view]
+	view   atomic.Pointer[stateView]
 	host   atomic.Pointer[multiraft.Host] // nil before Start.
 	leader atomic.Pointer[leader]         // Set while this node leads the metadata group.
 	// leaderID is the metadata leader that answered the last Sync, or 0.
@@ -90,7 +90,7 @@ func NewAgent(config Config) (*Agent, error) {
 	}
 	a.pool = rpc.NewPool(config.DialOptions...)
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	a.view.Store(&view{superseded: make(chan struct{})})
+	a.view.Store(&stateView{superseded: make(chan struct{})})
 	a.lastSyncedAt.Store(new(time.Now()))
 	if membership != nil {
 		a.adoptMembership(membership)
@@ -182,7 +182,7 @@ func (a *Agent) publishState(state *peerpb.ClusterState) {
 	if state.GetVersion() <= old.state.GetVersion() {
 		return
 	}
-	next := &view{state: state, topology: buildTopology(state), tokens: old.tokens, holds: old.holds, superseded: make(chan struct{})}
+	next := &stateView{state: state, topology: buildTopology(state), tokens: old.tokens, holds: old.holds, superseded: make(chan struct{})}
 	if state.Tokens.GetVersion() != old.state.GetTokens().GetVersion() {
 		next.tokens = buildTokenIndex(state.Tokens)
 	}
