@@ -43,6 +43,29 @@ user's own file. Separate base64 columns leave the text columns without any esca
 digits, so there it does get an apostrophe, which is not in its alphabet. `encoding/csv` turns CRLF inside a field into LF, so control
 characters go to base64 too.
 
+That made `12.5`, dates and telephone numbers unreadable. They now get the apostrophe, and a fifth column, `escaped`, names the cells that have one,
+so a user's own apostrophe still stays. New names for the text columns would also have worked, but would have broken more programs.
+
+## Bare quotes
+
+`24" monitor` needs `LazyQuotes`, with which an unclosed quote silently consumes the following rows. Splitting chunks by the parity of quotes breaks too.
+One scan of the quotes now finds the chunk boundaries and refuses a malformed quoted field, before `encoding/csv` parses.
+
+Files with other spellings of dates, numbers and headers import with those spellings, and a row of totals imports as a record: values are never interpreted.
+
+## Counting replaced values, and undo
+
+| Option | Verdict |
+|---|---|
+| A diff from the starting roots | Counts other writers' changes, and an undo would revert them: 3 million in a 10 s import at peak |
+| A new outcome, "replaced", in the write result | Free, but changes the replicated results, and works only after an upgrade. Not built |
+| **A probe before each put (delete if absent), and a fingerprint of each write in an undo file** | Exact, and the probe needs only `write` |
+
+With 2 million records, 5 nodes and 32 idle cores, in three alternating runs, an import took 3.0–3.5 s before and 4.9–5.3 s with probes and fingerprints.
+`del --prefix` of those keys took 0.9–1.8 s, and its undo 2.6–3.9 s. Four goroutines now hash and issue the records; that was not measured alone.
+
+The first `del --prefix` was unconditional. A model-labelled review found that its undo then lost a write made between the count and the delete.
+
 ## Restoring twice
 
 A restore must refuse a cluster with other data, yet continue after an interruption. A marker key would change a root, and a local
