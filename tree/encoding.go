@@ -3,6 +3,8 @@ package tree
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 )
 
 // The stored encoding of a node is independent of its hash. A record is full, or a delta against an
@@ -79,7 +81,7 @@ func (n *Node) appendDeltaRecord(buffer []byte) []byte {
 func (n *Node) appendKey(buffer []byte, index int) []byte {
 	key, shared := n.getKey(index), 0
 	if index > 0 {
-		shared = countCommonPrefix(n.getKey(index-1), key)
+		shared = byteprefix.CountShared(n.getKey(index-1), key)
 	}
 	return append(binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(shared)), uint64(len(key)-shared)), key[shared:]...)
 }

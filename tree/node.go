@@ -6,9 +6,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 	"unsafe"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 )
 
 const (
@@ -214,7 +215,7 @@ func (n *Node) finishKeys() {
 	if n.count == 0 {
 		return
 	}
-	n.prefixLength = uint8(min(countCommonPrefix(n.getKey(0), n.getLastKey()), math.MaxUint8))
+	n.prefixLength = uint8(min(byteprefix.CountShared(n.getKey(0), n.getLastKey()), math.MaxUint8))
 	for index := range n.getLength() {
 		binary.LittleEndian.PutUint32(n.data[4*index:], computeHead(n.getKey(index)[n.prefixLength:]))
 	}
@@ -249,19 +250,6 @@ func buildNode(level uint8, entries []entry) *Node {
 	}
 	node.finishKeys()
 	return node
-}
-
-func countCommonPrefix(first, second []byte) int {
-	length, limit := 0, min(len(first), len(second))
-	for ; length+8 <= limit; length += 8 {
-		if difference := binary.LittleEndian.Uint64(first[length:]) ^ binary.LittleEndian.Uint64(second[length:]); difference != 0 {
-			return length + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for length < limit && first[length] == second[length] {
-		length++
-	}
-	return length
 }
 
 // computeHead returns the first 4 bytes of suffix, padded with zeros, as an integer with the same order.

@@ -17,7 +17,7 @@ const modulePrefix = "github.com/fourwinds-freight/rootdiff/"
 var sharedPackages = []string{
 	"api/rootdiff/v1", "client", "mirror", "tree",
 	"internal/protocol/apierror", "internal/base/batchhash", "internal/protocol/keyspace", "internal/protocol/rpc", "internal/security/trust", "internal/base/wait",
-	"internal/base/failpoint", "internal/base/invariants", "internal/protocol/wire",
+	"internal/base/byteprefix", "internal/base/failpoint", "internal/base/invariants", "internal/protocol/wire",
 }
 
 // nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.
@@ -74,6 +74,6 @@ func TestClientHasNoServerDependency(t *testing.T) {
 }
 
 func TestTreeIsIndependent(t *testing.T) {
-	assertOnlyImports(t, "tree", []string{"internal/base/batchhash", "internal/base/invariants"})
+	assertOnlyImports(t, "tree", []string{"internal/base/batchhash", "internal/base/byteprefix", "internal/base/invariants"})
 	assert.NotContains(t, listDependencies(t, "tree"), "net")
 }

@@ -31,9 +31,10 @@ func (s *holdSet) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
+// readHoldSet reads no holds for version 0, which has none.
 func readHoldSet(decoder *wire.Decoder) holdSet {
 	set := holdSet{version: decoder.ReadUvarint()}
-	for count := decoder.ReadUvarint(); count > 0 && decoder.Err() == nil; count-- {
+	for count := decoder.ReadUvarint(); count > 0 && set.version > 0 && decoder.Err() == nil; count-- {
 		set.holds = append(set.holds, history.Hold{FromGeneration: decoder.ReadUvarint(), ToGeneration: decoder.ReadUvarint() - 1, HorizonMs: decoder.ReadUvarint()})
 	}
 	return set

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -60,7 +61,7 @@ func encodeChangeIndex(groups *keyGroups, number uint32, writeGroup func([]byte)
 	order := groups.keys.sortIndexes()
 	for position, index := range order {
 		key, group := groups.keys.getKey(index), &groups.groups[index]
-		sharedLength := countSharedBytes(key, previousKey)
+		sharedLength := byteprefix.CountShared(key, previousKey)
 		earlierVersions = earlierVersions[:0]
 		for versionIndex := group.first; versionIndex != group.last; versionIndex = groups.versions[versionIndex].next {
 			earlierVersions = appendVersion(earlierVersions, &groups.versions[versionIndex], number)

@@ -1,11 +1,10 @@
 package history
 
 import (
-	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -46,19 +45,6 @@ func makeRank(index int, key []byte, sharedLength int) rank {
 		return equalCode<<32 | rank(index)
 	}
 	return rank((maxCodeOffset-sharedLength)<<8|int(key[sharedLength]))<<32 | rank(index)
-}
-
-func countSharedBytes(first, second []byte) int {
-	length, limit := 0, min(len(first), len(second))
-	for ; length+8 <= limit; length += 8 {
-		if difference := binary.LittleEndian.Uint64(first[length:]) ^ binary.LittleEndian.Uint64(second[length:]); difference != 0 {
-			return length + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for length < limit && first[length] == second[length] {
-		length++
-	}
-	return length
 }
 
 func (m *merger) seek(keyRange tree.Range) (err error) {
@@ -102,7 +88,7 @@ func (m *merger) readHead(index int, previousKey []byte) (rank, error) {
 	if found, err := m.sources[index].next(head); !found || err != nil {
 		return endCode<<32 | rank(index), err
 	}
-	return makeRank(index, head.key, countSharedBytes(head.key, previousKey)), nil
+	return makeRank(index, head.key, byteprefix.CountShared(head.key, previousKey)), nil
 }
 
 func isUndecided(first, second rank) bool {
@@ -112,7 +98,7 @@ func isUndecided(first, second rank) bool {
 // compareKeys decides a match of equal codes, and makes the loser's code relative to the winner.
 func (m *merger) compareKeys(older, newer rank) (winner, loser rank) {
 	olderKey, newerKey := m.heads[older.getIndex()].key, m.heads[newer.getIndex()].key
-	length := countSharedBytes(olderKey, newerKey)
+	length := byteprefix.CountShared(olderKey, newerKey)
 	if length == len(olderKey) || length < len(newerKey) && olderKey[length] < newerKey[length] {
 		return older, makeRank(newer.getIndex(), newerKey, length)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
@@ -51,7 +52,7 @@ func (w *runWriter) addKey(r *reader, key []byte, states []keyVersion) error {
 			w.group = binary.AppendUvarint(w.group, w.streams[id].Len())
 		}
 	}
-	sharedLength, last := countSharedBytes(key, w.previousKey), &states[len(states)-1]
+	sharedLength, last := byteprefix.CountShared(key, w.previousKey), &states[len(states)-1]
 	w.group = appendKeyState(wire.AppendBytes(binary.AppendUvarint(w.group, uint64(sharedLength)), key[sharedLength:]), last)
 	w.previousKey = append(w.previousKey[:0], key...)
 	if w.description.Kind != baseRun {
