@@ -242,7 +242,7 @@ func (s *simulator) kill(id NodeID) {
 func (s *simulator) cutPower(id NodeID) {
 	node := s.getNode(id)
 	s.newLogger(node).Debug("lost power")
-	node.fs = node.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: s.random.IntN(100), RNG: s.random})
+	node.fs = cloneAfterPowerLoss(s.t, node.fs, s.random.IntN(100), s.random)
 	node.process, node.machines, node.markerFS = nil, node.machines.cloneDisk(), vfs.NewMem()
 }
 
