@@ -472,6 +472,21 @@ These ran for 150 s each, three at a time, on builds from `db62477` to `4e43320`
 its report probably never reached the metadata leader: on that machine its 20 ms of every 520 gave it almost no CPU. The leader then waits for 5 s of silence and its next round, of up to 1 s. With the 4 s of the verdict, that leaves no margin.
 `convergence` and `staleness_reported` held. It was the only miss in 23 stutters. Neither the limit nor the system was changed.
 
+### Runs on the final code
+
+Seeds 2117–2119 passed on `387d9f8`, with 65 faults and 664,681 writes. Seeds 3026–3053 and 3126–3153 ran on `6a97c16`, two at a time on each of 14 virtual machines of 8 cores, which were about 90% busy.
+Fifty passed. No verdict on a write, root, diff or scan failed. No seed was repeated, and none of these failures is fixed.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 3039 | A stuttering node still relayed after 10 s, and no longer at 10.4 s | As in 2110: the status showed it as not live |
+| 3026, 3138 | A node with stalled reads still relayed after 10 s | Not found. The status showed it as live and unhealthy, with a process that stopped for 2.2 and 5.4 s. In 3026 its verdict came after 4 s. Like 2110 and 3039, both had `-large-cluster` |
+| 3035 | A stuttering node passed `/readyz` after 10 s | Its log shows that it became healthy for 1 s during the fault. Why is unknown. A long pause counts as one period, and the next verdict reported one of 2.1 s |
+| 3027 | `convergence` of one shard took 2.08 s after `old_disk_election` | Not traced. The next slowest of all runs took 1.27 s, after the same fault |
+| 3137 | `commits_unaffected`: a median of 3.1 ms before the stall and 25.8 ms during it; slowest 107 ms | Not traced. The machine's other run began at about the same time, and may have taken its CPU |
+
+[separate-machines.md](separate-machines.md#with-sorted-runs-and-format-2) has the runs with real power losses.
+
 ## Not covered
 
 Independent faults that overlap on one machine, failed syncs, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.

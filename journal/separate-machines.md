@@ -124,3 +124,26 @@ In schedule B the processes were started 20–25 ms after the window's end, with
 No node logged an error in either schedule.
 
 Two trials of the scripts on machines of 1 core were stopped before any verdict. The analyses are model-labelled.
+
+## With sorted runs and format 2
+
+`6a97c16` ran each schedule once per seed, on machines of 8 cores. The analyses are model-labelled.
+
+| Seeds | Schedule | Result |
+|---|---|---|
+| 2210–2215 | Six clusters with TLS on 5 machines: two releases, one with hooks, three with `-small-limits`; two had 5 replicas. Window 40–120. One machine cut off 42–48 and without power 43–46; one-way 52–57; 2:3 partition 60–66, with a power loss in the majority; all paused 69–73; 5% loss, 10% reordering and 5% duplication 76–82; all without power 85–88 and 89–92; emptied disk 99; all without power 115–120 | Passed, 0.49–0.70 s |
+| 2200 | Under `peak`, as above, with 5 million records, TLS and tokens | **Missed `convergence`: 3.47 s** |
+| 2220 | The same on the same machines, without TLS | **Missed `convergence`: 6.01 s** |
+
+Every other verdict held. Each time the benchmark verified 10,960 shard copies with no violation and no failed write, and failed its limits on latency and disconnections (262 and 945).
+
+| Seconds until "node started" on machine | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2200 | **1.86** | 0.78 | 0.60 | 0.54 | 0.80 | 0.74 | 0.43 | 0.67 |
+| 2220 | 0.74 | 0.44 | 0.52 | 0.36 | 0.43 | 0.81 | 0.39 | **2.93** |
+
+Both slow nodes lost their time before the first log line, which follows the opening of the write-ahead log. The one in 2220 had twice reported itself unhealthy for slow syncs, so its disk may be the cause.
+The last roots came 1.6 and 3.1 s after the slowest node, against 1.0 s in the one run that has ever met the bound. TLS is not the cause.
+
+**Whether this is a regression is not known.** The earlier code was not run on these machines, and its own runs took 1.55 to 4.43 s. `peak` now has ordinary traffic, which is heavier than theirs.
+Neither start was profiled, and the miss is not fixed. The partition of 1,000 nodes was not repeated.
