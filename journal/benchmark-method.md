@@ -66,3 +66,8 @@ What went wrong:
 - **That run's second attempt broke off after its catch-ups, before their diffs were checked.** They are now checked before the first fault too.
 - **CPU per delivered key came out negative** on 12 machines, where the live writes alone took 19–22 cores. It is now left out unless the catch-up took a quarter of the CPU time.
 - **Expiring the load's history saved no disk** in the end (2,087 MB against 2,023 MB per replica after an hour, one run each): most of the excess is merged segments that await compaction. The option was removed.
+- **The writer copied a popular key's pending versions on every acknowledgement**, which made a backlog quadratic: on 12 machines one writer took 45 s to drain on an idle cluster.
+- **Merges fell behind a load at full speed**, and filled 9 machines' disks with the new layout too. The last hour now pauses four times for them.
+- **The full-size run had its storm before its steady state**, because consumers that return from old roots are then in place for it. The storm timed out, and the steady state was never measured. Measure the steady state first.
+- **Retained bytes per write are noisy over one hour** (31, 125 and 179 in three runs), since the merged segments cycle by more than an hour adds. Six hours gave 111.
+- **One machine does not separate the versions on `peak`.** The nodes used 17–20 cores at both 200,000 and 300,000 writes/s, and 15.7 at 90,000, so the fixed costs dominate. The series ran while 208 other virtual machines of the same project were busy, perhaps on the same hosts.
