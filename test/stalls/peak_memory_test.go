@@ -63,6 +63,12 @@ func sendAndStall(ctx context.Context, t *testing.T, address string, request []b
 	return clients.Wait
 }
 
+// readUsedHeapBytes returns the heap in use, or the resident memory if that is less. goheap.AdviseHugePages
+// briefly allocates a whole memory limit that it never touches, which counts only in the first.
+func (f *fixture) readUsedHeapBytes(t *testing.T) int {
+	return min(f.readNumber(t, "/metrics", "go_memstats_heap_inuse_bytes"), f.readNumber(t, "/metrics", "process_resident_memory_bytes"))
+}
+
 func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 	almostWholeValue := make([]byte, wire.MaxValueBytes-1)
 	for name, testCase := range map[string]struct {
@@ -93,7 +99,7 @@ func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 					require.NoError(t, err)
 					disconnect()
 				}
-				peakBytes = max(peakBytes, f.readNumber(t, "/metrics", "go_memstats_heap_inuse_bytes"))
+				peakBytes = max(peakBytes, f.readUsedHeapBytes(t))
 				time.Sleep(100 * time.Millisecond)
 			}
 			t.Logf("the heap reached %d MiB", peakBytes>>20)
