@@ -62,7 +62,7 @@ Files with other spellings of dates, numbers and headers import with those spell
 | **A probe before each put (delete if absent), and a fingerprint of each write in an undo file** | Exact, and the probe needs only `write` |
 
 With 2 million records, 5 nodes and 32 idle cores, in three alternating runs, an import took 3.0–3.5 s before and 4.9–5.3 s with probes and fingerprints.
-`del --prefix` of those keys took 0.9–1.8 s, and its undo 2.6–3.9 s. Four goroutines now hash and issue the records; that was not measured alone.
+`del --prefix` of those keys took 0.9–1.8 s, and its undo 2.6–3.9 s. Four goroutines now hash and issue the records; that was not measured, so the manual has these figures.
 
 The first `del --prefix` was unconditional. A model-labelled review found that its undo then lost a write made between the count and the delete.
 

@@ -64,7 +64,7 @@ func sendAndStall(ctx context.Context, t *testing.T, address string, request []b
 }
 
 // readUsedHeapBytes returns the heap in use, or the resident memory if that is less. goheap.AdviseHugePages
-// briefly allocates a whole memory limit that it never touches, which counts only in the first.
+// briefly allocates a whole memory limit without touching it, which counts only in the first.
 func (f *fixture) readUsedHeapBytes(t *testing.T) int {
 	return min(f.readNumber(t, "/metrics", "go_memstats_heap_inuse_bytes"), f.readNumber(t, "/metrics", "process_resident_memory_bytes"))
 }

@@ -26,6 +26,11 @@ const (
 var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 // replica is one member of a group. Only its worker uses it.
+//
+// Its state has three parts. The proof says how far the disk is trusted: proofPolling exchanges no Raft
+// messages, proofCatchingUp follows but does not campaign, and proofComplete has no restriction. The
+// machineState says whether entries are applied, which only machineOpen does. Raft's role exists only
+// while node is set, and leadership only while that role is leader.
 type replica struct {
 	worker *worker
 	slot   *groupSlot

@@ -26,7 +26,7 @@ type Replica struct {
 
 	applier
 	proposer     proposer
-	view         view
+	view         readerState
 	digests      digestRing
 	durableIndex atomic.Uint64
 	writeCount   atomic.Uint64

@@ -26,8 +26,8 @@ type positionWaiter struct {
 	done     func(error)
 }
 
-// view is what readers may know of the applier's progress.
-type view struct {
+// readerState is what readers may know of the applier's progress.
+type readerState struct {
 	mutex     sync.Mutex // Never held during a callback.
 	applied   wire.Position
 	clockMs   uint64
@@ -49,7 +49,7 @@ func (r *Replica) setApplied(position wire.Position, clockMs uint64) {
 }
 
 // setPublished wakes the waiters that root covers and reports whether the position advanced.
-func (v *view) setPublished(root wire.Root) (advanced bool) {
+func (v *readerState) setPublished(root wire.Root) (advanced bool) {
 	var covered []*positionWaiter
 	v.mutex.Lock()
 	advanced, v.published = root.Position != v.published.Position, root

@@ -81,7 +81,8 @@ func (m *Measurement) verifyForeignCopies() {
 		case !found || actual.Generation < expected.Generation:
 			unverifiedCount++
 		default:
-			if m.ViolationCount++; len(m.Violations) < maxExampleCount {
+			m.ViolationCount++
+			if len(m.Violations) < maxExampleCount {
 				m.Violations = append(m.Violations, fmt.Sprintf("%s: the final copy of shard %d is wrong", actual.Consumer, actual.Timeline%m.ShardCount))
 			}
 		}

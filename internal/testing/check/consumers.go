@@ -230,10 +230,12 @@ func (r *run) followUntilError(ctx context.Context, random *rand.Rand, follower 
 			})
 			cursors[batch.Shard], hasBatch[batch.Shard] = batch.Cursor, true
 		}
-		if delete(caughtUp, batch.Shard); batch.CaughtUp && !hasCrashed && !fails {
+		delete(caughtUp, batch.Shard)
+		if batch.CaughtUp && !hasCrashed && !fails {
 			caughtUp[batch.Shard] = Position(batch.Position)
 		}
-		if hasCrashed = hasCrashed || fails && random.IntN(3) > 0; hasCrashed {
+		hasCrashed = hasCrashed || fails && random.IntN(3) > 0
+		if hasCrashed {
 			return client.StopFollow(errInjected)
 		} else if fails {
 			return errInjected

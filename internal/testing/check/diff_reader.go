@@ -158,7 +158,8 @@ func (r *run) readDiff(ctx context.Context, random *rand.Rand, diff *Diff, optio
 		if errors.Is(err, client.ErrInvalidArgument) && !diff.IsFromInvalid {
 			r.recordFailure("%s is valid, and failed with: %v", diff, err)
 		}
-		if failureCount++; diff.IsRefused {
+		failureCount++
+		if diff.IsRefused {
 			break
 		}
 	}

@@ -180,7 +180,8 @@ func (r *run) readLines(ctx context.Context, target url.URL) (lines []httpMessag
 	if lines, err = r.callHTTP(ctx, http.MethodGet, target, http.Header{}, nil); err != nil {
 		return nil, last, err
 	}
-	if last = lines[len(lines)-1]; !last.Done {
+	last = lines[len(lines)-1]
+	if !last.Done {
 		return nil, last, fmt.Errorf("GET %s: the response has no done line", target.Path)
 	}
 	return lines[:len(lines)-1], last, nil

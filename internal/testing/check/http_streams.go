@@ -28,7 +28,8 @@ func (r *run) readEvents(ctx context.Context, random *rand.Rand, path string, qu
 	query = maps.Clone(query)
 	var shards []string
 	for _, shard := range r.shards {
-		if shards = append(shards, fmt.Sprint(shard)); cursors[shard] != "" {
+		shards = append(shards, fmt.Sprint(shard))
+		if cursors[shard] != "" {
 			query.Add("cursor", string(cursors[shard]))
 		}
 	}

@@ -86,7 +86,8 @@ func (w *idempotentWriter) sendNewWrite(ctx context.Context, shard uint32) {
 		result, _, err := w.sendAttempt(ctx, q.Write, q.operations)
 		if isAnswer(err) {
 			w.endWrite(q.Write, result, err)
-			if w.answered = append(w.answered, q); err == nil {
+			w.answered = append(w.answered, q)
+			if err == nil {
 				applyWrite(w.contents, q.Write)
 			}
 			return

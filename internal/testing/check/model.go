@@ -242,7 +242,8 @@ func (s *shardModel) findContents(root Hash, acknowledged, unknown []*Write, bud
 			if s.history.IsShared || s.computeRootWith(assignment) == root {
 				return assignment, subset, true
 			}
-			if budget--; budget == 0 {
+			budget--
+			if budget == 0 {
 				return nil, nil, false
 			}
 		}

@@ -35,7 +35,8 @@ type Verdict struct {
 }
 
 func (v *Verdict) addViolation(format string, arguments ...any) {
-	if v.ViolationCount++; len(v.Violations) < maxListedViolations {
+	v.ViolationCount++
+	if len(v.Violations) < maxListedViolations {
 		v.Violations = append(v.Violations, fmt.Sprintf(format, arguments...))
 	}
 }

@@ -374,7 +374,8 @@ func (r *run) recordFinalContents(ctx context.Context, timeout time.Duration) er
 
 func (r *run) awaitExternalFaults(ctx context.Context) error {
 	r.logProgress("faults may be injected from Unix time %d to %d", r.startTime.Add(r.FaultsFrom).Unix()+1, r.startTime.Add(r.FaultsUntil).Unix())
-	if wait.Sleep(ctx, r.FaultsFrom-r.getTime()); r.OnFaultWindow != nil {
+	wait.Sleep(ctx, r.FaultsFrom-r.getTime())
+	if r.OnFaultWindow != nil {
 		r.OnFaultWindow()
 	}
 	wait.Sleep(ctx, r.FaultsUntil-time.Second-r.getTime())

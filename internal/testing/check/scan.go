@@ -64,7 +64,8 @@ func (r *run) runScanner(ctx context.Context) {
 		for failureCount := 1; err != nil && failureCount < maxDiffRetries; failureCount++ {
 			err = r.readScan(ctx, random, scan)
 		}
-		if scan.Return = r.getTime(); err != nil {
+		scan.Return = r.getTime()
+		if err != nil {
 			scan.Error = err.Error()
 		}
 		if ctx.Err() == nil {
@@ -151,7 +152,8 @@ func validateScans(m *model, verdict *Verdict) {
 			}
 			continue
 		}
-		if complete = append(complete, scan); scan.UsesHTTP {
+		complete = append(complete, scan)
+		if scan.UsesHTTP {
 			httpCount++
 		}
 		if scan.Limit != 0 && len(scan.Records) > scan.Limit {

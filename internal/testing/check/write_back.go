@@ -44,7 +44,8 @@ func (r *run) runWriteBackLoop(ctx context.Context) {
 			if err := writeKey(ctx); err != nil {
 				return err
 			}
-			if chain.Length++; chain.Length > maxWriteBackDepth {
+			chain.Length++
+			if chain.Length > maxWriteBackDepth {
 				return errChainEnded
 			}
 			return nil

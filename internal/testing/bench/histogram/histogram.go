@@ -48,7 +48,8 @@ func (h *Histogram) GetQuantileMs(quantile float64) float64 {
 	rank := uint64(math.Ceil(quantile * float64(h.Count)))
 	var seen uint64
 	for index, count := range h.Buckets {
-		if seen += count; seen >= rank {
+		seen += count
+		if seen >= rank {
 			shift := max(index>>subBucketBits-1, 0)
 			upperUs := int64(index-shift<<subBucketBits+1)<<shift - 1
 			return float64(min(upperUs, h.MaxUs)) / 1000
