@@ -84,8 +84,12 @@ func (p *writerPool) limitRequest(ctx context.Context, segment *loadSegment, sch
 
 // sendSchedule sends segment and its successors, and waits for the outcome of every request.
 func (w *writer) sendSchedule(ctx context.Context, segment *loadSegment) error {
-	for ; segment != nil && ctx.Err() == nil; segment = segment.next {
+	for ; segment != nil; segment = segment.next {
 		w.sendSegment(ctx, segment)
+		// Only a writer that has seen segment.endUs may read segment.next, and a cancelled one has not.
+		if ctx.Err() != nil {
+			break
+		}
 	}
 	for w.heldKeyCount > 0 && ctx.Err() == nil {
 		time.Sleep(minSleep)
