@@ -20,6 +20,9 @@ type Builder struct {
 	store *history.Store
 	// seed is non-nil from StartAt until the store has reached that root.
 	seed *seedProgress
+	// stepOrigin is non-nil while the store holds only the first keys of the change set after that root. Each of
+	// them has its last version, so a replay of the whole change set may follow.
+	stepOrigin *wire.Root
 	// isResumable is false before StartAt, and while the store holds writes that no source can continue from.
 	isResumable  bool
 	hasUnflushed bool
@@ -32,10 +35,16 @@ type seedProgress struct {
 
 // encodeProgress returns the state of a flush before Finish. No shard state begins with a zero byte.
 func (b *Builder) encodeProgress() []byte {
-	if b.seed == nil {
-		return []byte{0}
+	encodeRoot := func(root wire.Root) []byte {
+		return append(wire.AppendUvarints([]byte{0}, root.Epoch, root.Generation), root.Hash[:]...)
 	}
-	return wire.AppendBytes(append(wire.AppendUvarints([]byte{0}, b.seed.root.Epoch, b.seed.root.Generation), b.seed.root.Hash[:]...), b.seed.lastKey)
+	switch {
+	case b.seed != nil:
+		return wire.AppendBytes(encodeRoot(b.seed.root), b.seed.lastKey)
+	case b.stepOrigin != nil:
+		return encodeRoot(*b.stepOrigin)
+	}
+	return []byte{0}
 }
 
 // OpenBuilder opens or creates the store in directory, which may also be a copy of a replica's.
@@ -47,17 +56,25 @@ func OpenBuilder(environment *history.Environment, directory string) (*Builder, 
 	b := &Builder{store: store, isResumable: state != nil}
 	if len(state) > 1 && state[0] == 0 {
 		decoder := wire.NewDecoder(state[1:])
-		b.seed = &seedProgress{root: wire.Root{Position: wire.Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}}}
-		copy(b.seed.root.Hash[:], decoder.ReadFixed(tree.HashSize))
-		b.seed.lastKey, b.isResumable = decoder.ReadBytes(), decoder.Err() == nil
+		root := wire.Root{Position: wire.Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}}
+		copy(root.Hash[:], decoder.ReadFixed(tree.HashSize))
+		if decoder.Len() == 0 {
+			b.stepOrigin = &root
+		} else {
+			b.seed = &seedProgress{root, decoder.ReadBytes()}
+		}
+		b.isResumable = decoder.Err() == nil
 	}
 	return b, nil
 }
 
 // GetRoot returns the root from which Advance would replay. Without one, the store must be empty and needs StartAt.
 func (b *Builder) GetRoot() (root wire.Root, found bool) {
-	if b.seed != nil {
+	switch {
+	case b.seed != nil:
 		return b.seed.root, b.isResumable
+	case b.stepOrigin != nil:
+		return *b.stepOrigin, b.isResumable
 	}
 	return b.store.GetCurrentRoot(), b.isResumable
 }
@@ -146,13 +163,15 @@ func (b *Builder) Advance(ctx context.Context, fetcher *Fetcher, target wire.Roo
 			if err := b.stageChanges(set); err != nil {
 				return err
 			}
+			if next.isIncomplete {
+				return b.publishStep(next.roots[0], next.roots[1].Root)
+			}
 			if err := b.publishRoot(next.roots[index+1].Root, next.roots[index].SupersededMs); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-
 }
 
 func (b *Builder) stageChanges(set changeSet) error {
@@ -166,14 +185,43 @@ func (b *Builder) stageChanges(set changeSet) error {
 	return nil
 }
 
+func (b *Builder) publishPosition(position wire.Position, clockMs uint64) (root wire.Root, err error) {
+	if b.stepOrigin == nil {
+		root, _, err = b.store.Publish(position, clockMs)
+		return root, err
+	}
+	// An earlier attempt may have skipped position as expired.
+	if current := b.store.GetCurrentRoot(); position.Generation <= current.Generation {
+		return root, fmt.Errorf("%w: expected a position after the step %s, actual %s", ErrRootMismatch, current.Position, position)
+	}
+	root, _, err = b.store.PublishAfterStep(position, clockMs)
+	return root, err
+}
+
+// publishStep moves the staged part of the change set between two roots to the store, which can flush it. A step is
+// larger than a log entry, so the generations between the roots rarely run out. The writes then stay staged.
+func (b *Builder) publishStep(from history.RootRecord, to wire.Root) error {
+	position := wire.Position{Epoch: max(from.Epoch, 1), Generation: b.store.GetCurrentRoot().Generation + 1}
+	if position.Generation >= to.Generation {
+		return nil
+	}
+	if _, err := b.publishPosition(position, from.SupersededMs); err != nil {
+		return err
+	}
+	b.stepOrigin = &from.Root
+	b.markResumable()
+	return nil
+}
+
 func (b *Builder) publishRoot(expected wire.Root, clockMs uint64) error {
-	actual, _, err := b.store.Publish(expected.Position, clockMs)
+	actual, err := b.publishPosition(expected.Position, clockMs)
 	if err != nil {
 		return err
 	}
 	if actual != expected {
 		return fmt.Errorf("%w: expected %s, actual %s", ErrRootMismatch, expected, actual)
 	}
+	b.stepOrigin = nil
 	b.markResumable()
 	return nil
 }
@@ -194,7 +242,12 @@ func (b *Builder) flush(state []byte) error {
 }
 
 // Finish makes the store durable with state, the shard state that belongs to its root.
-func (b *Builder) Finish(state []byte) error { return errors.Join(b.flush(state), b.store.GetDamage()) }
+func (b *Builder) Finish(state []byte) error {
+	if b.stepOrigin != nil {
+		return fmt.Errorf("%w: the store holds a part of the change set after %s", ErrRootMismatch, b.stepOrigin.Position)
+	}
+	return errors.Join(b.flush(state), b.store.GetDamage())
+}
 
 // Close saves the progress, and closes the store. It may be called again.
 func (b *Builder) Close() (err error) {

@@ -1,6 +1,7 @@
 package historysync
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -174,6 +175,8 @@ type span struct {
 	roots     []history.RootRecord
 	changes   []changeSet
 	byteCount int
+	// isIncomplete marks a span with the first keys of one change set. The next span has the same roots.
+	isIncomplete bool
 }
 
 type changeSet struct {
@@ -185,6 +188,15 @@ func (s *span) halve() {
 	count := len(s.changes) / 2
 	clear(s.changes[count:])
 	s.roots, s.changes, s.byteCount = s.roots[:count+1], s.changes[:count], s.byteCount/2
+}
+
+// takeCompleteKeys removes and returns the keys of the only change set except its last, of which more versions may follow.
+func (s *span) takeCompleteKeys() *span {
+	set := s.changes[0]
+	last := len(set.writes) - 1
+	count := sort.Search(last, func(index int) bool { return bytes.Equal(set.writes[index].Key, set.writes[last].Key) })
+	s.changes[0], s.byteCount = changeSet{slices.Clone(set.writes[last:]), slices.Clone(set.depths[last:])}, 0
+	return &span{roots: s.roots, changes: []changeSet{{set.writes[:count], set.depths[:count]}}, isIncomplete: true}
 }
 
 // addVersions distributes a page to the change sets, and moves query past it.
@@ -207,7 +219,9 @@ func (s *span) addVersions(data []byte, query *peerpb.HistoryQuery) error {
 
 // fetchSpan returns the change sets between the first roots, at least one. It also shortens a span that no source can
 // continue, because each source may need a damaged block only for a different part of it.
-func (f *Fetcher) fetchSpan(ctx context.Context, roots []history.RootRecord) (*span, error) {
+//
+// One change set can exceed SpanBytes: that of a gap after a held root may have every key. Its first keys go to emit.
+func (f *Fetcher) fetchSpan(ctx context.Context, roots []history.RootRecord, emit func(*span) error) (*span, error) {
 	result := &span{roots: roots, changes: make([]changeSet, len(roots)-1)}
 	query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_VERSIONS, From: roots[0].ToProto()}
 	for {
@@ -223,8 +237,14 @@ func (f *Fetcher) fetchSpan(ctx context.Context, roots []history.RootRecord) (*s
 		if err != nil || answer.IsDone {
 			return result, err
 		}
-		if result.byteCount > 2*f.getSpanBytes() && len(result.changes) > 1 {
+		switch {
+		case result.byteCount <= 2*f.getSpanBytes():
+		case len(result.changes) > 1:
 			result.halve()
+		case len(result.changes[0].writes) > 0:
+			if err := emit(result.takeCompleteKeys()); err != nil {
+				return nil, err
+			}
 		}
 	}
 }
@@ -240,7 +260,7 @@ func (f *Fetcher) fetchSpans(ctx context.Context, from, target wire.Root, emit f
 				return fmt.Errorf("roots after %s: %w", from.Position, err)
 			}
 		}
-		next, err := f.fetchSpan(ctx, roots[:min(len(roots), spanRoots+1)])
+		next, err := f.fetchSpan(ctx, roots[:min(len(roots), spanRoots+1)], emit)
 		if err != nil {
 			return fmt.Errorf("versions after %s: %w", from.Position, err)
 		}

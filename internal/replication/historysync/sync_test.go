@@ -291,3 +291,61 @@ func TestPartialStoreServesNoDiffAcrossItsSeed(t *testing.T) {
 	_, err = store.ReadDiffPage(history.DiffRequest{From: &first, To: last})
 	require.NoError(t, err)
 }
+
+func TestSourcesWithDamagedTrailersYieldTheWholeHistory(t *testing.T) {
+	f := newShardFixture(t, 8, 120)
+	expected := f.readHistory(f.openSource("/replica0"), f.roots[0])
+	for directory, fraction := range map[string]float64{"/replica0": 0.1, "/replica1": 0.8} {
+		files := f.openSource(directory).ListFiles()
+		data, err := f.fs.UnsafeGetFileDataBuffer(f.fs.PathJoin(directory, files[int(fraction*float64(len(files)))].Name))
+		require.NoError(t, err)
+		data[len(data)-1] ^= 1
+		require.NoError(t, f.fs.RemoveAll(f.fs.PathJoin(directory, "catalog")))
+	}
+	require.NoError(t, f.buildStore("/repaired", &Fetcher{Local: f.openSource("/replica0"), Peers: []Source{f.openPeer("/replica1")}}, f.roots[0]))
+	require.True(t, expected == f.readHistory(f.openSource("/repaired"), f.roots[0]))
+}
+
+func TestHeldGapIsReplayedInBoundedSteps(t *testing.T) {
+	f := newShardFixture(t, 9, 200)
+	held, last := f.roots[5], f.roots[200]
+	// The hold also covers the generations of the first steps.
+	holds := []history.Hold{{FromGeneration: held.Generation, ToGeneration: held.Generation + 2}}
+	f.stores[0].SetHolds(holds)
+	f.stores[0].SetHorizon(10*190 + 1)
+	peer := &meteredSource{LocalSource: &LocalSource{Frozen: f.stores[0].Freeze()}, remainingQueries: math.MaxInt}
+	defer peer.LocalSource.Close()
+	fetcher := &Fetcher{Peers: []Source{peer}, SpanBytes: 16 << 10}
+	require.NoError(t, fetcher.fetchSpans(t.Context(), held, last, func(next *span) error {
+		byteCount := 0
+		for _, write := range next.changes[0].writes {
+			byteCount += len(write.Value)
+		}
+		require.Less(t, byteCount, 6*fetcher.getSpanBytes())
+		return nil
+	}))
+
+	// The first attempt ends within the gap.
+	peer.remainingQueries = 70
+	require.ErrorIs(t, f.buildStore("/repaired", fetcher, held), ErrUnreadable)
+	interrupted, err := OpenBuilder(f.environment, "/repaired")
+	require.NoError(t, err)
+	require.Equal(t, &held, interrupted.stepOrigin)
+	require.NoError(t, interrupted.Close())
+	peer.remainingQueries = math.MaxInt
+	require.NoError(t, f.buildStore("/repaired", fetcher, held))
+	repaired := f.openSource("/repaired")
+	roots, err := repaired.ListRoots(held.Position, 2)
+	require.NoError(t, err)
+	require.Equal(t, []wire.Root{held, f.roots[190]}, []wire.Root{roots[0].Root, roots[1].Root})
+	request := history.DiffRequest{From: &held, To: last, OldValues: true}
+	expected, err := peer.ReadDiffPage(request)
+	require.NoError(t, err)
+	actual, err := repaired.ReadDiffPage(request)
+	require.NoError(t, err)
+	require.Equal(t, expected.ChangeCount, actual.ChangeCount)
+	require.True(t, f.readHistory(peer.LocalSource, f.roots[190]) == f.readHistory(repaired, f.roots[190]))
+	request.From = &wire.Root{Position: wire.Position{Epoch: held.Epoch, Generation: held.Generation + 1}}
+	_, err = repaired.ReadDiffPage(request)
+	require.ErrorIs(t, err, history.ErrRootNotRetained)
+}

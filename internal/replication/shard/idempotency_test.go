@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
 // newKeyedCommand puts the same key once for each of the idempotency keys [first, first+count).
@@ -87,4 +89,53 @@ func TestKeyLimitEndsWithTheFirstEntryOfVersion2(t *testing.T) {
 	f.applyProposal(proposal)
 	require.Equal(t, []byte{wire.OutcomeUnchanged}, pending.Outcomes)
 	require.Equal(t, []byte{wire.OutcomeIdempotencyMismatch}, f.execute(newKeyedCommand(2, 1, 1)).Outcomes)
+}
+
+// damageRecorder is a group that accepts reports of damage.
+type damageRecorder struct {
+	*fixture
+	reports chan error
+}
+
+func (g damageRecorder) ReportDamage(err error) {
+	select {
+	case g.reports <- err:
+	default:
+	}
+}
+
+func TestScrubFindsADamagedIdempotencyFileAndNoWriteAppliesTwice(t *testing.T) {
+	const period, keyCount = 20 * time.Millisecond, 5000
+	f := newFixture(t)
+	f.execute(newKeyedCommand(1, 0, keyCount))
+	require.Eventually(t, func() bool {
+		f.applyProposal(multiraft.Proposal{})
+		f.flush()
+		return len(f.replica.listDurableKeyFiles()) > 0
+	}, time.Minute, time.Millisecond)
+	require.NoError(t, f.replica.Close())
+	filesystem := f.manager.config.FS.(*vfs.MemFS)
+	data, err := filesystem.UnsafeGetFileDataBuffer(f.manager.getPath(0, "") + "/idempotency/0000000001.run")
+	require.NoError(t, err)
+	data[len(data)/2] ^= 1
+
+	f.manager.config.History = history.NewEnvironment(history.Config{FS: filesystem, ScrubPeriod: period})
+	defer func() { require.NoError(t, f.manager.config.History.Close()) }()
+	group := damageRecorder{f, make(chan error, 1)}
+	f.replica, err = f.manager.openReplica(0, group)
+	require.NoError(t, err)
+	select {
+	case err := <-group.reports:
+		require.ErrorIs(t, err, multiraft.ErrDamaged)
+	case <-time.After(time.Minute):
+		t.Fatal("the scrub reported no damage")
+	}
+
+	// A retry of the same keys fails at the damaged block.
+	f.replica.SetLeader(true)
+	f.propose(newKeyedCommand(2, 0, keyCount))
+	proposal, _ := f.replica.TakeProposal(f.now.Add(time.Second))
+	position := f.replica.position
+	require.ErrorIs(t, f.replica.Apply([]multiraft.Entry{{Term: 1, Index: f.index + 1, Data: proposal.Data}}), multiraft.ErrDamaged)
+	require.Equal(t, position, f.replica.position)
 }

@@ -95,6 +95,7 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	} else if m.hasDirectory(shard, repairSuffix) {
 		store.RecordDamage(fmt.Errorf("%w: found before the last start", history.ErrCorrupt))
 	}
+	store.SetScrubTasks(replica.listScrubTasks)
 	replica.restoreRetention(store)
 	replica.flushedIndex = replica.appliedIndex
 	replica.durableIndex.Store(replica.appliedIndex)

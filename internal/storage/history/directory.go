@@ -132,12 +132,33 @@ func (e *Environment) readSegmentFile(path string) (*segmentFile, error) {
 // loadDirectory returns a view of the files in directory. It deletes temporary files and the inputs
 // of completed compactions, and leaves the directory durable. It reads the files whose paths are not in knownFiles.
 func (e *Environment) loadDirectory(directory string, knownFiles map[string]*segmentFile) (*view, error) {
-	filesystem := e.config.FS
-	names, err := filesystem.List(directory)
+	loaded, obsoletePaths, err := e.readDirectory(directory, knownFiles, false)
 	if err != nil {
 		return nil, err
 	}
-	var paths, runPaths, obsoletePaths []string
+	// The previous process may have ended between a rename and its fsync.
+	if len(loaded.files) > 0 {
+		if err := fsync.SyncDirectory(e.config.FS, directory); err != nil {
+			return nil, err
+		}
+	}
+	for _, path := range obsoletePaths {
+		if err := e.config.FS.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	return loaded, nil
+}
+
+// readDirectory changes nothing. If usesPlaceholders, a file with damaged metadata is no error, and the caller
+// must call completePlaceholders.
+func (e *Environment) readDirectory(directory string, knownFiles map[string]*segmentFile, usesPlaceholders bool) (loaded *view, obsoletePaths []string, _ error) {
+	filesystem := e.config.FS
+	names, err := filesystem.List(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	var paths, runPaths []string
 	for _, name := range names {
 		switch path := filesystem.PathJoin(directory, name); {
 		case strings.HasSuffix(name, segmentSuffix+temporarySuffix), strings.HasSuffix(name, runSuffix+temporarySuffix):
@@ -152,43 +173,38 @@ func (e *Environment) loadDirectory(directory string, knownFiles map[string]*seg
 	e.runInParallel(len(errs), func(index int) {
 		if runIndex := index - len(paths); runIndex >= 0 {
 			runs[runIndex], errs[index] = e.readRunFile(runPaths[runIndex])
+			if usesPlaceholders && errors.Is(errs[index], ErrCorrupt) {
+				runs[runIndex], errs[index] = e.makeRunPlaceholder(runPaths[runIndex])
+			}
 			return
 		}
 		files[index] = knownFiles[paths[index]]
 		if files[index] == nil {
 			files[index], errs[index] = e.readSegmentFile(paths[index])
 		}
+		if usesPlaceholders && errors.Is(errs[index], ErrCorrupt) {
+			files[index], errs[index] = e.makeSegmentPlaceholder(paths[index])
+		}
 	})
 	if err := cmp.Or(errs...); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	loaded, replacedFiles, err := assembleView(files)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := loaded.assembleRuns(runs); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, run := range runs {
 		if !slices.Contains(loaded.runs, run) {
 			obsoletePaths = append(obsoletePaths, run.GetPath())
 		}
 	}
-	// The previous process may have ended between a rename and its fsync.
-	if len(files) > 0 {
-		if err := fsync.SyncDirectory(filesystem, directory); err != nil {
-			return nil, err
-		}
-	}
 	for _, file := range replacedFiles {
 		obsoletePaths = append(obsoletePaths, file.GetPath())
 	}
-	for _, path := range obsoletePaths {
-		if err := filesystem.Remove(path); err != nil {
-			return nil, err
-		}
-	}
-	return loaded, nil
+	return loaded, obsoletePaths, nil
 }
 
 // assembleView selects files that cover all segment numbers once. It prefers the widest file, and

@@ -32,10 +32,11 @@ func (s *Store) Freeze() *Frozen {
 	return frozen
 }
 
-// OpenFrozen reads a store that is not open. It does not restore the tree, so it succeeds in spite of any damaged block.
+// OpenFrozen reads a store that is not open. It does not restore the tree, so it succeeds in spite of any damaged
+// block or trailer. Only the reads that need the damaged part fail.
 func (e *Environment) OpenFrozen(directory string) (*Frozen, error) {
 	knownFiles, _ := e.loadCatalog(directory)
-	loaded, err := e.loadDirectory(directory, knownFiles)
+	loaded, _, err := e.readDirectory(directory, knownFiles, true)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s for reading: %w", directory, err)
 	}
@@ -45,6 +46,9 @@ func (e *Environment) OpenFrozen(directory string) (*Frozen, error) {
 		store.startMemtable(loaded.files[count-1].End)
 	}
 	loaded.active = store.active
+	r := store.acquireReader(loaded)
+	r.completePlaceholders()
+	r.release()
 	store.view.Store(loaded)
 	return &Frozen{store: store}, nil
 }
@@ -134,6 +138,9 @@ func (f *Frozen) ListRoots(position wire.Position, maxCount int) (roots []RootRe
 			return err
 		}
 		addRoot := func(root wire.Root, supersededMs uint64) {
+			if isStep(root) {
+				return
+			}
 			isExpired := f.origin != nil && (&reader{store: f.origin}).checkHorizon(locatedRoot{root: root, supersededMs: supersededMs}) != nil
 			roots = append(roots, RootRecord{root, supersededMs, isExpired})
 		}

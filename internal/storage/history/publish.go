@@ -15,6 +15,17 @@ import (
 //
 // Publish blocks only while the disk is far behind the writes.
 func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root, minimumDepth uint8, err error) {
+	return s.publishRoot(s.active.Root, position, clockMs)
+}
+
+// PublishAfterStep is Publish for a store that replays one large change set in steps, and whose current root is the end
+// of such a step. No other replica has that root, so it is recorded without its hash, and is never listed or diffed.
+func (s *Store) PublishAfterStep(position wire.Position, clockMs uint64) (root wire.Root, minimumDepth uint8, err error) {
+	return s.publishRoot(wire.Root{Position: s.active.Root.Position}, position, clockMs)
+}
+
+// publishRoot records the current root as previous.
+func (s *Store) publishRoot(previous wire.Root, position wire.Position, clockMs uint64) (root wire.Root, minimumDepth uint8, err error) {
 	s.throttleWriter()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -40,7 +51,7 @@ func (s *Store) Publish(position wire.Position, clockMs uint64) (root wire.Root,
 
 	previousBytes := active.getMemoryBytes()
 	supersededMs := max(clockMs, active.ClockMs)
-	active.appendSet(active.Root, supersededMs, len(s.staging.writes), len(s.staging.keys.keys), s.recordPendingWrites)
+	active.appendSet(previous, supersededMs, len(s.staging.writes), len(s.staging.keys.keys), s.recordPendingWrites)
 	err = s.tree.Apply(s.staging.edits)
 	if err == nil {
 		err = s.advanceCheckpoint(len(s.staging.edits))

@@ -18,6 +18,9 @@ type locatedRoot struct {
 	isCurrent    bool
 }
 
+// isStep reports whether root is an intermediate state of PublishAfterStep. Its position is no root's.
+func isStep(root wire.Root) bool { return root.Hash == tree.Hash{} }
+
 // locateBoundary returns the root at the end of a segment, whether it has expired or not.
 func locateBoundary(end *boundary) locatedRoot {
 	return locatedRoot{point: point{number: end.Number + 1}, root: end.Root}
@@ -30,7 +33,7 @@ func (r *reader) locateRoot(root wire.Root) (locatedRoot, error) {
 		return located, err
 	}
 	// The roots of epoch 0 in a partial store are the steps that loaded its first state, and not the shard's history.
-	if !found || located.root != root || root.Epoch == 0 && r.store.isPartial.Load() {
+	if !found || located.root != root || isStep(root) || root.Epoch == 0 && r.store.isPartial.Load() {
 		return located, fmt.Errorf("%w: %s is unknown or expired", ErrRootNotRetained, root)
 	}
 	return located, r.checkHorizon(located)
@@ -127,7 +130,7 @@ func (s *Store) FindRoot(hash tree.Hash, atOrBefore wire.Position) (root wire.Ro
 			if err != nil {
 				return err
 			}
-			if !found {
+			if !found || isStep(located.root) {
 				return fmt.Errorf("%w: %s is unknown or expired at or before position %s", ErrRootNotRetained, hash, atOrBefore)
 			}
 			root = located.root

@@ -2,9 +2,12 @@ package history
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/directio"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
@@ -36,6 +39,29 @@ func (s *Store) GetDamage() error {
 		return *err
 	}
 	return nil
+}
+
+// ScrubTask verifies a file that the owner of a store keeps in its directory.
+type ScrubTask struct {
+	Bytes int64
+	// Run reads the file through filesystem, and writes its verified bytes to pacer. It reports damage by itself,
+	// and returns an error only if it could not tell whether the file is intact.
+	Run func(filesystem vfs.FS, pacer io.Writer) error
+}
+
+// SetScrubTasks adds the owner's files to the scrub. listTasks runs on the goroutine of the scrub.
+func (s *Store) SetScrubTasks(listTasks func() []ScrubTask) { s.listOwnerScrubTasks.Store(&listTasks) }
+
+func (s *Store) listScrubTasks() (tasks []ScrubTask) {
+	if listTasks := s.listOwnerScrubTasks.Load(); listTasks != nil {
+		tasks = (*listTasks)()
+	}
+	frozen := s.Freeze()
+	defer frozen.Close()
+	for _, file := range frozen.ListFiles() {
+		tasks = append(tasks, ScrubTask{file.Bytes, func(filesystem vfs.FS, pacer io.Writer) error { return s.scrubFile(file, filesystem, pacer) }})
+	}
+	return tasks
 }
 
 // scrubPacer is the destination of the verified bytes. It delays the scrub to its rate.
@@ -82,23 +108,20 @@ func (e *Environment) scrubStores() error {
 	stores := slices.Collect(maps.Keys(e.stores))
 	e.mutex.Unlock()
 	var costBytes int64
-	filesByStore := make([][]FileInfo, len(stores))
-	for index, store := range stores {
-		frozen := store.Freeze()
-		filesByStore[index] = frozen.ListFiles()
-		frozen.Close()
-		for _, file := range filesByStore[index] {
-			costBytes += file.Bytes + scrubFileCostBytes
+	for _, store := range stores {
+		for _, task := range store.listScrubTasks() {
+			costBytes += task.Bytes + scrubFileCostBytes
 		}
 	}
 	pacer := &scrubPacer{e, max(float64(costBytes)/(e.config.ScrubPeriod/2).Seconds(), minScrubBytesPerSecond), time.Now()}
 	var passErr error
-	for index, store := range stores {
-		for _, file := range filesByStore[index] {
+	for _, store := range stores {
+		// Short-lived files would be gone by now if they were listed at the start of the pass.
+		for _, task := range store.listScrubTasks() {
 			if err := pacer.waitForBytes(scrubFileCostBytes); err != nil {
 				return err
 			}
-			if err := store.scrubFile(file, pacer); err != nil {
+			if err := task.Run(directio.FS{FS: e.config.FS}, pacer); err != nil && !errors.Is(err, ErrClosed) {
 				e.config.Logger.Warn("scrubbing a file failed", "directory", store.directory, "error", err)
 				passErr = err
 			}
@@ -108,9 +131,8 @@ func (e *Environment) scrubStores() error {
 }
 
 // scrubFile returns an error if it could not tell whether file is intact. It pins no file, so it delays no deletion.
-func (s *Store) scrubFile(file FileInfo, pacer *scrubPacer) error {
-	filesystem := s.environment.config.FS
-	err := segment.CopyVerified(pacer, directio.FS{FS: filesystem}, filesystem.PathJoin(s.directory, file.Name), file.Bytes)
+func (s *Store) scrubFile(file FileInfo, filesystem vfs.FS, pacer io.Writer) error {
+	err := segment.CopyVerified(pacer, filesystem, filesystem.PathJoin(s.directory, file.Name), file.Bytes)
 	if err == nil || errors.Is(err, ErrClosed) {
 		return nil
 	}
@@ -120,7 +142,7 @@ func (s *Store) scrubFile(file FileInfo, pacer *scrubPacer) error {
 		return nil
 	}
 	err = frozen.checkError(err)
-	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrClosed) {
+	if errors.Is(err, ErrCorrupt) {
 		return nil
 	}
 	return err

@@ -25,6 +25,8 @@ type Store struct {
 	closed            chan struct{} // closed by Close; ends the waits of background work
 	runningFlushCount atomic.Int32
 
+	listOwnerScrubTasks atomic.Pointer[func() []ScrubTask]
+
 	// These fields belong to the writer.
 	active      memtable
 	interval    interval

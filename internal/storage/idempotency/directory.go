@@ -105,16 +105,53 @@ func (t *Table) Export(output io.Writer, exported *Table) error {
 	return nil
 }
 
+// verifyRun checks every checksum of file, and writes the entries to output.
+func verifyRun(output io.Writer, source *run, file vfs.File) error {
+	reader, err := newRunReader(source, file)
+	for ; err == nil && len(reader.offsets) > offsetBytes; reader.entries = nil {
+		err = reader.fill()
+		if err == nil {
+			_, err = output.Write(reader.entries)
+		}
+	}
+	return err
+}
+
+// RunFile describes the file of a run. Equal values describe the same file.
+type RunFile struct{ number, recordCount, blockBytes uint64 }
+
+// ListRunFiles returns the files that a decoded state names.
+func (t *Table) ListRunFiles() (files []RunFile) {
+	for _, source := range t.runs {
+		files = append(files, RunFile{source.number, source.recordCount, source.blockBytes})
+	}
+	return files
+}
+
+func (f RunFile) makeRun() *run {
+	return &run{number: f.number, recordCount: f.recordCount, blockBytes: f.blockBytes}
+}
+
+// GetBytes returns the size of the file.
+func (f RunFile) GetBytes() int64 { return int64(f.makeRun().getFileBytes()) }
+
+// Verify checks the file in the shard directory at shardPath, and writes its entries to output.
+func (f RunFile) Verify(filesystem vfs.FS, shardPath string, output io.Writer) error {
+	file, err := newDirectory(filesystem, shardPath).openFile(f.makeRun())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return verifyRun(output, f.makeRun(), file)
+}
+
 func (d directory) exportRun(output io.Writer, source *run) error {
 	file, err := d.openFile(source)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	reader, err := newRunReader(source, file)
-	for ; err == nil && len(reader.offsets) > offsetBytes; reader.entries = nil {
-		err = reader.fill()
-	}
+	err = verifyRun(io.Discard, source, file)
 	if err == nil {
 		err = binary.Write(output, binary.LittleEndian, exportedRun{source.number, source.getFileBytes()})
 	}
