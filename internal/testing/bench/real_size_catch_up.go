@@ -189,6 +189,23 @@ func (s *realSizeRun) startPeakTraffic(ctx context.Context) error {
 	return errors.Join(s.waitForWorkers(ctx), s.warmUp(ctx))
 }
 
+// stopPeakTraffic undoes startPeakTraffic, if that has run, once its consumers are current.
+func (s *realSizeRun) stopPeakTraffic(ctx context.Context) error {
+	if !s.isAtPeak {
+		return nil
+	}
+	s.isAtPeak, s.rate = false, s.options.Rate
+	s.endStalls()
+	if err := s.synchronizeConsumers(ctx, s.peakConsumers); err != nil {
+		return err
+	}
+	for _, c := range s.peakConsumers {
+		c.stopMeasuring()
+	}
+	disconnectConsumers(s.peakConsumers)
+	return errors.Join(s.waitForWorkers(ctx), s.warmUp(ctx))
+}
+
 func (s *realSizeRun) measureSteadyState(ctx context.Context, _ string) error {
 	if err := s.startPeakTraffic(ctx); err != nil {
 		return err

@@ -92,6 +92,9 @@ func (s *realSizeRun) waitForReplicas(ctx context.Context, isComplete bool) erro
 
 // measureStorm kills a node, and at once connects all of peak's consumers from roots up to an hour old.
 func (s *realSizeRun) measureStorm(ctx context.Context, name string) error {
+	if err := s.stopPeakTraffic(ctx); err != nil {
+		return err
+	}
 	s.addConsumersAt(func(index int) shardRoots { return s.spreadRoots[index%rootCount] })
 	return s.ignoreDisconnects(func() error {
 		if _, err := s.runOutage(ctx, outage{step: name, downtime: 30 * time.Second}, func() error {
