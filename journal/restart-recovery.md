@@ -96,3 +96,17 @@ The simulation stops a node beside a dead one, runs it while a random minority i
 | Confirming only to the first process | 43 |
 | The witness's process ID | 23 |
 | The need for all witnesses | 10 |
+
+### An override that the witnesses miss
+
+`confirm-disk` at first also ended the wait for a witness. That reopened the case above: the operator rightly confirms the first start, the node commits with Y, and the
+witness, which heard nothing, later confirms a restored copy. No message can prevent it, since the node and the witness again see exactly a first start.
+
+| Option | Why not |
+|---|---|
+| Keep asking the witnesses after the override, and let Y pass the claim on | Narrows the case, but the loss needs Y to be absent anyway |
+| Make the operator also declare that the witnesses are dead | A wrong answer loses data much later, on an event that the model allows |
+| Refuse the override until the witnesses are removed | With three nodes the metadata group then has no quorum |
+| **The token expires: a witness confirms it for 10 minutes, and the node waits an eighth longer** | Chosen. It is the only use of a clock for safety, and needs only rates within 12% |
+
+The price is that a reboot of over 10 minutes has no witnesses, and that the loss of all witnesses during a reboot costs up to 11 minutes. In return that stall now ends without an operator.

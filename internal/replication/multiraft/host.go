@@ -206,11 +206,9 @@ func (h *Host) setGroup(id GroupID, group *Group) {
 }
 
 // ConfirmDisk declares that the disk was not rolled back, so unproven replicas stop
-// waiting for their peers. If that is false, acknowledged writes can be lost.
-func (h *Host) ConfirmDisk() {
-	h.visitAllReplicas((*replica).confirmDisk)
-	h.releaseReplicas()
-}
+// waiting for their peers. If that is false, acknowledged writes can be lost. It does not
+// end a wait for the witnesses of a stop.
+func (h *Host) ConfirmDisk() { h.visitAllReplicas((*replica).confirmDisk) }
 
 // Close stops every replica, and flushes and closes its machine. It returns the
 // fatal error, if there was one.
@@ -256,7 +254,7 @@ func (h *Host) getRecord() nodeRecord {
 }
 
 func (h *Host) getTimestamp() timestamp {
-	return timestamp(h.startTime.UnixNano() + int64(h.scheduler.getTime().Sub(h.startTime)))
+	return timestamp(h.startTime.UnixNano() + int64(h.getUptime()))
 }
 
 func (h *Host) convertTimestamp(t timestamp) time.Time {

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
@@ -19,13 +21,15 @@ import (
 //
 //  1. It gives a random token to its peers, which keep it in memory. A few of those that answer become its witnesses.
 //  2. After its last message, it logs the token and the witnesses' process IDs.
-//  3. A start from a log with a token takes no part in Raft until one witness has answered, with or without a marker.
-//     A witness confirms a token to the first process that asks, and to no other.
+//  3. A start from a log with a token takes no part in Raft until one witness has answered or the token has expired,
+//     with or without a marker. A witness confirms a token to the first process that asks before it expires, and to no other.
 //  4. If all witnesses confirm it, no earlier start from this disk has got past step 3, so the disk is current.
 //
 // Step 3 is the price: the node waits for a witness even if other peers are up. No protocol avoids that. If the node
 // could continue with either of two peers, the second could not tell a first start from a copy of the disk that
 // is restored after a run with the first. So a node takes witnesses only if a peer is down, when a reboot would stall.
+// For the same reason ConfirmDisk does not end step 3: the operator vouches for this start, but an unreachable witness
+// would vouch for the next one too. Only the expiry ends that without a message.
 const (
 	maxWitnessCount = 3
 	// announceTimeout is how long a stopping node waits for the answer of a peer.
@@ -34,6 +38,25 @@ const (
 	// stops as a whole, any majority must be able to start again.
 	jointStopInterval = 10 * time.Second
 )
+
+// tokenLifetime is how long a witness confirms a token, from its announcement. It bounds both a planned reboot
+// and the wait of step 3, which is an eighth longer to allow for different clock rates.
+var (
+	tokenLifetime  = failpoint.SelectLimit(10*time.Minute, 8*time.Second)
+	maxWitnessWait = tokenLifetime + tokenLifetime/8
+)
+
+// witnessedToken is what a witness knows of one token.
+type witnessedToken struct {
+	announcedAt time.Time
+	// claimantID is the first process that has claimed the token, or 0.
+	claimantID uint64
+}
+
+// hasExpired also asks the wall clock, since the monotonic one stops while a machine is suspended.
+func (t *witnessedToken) hasExpired(now time.Time) bool {
+	return max(now.Sub(t.announcedAt), now.Round(0).Sub(t.announcedAt)) >= tokenLifetime
+}
 
 // witness is one process of a peer.
 type witness struct {
@@ -74,7 +97,8 @@ type tokenRequest struct {
 	isClaim         bool
 }
 
-// tokenReply says which process has claimed a token first, or 0 if none has.
+// tokenReply answers a claim with the process to which the token is confirmed, which is the sender itself if there is
+// none. It answers an announcement with a claimantID of 0.
 type tokenReply struct{ token, senderID, claimantID uint64 }
 
 func (*tokenRequest) getKind() messageKind { return kindTokenRequest }
@@ -96,8 +120,8 @@ type witnessState struct {
 	isHeld, isAsking atomic.Bool
 
 	mutex sync.Mutex // Guards the fields below.
-	// claimants maps each token that this process was asked about to its first claimant.
-	claimants   map[uint64]uint64
+	// tokens keeps expired tokens too, so that a delayed announcement cannot renew one.
+	tokens      map[uint64]*witnessedToken
 	announcedAt map[NodeID]timestamp
 
 	// claimed is the proof of the previous stop. Its witnesses leave it as they answer.
@@ -114,7 +138,7 @@ type witnessState struct {
 
 func (s *witnessState) initialize(processID uint64, claimed stopProof, records map[GroupID]replicaRecord) {
 	s.processID, s.claimed, s.restartedGroups = processID, stopProof{claimed.token, slices.Clone(claimed.witnesses)}, records
-	s.claimants, s.announcedAt = map[uint64]uint64{}, map[NodeID]timestamp{}
+	s.tokens, s.announcedAt = map[uint64]*witnessedToken{}, map[NodeID]timestamp{}
 	s.isHeld.Store(claimed.token != 0)
 	s.isAsking.Store(claimed.token != 0)
 }
@@ -131,6 +155,10 @@ func (w *worker) sendTokenRequests() {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.claimed.witnesses) > 0 && w.host.getUptime() >= maxWitnessWait {
+		s.claimed.witnesses = nil
+		w.host.releaseReplicas()
+	}
 	for _, pending := range s.claimed.witnesses {
 		w.sendToNode(pending.node, &tokenRequest{s.claimed.token, s.processID, true})
 	}
@@ -144,12 +172,19 @@ func (w *worker) handleTokenRequest(from NodeID, m *tokenRequest) {
 	s := &w.host.witness
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !m.isClaim {
-		s.announcedAt[from] = w.now
-	} else if s.claimants[m.token] == 0 {
-		s.claimants[m.token] = m.senderID
+	token, now, reply := s.tokens[m.token], w.host.scheduler.getTime(), &tokenReply{token: m.token, senderID: s.processID}
+	switch {
+	case !m.isClaim:
+		s.announcedAt[from], s.tokens[m.token] = w.now, cmp.Or(token, &witnessedToken{announcedAt: now})
+	case token == nil || token.hasExpired(now):
+		reply.claimantID = s.processID
+	case failpoint.IsActive("witness_confirms_twice"):
+		reply.claimantID = m.senderID
+	default:
+		token.claimantID = cmp.Or(token.claimantID, m.senderID)
+		reply.claimantID = token.claimantID
 	}
-	w.sendToNode(from, &tokenReply{m.token, s.processID, s.claimants[m.token]})
+	w.sendToNode(from, reply)
 }
 
 func (w *worker) handleTokenReply(from NodeID, m *tokenReply) {
@@ -167,7 +202,7 @@ func (w *worker) handleTokenReply(from NodeID, m *tokenReply) {
 	if index < 0 || m.token != s.claimed.token || m.claimantID == 0 {
 		return
 	}
-	// A restarted witness has forgotten any earlier claim.
+	// A restarted witness has forgotten any earlier claim, and may have received a delayed announcement.
 	s.isRefuted = s.isRefuted || m.claimantID != s.processID || m.senderID != s.claimed.witnesses[index].processID
 	s.claimed.witnesses = slices.Delete(s.claimed.witnesses, index, index+1)
 	if len(s.claimed.witnesses) == 0 && !s.isRefuted {
@@ -204,12 +239,14 @@ func (h *Host) visitAllReplicas(visit func(*replica)) {
 	}
 }
 
+func (h *Host) getUptime() time.Duration { return h.scheduler.getTime().Sub(h.startTime) }
+
 func (h *Host) describeWitnessWait() string {
 	var nodes []NodeID
 	for _, w := range h.getRecord().stopProof.witnesses {
 		nodes = append(nodes, w.node)
 	}
-	return fmt.Sprintf("stopped while a peer was down: waiting for one of nodes %v, which witnessed that, or for confirm-disk", nodes)
+	return fmt.Sprintf("stopped while a peer was down: waiting for one of nodes %v, which witnessed that, for at most %s from the start", nodes, maxWitnessWait)
 }
 
 // AnnounceStop prepares the proof that Close leaves for the next start. Every node must support format version 2.

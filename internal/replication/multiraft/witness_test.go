@@ -94,9 +94,47 @@ func TestStartWaitsForAWitnessEvenWithAMarker(t *testing.T) {
 	s.runFor(time.Second)
 	require.Nil(t, s.findReplica(2, 0).node)
 	require.Contains(t, s.getStatus(2).StalledReason, "nodes [1]")
+	s.heal()
+	s.verifyConvergence()
+}
+
+// shortenTokenLifetime keeps the simulated waits short. The test must not be parallel.
+func shortenTokenLifetime(t *testing.T) {
+	lifetime, wait := tokenLifetime, maxWitnessWait
+	tokenLifetime, maxWitnessWait = 4*time.Second, 4500*time.Millisecond
+	t.Cleanup(func() { tokenLifetime, maxWitnessWait = lifetime, wait })
+}
+
+// The operator rightly confirms the first start. The witness, which heard nothing of it, must not confirm the second.
+func TestConfirmedStartWithoutWitnessDoesNotVouchForARestoredDisk(t *testing.T) {
+	shortenTokenLifetime(t)
+	s := newThreeReplicaSimulator(t, 3)
+	disk := stopBesideDeadNode(s)
+	s.isolate(1)
+	s.reboot(2)
+	s.runFor(200 * time.Millisecond)
 	s.getNode(2).process.host.ConfirmDisk()
 	s.write(0, 3)
+	s.kill(3)
+	s.replaceDisk(2, disk)
+	s.runFor(100 * time.Millisecond)
 	s.heal()
+	s.reboot(2)
+
+	s.requireNoWrites()
+	s.start(3)
+	s.verifyConvergence()
+}
+
+func TestStartContinuesWithoutALostWitnessAfterTheExpiry(t *testing.T) {
+	shortenTokenLifetime(t)
+	s := newThreeReplicaSimulator(t, 3)
+	stopBesideDeadNode(s)
+	s.kill(1)
+	s.start(2)
+	s.runFor(maxWitnessWait)
+	s.write(0, 3)
+	s.start(1)
 	s.verifyConvergence()
 }
 
@@ -113,7 +151,7 @@ func TestAnyMajorityStartsAfterTheClusterHasStopped(t *testing.T) {
 }
 
 // injectRestoredStop stops a node beside a dead one, and runs it again while one random minority is cut off. It then
-// restores the disk of that stop, and leaves it with that minority.
+// restores the disk of that stop, and leaves it with that minority. An operator may confirm the first start.
 func (f *faultSchedule) injectRestoredStop() {
 	nodes := f.drawNodes()
 	target, dead := nodes[0], nodes[1]
@@ -134,7 +172,11 @@ func (f *faultSchedule) injectRestoredStop() {
 	for _, id := range lagging {
 		f.isolate(id)
 	}
-	f.runFor(100*time.Millisecond + f.drawDuration(3*time.Second))
+	f.runFor(100 * time.Millisecond)
+	if f.random.IntN(2) == 0 {
+		f.getNode(target).process.host.ConfirmDisk()
+	}
+	f.runFor(f.drawDuration(maxWitnessWait + 2*time.Second))
 	for _, id := range holders {
 		f.kill(id)
 	}
@@ -152,6 +194,7 @@ func (f *faultSchedule) injectRestoredStop() {
 }
 
 func TestSimulationWithCleanStops(t *testing.T) {
+	shortenTokenLifetime(t)
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

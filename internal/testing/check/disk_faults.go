@@ -59,10 +59,8 @@ func (f *injection) restoreOldDisk() error {
 	return err
 }
 
-// electFromOldDisk commits writes on a bare majority of one shard's replicas. It then leaves only the
-// replicas that missed them running, together with one of the majority on an older disk.
-func (f *injection) electFromOldDisk() error {
-	target := f.drawDiskTarget()
+// drawShardPeers returns the other replicas of one shard of target, in two halves.
+func (f *injection) drawShardPeers(target int) (first, second []int) {
 	var peers []int
 	for _, shard := range f.random.Perm(len(f.status.Shards)) {
 		if ids := f.status.Shards[shard].NodeIds; peers == nil && slices.Contains(ids, f.getNodeID(target)) {
@@ -74,7 +72,14 @@ func (f *injection) electFromOldDisk() error {
 			}
 		}
 	}
-	lagging, current := peers[:len(peers)/2], peers[len(peers)/2:]
+	return peers[:len(peers)/2], peers[len(peers)/2:]
+}
+
+// electFromOldDisk commits writes on a bare majority of one shard's replicas. It then leaves only the
+// replicas that missed them running, together with one of the majority on an older disk.
+func (f *injection) electFromOldDisk() error {
+	target := f.drawDiskTarget()
+	lagging, current := f.drawShardPeers(target)
 	for _, index := range lagging {
 		f.Kill(index)
 	}

@@ -1,0 +1,73 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+)
+
+// stopBesideDeadNodes kills dead and then stops target by a signal, so that its live peers witness the stop.
+func (f *injection) stopBesideDeadNodes(target int, dead []int) error {
+	for _, index := range dead {
+		f.Kill(index)
+	}
+	f.sleepBetween(0, 500*time.Millisecond)
+	return errors.Join(f.Terminate(target), os.RemoveAll(f.Nodes()[target].MarkerDirectory))
+}
+
+func (f *injection) rebootBesideDeadNode() error {
+	target := f.drawNodes(1)[0]
+	_, dead := f.drawShardPeers(target)
+	err := errors.Join(f.stopBesideDeadNodes(target, dead), f.startNodes(target))
+	f.holdFault()
+	return errors.Join(err, f.startNodes(dead...))
+}
+
+// restoreDiskOfCleanStop reboots a node beside a dead one, and lets the two commit while the other replicas of a shard are cut
+// off. It then leaves only those running, together with the disk of the stop, which they have witnessed. One time in three no
+// witness hears of the first start, and an operator confirms it.
+func (f *injection) restoreDiskOfCleanStop() error {
+	target := f.drawDiskTarget()
+	lagging, current := f.drawShardPeers(target)
+	directory := f.Nodes()[target].DataDirectory
+	err := errors.Join(f.stopBesideDeadNodes(target, current), os.CopyFS(directory+".old", os.DirFS(directory)))
+	if err != nil {
+		return err
+	}
+	isConfirmed, majority := f.random.IntN(3) == 0, slices.Concat(current, []int{target})
+	if !isConfirmed {
+		err = f.startNodes(majority...)
+		f.sleepBetween(time.Second, 1500*time.Millisecond)
+		f.Network.Partition(lagging, f.listOtherMembers(lagging))
+	} else {
+		f.addDetail("confirm-disk without witnesses")
+		f.Network.Partition(majority, f.listOtherMembers(majority))
+		err = errors.Join(f.startNodes(majority...), f.confirmDisk(target))
+	}
+	f.sleepBetween(2500*time.Millisecond, 3*time.Second)
+	for _, index := range majority {
+		f.Kill(index)
+	}
+	f.Network.Heal()
+	err = errors.Join(err, f.restoreDisk(target), f.startNodes(target))
+	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
+	f.holdFault()
+	return errors.Join(err, f.startNodes(current...))
+}
+
+// confirmDisk bypasses network faults.
+func (f *injection) confirmDisk(index int) error {
+	connection, err := f.Nodes()[index].DialListener()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return retryUntilSuccess(f.ctx, recoveryTimeout, func(ctx context.Context) error {
+		_, err := rootdiffv1.NewAdminClient(connection).ConfirmDisk(ctx, &rootdiffv1.ConfirmDiskRequest{NodeId: f.getNodeID(index)})
+		return err
+	})
+}
