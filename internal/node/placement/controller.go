@@ -199,6 +199,9 @@ func (l *leader) planRound(d *draft, now time.Time) {
 		cluster.Shards[shard] = describeGroup(record, observations[record.Group])
 	}
 
+	cluster.PeakMeanWriteRate = l.peakMeanWriteRate
+	cluster.UpdatePeakRate(now.Sub(l.plannedAt))
+	l.peakMeanWriteRate, l.plannedAt = cluster.PeakMeanWriteRate, now
 	planner.Plan(cluster)
 
 	hasMoves := l.adoptGroup(d, d.Metadata, cluster.Metadata)

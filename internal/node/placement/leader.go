@@ -51,6 +51,9 @@ type leader struct {
 	joinCount      atomic.Int32
 	initCallCount  atomic.Int32
 	hasMoves       atomic.Bool
+	// peakMeanWriteRate and plannedAt belong to planRound.
+	peakMeanWriteRate float64
+	plannedAt         time.Time
 
 	// groupMutex guards groups. It follows proposalMutex and precedes mutex.
 	groupMutex sync.Mutex

@@ -95,6 +95,9 @@ type Cluster struct {
 	Metadata        Group
 	Relays          []uint32
 	SubscriberCount int
+	// PeakMeanWriteRate is the least mean rate against which a shard counts as hot for the balance of replicas. Without
+	// it, the last shards of a bulk load would be hot from the moment at which the others finish.
+	PeakMeanWriteRate float64
 }
 
 // subtractIDs returns the distinct elements of ids that are not in excluded, in their order.

@@ -2,8 +2,10 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // nodeLoad is a node with the weight of what the plan so far assigns to it.
@@ -37,8 +39,8 @@ func newPlan(cluster *Cluster) *plan {
 		}
 	}
 	p.receiverZoneCount, p.receiverHostCount = len(zones), len(hosts)
-	p.replicaWeights = computeWeights(cluster.Shards, func(g *Group) float64 { return g.SustainedWriteRate })
-	p.leaderWeights = computeWeights(cluster.Shards, func(g *Group) float64 { return g.WriteRate })
+	p.replicaWeights = computeWeights(cluster.Shards, cluster.PeakMeanWriteRate, func(g *Group) float64 { return g.SustainedWriteRate })
+	p.leaderWeights = computeWeights(cluster.Shards, 0, func(g *Group) float64 { return g.WriteRate })
 	for shard := range cluster.Shards {
 		p.addLoad(shard, 1)
 	}
@@ -95,14 +97,26 @@ const (
 	hotFactor = 3
 	// minimumMeanRate keeps a trickle of writes in an idle cluster from counting as hot.
 	minimumMeanRate = 100
+	// With peakTimeConstant, a shard that keeps its rate while all others stop counts as hot after 5.5 minutes.
+	peakTimeConstant = 5 * time.Minute
 )
 
-func computeWeights(shards []Group, getRate func(*Group) float64) []float64 {
+func computeMeanRate(shards []Group, getRate func(*Group) float64) float64 {
 	totalRate := 0.0
 	for shard := range shards {
 		totalRate += getRate(&shards[shard])
 	}
-	meanRate := max(totalRate/float64(max(len(shards), 1)), minimumMeanRate)
+	return totalRate / float64(max(len(shards), 1))
+}
+
+// UpdatePeakRate lets PeakMeanWriteRate decay for elapsed, and raises it to the shards' mean sustained rate.
+func (c *Cluster) UpdatePeakRate(elapsed time.Duration) {
+	decayedRate := c.PeakMeanWriteRate * math.Exp(-elapsed.Seconds()/peakTimeConstant.Seconds())
+	c.PeakMeanWriteRate = max(decayedRate, computeMeanRate(c.Shards, func(g *Group) float64 { return g.SustainedWriteRate }))
+}
+
+func computeWeights(shards []Group, leastMeanRate float64, getRate func(*Group) float64) []float64 {
+	meanRate := max(computeMeanRate(shards, getRate), leastMeanRate, minimumMeanRate)
 	weights := make([]float64, len(shards))
 	for shard := range shards {
 		weights[shard] = 1 + max(getRate(&shards[shard])/meanRate-hotFactor, 0)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -378,6 +379,25 @@ func TestRateNoiseMovesNothing(t *testing.T) {
 		}
 		require.False(t, s.runRound(func() bool { return true }))
 	}
+}
+
+func TestEndOfABulkLoadMovesNoReplica(t *testing.T) {
+	s := newSimulation(t, 48, 3, 128, 3)
+	s.converge()
+	for index := range s.Shards {
+		s.Shards[index].SustainedWriteRate = 12_000
+	}
+	s.UpdatePeakRate(time.Second)
+	for index := 8; index < len(s.Shards); index++ {
+		s.Shards[index].SustainedWriteRate = 0
+	}
+	s.UpdatePeakRate(time.Minute)
+	s.converge()
+	require.Zero(t, s.moveCount)
+
+	s.UpdatePeakRate(20 * time.Minute)
+	s.converge()
+	require.NotZero(t, s.moveCount, "shards that stay busy are hot")
 }
 
 func TestHotShardsAreSpread(t *testing.T) {
