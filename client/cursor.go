@@ -74,6 +74,14 @@ func (info *CursorInfo) GetOldestGeneration() uint64 {
 	return info.Position.Generation
 }
 
+// GetSourceCursor returns the cursor of the last root that the consumer's copy equalled, or "" during a snapshot.
+func (info *CursorInfo) GetSourceCursor() Cursor {
+	if info.InSnapshot {
+		return ""
+	}
+	return (&CursorInfo{ClusterID: info.ClusterID, Shard: info.Shard, Position: info.Position, Root: info.Root, Prefixes: info.Prefixes}).encode()
+}
+
 func appendRoot(buffer []byte, position Position, hash *tree.Hash) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, position.Epoch), position.Generation)
 	return append(buffer, hash[:]...)

@@ -219,12 +219,7 @@ func (m *groupMember) followShards(ctx context.Context, selection *diffSelection
 		if m.options.StoreCursors && !m.hasContinuousLease() {
 			return StopFollow(errLeaseExpired)
 		}
-		shard, cursor := batch.Shard, batch.Cursor
-		if err := handler(handlerContext, batch); err != nil {
-			return err
-		}
-		m.recordCursor(shard, cursor)
-		return nil
+		return m.handleBatch(handlerContext, batch, handler)
 	})
 	return f.run(ctx, selection, cursors)
 }

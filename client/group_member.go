@@ -40,11 +40,12 @@ type groupMember struct {
 	assignedShards, followedShards []uint32
 	assignmentCount                int
 	// cursors has the last handled or loaded cursor of each listed shard, and of each released one until
-	// the coordinator has it.
+	// the coordinator has it. With StoreCursors, leases takes its place.
 	cursors map[uint32]Cursor
+	leases  wire.LeaseTable
 	// leaseEnd is the earliest time at which the coordinator may pass the shards on.
 	leaseEnd time.Time
-	// needsRestart is true, with StoreCursors, from the renewal of an expired lease until the next follower.
+	// needsRestart is true, with StoreCursors, from a rewind or the renewal of an expired lease until the next follower.
 	needsRestart bool
 	// coordinatorError awaits OnError.
 	coordinatorError error
@@ -61,12 +62,12 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 	answeredAt := time.Now()
 	for heartbeatCount, failureCount := 0, 0; ; heartbeatCount++ {
 		startedAt := time.Now()
-		heartbeat := m.buildHeartbeat(heartbeatCount%heartbeatsPerConfirmation == 0)
+		heartbeat, endedLeaseCount := m.buildHeartbeat(heartbeatCount%heartbeatsPerConfirmation == 0)
 		assignment, err := m.sendHeartbeat(ctx, &address, heartbeat)
 		delay := wire.GroupHeartbeatInterval - time.Since(startedAt)
 		switch {
 		case err == nil:
-			m.adoptAssignment(heartbeat, assignment, startedAt)
+			m.adoptAssignment(heartbeat, endedLeaseCount, assignment, startedAt)
 			failureCount, answeredAt = 0, time.Now()
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -93,7 +94,7 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 
 // leaveGroup confirms the last cursors, and passes the shards on unless the member has a fixed ID and may return.
 func (m *groupMember) leaveGroup() {
-	heartbeat := m.buildHeartbeat(true)
+	heartbeat, _ := m.buildHeartbeat(true)
 	heartbeat.IsLeaving = m.options.GroupMember == ""
 	if !heartbeat.IsLeaving && len(heartbeat.Cursors) == 0 {
 		return
@@ -111,17 +112,22 @@ func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartb
 	return callGroups(ctx, m.cluster, address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
 }
 
-func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartbeat {
+func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.GroupHeartbeat, endedLeaseCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	heartbeat := &rootdiffv1.GroupHeartbeat{Group: m.options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: m.options.NeedsKeepAlive,
-		Shards: slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.assignedShards, m.followedShards))))}
+	heartbeat = &rootdiffv1.GroupHeartbeat{Group: m.options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: m.options.NeedsKeepAlive,
+		Shards:        slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.assignedShards, m.followedShards)))),
+		StoresCursors: m.options.StoreCursors, NeedsLeases: hasAllCursors}
+	heartbeat.Cursors, endedLeaseCount = m.leases.ListReceipts(hasAllCursors)
 	for shard, cursor := range m.cursors {
-		if cursor != "" && !m.options.DeferConfirmation && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {
+		if cursor != "" && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {
 			heartbeat.Cursors = append(heartbeat.Cursors, string(cursor))
 		}
 	}
-	return heartbeat
+	if m.options.DeferConfirmation {
+		heartbeat.Cursors = nil
+	}
+	return heartbeat, endedLeaseCount
 }
 
 func containsShard(sortedShards []uint32, shard uint32) bool {
@@ -129,17 +135,13 @@ func containsShard(sortedShards []uint32, shard uint32) bool {
 	return found
 }
 
-func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, assignment *rootdiffv1.GroupAssignment, sentAt time.Time) {
+func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, endedLeaseCount int, assignment *rootdiffv1.GroupAssignment, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	maps.DeleteFunc(m.cursors, func(shard uint32, _ Cursor) bool { return !containsShard(heartbeat.Shards, shard) })
-	for _, cursor := range assignment.Cursors {
-		if info, err := ParseCursor(Cursor(cursor)); err == nil && m.options.StoreCursors {
-			m.cursors[info.Shard] = Cursor(cursor)
-		}
-	}
+	isRewound := m.leases.AdoptLeases(assignment.Leases, endedLeaseCount)
 	m.assignmentCount++
-	m.needsRestart = m.needsRestart || m.options.StoreCursors && len(m.followedShards) > 0 && !time.Now().Before(m.leaseEnd)
+	m.needsRestart = m.needsRestart || isRewound || m.options.StoreCursors && len(m.followedShards) > 0 && !time.Now().Before(m.leaseEnd)
 	m.leaseEnd = sentAt.Add(wire.GroupLeaseDuration)
 	if m.assignmentCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, assignment.Shards) {
 		m.assignedShards = assignment.Shards
@@ -155,11 +157,14 @@ func (m *groupMember) takeAssignment() []uint32 {
 		wait.Notify(m.isReleased)
 	}
 	m.followedShards, m.needsRestart = m.assignedShards, false
+	if m.options.StoreCursors {
+		m.leases.ActivateLeases(m.followedShards)
+	}
 	return m.followedShards
 }
 
-// hasContinuousLease reports whether the lease has not expired since takeAssignment. Without a cursor swap nothing
-// else keeps a stale batch from overwriting what the next owner has delivered.
+// hasContinuousLease reports whether the lease has not expired since takeAssignment. A member that is cut off thus applies
+// at most one batch per shard that only its receipt can undo.
 func (m *groupMember) hasContinuousLease() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -180,10 +185,27 @@ func (m *groupMember) takeCoordinatorError() error {
 	return err
 }
 
-func (m *groupMember) recordCursor(shard uint32, cursor Cursor) {
+// handleBatch calls handler and records the result.
+func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler func(context.Context, *Batch) error) error {
+	shard, cursor, mayChangeCopy := batch.Shard, batch.Cursor, len(batch.Changes) > 0 || batch.SnapshotBegin || batch.SnapshotEnd
+	if m.options.StoreCursors && m.options.DeferConfirmation {
+		m.mutex.Lock()
+		receipt := m.leases.GetReceipt(shard)
+		m.mutex.Unlock()
+		batch.Cursor = Cursor(receipt.AddBatch(string(cursor), mayChangeCopy).String())
+	}
+	err := handler(ctx, batch)
+	if err != nil {
+		cursor = ""
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.cursors[shard] = cursor
+	if m.options.StoreCursors {
+		m.leases.RecordBatch(shard, string(cursor), mayChangeCopy)
+	} else if err == nil {
+		m.cursors[shard] = cursor
+	}
+	return err
 }
 
 // loadCursors returns the cursors from which the followed shards continue.
@@ -191,7 +213,13 @@ func (m *groupMember) loadCursors(ctx context.Context) (map[uint32]Cursor, error
 	if m.options.LoadCursors == nil {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		return maps.Clone(m.cursors), nil
+		cursors := maps.Clone(m.cursors)
+		if m.options.StoreCursors {
+			for _, shard := range m.followedShards {
+				cursors[shard] = Cursor(m.leases.GetReceipt(shard).Cursor)
+			}
+		}
+		return cursors, nil
 	}
 	cursors, err := m.options.LoadCursors(ctx)
 	if err != nil {

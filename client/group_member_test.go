@@ -13,7 +13,8 @@ import (
 func TestRenewalOfExpiredLeaseRestartsFollower(t *testing.T) {
 	member := newGroupMember(nil, &FollowOptions{Group: "billing", StoreCursors: true}, nil)
 	renewLease := func(age time.Duration) {
-		member.adoptAssignment(member.buildHeartbeat(true), &rootdiffv1.GroupAssignment{Shards: []uint32{0}}, time.Now().Add(-age))
+		heartbeat, endedLeaseCount := member.buildHeartbeat(true)
+		member.adoptAssignment(heartbeat, endedLeaseCount, &rootdiffv1.GroupAssignment{Shards: []uint32{0}, Leases: []*rootdiffv1.ShardLease{{Id: 1}}}, time.Now().Add(-age))
 	}
 	renewLease(-time.Hour)
 	<-member.isReassigned

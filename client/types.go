@@ -208,7 +208,8 @@ type FollowOptions struct {
 	// StoreCursors continues each shard from the cursor that the cluster has stored for Group, in place
 	// of LoadCursors. Delivery is then at least once: after a crash, the last few seconds are repeated.
 	// Until a shard's first batch with CaughtUp, keys that changed and changed back are delivered too. No
-	// handler call starts while the member cannot renew its lease.
+	// handler call starts while the member cannot renew its lease, and if one returns after the shard has
+	// passed on, the next member delivers those keys again.
 	StoreCursors bool
 	// NeedsKeepAlive is for a proxy: the member has shards only while somebody calls ConfirmCursors with
 	// its GroupMember about every 500 ms.
@@ -241,6 +242,7 @@ type FollowOptions struct {
 	ConsumerName string
 	// DeferConfirmation says that the handler only passes batches on, so its return does not mean that
 	// they are applied. The consumer's lag is then unknown, except in a group that calls ConfirmCursors.
+	// With StoreCursors, Batch.Cursor then also names the member's lease, and only ConfirmCursors accepts it.
 	DeferConfirmation bool
 	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler, and also
 	// lists the shards that are at least 1.5 s behind and whose last read failed. After an outage a shard

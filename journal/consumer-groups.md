@@ -53,9 +53,34 @@ The first version repeated a net diff from the stored cursor. That omits a key w
 Whatever was delivered came from a root after the stored cursor, and history has the versions of all those roots. So nothing is recorded, and neither the commit path nor a
 stored format changes. The cost is in the first diff after each assignment: it cannot skip by comparing trees, and it includes the keys that were added and deleted. It was not measured.
 
-Two rules cover members that return. One whose lease has expired starts no handler call, and restarts with such a diff; so these members pause while the coordinator is away. One
-that claims a shard which another has owned since must release it and take the stored cursor, because the other may have resumed a diff to an older root. A new coordinator does not
-know the previous owners, and then only the first rule applies. A batch that is applied after a pause cannot be fenced from outside the consumer's database, and the guide says so.
+### Late batches
+
+That left a member which is paused with a batch, and applies it after its successor. The second version only documented it. Its two rules for returning members, a local lease
+check and a forced release, also depended on state that a new coordinator lacks.
+
+| Option | Verdict |
+|---|---|
+| The member compares its clock with its lease after the handler, and reports a late batch | Simple for Go. It misses a suspended machine, whose monotonic clock stops, and a node cannot do it for a gRPC or HTTP member |
+| The coordinator remembers each former owner's starting cursor | Dead members never come back to clear their entries, and evicting one gives a wrong result |
+| Rewind when a confirmed cursor is older than the stored one | A late batch can be newer than the stored cursor and older than what the successor has applied |
+| Revoke the successor's lease to rewind it | The batches in its stream are then late in turn, and rewind again without end |
+| **The confirmation is a receipt: lease ID, batch count, cursor and a safe cursor** | Chosen. What the coordinator forgets causes only a further repeat |
+
+The costs: for these groups each grant is one metadata commit, and each batch of heartbeats one quorum round. A member that was cut off while busy causes a repeat from that time,
+even if none of its batches was late. Without the batch count, an idle member would too, and one that repeats its last confirmation would rewind its successor for ever.
+
+`TestCopyWithoutFenceEndsEqualToTheRoot` runs the real coordinator and lease table with pauses, crashes, failovers, and lost and delayed messages. `stored_cursors_converge` does it on a cluster.
+
+## Who may use a name
+
+Prefix rights kept tenants apart, but any reader of `deliveries/` could confirm billing's cursors, and so make it skip events or lose its hold.
+
+| Option | Verdict |
+|---|---|
+| The first token that reports owns the name | A race decides, and a rotated token is locked out |
+| Put every name under its token's | Rotating a token would start a new group from a snapshot, silently |
+| Refuse every foreign name | Released consumers would lose their lag and alerts, or their HTTP streams |
+| **A token has its own name and a list. Foreign groups are refused, and foreign reports are listed as `TOKEN/NAME`** | Chosen |
 
 ## Lag
 

@@ -26,6 +26,7 @@ func newTokenCreateCommand(global *globalFlags) *cobra.Command {
 		Use:   "create NAME",
 		Short: "Create a token and print its secret, which cannot be shown again",
 		Example: "  rootdiff token create billing --rights read --prefix parcel/ > billing.token\n" +
+			"  rootdiff token create billing-2027 --rights read --prefix parcel/ --consumer billing\n" +
 			"  rootdiff token create scanners --rights read,write --prefix parcel/ --prefix container/",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -45,6 +46,7 @@ func newTokenCreateCommand(global *globalFlags) *cobra.Command {
 	}
 	command.Flags().StringSliceVar(&request.Rights, "rights", []string{"read"}, "any of read, write and admin; none implies another")
 	command.Flags().StringArrayVar(&prefixes, "prefix", nil, "limit the token to keys with this prefix; repeatable (default: all keys)")
+	command.Flags().StringArrayVar(&request.Consumers, "consumer", nil, "a consumer or group name that the token may use besides NAME; a final * matches any text; repeatable")
 	return command
 }
 
@@ -73,18 +75,21 @@ func newTokenListCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			return printResponse(command, global, response, func(output io.Writer) {
-				fmt.Fprintln(output, "NAME\tRIGHTS\tPREFIXES\tCREATED")
+				fmt.Fprintln(output, "NAME\tRIGHTS\tPREFIXES\tCREATED\tCONSUMERS")
 				for _, token := range response.Tokens {
-					var prefixes []string
-					for _, prefix := range token.Prefixes {
-						prefixes = append(prefixes, strconv.Quote(string(prefix)))
-					}
-					fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", token.Name, formatList(token.Rights, ","), formatList(prefixes, ","),
-						time.UnixMilli(token.CreatedUnixMs).UTC().Format(time.RFC3339))
+					fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", token.Name, formatList(token.Rights, ","), formatList(quoteAll(token.Prefixes), ","),
+						time.UnixMilli(token.CreatedUnixMs).UTC().Format(time.RFC3339), formatList(quoteAll(token.Consumers), ","))
 				}
 			})
 		},
 	}
+}
+
+func quoteAll[Text string | []byte](texts []Text) (quoted []string) {
+	for _, text := range texts {
+		quoted = append(quoted, strconv.Quote(string(text)))
+	}
+	return quoted
 }
 
 func newTokenRevokeCommand(global *globalFlags) *cobra.Command {

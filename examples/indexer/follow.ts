@@ -63,8 +63,7 @@ async function reconcileThrough(endpoint: string, options: FollowOptions): Promi
 async function* readStream(endpoint: string, options: FollowOptions): AsyncGenerator<ChangeBatch> {
   const { partitionIndex, partitionCount } = options;
   const { client, metadata } = connect(endpoint, options);
-  const consumerName = `indexer-${partitionIndex}-of-${partitionCount}`;
-  const request = { partitionIndex, partitionCount, consumerName, cursors: options.getCursors() };
+  const request = { partitionIndex, partitionCount, consumerName: "indexer", cursors: options.getCursors() };
   const stream = client.makeServerStreamRequest(Follow.path, Follow.requestSerialize, Follow.responseDeserialize, request, metadata);
   // A node that is paused or cut off does not close the connection.
   const timer = setTimeout(() => stream.destroy(new Error(`no message for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);

@@ -34,6 +34,9 @@ var Bugs = map[string]Bug{
 	"group_lease_never_expires": {
 		Promises: []string{"groups_exactly_once"}, ViolationPatterns: []string{"had no other member"},
 	},
+	"group_ignores_late_batch": {
+		Promises: []string{"stored_cursors_converge"}, ViolationPatterns: []string{"the copy differs"},
+	},
 	// A consumer's last cursors are later than those that it reported.
 	"hold_keeps_only_reported_root": {
 		Faults: []string{"kill"}, Promises: []string{"holds_exact"}, ViolationPatterns: []string{"was refused"},

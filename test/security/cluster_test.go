@@ -261,8 +261,9 @@ func (c *cluster) runAsAdmin(t *testing.T, arguments ...string) string {
 	return requireCommand(t, append(append(arguments, formatFlags(c.admin.files)...), "--endpoints", c.nodes[0].GRPCAddress, "--timeout", "30s")...)
 }
 
+// createToken returns a token that may also act as the consumer "billing".
 func (c *cluster) createToken(t *testing.T, name, rights string, prefixes ...string) credential {
-	arguments := []string{"token", "create", name, "--rights", rights}
+	arguments := []string{"token", "create", name, "--rights", rights, "--consumer", "billing"}
 	for _, prefix := range prefixes {
 		arguments = append(arguments, "--prefix", prefix)
 	}

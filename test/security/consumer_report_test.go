@@ -50,3 +50,39 @@ func TestConsumerReportChangesOnlyInstancesThatTheTokenCovers(t *testing.T) {
 	require.NoError(t, sendReport(rotatedOwner, &v1.ConsumerReport{Instance: "0/1", LagMs: 1}))
 	waitForLags(map[string]uint64{ownerInstance: 1, ownerInstance + ` ["b/"]`: 0})
 }
+
+func TestTokenActsOnlyAsItsOwnConsumers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	target := c.nodes[0]
+	sender := credential{c.anonymous.files, c.runAsAdmin(t, "token", "create", "search", "--consumer", "display-*")}
+	target.waitForPath(t, sender, "/metrics")
+	connection := target.dial(t, sender)
+	for group, expected := range map[string]apierror.Code{"search": "", "display-7": "", "billing": apierror.PermissionDenied, "search-2": apierror.PermissionDenied} {
+		_, err := v1.NewGroupsClient(connection).RenewMembership(newContext(t), &v1.GroupHeartbeat{Group: group, Member: "1"})
+		assert.Equal(t, expected, getCode(err), group)
+		_, err = v1.NewGroupsClient(connection).ConfirmCursors(newContext(t), &v1.ConfirmCursorsRequest{Group: group})
+		assert.Equal(t, expected, getCode(err), group)
+		assert.Equal(t, expected, getCode(target.callHTTP(t, sender, "GET", "/v1/follow?group="+group, "")), group)
+		assert.Equal(t, expected, getCode(target.callHTTP(t, sender, "POST", "/v1/confirm", "group="+group)), group)
+	}
+
+	for _, name := range []string{"billing", "display-8"} {
+		_, err := v1.NewReplicaClient(connection).ReportConsumer(newContext(t), &v1.ConsumerReport{Name: name})
+		require.NoError(t, err)
+	}
+	stream, err := v1.NewStoreClient(connection).Follow(newContext(t), &v1.FollowRequest{ConsumerName: "customs"})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	admin := v1.NewAdminClient(target.dial(t, c.admin))
+	waitUntil(t, func(collect *assert.CollectT) {
+		response, err := admin.ListConsumers(newContext(t), &v1.ListConsumersRequest{})
+		assert.NoError(collect, err)
+		var names []string
+		for _, consumer := range response.GetConsumers() {
+			names = append(names, consumer.Name)
+		}
+		assert.Equal(collect, []string{"display-7", "display-8", "search", "search/billing", "search/customs"}, names)
+	})
+}

@@ -1780,6 +1780,8 @@ type Token struct {
 	// Limits read and write to keys with one of these prefixes. Empty means all keys.
 	Prefixes      [][]byte `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	CreatedUnixMs int64    `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// The consumer and group names that it may use, besides its own name. A final "*" matches any text.
+	Consumers     []string `protobuf:"bytes,5,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,11 +1844,19 @@ func (x *Token) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *Token) GetConsumers() []string {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
 type CreateTokenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Rights        []string               `protobuf:"bytes,2,rep,name=rights,proto3" json:"rights,omitempty"`
 	Prefixes      [][]byte               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Consumers     []string               `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1898,6 +1908,13 @@ func (x *CreateTokenRequest) GetRights() []string {
 func (x *CreateTokenRequest) GetPrefixes() [][]byte {
 	if x != nil {
 		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *CreateTokenRequest) GetConsumers() []string {
+	if x != nil {
+		return x.Consumers
 	}
 	return nil
 }
@@ -2261,16 +2278,18 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\foffline_only\x18\x03 \x01(\bR\vofflineOnlyB\v\n" +
 	"\t_instance\"S\n" +
 	"\x16RemoveConsumerResponse\x129\n" +
-	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"w\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"\x95\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06rights\x18\x02 \x03(\tR\x06rights\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\\\n" +
+	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12\x1c\n" +
+	"\tconsumers\x18\x05 \x03(\tR\tconsumers\"z\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06rights\x18\x02 \x03(\tR\x06rights\x12\x1a\n" +
-	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"W\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12\x1c\n" +
+	"\tconsumers\x18\x04 \x03(\tR\tconsumers\"W\n" +
 	"\x13CreateTokenResponse\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.rootdiff.v1.TokenR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x13\n" +

@@ -142,8 +142,14 @@ type GroupHeartbeat struct {
 	NeedsKeepAlive bool `protobuf:"varint,7,opt,name=needs_keep_alive,json=needsKeepAlive,proto3" json:"needs_keep_alive,omitempty"`
 	// Set between nodes for a ConfirmCursors, which neither joins nor renews by itself.
 	IsConfirmation bool `protobuf:"varint,8,opt,name=is_confirmation,json=isConfirmation,proto3" json:"is_confirmation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The member continues from the cursors that the cluster stores. Each element of cursors is then a receipt,
+	// "g1.SHARD.LEASE_ID.REWIND_COUNT.BATCH_COUNT.CURSOR.SAFE_CURSOR". BATCH_COUNT is the number of batches in
+	// the lease that may have changed its copy, and SAFE_CURSOR the latest ShardLease.cursor with that ID and count.
+	StoresCursors bool `protobuf:"varint,9,opt,name=stores_cursors,json=storesCursors,proto3" json:"stores_cursors,omitempty"`
+	// Asks for the leases of all shards. Set it every 2 s.
+	NeedsLeases   bool `protobuf:"varint,10,opt,name=needs_leases,json=needsLeases,proto3" json:"needs_leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
@@ -232,12 +238,26 @@ func (x *GroupHeartbeat) GetIsConfirmation() bool {
 	return false
 }
 
+func (x *GroupHeartbeat) GetStoresCursors() bool {
+	if x != nil {
+		return x.StoresCursors
+	}
+	return false
+}
+
+func (x *GroupHeartbeat) GetNeedsLeases() bool {
+	if x != nil {
+		return x.NeedsLeases
+	}
+	return false
+}
+
 type GroupAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that the member should read, sorted.
 	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// The confirmed cursors of those that the heartbeat did not list.
-	Cursors       []string `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// With stores_cursors: the new leases, or all if the heartbeat asked for them.
+	Leases        []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,11 +299,81 @@ func (x *GroupAssignment) GetShards() []uint32 {
 	return nil
 }
 
-func (x *GroupAssignment) GetCursors() []string {
+func (x *GroupAssignment) GetLeases() []*ShardLease {
 	if x != nil {
-		return x.Cursors
+		return x.Leases
 	}
 	return nil
+}
+
+// When id or rewind_count changes, finish the shard's batches and continue from cursor, with reverted keys.
+type ShardLease struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id          uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	RewindCount uint64                 `protobuf:"varint,3,opt,name=rewind_count,json=rewindCount,proto3" json:"rewind_count,omitempty"`
+	// Empty if the shard starts with a snapshot.
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLease) Reset() {
+	*x = ShardLease{}
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLease) ProtoMessage() {}
+
+func (x *ShardLease) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLease.ProtoReflect.Descriptor instead.
+func (*ShardLease) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardLease) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardLease) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ShardLease) GetRewindCount() uint64 {
+	if x != nil {
+		return x.RewindCount
+	}
+	return 0
+}
+
+func (x *ShardLease) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
 }
 
 var File_api_rootdiff_v1_groups_proto protoreflect.FileDescriptor
@@ -296,7 +386,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x18\n" +
 	"\acursors\x18\x03 \x03(\tR\acursors\x12\x16\n" +
 	"\x06member\x18\x04 \x01(\tR\x06member\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xfe\x01\n" +
+	"\x16ConfirmCursorsResponse\"\xc8\x02\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -306,10 +396,19 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"is_leaving\x18\x06 \x01(\bR\tisLeaving\x12(\n" +
 	"\x10needs_keep_alive\x18\a \x01(\bR\x0eneedsKeepAlive\x12'\n" +
-	"\x0fis_confirmation\x18\b \x01(\bR\x0eisConfirmation\"C\n" +
+	"\x0fis_confirmation\x18\b \x01(\bR\x0eisConfirmation\x12%\n" +
+	"\x0estores_cursors\x18\t \x01(\bR\rstoresCursors\x12!\n" +
+	"\fneeds_leases\x18\n" +
+	" \x01(\bR\vneedsLeases\"Z\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x18\n" +
-	"\acursors\x18\x02 \x03(\tR\acursors2\xb1\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
+	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\"m\n" +
+	"\n" +
+	"ShardLease\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
+	"\frewind_count\x18\x03 \x01(\x04R\vrewindCount\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor2\xb1\x01\n" +
 	"\x06Groups\x12Y\n" +
 	"\x0eConfirmCursors\x12\".rootdiff.v1.ConfirmCursorsRequest\x1a#.rootdiff.v1.ConfirmCursorsResponse\x12L\n" +
 	"\x0fRenewMembership\x12\x1b.rootdiff.v1.GroupHeartbeat\x1a\x1c.rootdiff.v1.GroupAssignmentBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
@@ -326,23 +425,25 @@ func file_api_rootdiff_v1_groups_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_groups_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_rootdiff_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_rootdiff_v1_groups_proto_goTypes = []any{
 	(*ConfirmCursorsRequest)(nil),  // 0: rootdiff.v1.ConfirmCursorsRequest
 	(*ConfirmCursorsResponse)(nil), // 1: rootdiff.v1.ConfirmCursorsResponse
 	(*GroupHeartbeat)(nil),         // 2: rootdiff.v1.GroupHeartbeat
 	(*GroupAssignment)(nil),        // 3: rootdiff.v1.GroupAssignment
+	(*ShardLease)(nil),             // 4: rootdiff.v1.ShardLease
 }
 var file_api_rootdiff_v1_groups_proto_depIdxs = []int32{
-	0, // 0: rootdiff.v1.Groups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
-	2, // 1: rootdiff.v1.Groups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
-	1, // 2: rootdiff.v1.Groups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
-	3, // 3: rootdiff.v1.Groups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: rootdiff.v1.GroupAssignment.leases:type_name -> rootdiff.v1.ShardLease
+	0, // 1: rootdiff.v1.Groups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
+	2, // 2: rootdiff.v1.Groups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
+	1, // 3: rootdiff.v1.Groups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
+	3, // 4: rootdiff.v1.Groups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_groups_proto_init() }
@@ -356,7 +457,7 @@ func file_api_rootdiff_v1_groups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_groups_proto_rawDesc), len(file_api_rootdiff_v1_groups_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

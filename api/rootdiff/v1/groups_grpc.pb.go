@@ -28,7 +28,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Groups divides shards among the members of a consumer group. Any node serves it. A group is a name
-// with a set of prefixes, and every call needs the read right for those prefixes.
+// with a set of prefixes, and every call needs the read right for those prefixes. A token must also have
+// the group's name, or list it among its consumers.
 type GroupsClient interface {
 	// ConfirmCursors records that the batches up to these cursors are applied. The group's lag follows from
 	// them, and a member whose cursors the cluster stores resumes from them.
@@ -71,7 +72,8 @@ func (c *groupsClient) RenewMembership(ctx context.Context, in *GroupHeartbeat, 
 // for forward compatibility.
 //
 // Groups divides shards among the members of a consumer group. Any node serves it. A group is a name
-// with a set of prefixes, and every call needs the read right for those prefixes.
+// with a set of prefixes, and every call needs the read right for those prefixes. A token must also have
+// the group's name, or list it among its consumers.
 type GroupsServer interface {
 	// ConfirmCursors records that the batches up to these cursors are applied. The group's lag follows from
 	// them, and a member whose cursors the cluster stores resumes from them.

@@ -2,10 +2,10 @@ package group
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -47,7 +47,7 @@ type Result struct {
 }
 
 // ApplyHeartbeats answers heartbeats that ValidateHeartbeat returned. It plans each group once, so a burst of
-// joins costs one rebalance.
+// joins costs one rebalance. Results for which NeedsQuorum is true may be sent only after ListUnsavedRecords.
 func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) []Result {
 	results, groups := make([]Result, len(heartbeats)), make([]*group, len(heartbeats))
 	for index, heartbeat := range heartbeats {
@@ -65,11 +65,10 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 			g.planTargets(now)
 		}
 		assignment := &rootdiffv1.GroupAssignment{}
-		for _, shardIndex := range g.grantShards(heartbeat.Member, heartbeat.Shards) {
-			shard := g.shards[shardIndex]
-			assignment.Shards = append(assignment.Shards, shard)
-			if cursor := g.progress[shardIndex].Cursor; cursor != "" && !containsShard(heartbeat.Shards, shard) {
-				assignment.Cursors = append(assignment.Cursors, cursor)
+		for _, shardIndex := range g.grantShards(heartbeat.Member) {
+			assignment.Shards = append(assignment.Shards, g.shards[shardIndex])
+			if lease := g.grantLease(heartbeat, shardIndex, now); lease != nil {
+				assignment.Leases = append(assignment.Leases, lease)
 			}
 		}
 		results[index].Assignment = assignment
@@ -85,8 +84,11 @@ func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shar
 	leaseStart := g.getLeaseStart(heartbeat, now)
 	g.contactAt = now
 	for _, cursor := range heartbeat.Cursors {
-		if info, err := client.ParseCursor(client.Cursor(cursor)); err == nil {
-			g.confirmCursor(heartbeat, cursor, &info)
+		if wire.IsReceipt(cursor) {
+			receipt, _ := wire.ParseReceipt(cursor) // ValidateHeartbeat has parsed it.
+			g.confirmReceipt(receipt)
+		} else if err := g.confirmCursor(heartbeat, cursor); err != nil {
+			return nil, err
 		}
 	}
 	switch {
@@ -159,6 +161,29 @@ func (c *Coordinator) TakeRecords(now time.Time, visit func(record *peerpb.Consu
 		if g.contactAt.After(g.recordedAt) {
 			visit(g.buildRecord(id, c.generations, now), g.hasDeparture)
 			g.recordedAt, g.hasDeparture = g.contactAt, false
+		}
+	}
+}
+
+// NeedsQuorum reports whether the answer to heartbeat concerns cursors that the cluster stores. It is then valid only once
+// the records of ListUnsavedRecords are replicated, and a quorum has confirmed the coordinator after the heartbeat.
+func NeedsQuorum(heartbeat *rootdiffv1.GroupHeartbeat) bool {
+	return heartbeat.StoresCursors || slices.ContainsFunc(heartbeat.Cursors, wire.IsReceipt)
+}
+
+// ListUnsavedRecords returns the records of the heartbeats' groups that have a grant or a rewind which is not replicated,
+// and a function to call once they are.
+func (c *Coordinator) ListUnsavedRecords(heartbeats []*rootdiffv1.GroupHeartbeat, now time.Time) (records []*peerpb.ConsumerRecord, markSaved func()) {
+	versions := map[*group]uint64{}
+	for _, heartbeat := range heartbeats {
+		id := getID(heartbeat)
+		if g := c.groups[id]; g != nil && g.leaseVersion > max(g.savedLeaseVersion, versions[g]) {
+			records, versions[g] = append(records, g.buildRecord(id, c.generations, now)), g.leaseVersion
+		}
+	}
+	return records, func() {
+		for g, version := range versions {
+			g.savedLeaseVersion = max(g.savedLeaseVersion, version)
 		}
 	}
 }

@@ -245,34 +245,11 @@ func TestLagFollowsConfirmedCursorsAcrossCoordinators(t *testing.T) {
 	advanceShard(5002, 5011)
 	require.Equal(t, expectedLagMs, record.Report.LagMs)
 	require.False(t, record.Report.IsLagUnknown)
-	require.Equal(t, []string{encodeCursor(4000)}, sendHeartbeat("a", nil).Assignment.Cursors)
+	require.Equal(t, encodeCursor(4000), record.Progress[0].Cursor)
 
 	sendHeartbeat("a", []uint32{0}, encodeCursor(5011))
 	advanceShard(5011, 5011)
 	require.Zero(t, record.Report.LagMs)
-}
-
-func TestReturningMemberContinuesFromItsSuccessorsCursor(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	coordinator := NewCoordinator(nil, now)
-	encodeCursor := func(generation uint64) []string {
-		return []string{string((&client.Doorbell{Position: client.Position{Epoch: 1, Generation: generation}}).Cursor())}
-	}
-	sendHeartbeat := func(heartbeat *rootdiffv1.GroupHeartbeat) *rootdiffv1.GroupAssignment {
-		heartbeat.Group, now = "billing", now.Add(wire.GroupHeartbeatInterval)
-		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{heartbeat}, 1, now)[0].Assignment
-	}
-	shards := []uint32{0}
-	require.Equal(t, shards, sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "paused", Shards: shards}).Shards)
-	for len(sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "successor"}).Shards) == 0 {
-		require.Less(t, now.Sub(coordinator.startedAt), time.Minute)
-	}
-	sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "successor", Cursors: encodeCursor(5), IsLeaving: true})
-
-	require.Empty(t, sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "paused", Shards: shards, Cursors: encodeCursor(9)}).Shards)
-	assignment := sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "paused", Cursors: encodeCursor(9)})
-	require.Equal(t, shards, assignment.Shards)
-	require.Equal(t, encodeCursor(5), assignment.Cursors)
 }
 
 func TestInvalidHeartbeatsAreRefused(t *testing.T) {
@@ -280,7 +257,8 @@ func TestInvalidHeartbeatsAreRefused(t *testing.T) {
 	foreignCursor := string((&client.Doorbell{}).Cursor())
 	for expected, heartbeats := range map[apierror.Code][]*rootdiffv1.GroupHeartbeat{
 		apierror.InvalidArgument: {{Member: "a"}, {Group: "g"}, {Group: "\xff", Member: "a"}, {Group: "g", Member: "a", Shards: []uint32{shardCount}},
-			{Group: "g", Cursors: []string{"damaged"}, IsConfirmation: true}},
+			{Group: "g", Cursors: []string{"damaged"}, IsConfirmation: true}, {Group: "g", Cursors: []string{"g1.0.1.0"}, IsConfirmation: true},
+			{Group: "g", Member: "a", Cursors: []string{wire.Receipt{SafeCursor: "damaged"}.String()}, StoresCursors: true}},
 		apierror.TooLarge:   {{Group: "g", Member: "a", Prefixes: [][]byte{make([]byte, wire.MaxKeyBytes)}}},
 		apierror.Resnapshot: {{Group: "g", Cursors: []string{foreignCursor}, IsConfirmation: true}},
 	} {

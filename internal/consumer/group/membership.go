@@ -167,16 +167,15 @@ func (m *membership) balanceTargets() {
 	}
 }
 
-// grantShards returns the indexes of the shards that member id should read now. A member that still lists a shard in
-// heldShards after another has owned it must release it first, so that it continues from the stored cursor and not its own.
-func (m *membership) grantShards(id string, heldShards []uint32) (indexes []int) {
+// grantShards returns the indexes of the shards that member id should read now.
+func (m *membership) grantShards(id string) (indexes []int) {
 	grantee := m.members[id]
 	for index := range m.leases {
 		l := &m.leases[index]
 		if grantee == nil || l.target != grantee {
 			continue
 		}
-		if l.owner == grantee || l.owner == nil && (m.mayWrite(id, index) || !containsShard(heldShards, m.shards[index])) {
+		if l.owner == grantee || l.owner == nil {
 			l.owner, l.lastOwnerID = grantee, id
 			indexes = append(indexes, index)
 		}

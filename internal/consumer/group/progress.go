@@ -6,6 +6,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -20,6 +21,8 @@ type group struct {
 	// progress is parallel to shards. Its elements are replaced, never modified, because records share them.
 	progress    []*peerpb.GroupProgress
 	cursorBytes int
+	// leaseVersion counts the grants and rewinds of stored cursors, of which savedLeaseVersion are replicated.
+	leaseVersion, savedLeaseVersion uint64
 	// contactAt is the last heartbeat or confirmation, and recordedAt the contactAt of the last record.
 	contactAt, recordedAt time.Time
 	// hasDeparture is true from the moment that a member leaves until the next record.
@@ -40,26 +43,45 @@ func newGroup(shards []uint32, saved *peerpb.ConsumerRecord) *group {
 	return g
 }
 
-// confirmCursor stores a cursor, unless it comes from a member that has lost the shard, or from a ConfirmCursors call and is older
-// than the stored one. An owner's cursor may move back, as after a restore of the consumer's database.
-func (g *group) confirmCursor(heartbeat *rootdiffv1.GroupHeartbeat, cursor string, info *client.CursorInfo) {
+// confirmCursor stores the cursor of a member that has its own, unless that has lost the shard, or the cursor comes from a ConfirmCursors
+// call and is older than the stored one. An owner's cursor may move back, as after a restore of the consumer's database.
+func (g *group) confirmCursor(heartbeat *rootdiffv1.GroupHeartbeat, cursor string) error {
+	info, _ := client.ParseCursor(client.Cursor(cursor)) // ValidateHeartbeat has parsed it.
 	index, found := slices.BinarySearch(g.shards, info.Shard)
-	if !found {
-		return
+	switch {
+	case !found:
+	case !heartbeat.IsConfirmation:
+		if g.mayWrite(heartbeat.Member, index) && g.progress[index].Holder == "" {
+			g.storeCursor(index, cursor)
+		}
+	case g.progress[index].Holder != "":
+		return apierror.New(apierror.InvalidArgument, "shard %d: the cluster stores the cursors of group %q, which confirms only those of its own batches", info.Shard, heartbeat.Group)
+	case info.GetOldestGeneration() >= g.progress[index].Generation:
+		g.storeCursor(index, cursor)
 	}
-	stored, generation := g.progress[index], info.GetOldestGeneration()
-	cursorBytes := g.cursorBytes + len(cursor) - len(stored.Cursor)
-	isOutdated := generation < stored.Generation
-	if !heartbeat.IsConfirmation {
-		isOutdated = !g.mayWrite(heartbeat.Member, index)
+	return nil
+}
+
+// storeCursor stores cursor if it fits in maxStoredCursorBytes.
+func (g *group) storeCursor(index int, cursor string) {
+	if old := g.progress[index].Cursor; cursor != old && g.cursorBytes+len(cursor)-len(old) <= maxStoredCursorBytes {
+		g.replaceCursor(index, cursor)
 	}
-	if isOutdated || cursorBytes > maxStoredCursorBytes {
-		return
+}
+
+// replaceCursor takes a valid cursor, or "" for none.
+func (g *group) replaceCursor(index int, cursor string) {
+	progress, generation := g.copyProgress(index), getOldestGeneration(cursor)
+	if generation != progress.Generation {
+		progress.SupersededUnixMs = 0
 	}
-	g.progress[index], g.cursorBytes = &peerpb.GroupProgress{Cursor: cursor, Generation: generation}, cursorBytes
-	if generation == stored.Generation {
-		g.progress[index].SupersededUnixMs = stored.SupersededUnixMs
-	}
+	g.cursorBytes += len(cursor) - len(progress.Cursor)
+	progress.Cursor, progress.Generation = cursor, generation
+}
+
+func getOldestGeneration(cursor string) uint64 {
+	info, _ := client.ParseCursor(client.Cursor(cursor)) // The generation of "" is 0.
+	return info.GetOldestGeneration()
 }
 
 // getLeaseStart returns the time from which a heartbeat extends its member's lease. It must precede the update of contactAt.
@@ -84,7 +106,7 @@ func (g *group) buildRecord(id ID, generations timeline, now time.Time) *peerpb.
 			supersededAt, isExact = generations.findSupersededTime(g.shards[index], progress.Generation)
 			if isExact && !supersededAt.IsZero() {
 				// The time outlives this coordinator's timeline.
-				g.progress[index] = &peerpb.GroupProgress{Cursor: progress.Cursor, Generation: progress.Generation, SupersededUnixMs: supersededAt.UnixMilli()}
+				g.copyProgress(index).SupersededUnixMs = supersededAt.UnixMilli()
 			}
 		}
 		report.IsLagUnknown = report.IsLagUnknown || !isExact || progress.Cursor == ""

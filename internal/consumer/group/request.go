@@ -15,7 +15,6 @@ import (
 const (
 	// InstancePrefix starts the instance of a group in the list of consumers.
 	InstancePrefix = "group"
-	maxNameBytes   = 128
 	// maxCursorBytesPerGroup bounds the sum of a group's cursors, each of which repeats its prefixes.
 	maxCursorBytesPerGroup = 1 << 20
 	// cursorOverheadBytes is the size of a cursor without prefixes.
@@ -38,8 +37,8 @@ func listShards(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32) ([]uint
 // prefixes.
 func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv1.Topology) (*rootdiffv1.GroupHeartbeat, error) {
 	name, member := heartbeat.Group, heartbeat.Member
-	if name == "" || member == "" && !heartbeat.IsConfirmation || max(len(name), len(member)) > maxNameBytes || !utf8.ValidString(name) || !utf8.ValidString(member) {
-		return nil, apierror.New(apierror.InvalidArgument, "group name and member have %d and %d bytes, expected UTF-8 of 1 to %d bytes", len(name), len(member), maxNameBytes)
+	if name == "" || member == "" && !heartbeat.IsConfirmation || max(len(name), len(member)) > wire.MaxConsumerNameBytes || !utf8.ValidString(name) || !utf8.ValidString(member) {
+		return nil, apierror.New(apierror.InvalidArgument, "group name and member have %d and %d bytes, expected UTF-8 of 1 to %d bytes", len(name), len(member), wire.MaxConsumerNameBytes)
 	}
 	if err := wire.ValidatePrefixes(heartbeat.Prefixes); err != nil {
 		return nil, err
@@ -47,6 +46,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	valid := &rootdiffv1.GroupHeartbeat{
 		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
 		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
+		StoresCursors: heartbeat.StoresCursors, NeedsLeases: heartbeat.NeedsLeases,
 	}
 	if err := checkCursorBytes(valid, heartbeat.Cursors, topology.ShardCount); err != nil {
 		return nil, err
@@ -59,10 +59,14 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		}
 	}
 	for _, cursor := range heartbeat.Cursors {
+		validate := validateCursor
+		if wire.IsReceipt(cursor) {
+			validate = validateReceipt
+		}
 		// A member may have loaded a cursor that its next read replaces with a snapshot. That must not end its lease.
-		if err := validateCursor(cursor, valid.Prefixes, topology); err == nil {
+		if _, err := validate(cursor, valid.Prefixes, topology); err == nil {
 			valid.Cursors = append(valid.Cursors, strings.Clone(cursor))
-		} else if heartbeat.IsConfirmation {
+		} else if heartbeat.IsConfirmation || heartbeat.StoresCursors {
 			return nil, err
 		}
 	}
@@ -84,21 +88,42 @@ func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, sh
 	if err := wire.CheckSize(fmt.Sprintf("size in bytes of %d cursors with the group's prefixes", len(shards)), len(shards)*cursorBytes, maxCursorBytesPerGroup); err != nil {
 		return err
 	}
-	return wire.CheckSize("size in bytes of the cursors", sentBytes, len(shards)*(cursorBytes+2*wire.MaxKeyBytes))
+	// A shard may have the receipts of three leases, with two cursors each.
+	return wire.CheckSize("size in bytes of the cursors", sentBytes, 6*len(shards)*(cursorBytes+2*wire.MaxKeyBytes))
 }
 
-func validateCursor(cursor string, prefixes [][]byte, topology *rootdiffv1.Topology) error {
+func validateReceipt(text string, prefixes [][]byte, topology *rootdiffv1.Topology) (shard uint32, _ error) {
+	receipt, err := wire.ParseReceipt(text)
+	if err != nil {
+		return 0, err
+	}
+	for _, cursor := range []string{receipt.Cursor, receipt.SafeCursor} {
+		if cursor == "" {
+			continue
+		}
+		shard, err := validateCursor(cursor, prefixes, topology)
+		if err != nil {
+			return 0, err
+		}
+		if shard != receipt.Shard {
+			return 0, apierror.New(apierror.InvalidArgument, "cursor belongs to another shard: expected shard %d, actual %d", receipt.Shard, shard)
+		}
+	}
+	return receipt.Shard, wire.ValidateShard(receipt.Shard, topology.ShardCount)
+}
+
+func validateCursor(cursor string, prefixes [][]byte, topology *rootdiffv1.Topology) (shard uint32, _ error) {
 	info, err := client.ParseCursor(client.Cursor(cursor))
 	switch {
 	case err != nil:
-		return err
+		return 0, err
 	case info.ClusterID != client.ClusterID(topology.ClusterId):
-		return apierror.New(apierror.Resnapshot, "shard %d: cursor belongs to another cluster: expected cluster %x, actual %s", info.Shard, topology.ClusterId, info.ClusterID)
+		return 0, apierror.New(apierror.Resnapshot, "shard %d: cursor belongs to another cluster: expected cluster %x, actual %s", info.Shard, topology.ClusterId, info.ClusterID)
 	case !keyspace.CoversFilter(info.Prefixes, prefixes):
-		return apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the group's prefixes %q", info.Shard, info.Prefixes, prefixes)
+		return 0, apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the group's prefixes %q", info.Shard, info.Prefixes, prefixes)
 	case len(info.LastKey) > 0 && !keyspace.MatchesKey(prefixes, info.LastKey):
 		// Stored cursors reach members that may read only the group's prefixes.
-		return apierror.New(apierror.InvalidArgument, "shard %d: cursor is from the middle of a wider diff, and holds a key outside the group's prefixes %q", info.Shard, prefixes)
+		return 0, apierror.New(apierror.InvalidArgument, "shard %d: cursor is from the middle of a wider diff, and holds a key outside the group's prefixes %q", info.Shard, prefixes)
 	}
-	return wire.ValidateShard(info.Shard, topology.ShardCount)
+	return info.Shard, wire.ValidateShard(info.Shard, topology.ShardCount)
 }

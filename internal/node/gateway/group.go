@@ -71,7 +71,7 @@ func (g *Gateway) serveConfirm(e *httpCall) error {
 		return err
 	}
 	ctx := e.request.Context()
-	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, confirmation.Prefixes); err != nil {
+	if err := auth.GetPrincipal(ctx).CheckGroup(confirmation.Group, confirmation.Prefixes); err != nil {
 		return err
 	}
 	if err := g.client.ConfirmCursors(ctx, confirmation); err != nil {

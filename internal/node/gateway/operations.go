@@ -212,6 +212,11 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 	if err := principal.CheckFilter(auth.Read, request.Prefixes); err != nil {
 		return err
 	}
+	if request.Group != "" {
+		if err := principal.CheckGroup(request.Group, request.Prefixes); err != nil {
+			return err
+		}
+	}
 	if err := g.reserveStream(ctx, sink.account, getFollowedShards(request), proto.Size(request)); err != nil {
 		return err
 	}
@@ -228,7 +233,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 		options := client.FollowOptions{
 			Shards: request.Shards, Partition: client.Partition{Index: request.PartitionIndex, Count: request.PartitionCount},
 			Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
-			AllowResnapshot: request.AllowResnapshot, ConsumerName: request.ConsumerName, DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
+			AllowResnapshot: request.AllowResnapshot, ConsumerName: principal.QualifyConsumerName(request.ConsumerName), DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}
 		if request.Group != "" || request.Member != "" || request.KeepAlive {

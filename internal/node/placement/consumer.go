@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	maxConsumerCount     = 20_000
-	maxConsumerNameBytes = 128
+	maxConsumerCount = 20_000
 	// consumerOfflineTimeout is the age of the last report from which a consumer's lag is taken to grow.
 	consumerOfflineTimeout = 30 * time.Second
 	// consumerSaveInterval is how old a replicated report may get while a newer one exists. A metadata
@@ -63,9 +62,9 @@ func isGroup(record *peerpb.ConsumerRecord) bool { return len(record.Progress) >
 
 // ReportConsumer queues a report for the next heartbeat. It never blocks.
 func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
-	if report.Name == "" || max(len(report.Name), len(report.Instance)) > maxConsumerNameBytes || !utf8.ValidString(report.Name) || !utf8.ValidString(report.Instance) {
+	if report.Name == "" || max(len(report.Name), len(report.Instance)) > wire.MaxConsumerNameBytes || !utf8.ValidString(report.Name) || !utf8.ValidString(report.Instance) {
 		return apierror.New(apierror.InvalidArgument, "consumer name and instance have %d and %d bytes, expected UTF-8 of 1 to %d and at most %[3]d",
-			len(report.Name), len(report.Instance), maxConsumerNameBytes)
+			len(report.Name), len(report.Instance), wire.MaxConsumerNameBytes)
 	}
 	if strings.HasPrefix(strings.TrimSpace(report.Instance), group.InstancePrefix) {
 		return apierror.New(apierror.InvalidArgument, "consumer instance is %q, and the prefix %q is reserved for groups", report.Instance, group.InstancePrefix)

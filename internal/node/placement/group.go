@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +53,7 @@ type groupQueue struct {
 }
 
 func (a *Agent) forwardGroupHeartbeat(ctx context.Context, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, error) {
-	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, heartbeat.Prefixes); err != nil {
+	if err := auth.GetPrincipal(ctx).CheckGroup(heartbeat.Group, heartbeat.Prefixes); err != nil {
 		return nil, err
 	}
 	current := a.view.Load()
@@ -114,10 +115,15 @@ func (a *Agent) sendGroupBatch(batch *groupBatch) {
 	}
 }
 
-func (l *leader) coordinateGroups(_ context.Context, request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
+func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
 	l.groupMutex.Lock()
 	results := l.groups.ApplyHeartbeats(request.Heartbeats, l.agent.getState().Config.ShardCount, time.Now())
 	l.groupMutex.Unlock()
+	if slices.ContainsFunc(request.Heartbeats, group.NeedsQuorum) {
+		if err := l.saveLeases(ctx, request.Heartbeats); err != nil {
+			return nil, err
+		}
+	}
 	response := &peerpb.GroupAssignments{Results: make([]*peerpb.GroupResult, len(results))}
 	for index, result := range results {
 		response.Results[index] = &peerpb.GroupResult{Assignment: result.Assignment}
@@ -127,6 +133,55 @@ func (l *leader) coordinateGroups(_ context.Context, request *peerpb.GroupHeartb
 		}
 	}
 	return response, nil
+}
+
+// saveLeases replicates the grants and rewinds of the heartbeats' groups, and confirms this leader with a quorum.
+func (l *leader) saveLeases(ctx context.Context, heartbeats []*rootdiffv1.GroupHeartbeat) error {
+	listRecords := func() ([]*peerpb.ConsumerRecord, func()) {
+		l.groupMutex.Lock()
+		defer l.groupMutex.Unlock()
+		return l.groups.ListUnsavedRecords(heartbeats, time.Now())
+	}
+	if records, _ := listRecords(); len(records) == 0 {
+		return l.confirmLeadership(ctx)
+	}
+	l.proposalMutex.Lock()
+	defer l.proposalMutex.Unlock()
+	records, markSaved := listRecords() // The previous holder of the mutex may have saved them.
+	if len(records) == 0 {
+		return l.confirmLeadership(ctx)
+	}
+	l.mutex.Lock()
+	l.unsavedConsumers.merge(records) // No older record may follow them into the log.
+	l.mutex.Unlock()
+	for len(records) > 0 {
+		entry := &peerpb.MetadataEntry{BaseVersion: l.machine.getVersion()}
+		for entryBytes := 0; len(records) > 0 && entryBytes < maxConsumerEntryBytes; records = records[1:] {
+			entry.Consumers, entryBytes = append(entry.Consumers, records[0]), entryBytes+proto.Size(records[0])
+		}
+		if !l.propose(entry) {
+			return errNotLeader
+		}
+	}
+	l.groupMutex.Lock()
+	defer l.groupMutex.Unlock()
+	markSaved()
+	return nil
+}
+
+// confirmLeadership returns nil if this term of leadership lasted until after the call began.
+func (l *leader) confirmLeadership(ctx context.Context) error {
+	result := make(chan error, 1)
+	l.machine.group.ReadIndex(func(err error) { result <- err })
+	select {
+	case err := <-result:
+		if err == nil && l.ctx.Err() == nil {
+			return nil
+		}
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	}
+	return errNotLeader
 }
 
 // collectGroupRecords queues the active groups as consumer records. It requires l.proposalMutex.

@@ -16,6 +16,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
@@ -38,7 +39,7 @@ type tokenIndex map[[sha256.Size]byte]auth.Principal
 func buildTokenIndex(tokens *peerpb.TokenSet) tokenIndex {
 	index := tokenIndex{}
 	for _, record := range tokens.GetRecords() {
-		principal := auth.Principal{Name: record.Token.Name, Prefixes: record.Token.Prefixes}
+		principal := auth.Principal{Name: record.Token.Name, Prefixes: record.Token.Prefixes, Consumers: record.Token.Consumers}
 		for _, right := range record.Token.Rights {
 			principal.Rights |= rightsByName[right]
 		}
@@ -66,6 +67,11 @@ func checkTokenRequest(request *rootdiffv1.CreateTokenRequest) error {
 	if slices.ContainsFunc(request.Prefixes, func(prefix []byte) bool { return len(prefix) == 0 }) {
 		return apierror.New(apierror.InvalidArgument, "a prefix is empty; give no prefix to allow all keys")
 	}
+	for _, name := range request.Consumers {
+		if name == "" || len(name) > wire.MaxConsumerNameBytes {
+			return apierror.New(apierror.InvalidArgument, "a consumer name has %d bytes, expected 1 to %d", len(name), wire.MaxConsumerNameBytes)
+		}
+	}
 	if len(request.Prefixes) > 0 && slices.Contains(request.Rights, "admin") {
 		return apierror.New(apierror.InvalidArgument, "an admin token cannot be limited to prefixes, because it can create other tokens")
 	}
@@ -80,11 +86,16 @@ func (l *leader) createToken(ctx context.Context, request *rootdiffv1.CreateToke
 	if err := checkTokenRequest(request); err != nil {
 		return nil, err
 	}
+	if len(request.Consumers) > 0 {
+		if err := requireFormatVersion(l.agent.getState(), wire.FormatVersion2, "a token with consumer names"); err != nil {
+			return nil, err
+		}
+	}
 	secret := secretPrefix + rand.Text()
 	hash := sha256.Sum256([]byte(secret))
 	record := &peerpb.TokenRecord{SecretHash: hash[:], Token: &rootdiffv1.Token{
 		Name: request.Name, Rights: slices.Compact(slices.Sorted(slices.Values(request.Rights))),
-		Prefixes: keyspace.NormalizePrefixes(request.Prefixes), CreatedUnixMs: time.Now().UnixMilli(),
+		Prefixes: keyspace.NormalizePrefixes(request.Prefixes), Consumers: slices.Compact(slices.Sorted(slices.Values(request.Consumers))), CreatedUnixMs: time.Now().UnixMilli(),
 	}}
 	err := l.mutate(ctx, func(d *draft) error {
 		index, found := findToken(d.Tokens.GetRecords(), request.Name)

@@ -90,6 +90,7 @@ func (s *replicaService) ReportConsumer(ctx context.Context, report *rootdiffv1.
 	if err != nil {
 		return nil, err
 	}
+	report.Name = principal.QualifyConsumerName(report.Name)
 	return &rootdiffv1.ReportConsumerResponse{}, s.node.agent.ReportConsumer(report)
 }
 

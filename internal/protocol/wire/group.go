@@ -9,3 +9,6 @@ const (
 	GroupLeaseDuration     = 2 * time.Second
 	GroupHeartbeatTimeout  = GroupLeaseDuration / 2
 )
+
+// MaxConsumerNameBytes bounds the name of a consumer, an instance, a group or a member.
+const MaxConsumerNameBytes = 128

@@ -3,6 +3,9 @@ package auth
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -38,6 +41,8 @@ type Principal struct {
 	Rights Rights
 	// Prefixes limits Read and Write to keys with one of them. Empty means all keys.
 	Prefixes [][]byte
+	// Consumers has the consumer and group names that it may use besides Name. A final "*" matches any text.
+	Consumers []string
 }
 
 // Unrestricted is the principal of peers, and of every request to a node without authentication.
@@ -97,4 +102,35 @@ func (p Principal) CheckFilter(right Rights, filter [][]byte) error {
 		return apierror.New(apierror.PermissionDenied, "credential %q is limited to prefixes %q, which do not cover the requested prefixes %q", p.Name, p.Prefixes, filter)
 	}
 	return p.CheckRight(right)
+}
+
+// mayActAs reports whether p may move the cursors, lag and hold of the consumer or group called name.
+func (p Principal) mayActAs(name string) bool {
+	return p.Rights&Admin != 0 || name == p.Name || slices.ContainsFunc(p.Consumers, func(pattern string) bool {
+		prefix, isWildcard := strings.CutSuffix(pattern, "*")
+		return name == pattern || isWildcard && strings.HasPrefix(name, prefix)
+	})
+}
+
+// CheckGroup returns permission_denied unless p may be a member of the group with that name and filter.
+func (p Principal) CheckGroup(name string, filter [][]byte) error {
+	if err := p.CheckFilter(Read, filter); err != nil {
+		return err
+	}
+	if !p.mayActAs(name) {
+		return apierror.New(apierror.PermissionDenied, `credential %q may not join group %.128q; use a token with that name, or one created with --consumer %.128[2]q`, p.Name, name)
+	}
+	return nil
+}
+
+// QualifyConsumerName returns the name under which the reports of p are listed: name if p may use it, and otherwise
+// "TOKEN/name", which no other token has by default. Refusing the report would hide that consumer's lag.
+func (p Principal) QualifyConsumerName(name string) string {
+	if name == "" || len(name) > wire.MaxConsumerNameBytes || p.mayActAs(name) {
+		return name
+	}
+	if qualified := p.Name + "/" + name; len(qualified) <= wire.MaxConsumerNameBytes {
+		return qualified
+	}
+	return fmt.Sprintf("%s/%.16x", p.Name, sha256.Sum256([]byte(name)))
 }

@@ -249,6 +249,9 @@ func (r *run) awaitFollowers(ctx context.Context) {
 	_ = retryUntilSuccess(ctx, recoveryTimeout/3, func(context.Context) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
+		if copied := r.history.UnfencedCopy; copied != nil && (copied.pausedCount > 0 || len(copied.listDifferences(r.history.Final)) > 0) {
+			return errors.New("the unfenced copy differs")
+		}
 		followers := r.history.Followers
 		if r.history.Group != nil {
 			followers = append(slices.Clip(followers), &r.history.Group.Storage)

@@ -28,7 +28,7 @@ func (c *faultyCluster) createTokens(ctx context.Context) error {
 	r := c.run
 	requests := [roleCount]*rootdiffv1.CreateTokenRequest{
 		roleReadWrite:   {Rights: []string{"read", "write"}},
-		roleRead:        {Rights: []string{"read"}},
+		roleRead:        {Rights: []string{"read"}, Consumers: []string{"check*", "held"}},
 		roleWrite:       {Rights: []string{"write"}},
 		rolePrefixWrite: {Rights: []string{"write"}, Prefixes: [][]byte{[]byte(r.keyPrefix)}},
 	}

@@ -53,6 +53,11 @@ type groupMember struct {
 	shards []uint32
 }
 
+func (m *groupMember) resume() {
+	m.isPaused.Store(false)
+	m.isCutOff.Store(false)
+}
+
 // runGroup kills, pauses and partitions the members of a group, one at a time. It ends with a death, so
 // that the final roots are reached only after a takeover.
 func (r *run) runGroup(ctx context.Context) {
@@ -85,8 +90,7 @@ func (r *run) runGroup(ctx context.Context) {
 		} else {
 			member.isPaused.Store(kind == "pause")
 			wait.Sleep(ctx, memberFaultDuration)
-			member.isPaused.Store(false)
-			member.isCutOff.Store(false)
+			member.resume()
 		}
 		r.record(func(*History) { group.FaultCounts[kind]++ })
 	}
@@ -111,20 +115,8 @@ func (r *run) awaitTakeover(ctx context.Context, group *Group, survivors []*grou
 
 // runGroupMember follows until ctx ends. cursors is the group's durable storage, under r.mutex.
 func (r *run) runGroupMember(ctx context.Context, member *groupMember, group *Group, cursors map[uint32]client.Cursor) {
-	blockCoordinator := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if member.isCutOff.Load() && strings.HasPrefix(method, "/"+rootdiffv1.Groups_ServiceDesc.ServiceName) {
-			return client.ErrUnavailable
-		}
-		return invoke(ctx, method, request, response, connection, options...)
-	}
-	store, err := r.newRoleClient(roleRead, grpc.WithChainUnaryInterceptor(blockCoordinator))
-	if err != nil {
-		r.recordFailure("group member: %v", err)
-		return
-	}
-	defer store.Close()
 	options := client.FollowOptions{
-		Group: "check", OldValues: true, AllowResnapshot: true, Concurrency: 2, OnError: func(error) {},
+		Group: "check", OldValues: true,
 		OnAssign: func(shards []uint32) { r.record(func(*History) { member.shards = shards }) },
 		LoadCursors: func(context.Context) (loaded map[uint32]client.Cursor, _ error) {
 			r.record(func(*History) { loaded = maps.Clone(cursors) })
@@ -148,10 +140,28 @@ func (r *run) runGroupMember(ctx context.Context, member *groupMember, group *Gr
 		})
 		return nil
 	}
+	r.followAsMember(ctx, member, options, &group.Storage.Errors, handleBatch)
+}
+
+// followAsMember follows until ctx ends, and adds to errorMessages under r.mutex.
+func (r *run) followAsMember(ctx context.Context, member *groupMember, options client.FollowOptions, errorMessages *[]string, handleBatch func(context.Context, *client.Batch) error) {
+	blockCoordinator := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if member.isCutOff.Load() && strings.HasPrefix(method, "/"+rootdiffv1.Groups_ServiceDesc.ServiceName) {
+			return client.ErrUnavailable
+		}
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	store, err := r.newRoleClient(roleRead, grpc.WithChainUnaryInterceptor(blockCoordinator))
+	if err != nil {
+		r.recordFailure("group member: %v", err)
+		return
+	}
+	defer store.Close()
+	options.AllowResnapshot, options.Concurrency, options.OnError = true, 2, func(error) {}
 	for ctx.Err() == nil {
 		// A member that starts during an outage times out on its first contact.
 		if err := store.Follow(ctx, options, handleBatch); ctx.Err() == nil && !errors.Is(err, client.ErrUnavailable) {
-			r.record(func(*History) { group.Storage.Errors = append(group.Storage.Errors, fmt.Sprint(err)) })
+			r.record(func(*History) { *errorMessages = append(*errorMessages, fmt.Sprint(err)) })
 			wait.Sleep(ctx, time.Second)
 		}
 	}

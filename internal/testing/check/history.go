@@ -320,12 +320,13 @@ type History struct {
 	FreshnessClaims []FreshnessClaim
 	Diffs           []*Diff
 	Followers       []*Follower
-	// Group and Hold are nil on an external cluster.
-	Group  *Group
-	Hold   *Hold
-	Faults []Fault
-	Pauses []Pause
-	Stall  Stall
+	// Group, UnfencedCopy and Hold are nil on an external cluster.
+	UnfencedCopy *UnfencedCopy
+	Group        *Group
+	Hold         *Hold
+	Faults       []Fault
+	Pauses       []Pause
+	Stall        Stall
 
 	ReconciledCopies []*ReconciledCopy
 

@@ -104,6 +104,7 @@ func newSample() *sample {
 	s.Followers = append(s.Followers, &Follower{Initial: []StoredCursor{{"2", s.roots[1]}}, UsesHTTP: true, Filter: s.Followers[0].Filter, Batches: slices.Clone(s.Followers[0].Batches[2:])})
 	s.Group = &Group{Storage: *s.Followers[0], Takeovers: []Takeover{{0, 8 * time.Second}, {10 * time.Second, 12 * time.Second}}}
 	s.Group.Storage.Batches = slices.Clone(s.Group.Storage.Batches)
+	s.UnfencedCopy = &UnfencedCopy{Contents: []map[string]Hash{maps.Clone(s.Final[0].Contents)}, BatchCount: 1}
 	heldDiff := *s.Diffs[0]
 	heldDiff.IsHeld, heldDiff.Changes, heldDiff.Call, heldDiff.Return = true, slices.Clone(heldDiff.Changes), 11*time.Second, 11*time.Second
 	s.Hold, s.Diffs = &Hold{}, append(s.Diffs, &heldDiff)
@@ -307,6 +308,11 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"a lost change":            func(s *sample) { s.Group.Storage.Batches[2].Changes = nil },
 		"a shard is never resumed": func(s *sample) { s.Group.Storage.Batches = s.Group.Storage.Batches[:2] },
 		"late takeover":            func(s *sample) { s.Group.Takeovers[1].End = 16 * time.Second },
+	},
+	"stored_cursors_converge": {
+		"a stale value": func(s *sample) { s.UnfencedCopy.Contents[0]["p/a"] = hashText("stale") },
+		"a deleted key": func(s *sample) { s.UnfencedCopy.Contents[0]["p/b"] = hashText("stale") },
+		"a missing key": func(s *sample) { delete(s.UnfencedCopy.Contents[0], "p/a") },
 	},
 	"holds_exact": {
 		"refused":       func(s *sample) { s.Diffs[len(s.Diffs)-1].IsRefused = true },
