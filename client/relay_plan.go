@@ -333,6 +333,10 @@ func (p *relayPlanner) planMove() {
 		if p.move.count > 0 {
 			p.openSource(p.ranking[0], p.shards)
 		}
-		p.move.recordEvent(p.random, p.tick, minMoveTicks, maxMoveTicks)
+		minTicks := minMoveTicks
+		if p.move.count == 0 && !slices.Contains(p.routing.relayIDs, first.relayID) {
+			minTicks = 2 * minHedgeTicks // A node loses the role when it is unhealthy, so its frames are probably late.
+		}
+		p.move.recordEvent(p.random, p.tick, minTicks, maxMoveTicks)
 	}
 }

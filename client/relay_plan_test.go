@@ -201,3 +201,16 @@ func TestOverloadedRelaysGetFewerConnections(t *testing.T) {
 		})
 	}
 }
+
+func TestClientLeavesAFormerRelayWithinASecondAndWithoutAGap(t *testing.T) {
+	runWithSeeds(t, 5, 5, func(s *relaySimulation) {
+		formerID, table := s.ranking[0], *s.table
+		table.relayIDs = slices.DeleteFunc(slices.Clone(table.relayIDs), func(id uint32) bool { return id == formerID })
+		s.table = &table
+		for range 2*minHedgeTicks + 2 {
+			s.runTicks(1)
+			require.Equal(t, simulatedShardCount, s.countConfirmedShards())
+		}
+		require.NotContains(t, s.listSourceIDs(), formerID)
+	})
+}

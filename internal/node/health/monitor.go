@@ -12,8 +12,6 @@ const (
 	// Period is the time over which the longest delay is taken. The verdict changes only between periods.
 	Period      = time.Second
 	periodCount = 5
-	// slowFactor is how many times its peers' delay a node may take, on top of the resource's floor.
-	slowFactor = 3
 
 	// A node that has lost its work may look fast for that reason alone. So it stays unhealthy for a hold after
 	// it was last slow, which grows by holdFactor with each relapse.
@@ -53,7 +51,8 @@ type history struct {
 type Summary struct {
 	// Delays are 0 for a resource that the node does not use.
 	Delays [ResourceCount]time.Duration
-	IsSlow bool
+	// IsUnhealthy is the node's verdict.
+	IsUnhealthy bool
 }
 
 // NewMonitor returns the Monitor of a healthy node.
@@ -88,15 +87,18 @@ func (m *Monitor) Update(wallTime time.Time) {
 	}
 	m.periodStartedAt = now
 	m.endPeerPeriods(now)
+	// Without peers there is no new verdict. An old one stands while a delay exceeds its floor, since a process that
+	// resumes from a pause has not heard its peers yet.
+	canJudge := len(m.peers) > 0 || m.summary.IsUnhealthy
 	var problem string
 	for resource := range ResourceCount {
 		delay, reference := m.endResourcePeriod(resource, now), m.getPeerDelay(resource)
-		if problem == "" && len(m.peers) > 0 && delay > resources[resource].floor+slowFactor*reference {
+		if problem == "" && canJudge && delay > resources[resource].floor+resources[resource].factor*reference {
 			problem = fmt.Sprintf("%s %s, against %s on its peers", resources[resource].description, delay.Round(time.Millisecond), reference.Round(time.Millisecond))
 		}
 	}
-	m.summary.IsSlow = problem != ""
 	m.updateVerdict(problem, now)
+	m.summary.IsUnhealthy = m.problem.Load() != nil
 }
 
 // endResourcePeriod returns the second shortest delay of the last periods. The peers are told the second longest,
@@ -143,10 +145,15 @@ func (m *Monitor) updateVerdict(problem string, now time.Duration) {
 		m.slowAt = now
 		return
 	}
-	// A peer that is slow now needs this node more than the hold protects it. That also keeps a load which
-	// is too much for any node from making all of them unhealthy in turn.
-	isNeeded := slices.ContainsFunc(m.peers, func(p *peer) bool { return p.summary.IsSlow })
-	if isNeeded || now-m.slowAt >= m.hold {
+	// If a third of the peers are unhealthy too, the others need this node more than the hold protects it. That
+	// bounds the holds of a cluster, and keeps a load which is too much for any node from withdrawing all in turn.
+	unhealthyCount := 0
+	for _, p := range m.peers {
+		if p.summary.IsUnhealthy {
+			unhealthyCount++
+		}
+	}
+	if 3*unhealthyCount >= max(len(m.peers), 1) || now-m.slowAt >= m.hold {
 		m.problem.Store(nil)
 	}
 }

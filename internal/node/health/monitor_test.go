@@ -7,30 +7,32 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// testCluster exchanges reports between all of its monitors once per period.
+// testCluster exchanges reports on each of its links once per period.
 type testCluster struct {
 	now      time.Time
 	monitors []*Monitor
+	// links holds the indexes of a prober and its receiver.
+	links [][2]int
 }
 
 func newTestCluster(nodeCount int) *testCluster {
 	c := &testCluster{now: time.Unix(1000, 0)}
-	for range nodeCount {
+	for node := range nodeCount {
 		c.monitors = append(c.monitors, NewMonitor(c.now))
+		for other := range node {
+			c.links = append(c.links, [2]int{node, other}, [2]int{other, node})
+		}
 	}
 	return c
 }
 
 // runPeriod returns the index of each unhealthy node.
 func (c *testCluster) runPeriod() (unhealthy []int) {
-	for from, prober := range c.monitors {
-		for to, receiver := range c.monitors {
-			if from != to {
-				probe, _ := prober.CreateProbe(uint32(to), c.now, 0)
-				reply, _ := receiver.HandleReport(uint32(from), c.now, probe)
-				prober.HandleReport(uint32(to), c.now, reply)
-			}
-		}
+	for _, link := range c.links {
+		from, to := uint32(link[0]), uint32(link[1])
+		probe, _ := c.monitors[from].CreateProbe(to, c.now, 0)
+		reply, _ := c.monitors[to].HandleReport(from, c.now, probe)
+		c.monitors[from].HandleReport(to, c.now, reply)
 	}
 	c.now = c.now.Add(Period)
 	for index, monitor := range c.monitors {
@@ -107,16 +109,21 @@ func TestWorkThatIsSlowAnywhereStopsMoving(t *testing.T) {
 	require.LessOrEqual(t, moveCount, 2)
 }
 
-func TestHoldEndsWhenAPeerBecomesSlow(t *testing.T) {
-	c := newTestCluster(3)
+// relapseNode gives node its third verdict, and so a long hold.
+func (c *testCluster) relapseNode(node int) {
 	for range 3 {
 		for len(c.runPeriod()) > 0 {
 			continue
 		}
 		for len(c.runPeriod()) == 0 {
-			c.monitors[0].Observe(Log, time.Second)
+			c.monitors[node].Observe(Log, time.Second)
 		}
 	}
+}
+
+func TestHoldEndsWhenAPeerBecomesSlow(t *testing.T) {
+	c := newTestCluster(3)
+	c.relapseNode(0)
 	c.monitors[1].Begin(Apply, c.now)
 	for range periodCount {
 		c.runPeriod()

@@ -26,18 +26,27 @@ const (
 	ResourceCount
 )
 
-// resources holds the delays that are no reason to move work, whatever the peers report. Files and Apply have
-// a higher one, because their work differs between nodes, with the consumers and the size of the entries.
+const (
+	// slowFactor is how many times its peers' delay a node may take, on top of the resource's floor.
+	slowFactor = 3
+	// queueSlowFactor replaces it for the queues that every write passes. Near saturation their delay grows as
+	// 1/(1 - utilization), so equal machines differ severalfold. A follower has the same queues, so a handover
+	// would not shorten them either.
+	queueSlowFactor = 12
+)
+
+// resources holds the limits. A delay below floor is no reason to move work, whatever the peers report. Files and
+// Apply have a higher one, because their work differs between nodes, with the consumers and the size of the entries.
 var resources = [ResourceCount]struct {
-	description string
-	floor       time.Duration
+	description   string
+	floor, factor time.Duration
 }{
-	Process:     {"the process stops for", 100 * time.Millisecond},
-	Files:       {"opening or reading a file takes", 250 * time.Millisecond},
-	Log:         {"syncing the log takes", 30 * time.Millisecond},
-	Apply:       {"applying an entry takes", 250 * time.Millisecond},
-	Network:     {"the network delays messages by", 50 * time.Millisecond},
-	Connections: {"connections are refused for", 0},
+	Process:     {"the process stops for", 100 * time.Millisecond, slowFactor},
+	Files:       {"opening or reading a file takes", 250 * time.Millisecond, slowFactor},
+	Log:         {"syncing the log takes", 30 * time.Millisecond, queueSlowFactor},
+	Apply:       {"applying an entry takes", 250 * time.Millisecond, queueSlowFactor},
+	Network:     {"the network delays messages by", 50 * time.Millisecond, slowFactor},
+	Connections: {"connections are refused for", 0, slowFactor},
 }
 
 // operationSlotCount operations of a resource can be watched at once. One that finds its slot taken is measured

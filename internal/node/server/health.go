@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/peer"
-
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -15,9 +13,10 @@ import (
 )
 
 // An unhealthy node hands its leaderships over by itself, in multiraft, and refuses requests for the shards that it
-// does not lead. Once it leads none it is withdrawn: it closes the connections of Go clients, which frees the
-// requests that are stuck here, and fails their probes, so that they treat it as down. While it leads a shard that no
-// peer could take, they must be able to reach it.
+// does not lead. Once it leads none it is withdrawn: it ends the Exchange streams of Go clients, which frees the
+// requests that are stuck here, and refuses their probes and new streams, so that they treat it as down. While it leads
+// a shard that no peer could take, they must be able to reach it. Open watch streams continue: a client leaves a
+// node that has lost its relay role once another relay delivers, so no subscriber is disconnected.
 
 // withdrawalPollInterval applies while the node is unhealthy.
 const withdrawalPollInterval = 50 * time.Millisecond
@@ -60,19 +59,20 @@ func (n *node) checkHealth() error {
 	return nil
 }
 
-// bindStream refuses the stream with context ctx on a withdrawn node, and closes its connection at the next
-// withdrawal. A handler that waits for a request cannot be ended otherwise.
-func (n *node) bindStream(ctx context.Context) error {
-	serving := n.withdrawal.getContext()
-	if client, found := peer.FromContext(ctx); found && serving.Err() == nil {
-		stop := context.AfterFunc(serving, func() {
-			if connection := n.findConnection(client.LocalAddr, client.Addr); connection != nil {
-				_ = connection.Close()
-			}
-		})
-		context.AfterFunc(ctx, func() { stop() })
+// getRefusal returns nil unless the node is withdrawn.
+func (w *withdrawal) getRefusal() error { return context.Cause(w.getContext()) }
+
+// runUntilWithdrawal runs a stream's handler, and returns early if the node withdraws. The caller must then end the
+// stream, which is the only way to resume a handler that waits for a request.
+func (w *withdrawal) runUntilWithdrawal(handle func() error) error {
+	serving, result := w.getContext(), make(chan error, 1)
+	go func() { result <- handle() }()
+	select {
+	case err := <-result:
+		return err
+	case <-serving.Done():
+		return context.Cause(serving)
 	}
-	return context.Cause(serving)
 }
 
 // isWorkingLeader excludes a leader whose Raft worker or state machine has stopped.

@@ -66,10 +66,10 @@ func startListeners(n *node) (_ *listeners, err error) {
 	}
 	limitedGRPC, limitedHTTP := limitConnections(grpcListener, 5, n.health, n.logger), limitConnections(httpListener, 2, nil, n.logger)
 	grpcListener, httpListener = limitedGRPC, limitedHTTP
-	n.findConnection = func(local, remote net.Addr) net.Conn {
+	findConnection := func(local, remote net.Addr) net.Conn {
 		return cmp.Or(limitedGRPC.FindConnection(local, remote), limitedHTTP.FindConnection(local, remote))
 	}
-	n.budget = admission.NewBudget(admission.BudgetConfig{LimitBytes: n.config.getClientBudgetBytes(), FindConnection: n.findConnection, Logger: n.logger})
+	n.budget = admission.NewBudget(admission.BudgetConfig{LimitBytes: n.config.getClientBudgetBytes(), FindConnection: findConnection, Logger: n.logger})
 	publicAPI := gateway.New(gateway.Config{Client: l.client, Budget: n.budget, Scheduler: n.scheduler, Admission: &n.admission, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,

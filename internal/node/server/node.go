@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -61,9 +60,7 @@ type node struct {
 	scheduler  *admission.Scheduler
 	health     *health.Monitor
 	withdrawal withdrawal
-	// findConnection returns the accepted socket with these addresses, or nil.
-	findConnection func(local, remote net.Addr) net.Conn
-	gates          *startupGates
+	gates      *startupGates
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
 	// closers run in reverse order.

@@ -31,7 +31,7 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 	}
 	// That version marks the probe of a node that the client takes for down.
 	if request.KnownVersion == math.MaxUint64 {
-		if refusal := context.Cause(s.node.withdrawal.getContext()); refusal != nil {
+		if refusal := s.node.withdrawal.getRefusal(); refusal != nil {
 			return nil, refusal
 		}
 	}
@@ -54,7 +54,7 @@ func (s *replicaService) admitStream(ctx context.Context) (shardCount uint32, er
 	if actual := metadata.ValueFromIncomingContext(ctx, wire.ClusterIDHeader); len(actual) != 1 || actual[0] != expected {
 		return 0, apierror.New(apierror.Resnapshot, "this node belongs to cluster %s, the request to %q", expected, actual)
 	}
-	return topology.ShardCount, s.node.bindStream(ctx)
+	return topology.ShardCount, s.node.withdrawal.getRefusal()
 }
 
 func (s *replicaService) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Requests, rootdiffv1.Responses]) error {
@@ -66,7 +66,7 @@ func (s *replicaService) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Req
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
-	return serveExchange(s.node, stream, shardCount)
+	return s.node.withdrawal.runUntilWithdrawal(func() error { return serveExchange(s.node, stream, shardCount) })
 }
 
 func (s *replicaService) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream grpc.ServerStreamingServer[rootdiffv1.Frame]) error {

@@ -19,7 +19,7 @@ type healthReport struct{ health.Report }
 func (*healthReport) getKind() messageKind { return kindHealth }
 
 func (m *healthReport) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendUvarints(buffer, encodeBool(m.IsReply), encodeBool(m.IsSlow), uint64(m.SentAt), uint64(m.LinkDelay), uint64(len(m.Delays)))
+	buffer = wire.AppendUvarints(buffer, encodeBool(m.IsReply), encodeBool(m.IsUnhealthy), uint64(m.SentAt), uint64(m.LinkDelay), uint64(len(m.Delays)))
 	for _, delay := range m.Delays {
 		buffer = wire.AppendUvarints(buffer, uint64(delay))
 	}
@@ -30,7 +30,7 @@ func (m *healthReport) appendTo(buffer []byte) []byte {
 func readHealthReport(decoder *wire.Decoder) *healthReport {
 	readDuration := func() time.Duration { return time.Duration(min(decoder.ReadUvarint(), math.MaxInt64/8)) }
 	m := &healthReport{}
-	m.IsReply, m.IsSlow, m.SentAt, m.LinkDelay = readBool(decoder), readBool(decoder), readDuration(), readDuration()
+	m.IsReply, m.IsUnhealthy, m.SentAt, m.LinkDelay = readBool(decoder), readBool(decoder), readDuration(), readDuration()
 	for index := range readCount(decoder) {
 		if delay := readDuration(); index < len(m.Delays) {
 			m.Delays[index] = delay
