@@ -107,15 +107,15 @@ func (r *Relay) planRank(topology *rootdiffv1.Topology, shard uint32, rank rank,
 	}
 	switch {
 	case len(r.keyBuffer) == 0:
-		state.requestedAt = time.Time{}
-	case state.requestedAt.IsZero() || isDeferred:
-		state.requestedAt = now
+		state.RequestedAt = time.Time{}
+	case state.RequestedAt.IsZero() || isDeferred:
+		state.RequestedAt = now
 	}
-	if isFailing || state.isLate(now, r.getHedgeDelay(rank)) {
+	if isFailing || state.IsLate(now, r.getHedgeDelay(rank)) {
 		return false
 	}
 	for later := rank + 1; later < rankCount; later++ {
-		entry.sources.ranks[later].requestedAt = time.Time{}
+		entry.sources.ranks[later].RequestedAt = time.Time{}
 	}
 	return true
 }

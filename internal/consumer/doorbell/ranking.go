@@ -5,6 +5,7 @@ import (
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -36,14 +37,8 @@ type shardSources struct {
 	collectorIDs [collectorCount]uint32
 	// leaderID is the node that last reported itself as leader, or else the preferred one.
 	leaderID uint32
-	ranks    [rankCount]rankState
-}
-
-type rankState struct {
-	// requestedAt is zero while the rank is not asked.
-	requestedAt, confirmedAt time.Time
-	// isRefused is true if the supposed leader has denied that it leads.
-	isRefused bool
+	// The leader's rank is refused if the supposed leader has denied that it leads.
+	ranks [rankCount]rpc.Source
 }
 
 // assignCollectors follows a change of the relays.
@@ -56,7 +51,7 @@ func (s *shardSources) assignCollectors(shard, ownID uint32, relayIDs []uint32) 
 	copy(collectorIDs[:], ranking)
 	for index, id := range collectorIDs {
 		if id != s.collectorIDs[index] {
-			s.collectorIDs[index], s.ranks[index] = id, rankState{}
+			s.collectorIDs[index], s.ranks[index] = id, rpc.Source{}
 		}
 	}
 }
@@ -86,8 +81,8 @@ func (s *shardSources) appendFeeds(keys []feedKey, rank rank, view *shardView) [
 			keys = append(keys, feedKey{nodeID: id, isCollected: true})
 		}
 	case leaderRank:
-		if s.ranks[leaderRank].requestedAt.IsZero() {
-			s.leaderID, s.ranks[leaderRank] = replicaIDs[0], rankState{}
+		if s.ranks[leaderRank].RequestedAt.IsZero() {
+			s.leaderID, s.ranks[leaderRank] = replicaIDs[0], rpc.Source{}
 		}
 		keys = append(keys, feedKey{nodeID: s.leaderID})
 	case followerRank:
@@ -106,31 +101,26 @@ func (s *shardSources) appendFeeds(keys []feedKey, rank rank, view *shardView) [
 	return keys
 }
 
-// isLate reports whether the next rank must be asked too.
-func (s *rankState) isLate(now time.Time, hedgeDelay time.Duration) bool {
-	return s.isRefused || now.Sub(s.requestedAt) > hedgeDelay && now.Sub(s.confirmedAt) > hedgeDelay
-}
-
 // recordState records what the feed of key says of the shard. confirmedAt is zero if it has no confirmation.
 // It returns the feed's rank, and whether that has just become late.
 func (s *shardSources) recordState(key feedKey, isLeader bool, confirmedAt time.Time) (_ rank, hasBecomeLate bool) {
 	leader, feedRank := &s.ranks[leaderRank], followerRank
 	switch index := slices.Index(s.collectorIDs[:], key.nodeID); {
-	case key.isCollected && index >= 0 && !s.ranks[index].requestedAt.IsZero():
+	case key.isCollected && index >= 0 && !s.ranks[index].RequestedAt.IsZero():
 		feedRank = rank(index)
 	case key.isCollected:
 		feedRank = peerRank
-	case isLeader && confirmedAt.After(leader.confirmedAt):
-		s.leaderID, leader.isRefused, feedRank = key.nodeID, false, leaderRank
+	case isLeader && confirmedAt.After(leader.ConfirmedAt):
+		s.leaderID, leader.IsRefused, feedRank = key.nodeID, false, leaderRank
 	case !isLeader && key.nodeID == s.leaderID:
-		hasBecomeLate = !leader.isRefused && !leader.requestedAt.IsZero()
-		leader.isRefused, leader.confirmedAt = true, time.Time{}
+		hasBecomeLate = !leader.IsRefused && !leader.RequestedAt.IsZero()
+		leader.IsRefused, leader.ConfirmedAt = true, time.Time{}
 		return leaderRank, hasBecomeLate
 	case key.nodeID == s.leaderID:
 		feedRank = leaderRank
 	}
-	if state := &s.ranks[feedRank]; confirmedAt.After(state.confirmedAt) {
-		state.confirmedAt = confirmedAt
+	if state := &s.ranks[feedRank]; confirmedAt.After(state.ConfirmedAt) {
+		state.ConfirmedAt = confirmedAt
 	}
 	return feedRank, false
 }

@@ -78,7 +78,7 @@ type Agent struct {
 func NewAgent(config Config) (*Agent, error) {
 	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithChainUnaryInterceptor(ReportUnknownOutcome))
 	a := &Agent{
-		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(),
+		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(), leaderCalls: leaderCalls{started: make(chan struct{}, 1)},
 		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{},
 	}
 	if err := a.directory.create(); err != nil {

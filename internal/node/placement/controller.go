@@ -15,6 +15,9 @@ const (
 	// livenessTimeout is the silence after which a node counts as down. It exceeds syncTimeout, which a
 	// node may spend on a silent former leader.
 	livenessTimeout = 5 * time.Second
+	// relaySilenceTimeout is shorter, because a half-dead node may fall silent just before it would report its verdict.
+	// It exceeds parentHedgeDelay by a heartbeat interval, so a silence of most nodes is noticed first.
+	relaySilenceTimeout = 3 * time.Second
 	// A node with less than 1/lowDiskDivisor of its disk free receives no replicas.
 	lowDiskDivisor = 20
 )
@@ -25,8 +28,8 @@ type heartbeat struct {
 	receivedAt time.Time
 	// knownVersion is the state that the node had published.
 	knownVersion uint64
-	// delegateID is the node that forwarded the heartbeat, or 0.
-	delegateID uint32
+	// forwarderID is the node that forwarded the heartbeat, or 0.
+	forwarderID uint32
 	// isDisconnected is set when the node's call broke off, which a killed process causes at once.
 	isDisconnected bool
 }
@@ -49,16 +52,12 @@ func (h heartbeat) getHealth(now, listeningSince time.Time, repairGrace time.Dur
 	return planner.Dead
 }
 
-// getReconnectTimeout returns the silence that a running node can reach when its delegate and the leader fail
-// together, which takes two searches.
-func getReconnectTimeout(state *peerpb.ClusterState) time.Duration {
-	return livenessTimeout + 3*getSearchInterval(state)
-}
-
-// isSilenceInconclusive reports whether a slow or failed leader or delegate can explain the silence after h. A broken
-// call is no evidence against that, because a timeout also causes one. It requires l.mutex.
-func (l *leader) isSilenceInconclusive(state *peerpb.ClusterState, h heartbeat, now time.Time) bool {
-	return min(now.Sub(h.receivedAt), now.Sub(l.listeningSince), now.Sub(l.majoritySilentAt)) < getReconnectTimeout(state)
+// isSilentFor reports whether the silence after h has lasted for timeout, and no slow or new leader can explain it.
+// A broken call is no evidence, because a timeout also causes one. It requires l.mutex.
+func (l *leader) isSilentFor(state *peerpb.ClusterState, h heartbeat, timeout time.Duration, now time.Time) bool {
+	// A search may pass two silent voters and a live one before it reaches the leader.
+	searchTimeout := 2*parentHedgeDelay + 4*getMaxRetryInterval(state)
+	return now.Sub(h.receivedAt) >= timeout && min(now.Sub(l.listeningSince), now.Sub(l.majoritySilentAt)) >= searchTimeout
 }
 
 // getBusyInterval returns the heartbeat interval while something waits for reports. It grows with the
@@ -66,6 +65,9 @@ func (l *leader) isSilenceInconclusive(state *peerpb.ClusterState, h heartbeat, 
 func getBusyInterval(state *peerpb.ClusterState) time.Duration {
 	return min(max(time.Duration(countMembers(state))*time.Millisecond, 50*time.Millisecond), heartbeatInterval)
 }
+
+// getMaxRetryInterval limits the backoff of a node that searches for the leader, as all do after a restart.
+func getMaxRetryInterval(state *peerpb.ClusterState) time.Duration { return 4 * getBusyInterval(state) }
 
 // getInterval returns the present interval of heartbeats and of the controller.
 func (l *leader) getInterval(state *peerpb.ClusterState) time.Duration {
@@ -134,12 +136,12 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 			IsDiskLow: h.report.GetFreeDiskBytes() < h.report.GetTotalDiskBytes()/lowDiskDivisor, IsDiskFull: h.report.GetIsDiskFull(),
 			IsUnhealthy: h.report.GetHealthProblem() != "",
 		}
-		if node.Health == planner.Live {
+		if node.Health == planner.Live && now.Sub(h.receivedAt) < parentHedgeDelay {
 			liveCount++
 		} else if node.Health != planner.Dead {
 			silentCount++
 		}
-		if node.Health == planner.Down && !node.IsDraining && l.isSilenceInconclusive(state, h, now) {
+		if node.Health == planner.Down && !node.IsDraining && !l.isSilentFor(state, h, livenessTimeout, now) {
 			node.Health = planner.Unknown
 		}
 		node.IsReconnecting = node.Health == planner.Down && now.Sub(h.receivedAt) < livenessTimeout
@@ -153,6 +155,9 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 		if !l.agent.hasLeader() {
 			l.listeningSince = now // This node's own heartbeat fails too, so the repair grace must not run either.
 		}
+	}
+	for index, node := range nodes {
+		nodes[index].IsUnhealthy = node.IsUnhealthy || slices.Contains(state.RelayNodeIds, node.ID) && l.isSilentFor(state, l.heartbeats[node.ID], relaySilenceTimeout, now)
 	}
 	return nodes
 }

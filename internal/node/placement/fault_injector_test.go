@@ -9,6 +9,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 )
 
 const (
@@ -142,4 +143,17 @@ func (c *faultyConnection) Write(data []byte) (int, error) {
 func (c *faultyConnection) Close() error {
 	defer c.cancel()
 	return c.Conn.Close()
+}
+
+// stallingTransport stands for any call that blocks a Raft worker, such as a read of the log.
+type stallingTransport struct {
+	transport.Transport
+	node *testNode
+}
+
+func (t stallingTransport) Send(to transport.NodeID, class transport.Class, message []byte) bool {
+	if stall := t.node.raftStall.Load(); stall != nil {
+		<-*stall
+	}
+	return t.Transport.Send(to, class, message)
 }

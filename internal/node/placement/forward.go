@@ -41,7 +41,7 @@ func (a *Agent) getLeaderID() uint32 {
 func callLeader[Request, Response any](ctx context.Context, a *Agent, method string, request *Request,
 	handle func(*leader, context.Context, *Request) (*Response, error)) (*Response, error) {
 	const retryInterval = 20 * time.Millisecond
-	defer a.useLeaderConnection()() // A node without a leader then searches for one at once.
+	defer a.leaderCalls.beginCall()() // A node without a leader then searches for one at once.
 	for waited := time.Duration(0); ; waited += retryInterval {
 		response, err := tryLeader(ctx, a, forwardTimeout, method, request, handle)
 		if !errors.Is(err, apierror.NotLeader) || isForwarded(ctx) {
@@ -70,7 +70,7 @@ func tryLeader[Request, Response any](ctx context.Context, a *Agent, timeout tim
 	if len(forwardedFrom) > 0 || !found || leaderID == a.identity.Load().NodeID {
 		return nil, errNotLeader
 	}
-	defer a.useLeaderConnection()()
+	defer a.leaderCalls.beginCall()()
 	connection, err := a.pool.Get(address)
 	if err != nil {
 		return nil, err

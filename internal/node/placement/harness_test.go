@@ -54,6 +54,8 @@ type testNode struct {
 
 	agent *Agent
 	host  atomic.Pointer[multiraft.Host]
+	// raftStall, unless nil, blocks the Raft workers in their next send until it is closed.
+	raftStall atomic.Pointer[chan struct{}]
 	// failures receives the error that ends the process.
 	failures chan error
 	stop     func()
@@ -289,7 +291,7 @@ func (n *testNode) start() *testNode {
 		network.Register(registrar)
 		host, err := multiraft.NewHost(multiraft.Config{
 			TrustSoleVoter: agent.GetReplicaCount() == 1,
-			NodeID:         identity.NodeID, Log: log, Transport: network, Machines: agent.WrapMachineFactory(emptyShards{}), Logger: logger, OnFatal: onFatal,
+			NodeID:         identity.NodeID, Log: log, Transport: stallingTransport{network, n}, Machines: agent.WrapMachineFactory(emptyShards{}), Logger: logger, OnFatal: onFatal,
 		})
 		if !assert.NoError(c.t, err) {
 			return

@@ -37,10 +37,11 @@ type mutation struct {
 
 // leader is one term of metadata leadership: the only writer of the state, and what nodes reported in the term.
 type leader struct {
-	agent   *Agent
-	machine *machine
-	ctx     context.Context // Ends with the term.
-	cancel  context.CancelFunc
+	agent     *Agent
+	machine   *machine
+	ctx       context.Context // Ends with the term.
+	cancel    context.CancelFunc
+	startedAt time.Time
 
 	mutations chan mutation
 	// proposalMutex allows one entry in flight, so that each is computed from the state that it applies to.
@@ -74,7 +75,7 @@ type leader struct {
 func startLeader(m *machine) *leader {
 	l := &leader{
 		agent: m.agent, machine: m, mutations: make(chan mutation, maxBatchedMutations), proposals: make(chan multiraft.Proposal, 1),
-		listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
+		startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
 		groups: group.NewCoordinator(m.takeSnapshot().Consumers, time.Now()),
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
@@ -198,11 +199,16 @@ func (l *leader) propose(entry *peerpb.MetadataEntry) bool {
 	}
 }
 
-// getCurrentLeader returns nil once Raft has deposed this node. a.leader ends only behind the machine's earlier
-// calls, so on a stalled disk it would go on taking the heartbeats that its successor needs.
+// getCurrentLeader returns nil once Raft has deposed this node, or has stopped confirming it. a.leader ends only behind
+// the machine's earlier calls, and a blocked Raft worker updates no status. On a stalled disk the node would
+// otherwise go on taking the heartbeats that its successor needs.
 func (a *Agent) getCurrentLeader() *leader {
-	if l := a.leader.Load(); l != nil && l.machine.group.GetStatus().IsLeader {
-		return l
+	l := a.leader.Load()
+	if l == nil {
+		return nil
 	}
-	return nil
+	if status := l.machine.group.GetStatus(); !status.IsLeader || min(time.Since(status.ConfirmedAt), time.Since(l.startedAt)) > parentHedgeDelay {
+		return nil
+	}
+	return l
 }

@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
 // leaderConnectTimeout bounds the wait for a new connection to the leader.
@@ -15,44 +17,34 @@ const leaderConnectTimeout = time.Second
 // leaderCalls tracks the use of the connection to the metadata leader. A node that uses it also sends its
 // heartbeats on it, because only they notice that it is silent.
 type leaderCalls struct {
+	// started wakes the sync loop when the calls become recent.
+	started chan struct{}
+
 	mutex   sync.Mutex // Guards the fields below. Precedes the mutex of Agent.pool.
 	count   int
 	endedAt time.Time
 }
 
-// areRecent requires c.mutex.
+// areRecent reports whether the node must do without forwarders.
 func (c *leaderCalls) areRecent() bool {
-	return c.count > 0 || time.Since(c.endedAt) < directSyncDuration
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.count > 0 || time.Since(c.endedAt) < livenessTimeout
 }
 
-// useLeaderConnection keeps the node from using a delegate until directSyncDuration after the call of release.
-func (a *Agent) useLeaderConnection() (release func()) {
-	calls := &a.leaderCalls
-	calls.mutex.Lock()
-	defer calls.mutex.Unlock()
-	calls.count++
+// beginCall returns a function that ends the call.
+func (c *leaderCalls) beginCall() (endCall func()) {
+	if !c.areRecent() {
+		defer wait.Notify(c.started)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.count++
 	return func() {
-		calls.mutex.Lock()
-		defer calls.mutex.Unlock()
-		calls.count, calls.endedAt = calls.count-1, time.Now()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.count, c.endedAt = c.count-1, time.Now()
 	}
-}
-
-func (a *Agent) needsLeaderConnection() bool {
-	a.leaderCalls.mutex.Lock()
-	defer a.leaderCalls.mutex.Unlock()
-	return a.leaderCalls.areRecent()
-}
-
-// releaseLeaderConnection calls closeConnections and returns true, unless the node needs the connection.
-func (a *Agent) releaseLeaderConnection(closeConnections func()) bool {
-	a.leaderCalls.mutex.Lock()
-	defer a.leaderCalls.mutex.Unlock()
-	if a.leaderCalls.areRecent() {
-		return false
-	}
-	closeConnections()
-	return true
 }
 
 // waitUntilConnected dials if necessary, and reports whether connection is established.

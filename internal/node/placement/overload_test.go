@@ -37,7 +37,6 @@ func TestRemovedNodesDoNotCountTowardTheSize(t *testing.T) {
 	for id := uint32(6); id <= 500; id++ {
 		d.editNode(id).State = nodeRemoved
 	}
-	require.Equal(t, getSearchInterval(newTestState(5, 1)), getSearchInterval(d.ClusterState))
 	require.Equal(t, getBusyInterval(newTestState(5, 1)), getBusyInterval(d.ClusterState))
 }
 
@@ -67,10 +66,10 @@ func (c *largeCluster) selectNodes(ids []uint32) []*testNode {
 	return slices.DeleteFunc(c.listRunning(), func(n *testNode) bool { return !slices.Contains(ids, n.getID()) })
 }
 
-func (c *largeCluster) listDelegates() []*testNode {
+func (c *largeCluster) listForwarders() []*testNode {
 	var ids []uint32
 	for _, node := range c.listRunning() {
-		ids = append(ids, node.getHeartbeat().delegateID)
+		ids = append(ids, node.getHeartbeat().forwarderID)
 	}
 	return c.selectNodes(ids)
 }
@@ -79,12 +78,12 @@ func (c *largeCluster) getRelayIDs() []uint32 {
 	return c.getMetadataLeader().agent.getState().RelayNodeIds
 }
 
-// waitUntilRecovered waits until every running node is live, and only voters, relays and delegates call the leader.
+// waitUntilRecovered waits until every running node is live, and only voters, relays and forwarders call the leader.
 func (c *largeCluster) waitUntilRecovered() {
-	c.waitUntil("the nodes are live and use delegates", func() bool {
+	c.waitUntil("the nodes are live and use forwarders", func() bool {
 		running := c.listRunning()
 		return !slices.ContainsFunc(running, func(n *testNode) bool { return !n.agent.hasLeader() || !n.getHeartbeat().isLive(time.Now()) }) &&
-			len(c.listDelegated()) >= len(running)-5-8-runningNodeCount/blockNodeCount
+			len(c.listForwarded()) >= len(running)-5-8-runningNodeCount/blockNodeCount
 	})
 }
 
@@ -93,6 +92,7 @@ func (c *largeCluster) injectFaults(injected faults, duration time.Duration) *tr
 	c.faults.setFaults(injected)
 	time.Sleep(duration)
 	counts := c.faults.setFaults(faults{})
+	c.t.Logf("%d connections to the voters, %d dials", sumCounts(counts.acceptedConnections, c.voters), sumCounts(counts.dials, c.nodes))
 	c.waitUntilRecovered()
 	assert.Equal(c.t, c.relayIDs, c.getRelayIDs(), "relay IDs")
 	return counts
@@ -113,7 +113,7 @@ func sumCounts(counts map[string]int, nodes []*testNode) (sum int) {
 	return sum
 }
 
-// The voters have the capacity for the delegates' batches, but not for a heartbeat from each node.
+// The voters have the capacity for the forwarders' batches, but not for a heartbeat from each node.
 func TestSaturatedVotersRecoverFromLatencySpike(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startLargeCluster(t)
@@ -153,10 +153,10 @@ func TestVotersWithoutQuorumGetFewConnections(t *testing.T) {
 	})
 }
 
-func TestPartitionOfLeaderAndDelegatesKeepsRelays(t *testing.T) {
+func TestPartitionOfLeaderAndForwardersKeepsRelays(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startLargeCluster(t)
-		counts := c.injectFaults(faults{isInMinority: mapAddresses(append(c.listDelegates(), c.getMetadataLeader()), true)}, faultDuration)
+		counts := c.injectFaults(faults{isInMinority: mapAddresses(append(c.listForwarders(), c.getMetadataLeader()), true)}, faultDuration)
 		assert.LessOrEqual(t, sumCounts(counts.acceptedConnections, c.voters), 3*runningNodeCount)
 	})
 }
@@ -171,8 +171,8 @@ func TestSilenceOfMostNodesKeepsRelays(t *testing.T) {
 func TestRequestEndsWaitForNextSearch(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startLargeCluster(t)
-		members := c.listDelegated()
-		c.faults.setFaults(faults{isInMinority: mapAddresses(c.listDelegates(), true)})
+		members := c.listForwarded()
+		c.faults.setFaults(faults{isInMinority: mapAddresses(c.listForwarders(), true)})
 		time.Sleep(syncTimeout)
 		for _, member := range members {
 			_, err := member.getAdmin().ListTokens(c.newContext(testTimeout), &rootdiffv1.ListTokensRequest{})
@@ -181,12 +181,12 @@ func TestRequestEndsWaitForNextSearch(t *testing.T) {
 	})
 }
 
-func TestOneSearchPassesHungDelegateAndTwoHungVoters(t *testing.T) {
+func TestOneSearchPassesHungForwarderAndTwoHungVoters(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startLargeCluster(t)
 		leader := c.getMetadataLeader()
 		follower := c.voters[slices.IndexFunc(c.voters, func(n *testNode) bool { return n != leader })]
-		for _, node := range append(c.listDelegates(), leader, follower) {
+		for _, node := range append(c.listForwarders(), leader, follower) {
 			c.mutex.Lock()
 			c.listeners[node.address] = bufconn.Listen(1) // It accepts no connection, so every call times out.
 			c.mutex.Unlock()
@@ -202,7 +202,7 @@ func TestOneSearchPassesHungDelegateAndTwoHungVoters(t *testing.T) {
 func TestMinorityDialsLittle(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startLargeCluster(t)
-		minority := c.listDelegated()
+		minority := c.listForwarded()
 		rand.New(rand.NewPCG(1, 0)).Shuffle(len(minority), func(i, j int) { minority[i], minority[j] = minority[j], minority[i] })
 		minority = minority[:runningNodeCount/5]
 		counts := c.injectFaults(faults{isInMinority: mapAddresses(minority, true)}, faultDuration)
@@ -218,5 +218,17 @@ func TestLargeClusterReplacesDeadRelay(t *testing.T) {
 		time.Sleep(2 * faultDuration)
 		require.NotContains(t, c.getRelayIDs(), relay.getID())
 		require.Len(t, c.getRelayIDs(), len(c.relayIDs))
+	})
+}
+
+// A half-dead relay can fall silent just before it would report its verdict, which takes up to 5 of the 10 s.
+func TestSilentRelayLosesItsRoleWithinFiveSeconds(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startLargeCluster(t)
+		time.Sleep(2 * faultDuration)
+		relay := c.selectNodes(c.relayIDs)[:1]
+		c.faults.setFaults(faults{isInMinority: mapAddresses(relay, true)})
+		time.Sleep(relaySilenceTimeout + heartbeatInterval + 200*time.Millisecond)
+		require.NotContains(t, c.getRelayIDs(), relay[0].getID())
 	})
 }

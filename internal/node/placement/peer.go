@@ -47,7 +47,7 @@ func (s peerService) ForwardHeartbeats(ctx context.Context, request *peerpb.Forw
 	if err := s.checkCluster(request.ClusterId); err != nil {
 		return nil, err
 	}
-	if l := s.agent.leader.Load(); l != nil {
+	if l := s.agent.getCurrentLeader(); l != nil {
 		return l.receiveForwardedHeartbeats(ctx, request)
 	}
 	return nil, errNotLeader

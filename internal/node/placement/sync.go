@@ -27,12 +27,11 @@ var errSyncTimeout = fmt.Errorf("no answer to a heartbeat within %s", syncTimeou
 func (a *Agent) hasLeader() bool { return a.leaderID.Load() != 0 }
 
 // syncWith sends one heartbeat and adopts what the response carries.
-func (a *Agent) syncWith(address string, isDelegated, acceptsDelegate bool) (*peerpb.SyncResponse, error) {
+func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse, error) {
 	identity, base := a.identity.Load(), a.getState()
 	request := &peerpb.SyncRequest{
 		ClusterId: base.ClusterId, Node: a.describeSelf(identity.NodeID), DiskId: identity.DiskID, ProcessId: a.processID,
-		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(),
-		IsDelegated: isDelegated, AcceptsDelegate: acceptsDelegate,
+		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(), IsDelegated: isForwarder,
 	}
 	sentAt := time.Now()
 	response, err := call[peerpb.SyncResponse](a.ctx, a.pool, address, syncTimeout, peerpb.Placement_Sync_FullMethodName, request)
@@ -47,7 +46,6 @@ func (a *Agent) syncWith(address string, isDelegated, acceptsDelegate bool) (*pe
 	}
 	a.confirmation.recordOffset(sentAt, response.ConfirmationOffsetMs)
 	if response.IsRecorded {
-		a.leaderID.Store(response.Leader)
 		a.lastSyncedAt.Store(new(time.Now()))
 		a.dropConsumerReports(request.Consumers)
 	}
@@ -106,10 +104,11 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		if err := l.receiveHeartbeat(ctx, request, record); err != nil {
 			return nil, err
 		}
-		response.IsRecorded, response.DelegateId = l.ctx.Err() == nil, l.chooseDelegate(a.getState(), node.Id, time.Now())
+		response.IsRecorded = l.ctx.Err() == nil
 	} else if request.IsDelegated && record != nil {
 		var err error
-		if response.DelegateId, response.IsRecorded, err = a.delegateHeartbeat(ctx, request); err != nil {
+		response.DelegateId, response.IsRecorded, err = a.forwardHeartbeat(ctx, request)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -124,8 +123,8 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	return response, nil
 }
 
-// receiveHeartbeat records a report and then holds the call, unless the node can move to a delegate or
-// has just found this leader and may have requests that wait for the answer.
+// receiveHeartbeat records a report and then holds the call, unless the node has just found this leader and
+// may have requests that wait for the answer.
 func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncRequest, record *peerpb.NodeRecord) error {
 	if !isRegistered(record, request.Node, request.DiskId) {
 		if err := l.mutate(ctx, func(d *draft) error { d.registerNode(request.Node, request.DiskId); return nil }); err != nil {
@@ -134,10 +133,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 	}
 	now := time.Now()
 	previous := l.recordHeartbeat(request, 0, now)
-	if previous.delegateID != 0 || !previous.isLive(now) {
-		return nil
-	}
-	if request.AcceptsDelegate && l.chooseDelegate(l.agent.getState(), request.Node.Id, now) != 0 {
+	if previous.forwarderID != 0 || !previous.isLive(now) {
 		return nil
 	}
 	err := l.agent.holdHeartbeat(ctx, l.ctx, request, now, l.getInterval(l.agent.getState()))
@@ -147,11 +143,11 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncReque
 	return err
 }
 
-// recordHeartbeat stores a heartbeat that came through delegateID, or directly if that is 0.
-func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, delegateID uint32, now time.Time) (previous heartbeat) {
+// recordHeartbeat stores a heartbeat that came through forwarderID, or directly if that is 0.
+func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, forwarderID uint32, now time.Time) (previous heartbeat) {
 	l.mutex.Lock()
 	previous = l.heartbeats[request.Node.Id]
-	l.heartbeats[request.Node.Id] = heartbeat{report: request.Report, receivedAt: now, knownVersion: request.KnownVersion, delegateID: delegateID}
+	l.heartbeats[request.Node.Id] = heartbeat{report: request.Report, receivedAt: now, knownVersion: request.KnownVersion, forwarderID: forwarderID}
 	l.mutex.Unlock()
 	l.recordConsumers(request.Consumers, now)
 	return previous

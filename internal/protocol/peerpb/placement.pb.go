@@ -1490,12 +1490,10 @@ type SyncRequest struct {
 	Report       *NodeReport            `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	Consumers    []*AgedConsumerReport  `protobuf:"bytes,6,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	KnownVersion uint64                 `protobuf:"varint,7,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	// True if the leader named the receiver as the node's delegate.
-	IsDelegated bool `protobuf:"varint,8,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
-	// True if the node would leave the leader for a delegate. The leader then names one without holding the call.
-	AcceptsDelegate bool `protobuf:"varint,9,opt,name=accepts_delegate,json=acceptsDelegate,proto3" json:"accepts_delegate,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True if the receiver should forward the heartbeat unless it leads.
+	IsDelegated   bool `protobuf:"varint,8,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -1584,13 +1582,6 @@ func (x *SyncRequest) GetIsDelegated() bool {
 	return false
 }
 
-func (x *SyncRequest) GetAcceptsDelegate() bool {
-	if x != nil {
-		return x.AcceptsDelegate
-	}
-	return false
-}
-
 type AgedConsumerReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *v1.ConsumerReport     `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
@@ -1654,7 +1645,7 @@ type SyncResponse struct {
 	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Set unless is_recorded.
 	AddressHints []*AddressHint `protobuf:"bytes,4,rep,name=address_hints,json=addressHints,proto3" json:"address_hints,omitempty"`
-	// The node that should get the next heartbeat, or 0 for the leader.
+	// The node that should get the next heartbeat, or 0 for the leader. Only 0.1.0 names one, or follows it.
 	DelegateId uint32 `protobuf:"varint,5,opt,name=delegate_id,json=delegateId,proto3" json:"delegate_id,omitempty"`
 	// When the state was last known to be current, relative to the arrival of the request. Unset if never.
 	ConfirmationOffsetMs *int64 `protobuf:"zigzag64,6,opt,name=confirmation_offset_ms,json=confirmationOffsetMs,proto3,oneof" json:"confirmation_offset_ms,omitempty"`
@@ -1737,11 +1728,11 @@ func (x *SyncResponse) GetConfirmationOffsetMs() int64 {
 type ForwardHeartbeatsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The delegate and the version of its state.
+	// The forwarder and the version of its state.
 	NodeId       uint32         `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	KnownVersion uint64         `protobuf:"varint,3,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	Heartbeats   []*SyncRequest `protobuf:"bytes,4,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	// The nodes whose calls to the delegate broke off.
+	// The nodes whose calls to the forwarder broke off.
 	DisconnectedNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=disconnected_node_ids,json=disconnectedNodeIds,proto3" json:"disconnected_node_ids,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -2467,7 +2458,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x18supported_format_version\x18\x04 \x01(\rR\x16supportedFormatVersion\"]\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
-	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xf8\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xd3\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12%\n" +
@@ -2478,8 +2469,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v1.NodeReportR\x06report\x12B\n" +
 	"\tconsumers\x18\x06 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\tconsumers\x12#\n" +
 	"\rknown_version\x18\a \x01(\x04R\fknownVersion\x12!\n" +
-	"\fis_delegated\x18\b \x01(\bR\visDelegated\x12)\n" +
-	"\x10accepts_delegate\x18\t \x01(\bR\x0facceptsDelegate\"`\n" +
+	"\fis_delegated\x18\b \x01(\bR\visDelegatedJ\x04\b\t\x10\n" +
+	"\"`\n" +
 	"\x12AgedConsumerReport\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xb8\x02\n" +

@@ -40,13 +40,13 @@ type PlacementClient interface {
 	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
 	// Join registers a node that has no identity. Any member forwards it to the metadata leader.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
-	// Sync is a node's heartbeat. The metadata leader or a delegate holds the call until the state changes
+	// Sync is a node's heartbeat. The metadata leader or a forwarder holds the call until the state changes
 	// or the heartbeat interval has passed. Other members answer at once with what they know.
 	Sync(ctx context.Context, in *SyncRequest, opts ...grpc.CallOption) (*SyncResponse, error)
 	// FetchState is answered by any member, at once. A node that reaches no metadata leader uses it to
 	// learn of revoked tokens.
 	FetchState(ctx context.Context, in *FetchStateRequest, opts ...grpc.CallOption) (*FetchStateResponse, error)
-	// ForwardHeartbeats passes the heartbeats that a delegate has received to the metadata leader.
+	// ForwardHeartbeats passes the heartbeats that a forwarder has received to the metadata leader.
 	ForwardHeartbeats(ctx context.Context, in *ForwardHeartbeatsRequest, opts ...grpc.CallOption) (*ForwardHeartbeatsResponse, error)
 	// CoordinateGroups passes the heartbeats of consumer group members to the metadata leader.
 	CoordinateGroups(ctx context.Context, in *GroupHeartbeats, opts ...grpc.CallOption) (*GroupAssignments, error)
@@ -152,13 +152,13 @@ type PlacementServer interface {
 	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
 	// Join registers a node that has no identity. Any member forwards it to the metadata leader.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
-	// Sync is a node's heartbeat. The metadata leader or a delegate holds the call until the state changes
+	// Sync is a node's heartbeat. The metadata leader or a forwarder holds the call until the state changes
 	// or the heartbeat interval has passed. Other members answer at once with what they know.
 	Sync(context.Context, *SyncRequest) (*SyncResponse, error)
 	// FetchState is answered by any member, at once. A node that reaches no metadata leader uses it to
 	// learn of revoked tokens.
 	FetchState(context.Context, *FetchStateRequest) (*FetchStateResponse, error)
-	// ForwardHeartbeats passes the heartbeats that a delegate has received to the metadata leader.
+	// ForwardHeartbeats passes the heartbeats that a forwarder has received to the metadata leader.
 	ForwardHeartbeats(context.Context, *ForwardHeartbeatsRequest) (*ForwardHeartbeatsResponse, error)
 	// CoordinateGroups passes the heartbeats of consumer group members to the metadata leader.
 	CoordinateGroups(context.Context, *GroupHeartbeats) (*GroupAssignments, error)

@@ -12,7 +12,7 @@ type Health int
 
 const (
 	// Unknown nodes have not reported to a new metadata leader yet, or may be silent only because the leader
-	// or a delegate failed. They neither gain nor lose a role.
+	// or a forwarder failed. They neither gain nor lose a role.
 	Unknown Health = iota
 	// Live nodes have reported recently.
 	Live

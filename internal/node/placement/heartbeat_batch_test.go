@@ -20,21 +20,21 @@ func (n *testNode) getHeartbeat() heartbeat {
 	return l.heartbeats[n.getID()]
 }
 
-func (c *testCluster) listDelegated() []*testNode {
-	return slices.DeleteFunc(c.listRunning(), func(n *testNode) bool { return n.getHeartbeat().delegateID == 0 })
+func (c *testCluster) listForwarded() []*testNode {
+	return slices.DeleteFunc(c.listRunning(), func(n *testNode) bool { return n.getHeartbeat().forwarderID == 0 })
 }
 
-func TestHeartbeatsThroughDelegates(t *testing.T) {
+func TestHeartbeatsThroughForwarders(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, blockNodeCount+4, &rootdiffv1.ClusterConfig{ShardCount: 1})
-		// The voters, the relays that precede a delegate, and the two delegates stay with the leader.
-		waitForDelegation := func() []*testNode {
-			c.waitUntil("most nodes have a delegate", func() bool { return len(c.listDelegated()) >= len(c.listRunning())-5-8-2 })
-			return c.listDelegated()
+		// The voters, the relays that precede a forwarder, and the two forwarders stay with the leader.
+		waitForForwarding := func() []*testNode {
+			c.waitUntil("most nodes have a forwarder", func() bool { return len(c.listForwarded()) >= len(c.listRunning())-5-8-2 })
+			return c.listForwarded()
 		}
-		member := waitForDelegation()[0]
+		member := waitForForwarding()[0]
 
-		// A request through a delegated node reaches the leader, and its change reaches every node before it returns.
+		// A request through a forwarded node reaches the leader, and its change reaches every node before it returns.
 		_, err := member.getAdmin().CreateToken(c.newContext(time.Minute), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
 		require.NoError(t, err)
 		for _, node := range c.nodes {
@@ -42,28 +42,42 @@ func TestHeartbeatsThroughDelegates(t *testing.T) {
 		}
 
 		// A killed node is noticed long before its silence would tell.
-		member = waitForDelegation()[0]
+		member = waitForForwarding()[0]
 		synctest.Wait() // A call may end at this very instant, and only an open one reveals a kill.
 		member.stop()
 		time.Sleep(heartbeatInterval / 2)
 		assert.True(t, member.getHeartbeat().isDisconnected)
 
-		// The nodes of a killed delegate stay live.
-		members := waitForDelegation()
-		delegateID := members[0].getHeartbeat().delegateID
-		c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.getID() == delegateID })].stop()
+		// The nodes of a killed forwarder stay live.
+		members := waitForForwarding()
+		forwarderID := members[0].getHeartbeat().forwarderID
+		c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.getID() == forwarderID })].stop()
 		for range 2 * livenessTimeout / (50 * time.Millisecond) {
 			time.Sleep(50 * time.Millisecond)
 			for _, node := range members {
 				require.True(t, node.getHeartbeat().isLive(time.Now()), node.address)
 			}
 		}
-		waitForDelegation()
+		waitForForwarding()
 
 		c.getMetadataLeader().stop()
-		waitForDelegation()
+		waitForForwarding()
 		for _, node := range c.listRunning() {
 			c.waitUntil(node.address+" is live", func() bool { return node.getHeartbeat().isLive(time.Now()) })
+		}
+	})
+}
+
+func TestLeaderWithABlockedRaftWorkerLosesTheHeartbeats(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 18, &rootdiffv1.ClusterConfig{ShardCount: 1})
+		c.waitUntilSettled()
+		blocked, stall := c.getMetadataLeader(), make(chan struct{})
+		blocked.raftStall.Store(&stall)
+		defer close(stall)
+		time.Sleep(livenessTimeout)
+		for _, node := range c.nodes {
+			require.NotContains(t, []uint32{0, blocked.getID()}, node.agent.leaderID.Load(), node.address)
 		}
 	})
 }

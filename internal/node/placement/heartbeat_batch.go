@@ -11,23 +11,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 )
 
-// Each block of consecutive node IDs sends its heartbeats to its first node without another role, the
-// delegate, which forwards them in batches. The leader then holds a connection per block instead of one
-// per node. It names the delegates, and a node whose delegate fails returns to it.
+// A forwarder passes the heartbeats of its block to the leader in batches; see parent_plan.go.
 const (
-	// blockNodeCount is the size of a block.
-	blockNodeCount = 32
-	// minBatchWindow is the least time for which a delegate collects heartbeats into one batch.
+	// minBatchWindow is the least time for which a forwarder collects heartbeats into one batch.
 	minBatchWindow = 50 * time.Millisecond
-	// heartbeatForwardTimeout lets a delegate answer within syncTimeout, so that a slow leader does not look like a failed delegate.
+	// heartbeatForwardTimeout lets a forwarder answer within syncTimeout, so that a slow leader does not look like a failed forwarder.
 	heartbeatForwardTimeout = 1500 * time.Millisecond
-	// While a delegate answers but finds no leader, as in an election, a node starts no search until
-	// delegateSearchTimeout after its last recorded heartbeat.
-	delegateSearchTimeout = 2500 * time.Millisecond
-	delegateRetryDelay    = 200 * time.Millisecond
-	// directSyncDuration is how long a node stays with the leader after its delegate failed, and after
-	// it forwarded a request.
-	directSyncDuration = 5 * time.Second
 )
 
 // heartbeatBatch is immutable once it has left its queue. response is nil if forwarding failed.
@@ -37,7 +26,7 @@ type heartbeatBatch struct {
 	response *peerpb.ForwardHeartbeatsResponse
 }
 
-// heartbeatQueue holds the batch that a delegate is collecting.
+// heartbeatQueue holds the batch that a forwarder is collecting.
 type heartbeatQueue struct {
 	mutex sync.Mutex // Guards batch and its request. Precedes Agent.mutex.
 	batch *heartbeatBatch
@@ -82,9 +71,9 @@ func (a *Agent) forwardBatch() {
 	a.confirmation.recordOffset(sentAt, response.ConfirmationOffsetMs)
 }
 
-// delegateHeartbeat passes a heartbeat to the leader and then holds the call as the leader would.
-// delegateID is where the node should send the next one. isRecorded is false if the leader was not reached.
-func (a *Agent) delegateHeartbeat(ctx context.Context, request *peerpb.SyncRequest) (delegateID uint32, isRecorded bool, err error) {
+// forwardHeartbeat passes a heartbeat to the leader and then holds the call as the leader would. isRecorded is false
+// if the leader was not reached. delegateID is 0 unless the leader runs 0.1.0, whose nodes follow it.
+func (a *Agent) forwardHeartbeat(ctx context.Context, request *peerpb.SyncRequest) (delegateID uint32, isRecorded bool, err error) {
 	receivedAt, index := time.Now(), 0
 	batch := a.addToBatch(func(batch *peerpb.ForwardHeartbeatsRequest) {
 		index, batch.Heartbeats = len(batch.Heartbeats), append(batch.Heartbeats, request)
@@ -115,17 +104,16 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 	}
 	// A node's disconnection precedes its next heartbeat.
 	for _, id := range request.DisconnectedNodeIds {
-		l.markDisconnected(id, func(h heartbeat) bool { return h.delegateID == request.NodeId })
+		l.markDisconnected(id, func(h heartbeat) bool { return h.forwarderID == request.NodeId })
 	}
-	response := &peerpb.ForwardHeartbeatsResponse{IntervalMs: uint32(l.getInterval(state).Milliseconds()), ConfirmationOffsetMs: confirmationOffsetMs}
+	response := &peerpb.ForwardHeartbeatsResponse{
+		IntervalMs: uint32(l.getInterval(state).Milliseconds()), ConfirmationOffsetMs: confirmationOffsetMs, DelegateIds: make([]uint32, len(request.Heartbeats)),
+	}
 	for _, h := range request.Heartbeats {
-		var delegateID uint32
-		// Any other node must come to the leader, which registers or refuses it.
+		// Any other node sees that from the state, and comes to the leader, which registers or refuses it.
 		if record := getNode(state, h.Node.Id); record.State != nodeRemoved && isRegistered(record, h.Node, h.DiskId) {
 			l.recordHeartbeat(h, request.NodeId, now)
-			delegateID = l.chooseDelegate(state, h.Node.Id, now)
 		}
-		response.DelegateIds = append(response.DelegateIds, delegateID)
 	}
 	if state.Version > request.KnownVersion {
 		response.Delta = computeDelta(state, request.KnownVersion)
@@ -134,21 +122,4 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 		return nil, errNotLeader
 	}
 	return response, nil
-}
-
-// chooseDelegate returns the first live node of nodeID's block that has no other role, or 0 if nodeID
-// should send its heartbeats to the leader.
-func (l *leader) chooseDelegate(state *peerpb.ClusterState, nodeID uint32, now time.Time) uint32 {
-	if isHostedOn(state.Metadata, nodeID) {
-		return 0
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for id := (nodeID-1)/blockNodeCount*blockNodeCount + 1; id < nodeID; id++ {
-		if l.heartbeats[id].isLive(now) && getNode(state, id).GetState() == nodeActive &&
-			!isHostedOn(state.Metadata, id) && !slices.Contains(state.RelayNodeIds, id) {
-			return id
-		}
-	}
-	return 0
 }
