@@ -58,6 +58,9 @@ type followerState struct {
 	// matchedIndex and pinnedIndex are the leader's; see heartbeat. Followers keep
 	// the same entries as the leader, so that a new leader can still send them.
 	matchedIndex, pinnedIndex uint64
+	// flushRequestIndex is the applied index at the tick flushRequestTick, when the log last asked for a flush.
+	flushRequestIndex uint64
+	flushRequestTick  int64
 }
 
 func (r *replica) updateConfirmation() {

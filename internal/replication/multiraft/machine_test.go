@@ -29,6 +29,8 @@ type testFactory struct {
 	observer machineObserver
 	// flushInterval is the number of entries after which a machine flushes unasked.
 	flushInterval uint64
+	// stalledFlushCount, unless nil, counts the requested flushes, which then never end.
+	stalledFlushCount *int
 	// snapshotPaddingBytes follow the image in a snapshot.
 	snapshotPaddingBytes int
 	// afterRestore, if set, runs once a restored image is durable.
@@ -246,6 +248,10 @@ func (m *testMachine) GetDurableIndex() uint64 {
 
 func (m *testMachine) RequestFlush() {
 	defer m.lock("RequestFlush")()
+	if m.factory.stalledFlushCount != nil {
+		*m.factory.stalledFlushCount++
+		return
+	}
 	m.flush()
 }
 

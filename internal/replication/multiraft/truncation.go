@@ -76,7 +76,10 @@ func (w *worker) truncateLogs() {
 			return
 		}
 		durableIndex, oldIndex := r.getTruncatableIndex(), oldIndexes[r.slot.id]
-		if durableIndex < min(oldIndex, r.appliedIndex) {
+		// A flush may wait for longer than one interval. A request in each would fill the queue with small flushes.
+		isRequested := oldIndex <= r.flushRequestIndex && w.tickCount-r.flushRequestTick < logRetentionTicks
+		if durableIndex < min(oldIndex, r.appliedIndex) && !isRequested {
+			r.flushRequestIndex, r.flushRequestTick = r.appliedIndex, w.tickCount
 			r.requestFlush()
 		}
 		index := r.matchedIndex

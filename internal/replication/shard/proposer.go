@@ -71,6 +71,8 @@ type proposer struct {
 	hasUnpublishedWrites bool
 	// earlyPublishCount grows by one for each whole publish interval in which no root was due.
 	earlyPublishCount int
+	// nextWriteAt is the earliest time of the next entry with writes, while the store limits their rate.
+	nextWriteAt time.Time
 }
 
 func failWrites(writes []Write, refusal *apierror.Error) {
@@ -119,6 +121,10 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 		return false, apierror.New(apierror.Overloaded, "shard %d has %d pending bytes (limit %d) and its node %d (limit %d)",
 			p.replica.shard, p.pendingBytes, shardLimit, nodeBytes, nodeLimit)
 	}
+	if delay := p.getWriteDuration(p.pendingBytes); delay > delayLimit {
+		return false, apierror.New(apierror.Overloaded, "shard %d has writes pending for the next %s, limit is %s, because its flushes or merges are behind",
+			p.replica.shard, delay.Round(time.Millisecond), delayLimit)
+	}
 	if len(p.proposals) > 0 {
 		if delay := time.Since(p.proposals[0].proposedAt); delay > delayLimit {
 			return false, apierror.New(apierror.Overloaded, "shard %d has a write pending for %s, limit is %s", p.replica.shard, delay.Round(time.Millisecond), delayLimit)
@@ -127,6 +133,11 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	p.addPendingBytes(write.getSize())
 	p.queue = append(p.queue, write)
 	return len(p.queue) == 1, nil
+}
+
+// getWriteDuration returns the time that byteCount bytes of writes take at the store's rate limit, and 0 without one.
+func (p *proposer) getWriteDuration(byteCount int) time.Duration {
+	return time.Duration(float64(byteCount) / p.replica.store.GetWriteRateLimit() * float64(time.Second))
 }
 
 // TakeProposal implements multiraft.StateMachine.
@@ -156,24 +167,30 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	if !p.isLeader {
 		return nil, header, 0
 	}
+	hasWrites := len(p.queue) > 0 && !now.Before(p.nextWriteAt)
 	publishInterval := getPublishInterval(p.replica.group.GetBatchWindow())
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
-	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && len(p.queue) > 0
+	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && hasWrites
 	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention.Period/50, 10*time.Minute)
-	if len(p.queue) > 0 || header.publish && (p.hasUnpublishedWrites || isTickDue) {
+	if hasWrites || header.publish && (p.hasUnpublishedWrites || isTickDue) {
 		p.clock.advanceTo(now, p.proposals)
-		next = p.dequeueProposal(now, header.publish)
+		next = p.dequeueProposal(now, header.publish, hasWrites)
 		header.clockMs, header.horizonMs = uint64(next.stamp.Milliseconds()), p.clock.advanceHorizon(now, retention)
 		header.holds = p.clock.buildHoldSet(p.replica.shard, now, retention)
 		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
 			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
 		}
 		p.hasUnpublishedWrites = !header.publish
+		if hasWrites {
+			p.nextWriteAt = now.Add(min(p.getWriteDuration(next.byteCount), admission.MaxWriteDelay))
+		}
 		if header.publish {
 			p.publishedAt = now
 		}
 	}
 	switch {
+	case len(p.queue) > 0 && now.Before(p.nextWriteAt):
+		wakeAfter = min(p.nextWriteAt.Sub(now), publishInterval)
 	case len(p.queue) > 0:
 		wakeAfter = multiraft.WakeAtOnce
 	case p.hasUnpublishedWrites:
@@ -184,10 +201,10 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	return next, header, wakeAfter
 }
 
-func (p *proposer) dequeueProposal(now time.Time, isPublishPoint bool) *proposal {
+func (p *proposer) dequeueProposal(now time.Time, isPublishPoint, hasWrites bool) *proposal {
 	next := &proposal{proposedAt: now, stamp: p.clock.value, isPublishPoint: isPublishPoint}
 	writeCount := 0
-	for ; writeCount < len(p.queue); writeCount++ {
+	for ; hasWrites && writeCount < len(p.queue); writeCount++ {
 		size := p.queue[writeCount].getSize()
 		if writeCount > 0 && next.byteCount+size > maxEntryBytes {
 			break

@@ -13,14 +13,3 @@ func (e *Environment) getTreeBudget() budget {
 func (e *Environment) getUnflushedBudget() budget {
 	return budget{e.unflushedBytes.Load(), e.config.UnflushedBytes, e.config.UnflushedBytes / max(e.storeCount.Load(), 1)}
 }
-
-// throttleWriter waits for this store's running flush while the disk is far behind the writes.
-func (s *Store) throttleWriter() {
-	if s.runningFlushCount.Load() == 0 {
-		return
-	}
-	if unflushed := s.environment.getUnflushedBudget(); unflushed.usedBytes > 3*unflushed.limitBytes ||
-		s.active.getMemoryBytes() > 2*s.environment.policy.maxMemtableBytes {
-		<-s.lastFlush.written
-	}
-}

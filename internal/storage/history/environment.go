@@ -58,7 +58,7 @@ type Config struct {
 	GetFormatVersion func() uint32
 	// IsDiskLow makes expiry free smaller amounts of garbage. Default: false.
 	IsDiskLow func() bool
-	// Yield is called by merges and flushes after every few milliseconds of work, and may delay them. Default: no delay.
+	// Yield is called by merges after every few milliseconds of work, and may delay them. Default: no delay.
 	Yield func(ctx context.Context, worked time.Duration)
 	// Logger receives background failures. Default: discard.
 	Logger *slog.Logger
@@ -72,8 +72,11 @@ type Environment struct {
 	cache  *otter.Cache[cacheKey, cacheEntry]
 
 	// sealedBytes is the size of the memtables whose flush is waiting or running.
-	sealedBytes                                          atomic.Int64
+	sealedBytes atomic.Int64
+	// mergeBacklogBytes is the sum of Store.mergeBacklogBytes.
+	mergeBacklogBytes                                    atomic.Int64
 	flushTurn                                            chan struct{}
+	nextFlushAt                                          time.Time // belongs to the holder of flushTurn
 	flushSlots, compactionSlots, backlogSlots, readSlots chan struct{}
 	footerTicker                                         *time.Ticker
 	stop                                                 chan struct{}
@@ -191,6 +194,7 @@ func (e *Environment) runMaintenance() {
 			e.mutex.Lock()
 			for store := range e.stores {
 				store.releaseDurableMemtable(now)
+				store.reportMergeBacklog(store.measureMergeBacklog())
 				store.scheduleMaintenance(now)
 				store.shrinkTree()
 			}
@@ -222,6 +226,7 @@ func (e *Environment) unregister(store *Store) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	delete(e.stores, store)
+	store.reportMergeBacklog(0)
 	e.storeCount.Store(int64(len(e.stores)))
 }
 

@@ -37,9 +37,8 @@ func (s *Store) Flush(state []byte, done func(error)) {
 			<-previous.written
 		}
 		if err == nil {
-			endTurn := environment.awaitFlushTurn(byteCount, s.closed)
+			environment.awaitFlushTurn(byteCount, s.closed)
 			err = s.writeSealedMemtables(number)
-			s.background.Go(endTurn)
 		}
 		environment.sealedBytes.Add(-byteCount)
 		s.runningFlushCount.Add(-1)
@@ -82,7 +81,12 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 func (s *Store) startMemtable(previous boundary) {
 	s.active = memtable{boundary: previous}
 	s.active.Number, s.active.IsCheckpoint, s.active.RootLocator = previous.Number+1, false, 0
-	s.flushJitter = 0.5 + rand.New(rand.NewPCG(s.environment.config.JitterSeed+s.id, uint64(s.active.Number))).Float64()/2
+	s.flushJitter = 0.5 + s.drawJitter(s.active.Number)/2
+}
+
+// drawJitter returns a number in [0, 1) that depends on the node, the store and a segment number.
+func (s *Store) drawJitter(number uint32) float64 {
+	return rand.New(rand.NewPCG(s.environment.config.JitterSeed+s.id, uint64(number))).Float64()
 }
 
 // writeSealedMemtables writes every memtable up to lastNumber that is not yet durable.

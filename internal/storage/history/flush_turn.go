@@ -1,37 +1,32 @@
 package history
 
-import (
-	"context"
-	"time"
+import "time"
+
+const (
+	// The waiting flushes start at the rate that would start them all within flushSpreadDuration.
+	flushSpreadDuration = time.Second
+	// minFlushBytesPerSecond keeps a single small flush from delaying the next.
+	minFlushBytesPerSecond = 64 << 20
+	maxFlushInterval       = 40 * time.Millisecond
 )
 
-// minSerialFlushBytes is the size below which a flush costs only its fsyncs, which overlap well.
-const minSerialFlushBytes = 256 << 10
-
-// awaitFlushTurn returns when a flush of byteCount bytes may start, or at once if cancel is closed. The caller
-// calls endTurn when it has written its segment.
+// awaitFlushTurn returns when a flush of byteCount bytes may start, or at once if cancel is closed.
 //
 // Many stores become due together, and a burst of their segments would delay the log's fsyncs and take the
-// processors. So flushes are background work, one at a time, until a quarter of their memory budget is waiting.
-func (e *Environment) awaitFlushTurn(byteCount int64, cancel <-chan struct{}) (endTurn func()) {
-	isUrgent := func() bool { return e.sealedBytes.Load() > e.config.UnflushedBytes/4 }
-	if byteCount < minSerialFlushBytes || isUrgent() {
-		return func() {}
-	}
+// processors. So the starts are spaced, at a rate that follows the backlog and not the duration of the flushes.
+// Rejected: one flush at a time until the backlog is urgent, which on a loaded node releases all of them at once.
+func (e *Environment) awaitFlushTurn(byteCount int64, cancel <-chan struct{}) {
 	select {
 	case e.flushTurn <- struct{}{}:
 	case <-cancel:
-		return func() {}
+		return
 	}
-	if isUrgent() {
-		<-e.flushTurn // The flushes that wait behind this one start too.
-		return func() {}
+	defer func() { <-e.flushTurn }()
+	select {
+	case <-time.After(time.Until(e.nextFlushAt)):
+	case <-cancel:
+		return
 	}
-	startedAt := time.Now()
-	return func() {
-		defer func() { <-e.flushTurn }()
-		if e.config.Yield != nil && !isUrgent() {
-			e.config.Yield(context.Background(), time.Since(startedAt))
-		}
-	}
+	bytesPerSecond := max(float64(e.sealedBytes.Load())/flushSpreadDuration.Seconds(), minFlushBytesPerSecond)
+	e.nextFlushAt = time.Now().Add(min(time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second)), maxFlushInterval))
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"sort"
 
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
@@ -25,14 +26,21 @@ type mergePlanner struct {
 	baseIndex int
 	// isDiskLow makes expiry worthwhile for less garbage.
 	isDiskLow bool
+	// batchJitter scales the batch of segments. The stores of a node grow alike, and would otherwise all merge at once.
+	batchJitter float64
+}
+
+func (s *Store) canWriteRuns(current *view) bool {
+	return len(current.runs) > 0 || s.environment.config.GetFormatVersion() >= runFormatVersion
 }
 
 // listDueMerges returns the merges that are due, the most urgent first. Only one of them may run.
 func (s *Store) listDueMerges(current *view) (due []merge) {
-	if len(current.runs) == 0 && s.environment.config.GetFormatVersion() < runFormatVersion {
+	if !s.canWriteRuns(current) {
 		return nil
 	}
 	p := mergePlanner{view: current, limits: &s.environment.policy, baseIndex: current.getBaseIndex(), isDiskLow: s.environment.config.IsDiskLow()}
+	p.batchJitter = 1 + p.limits.segmentBatchSpread*(2*s.drawJitter(current.getMergedNumber())-1)
 	p.horizonMs, p.holds = s.getRetention()
 	if len(current.runs) == 0 && current.baseNumber > 0 {
 		return []merge{p.makeBaseRebuild(current.getBoundary(current.baseNumber))}
@@ -187,11 +195,15 @@ func (p *mergePlanner) makeSegmentMerge(files []*segmentFile) merge {
 }
 
 func (p *mergePlanner) isFullBatch(files []*segmentFile) bool {
-	var payloadBytes uint64
+	return len(files) >= int(math.Round(p.batchJitter*float64(p.limits.segmentBatchFiles))) ||
+		float64(sumHistoryBytes(files)) >= p.batchJitter*float64(p.limits.segmentBatchBytes)
+}
+
+func sumHistoryBytes(files []*segmentFile) (byteCount uint64) {
 	for _, file := range files {
-		payloadBytes += file.estimateHistoryBytes()
+		byteCount += file.estimateHistoryBytes()
 	}
-	return len(files) >= p.limits.segmentBatchFiles || payloadBytes >= p.limits.segmentBatchBytes
+	return byteCount
 }
 
 // estimateHistoryBytes leaves out the tree nodes, which a checkpoint makes most of a segment. It assumes
@@ -201,17 +213,4 @@ func (m *metadata) estimateHistoryBytes() uint64 {
 		return m.PayloadBytes
 	}
 	return min(m.PayloadBytes, m.ChangeCount*(m.End.LiveBytes/m.End.KeyCount))
-}
-
-// maxBacklogBatches is the number of batches of unmerged segments from which merges no longer yield to other
-// work. Those segments take three times the disk space of runs, and slow down every long diff.
-const maxBacklogBatches = 6
-
-func (s *Store) hasMergeBacklog() bool {
-	limits, files := &s.environment.policy, s.view.Load().getRetainedFiles()
-	var payloadBytes uint64
-	for _, file := range files[:min(len(files), maxBacklogBatches*limits.segmentBatchFiles)] {
-		payloadBytes += file.estimateHistoryBytes()
-	}
-	return len(files) >= maxBacklogBatches*limits.segmentBatchFiles || payloadBytes >= maxBacklogBatches*limits.segmentBatchBytes
 }

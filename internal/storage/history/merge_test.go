@@ -145,6 +145,8 @@ func TestDamagedOrMissingRunIsDetected(t *testing.T) {
 		}
 		// The segments of the newest runs may still exist, and are then merged again.
 		if run.FirstNumber <= current.baseNumber {
+			_, err = environment.loadDirectory(testDirectory, nil) // The clone may still have the run's inputs.
+			require.NoError(t, err)
 			require.NoError(t, damaged.Remove(run.GetPath()))
 			_, _, err = environment.Open(testDirectory)
 			require.ErrorIs(t, err, ErrCorrupt, run.GetPath())

@@ -15,7 +15,7 @@ type policy struct {
 
 	// A flush is a checkpoint when the segments since the last one reach one of these limits, which
 	// bound the edges of a diff and the work of a restart, or are checkpointRatio times as large as
-	// the dirty nodes.
+	// the dirty nodes. The number of segments is scaled by the same random factor.
 	maxIntervalChanges  uint64
 	maxIntervalSegments int
 	checkpointRatio     uint64
@@ -37,9 +37,12 @@ type policy struct {
 	// catalogBatchFiles is the number of files that the catalog gains at once.
 	catalogBatchFiles int
 
-	// A forward run takes the oldest segments once they reach one of these.
-	segmentBatchFiles     int
-	segmentBatchBytes     uint64
+	// A forward run takes the oldest segments once they reach one of these, varied by up to the fraction segmentBatchSpread.
+	segmentBatchFiles  int
+	segmentBatchBytes  uint64
+	segmentBatchSpread float64
+	// maxMergeBacklogBytes is the size of the overdue segments of all stores from which their writes are slowed.
+	maxMergeBacklogBytes  int64
 	forwardTier, undoTier tierPolicy
 	// A diff reads the change indexes of up to maxIndexedSegments after the runs, and otherwise compares trees. The indexes
 	// are sequential, while a tree diff reads old leaves from all over the files. Only a backlog of merges exceeds it.
@@ -70,8 +73,8 @@ var defaultPolicy = policy{
 	maxMemtableBytes:        24 << 20,
 	maxMemtableRoots:        failpoint.SelectLimit(8192, 24),
 	maxMemtableAgeMs:        600_000,
-	maxIntervalChanges:      256 << 10,
-	maxIntervalSegments:     failpoint.SelectLimit(16, 4),
+	maxIntervalChanges:      1 << 20,
+	maxIntervalSegments:     failpoint.SelectLimit(24, 4),
 	checkpointRatio:         failpoint.SelectLimit[uint64](8, 1000),
 	checkpointPeriod:        12 * time.Second,
 	minPeriodicDirtyBytes:   8 << 20,
@@ -82,12 +85,14 @@ var defaultPolicy = policy{
 	catalogBatchFiles:       8,
 	segmentBatchFiles:       failpoint.SelectLimit(12, 2),
 	segmentBatchBytes:       16 << 20,
+	segmentBatchSpread:      1.0 / 3,
+	maxMergeBacklogBytes:    1 << 30,
 	forwardTier:             failpoint.SelectLimit(tierPolicy{10, 8}, tierPolicy{3, 2}),
 	undoTier:                failpoint.SelectLimit(tierPolicy{16, 6}, tierPolicy{3, 2}),
 	maxIndexedSegments:      failpoint.SelectLimit[uint32](64, 4),
 	minBaseMergeBytes:       failpoint.SelectLimit[uint64](32<<20, 16<<10),
 	maxMergedFiles:          failpoint.SelectLimit(192, 8),
-	nodeGarbageRatio:        8,
+	nodeGarbageRatio:        4,
 	maintenanceInterval:     time.Second,
 	durableMemtableLifetime: failpoint.SelectLimit(1500*time.Millisecond, 100*time.Millisecond),
 	minGarbageBytes:         64 << 10,
@@ -142,7 +147,7 @@ func (s *Store) hasExpiredGarbage() bool {
 func (s *Store) isCheckpointDue() bool {
 	limits := &s.environment.policy
 	return s.hasManyChangesPerKey() ||
-		s.interval.changeCount >= limits.maxIntervalChanges || s.interval.segmentCount >= limits.maxIntervalSegments ||
+		s.interval.changeCount >= limits.maxIntervalChanges || float64(s.interval.segmentCount) >= s.flushJitter*float64(limits.maxIntervalSegments) ||
 		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes()) ||
 		s.tree.DirtyBytes() >= limits.minPeriodicDirtyBytes && time.Since(s.interval.startedAt).Seconds() >= s.flushJitter*limits.checkpointPeriod.Seconds()
 }

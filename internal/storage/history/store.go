@@ -24,6 +24,7 @@ type Store struct {
 	isClosed          atomic.Bool
 	closed            chan struct{} // closed by Close; ends the waits of background work
 	runningFlushCount atomic.Int32
+	mergeBacklogBytes atomic.Int64 // as of the last maintenance interval
 
 	listOwnerScrubTasks atomic.Pointer[func() []ScrubTask]
 

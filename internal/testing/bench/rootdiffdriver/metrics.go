@@ -23,6 +23,7 @@ var counterNames = map[string]string{
 	"rootdiff_diff_nodes_read_total":          "diff_nodes_read",
 	"rootdiff_diff_change_entries_read_total": "diff_change_entries_read",
 	"rootdiff_diff_sent_bytes_total":          "diff_sent_bytes",
+	"rootdiff_history_flushes_total":          "flushes",
 	"rootdiff_history_checkpoints_total":      "checkpoints",
 	"rootdiff_history_compactions_total":      "compactions",
 	"rootdiff_history_merges_total":           "merges",

@@ -1,0 +1,77 @@
+package history
+
+import "math"
+
+// Writes can arrive faster than a node flushes or merges them. The shard's leader then admits them at a lower rate, so
+// the wait is the client's and no apply blocks. The rate falls exponentially with the backlog, so it settles at
+// whatever the disk and the processors sustain, with a backlog of less than twice its limit. A stop at the limit
+// would instead refuse all writes for the length of a base merge.
+const (
+	// maxSlowedBytesPerSecond is the rate for all stores of a node at the limit. It halves rateHalvingCount times up to twice the limit.
+	maxSlowedBytesPerSecond = 256 << 20
+	rateHalvingCount        = 10
+	// minSlowedBytesPerSecond leaves a store its ordinary traffic, also while damage or a full disk blocks its merges.
+	minSlowedBytesPerSecond = 256 << 10
+
+	// maxBacklogBatches is the number of batches of unmerged segments from which merges no longer yield to other
+	// work. Those segments take three times the disk space of runs, and slow down every long diff.
+	maxBacklogBatches = 6
+	// regularBatches is the number of batches of unmerged segments that a store has when its merges keep up.
+	regularBatches = 2
+)
+
+// getSlowedRate returns a store's part of the rate, if it has ownBytes of a backlog of totalBytes.
+func getSlowedRate(ownBytes, totalBytes, limitBytes int64) float64 {
+	if ownBytes <= 0 || totalBytes <= limitBytes {
+		return math.Inf(1)
+	}
+	nodeRate := maxSlowedBytesPerSecond * math.Exp2(-rateHalvingCount*float64(totalBytes-limitBytes)/float64(limitBytes))
+	return max(nodeRate*float64(ownBytes)/float64(totalBytes), minSlowedBytesPerSecond)
+}
+
+// GetWriteRateLimit returns the bytes of writes per second that the store's leader should admit. It is infinite
+// unless flushes or merges are behind. It does not block.
+func (s *Store) GetWriteRateLimit() float64 {
+	e, activeBytes := s.environment, s.view.Load().active.getMemoryBytes()
+	return min(
+		getSlowedRate(s.mergeBacklogBytes.Load(), e.mergeBacklogBytes.Load(), e.policy.maxMergeBacklogBytes),
+		getSlowedRate(activeBytes, e.unflushedBytes.Load(), e.config.UnflushedBytes*3/2),
+		getSlowedRate(activeBytes, activeBytes, e.policy.maxMemtableBytes*3/2),
+	)
+}
+
+// throttleWriter bounds the memory of a replica whose flushes are slower than its leader's. It waits for this
+// store's running flush at twice the limits of GetWriteRateLimit.
+func (s *Store) throttleWriter() {
+	if s.runningFlushCount.Load() == 0 {
+		return
+	}
+	if unflushed := s.environment.getUnflushedBudget(); unflushed.usedBytes > 3*unflushed.limitBytes ||
+		s.active.getMemoryBytes() > 3*s.environment.policy.maxMemtableBytes {
+		<-s.lastFlush.written
+	}
+}
+
+func (s *Store) hasMergeBacklog() bool {
+	limits, files := &s.environment.policy, s.view.Load().getRetainedFiles()
+	return len(files) >= maxBacklogBatches*limits.segmentBatchFiles || sumHistoryBytes(files) >= maxBacklogBatches*limits.segmentBatchBytes
+}
+
+// measureMergeBacklog returns the size of the segments that merges should have taken already.
+func (s *Store) measureMergeBacklog() int64 {
+	limits, current := &s.environment.policy, s.view.Load()
+	if !s.canWriteRuns(current) {
+		return 0
+	}
+	files, regularBytes := current.getRetainedFiles(), uint64(0)
+	for count := 0; len(files) > 0 && count < regularBatches*limits.segmentBatchFiles && regularBytes < regularBatches*limits.segmentBatchBytes; count++ {
+		regularBytes += files[len(files)-1].estimateHistoryBytes()
+		files = files[:len(files)-1]
+	}
+	return int64(sumHistoryBytes(files))
+}
+
+// reportMergeBacklog requires Environment.mutex.
+func (s *Store) reportMergeBacklog(byteCount int64) {
+	s.environment.mergeBacklogBytes.Add(byteCount - s.mergeBacklogBytes.Swap(byteCount))
+}
