@@ -114,7 +114,7 @@ func (l *loader) verifyHashes(loads []nodeLoad) error {
 	}
 	batchhash.ComputeSums(messages)
 	for index, load := range loads {
-		messages[index] = makeMessage(load.child.getImage(), &l.sums[index])
+		messages[index] = makeMessage(nodeDomain, load.child.getImage(), &l.sums[index])
 	}
 	batchhash.ComputeSums(messages)
 	for index, load := range loads {

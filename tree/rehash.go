@@ -46,7 +46,7 @@ func (t *Tree) rehashNodes() {
 	for depth := levelCount - 1; depth >= 0; depth-- {
 		for batch := range slices.Chunk(r.stale[levelStarts[depth]:levelStarts[depth+1]], maxHashBatch) {
 			for _, parent := range batch {
-				r.messages = append(r.messages, makeMessage(parent.getChild().getImage(), parent.node.getEntryHash(parent.index)))
+				r.messages = append(r.messages, makeMessage(nodeDomain, parent.getChild().getImage(), parent.node.getEntryHash(parent.index)))
 			}
 			r.hashMessages()
 		}
@@ -62,13 +62,14 @@ func (r *rehasher) appendStaleEntries(node *Node) {
 	}
 }
 
-func makeMessage(input []byte, sum *Hash) batchhash.Message {
-	return batchhash.Message{Domain: input[0], Data: input[1:], Sum: (*[HashSize]byte)(sum)}
+// makeMessage does not read input, which starts with domain, because that would wait for a cache miss.
+func makeMessage(domain byte, input []byte, sum *Hash) batchhash.Message {
+	return batchhash.Message{Domain: domain, Data: input[1:], Sum: (*[HashSize]byte)(sum)}
 }
 
 // getKeysMessage returns the message that stores the keys hash in the image.
 func (n *Node) getKeysMessage() batchhash.Message {
-	return makeMessage(n.data[n.getKeysOffset():], (*Hash)(n.getImage()[keysHashOffset:]))
+	return makeMessage(keysDomain, n.data[n.getKeysOffset():], (*Hash)(n.getImage()[keysHashOffset:]))
 }
 
 func (r *rehasher) hashMessages() {

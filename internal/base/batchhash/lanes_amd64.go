@@ -19,6 +19,8 @@ const (
 	overheadBytes = 1 + 1 + 8
 	// minLaneMessages is the least number of messages for which the lanes beat the pairs.
 	minLaneMessages = 12
+	// prefetchDistance is the number of messages between a prefetch and the use.
+	prefetchDistance = 8
 )
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
@@ -29,6 +31,20 @@ var initialState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x5
 //
 //go:noescape
 func compressLanes(state *[8][laneCount]uint32, base *byte, offsets *[laneCount]uint32, blockCount int)
+
+// prefetchMessage starts to load data and sum into the CPU cache, and does not wait for them.
+//
+//go:noescape
+func prefetchMessage(data []byte, sum *[32]byte)
+
+// prefetchFirst prefetches the first count messages. Tree nodes are rarely in the cache, and their misses then overlap the hashing.
+func prefetchFirst(messages []Message, count int) {
+	for index := range min(count, len(messages)) {
+		if message := &messages[index]; message.fitsLane() {
+			prefetchMessage(message.Data, message.Sum)
+		}
+	}
+}
 
 // lanes holds one padded message per active lane. An inactive lane hashes the start of buffers.
 type lanes struct {
@@ -47,6 +63,7 @@ func ComputeSums(messages []Message) {
 	if len(messages) == 0 {
 		return
 	}
+	prefetchFirst(messages, prefetchDistance)
 	l := lanesPool.Get().(*lanes)
 	switch {
 	case hasAVX512 && (len(messages) >= minLaneMessages || !hasSHAExtensions && len(messages) > 1):
@@ -62,6 +79,7 @@ func ComputeSums(messages []Message) {
 func (l *lanes) computeSums(messages []Message) {
 	for index := range messages {
 		message := &messages[index]
+		prefetchFirst(messages[min(index+prefetchDistance, len(messages)):], 1)
 		if !message.fitsLane() {
 			message.computeSum()
 			continue

@@ -236,3 +236,20 @@ DATA ·roundConstants+232(SB)/8, $0x8cc7020884c87814
 DATA ·roundConstants+240(SB)/8, $0xa4506ceb90befffa
 DATA ·roundConstants+248(SB)/8, $0xc67178f2bef9a3f7
 GLOBL ·roundConstants(SB), RODATA|NOPTR, $256
+
+// func prefetchMessage(data []byte, sum *[32]byte)
+TEXT ·prefetchMessage(SB), NOSPLIT, $0-32
+	MOVQ       sum+24(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 31(AX)
+	MOVQ       data_base+0(FP), AX
+	MOVQ       data_len+8(FP), BX
+	ADDQ       AX, BX
+	ANDQ       $-64, AX
+
+nextLine:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JCS        nextLine
+	RET

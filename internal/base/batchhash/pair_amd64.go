@@ -32,6 +32,7 @@ func computeSumsInPairs(messages []Message, buffers *[laneCount][laneBytes]byte)
 	for {
 		for slot := range unread {
 			for ; len(unread[slot]) == 0 && len(messages) > 0; messages = messages[1:] {
+				prefetchFirst(messages[min(prefetchDistance, len(messages)):], 1)
 				if message := &messages[0]; message.fitsLane() {
 					unread[slot], states[slot], sums[slot] = message.pad(&buffers[slot]), initialPairState, message.Sum
 				} else {

@@ -11,7 +11,8 @@ import (
 const (
 	minKeySlots = 256
 	// maxInsertionSortKeys is the longest run that is sorted by comparing whole keys.
-	maxInsertionSortKeys = 4
+	maxInsertionSortKeys  = 4
+	maxInsertionSortWords = 48
 )
 
 var keySeed = maphash.MakeSeed()
@@ -19,11 +20,12 @@ var keySeed = maphash.MakeSeed()
 // keyTable assigns consecutive indexes to distinct keys. It copies the keys, holds no pointer per
 // key and reuses its memory after reset. The zero value is ready for use.
 type keyTable struct {
-	slots  []keySlot // open addressing
-	ends   []int
-	keys   []byte
-	order  []int32
-	sorter []uint64 // for each key, some of its bytes above its index
+	slots   []keySlot // open addressing
+	ends    []int
+	keys    []byte
+	order   []int32
+	sorter  []uint64 // for each key, some of its bytes above its index
+	scratch []uint64
 }
 
 type keySlot struct {
@@ -110,7 +112,8 @@ func (t *keyTable) sortRun(order []int32, sorter []uint64, offset int) {
 		slices.SortFunc(order, func(a, b int32) int { return bytes.Compare(t.getKey(a), t.getKey(b)) })
 		return
 	}
-	slices.Sort(sorter)
+	t.scratch = slices.Grow(t.scratch[:0], len(sorter))[:len(sorter)]
+	sortWords(sorter, t.scratch, ^indexMask)
 	for start, end := 0, 0; start < len(order); start = end {
 		for ; end < len(order) && sorter[end]^sorter[start] <= indexMask; end++ {
 			order[end] = int32(sorter[end] & indexMask)
@@ -118,6 +121,49 @@ func (t *keyTable) sortRun(order []int32, sorter []uint64, offset int) {
 		if end-start > 1 {
 			t.sortRun(order[start:end], sorter[start:end], offset+8-indexBytes)
 		}
+	}
+}
+
+// sortWords sorts words by the bits of mask. It distributes them by the 8 bits from the highest in which they differ,
+// and sorts the small parts by insertion. scratch is at least as long as words.
+func sortWords(words, scratch []uint64, mask uint64) {
+	if len(words) <= maxInsertionSortWords {
+		for index := 1; index < len(words); index++ {
+			word, position := words[index], index
+			for ; position > 0 && words[position-1] > word; position-- {
+				words[position] = words[position-1]
+			}
+			words[position] = word
+		}
+		return
+	}
+	var differentBits uint64
+	for _, word := range words {
+		differentBits |= word ^ words[0]
+	}
+	if differentBits&mask == 0 {
+		return
+	}
+	shift := max(bits.Len64(differentBits)-8, 0) & 63
+	var ends [256]int32
+	for _, word := range words {
+		ends[byte(word>>shift)]++
+	}
+	var start int32
+	for digit, count := range ends {
+		ends[digit], start = start, start+count
+	}
+	for _, word := range words {
+		scratch[ends[byte(word>>shift)]] = word
+		ends[byte(word>>shift)]++
+	}
+	copy(words, scratch)
+	start = 0
+	for _, end := range &ends {
+		if end-start > 1 {
+			sortWords(words[start:end], scratch, mask)
+		}
+		start = end
 	}
 }
 
