@@ -74,9 +74,12 @@ func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange
 
 // enqueue accepts a writer with batches to send, or a read. It returns the error of a failed stream.
 func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
+	if read != nil && e.lane == readLane && e.node.enqueueInSlot(read) {
+		return nil
+	}
 	e.mutex.Lock()
 	err, wasEmpty := e.err, len(e.queuedWriters)+len(e.queuedReads) == 0
-	e.idleTickCount, e.isPrimary = 0, read == nil || e.lane == pageLane && !read.isFallback
+	e.idleTickCount, e.isPrimary = 0, e.lane == writeLane || e.lane == pageLane && !read.isFallback
 	if err == nil && writer != nil {
 		e.queuedWriters = append(e.queuedWriters, writer)
 	} else if err == nil {

@@ -17,3 +17,26 @@ func (s sendSlot) getNextAfter(sentAt time.Duration) time.Duration {
 	earliest := sentAt + s.period/8
 	return earliest + ((s.at-earliest)%s.period+s.period)%s.period
 }
+
+// minSharedSlotPeriod is a batch window that only a node with queueing has.
+const minSharedSlotPeriod = 40 * time.Millisecond
+
+// isSharedWithGets reports whether gets should travel with the writes. They then take as long as writes, but
+// need no messages of their own, which are most of a writing client's. That pays while the node is short of CPU.
+func (s sendSlot) isSharedWithGets(now time.Duration) bool {
+	return s.period >= minSharedSlotPeriod && now < s.at+writeAgePeriod
+}
+
+// enqueueInSlot queues a get on the stream of n's writes if that shares its slots, and reports whether it did.
+func (n *node) enqueueInSlot(read *readCall) bool {
+	n.mutex.Lock()
+	stream := n.exchanges[writeLane]
+	n.mutex.Unlock()
+	if stream == nil || read.field != readsField {
+		return false
+	}
+	stream.mutex.Lock()
+	slot := stream.slot
+	stream.mutex.Unlock()
+	return slot.isSharedWithGets(getMonotonicTime()) && stream.enqueue(nil, read) == nil
+}

@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"unsafe"
+	"weak"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,18 +28,28 @@ func adviseHeapGrowth(byteCount int64) {
 	if err != nil || unix.Munmap(trialMapping) != nil {
 		return
 	}
-	// The advice belongs to the mapping, which the runtime keeps and reuses after the slice is freed.
+	earlierBytes := uintptr(readMetric("/memory/classes/total:bytes"))
+	start, reservation := reserveAdvisedRange(int(byteCount))
+	// A stale pointer on a preempted goroutine's stack can keep the reservation alive through a collection.
+	// It would then count as live heap, and the next collection would be due at several times its size.
+	for isReserved := true; isReserved; isReserved = reservation.Value() != nil {
+		debug.FreeOSMemory()
+	}
+	go advisedRange{start, start, start + uintptr(byteCount), earlierBytes}.populateToGoal()
+}
+
+// reserveAdvisedRange allocates byteCount bytes of garbage with huge pages advised. The advice belongs to the
+// mapping, which the runtime keeps and reuses after the allocation is freed.
+func reserveAdvisedRange(byteCount int) (start uintptr, reservation weak.Pointer[byte]) {
 	// A large slice is page-aligned. make would clear all of it if its first pages had been in use
 	// before, which takes seconds and makes it resident; a Builder does not clear its buffer.
-	earlierBytes := uintptr(readMetric("/memory/classes/total:bytes"))
 	var builder strings.Builder
-	builder.Grow(int(byteCount))
+	builder.Grow(byteCount)
 	builder.WriteByte(0)
+	data := unsafe.StringData(builder.String())
 	// The call fails only where the kernel has no transparent huge pages.
-	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(builder.String()), byteCount), unix.MADV_HUGEPAGE)
-	start := uintptr(unsafe.Pointer(unsafe.StringData(builder.String())))
-	debug.FreeOSMemory()
-	go advisedRange{start, start, start + uintptr(byteCount), earlierBytes}.populateToGoal()
+	_ = unix.Madvise(unsafe.Slice(data, byteCount), unix.MADV_HUGEPAGE)
+	return uintptr(unsafe.Pointer(data)), weak.Make(data)
 }
 
 // populateStepBytes is one huge page, which keeps the kernel's lock on the address space short.

@@ -53,7 +53,7 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 			return err
 		}
 		var slot sendSlot
-		if len(requests.Writes) > 0 {
+		if len(requests.Writes) > 0 || requests.SentAtUs != 0 {
 			untilRound, window := node.host.GetNextRound()
 			slot = newSendSlot(requests.SentAtUs, untilRound, window)
 		}

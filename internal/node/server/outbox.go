@@ -148,11 +148,17 @@ func (o *outbox) countResponse(payloadBytes int) *queuedMessage {
 	return last
 }
 
-// wakeSender requires the mutex.
-func (o *outbox) wakeSender() {
-	if !o.isWoken && !o.isDispatching {
-		o.isWoken = true
-		wait.Notify(o.wake)
+// scheduleSend follows a response, which isFirst in the queue. It requires the mutex.
+func (o *outbox) scheduleSend(isFirst, isUrgent bool) {
+	switch {
+	case o.slot.window == 0 || o.unansweredCount == 0 || isUrgent:
+		if !o.isWoken && !o.isDispatching {
+			o.isWoken = true
+			wait.Notify(o.wake)
+		}
+	case isFirst:
+		o.timer.Reset(o.slot.window / slotMarginDivisor)
+		o.isTimerRunning = true
 	}
 }
 
@@ -160,9 +166,10 @@ func (o *outbox) wakeSender() {
 func (o *outbox) addResponse(payloadBytes int, add func(*rootdiffv1.Responses)) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	isFirst := len(o.messages) == 0
 	add(o.countResponse(payloadBytes).responses)
 	o.queuedBytes.Add(int64(responseOverheadBytes + payloadBytes))
-	o.wakeSender()
+	o.scheduleSend(isFirst, false)
 }
 
 // addWriteResult answers the write with id.
@@ -181,13 +188,7 @@ func (o *outbox) addWriteResult(id uint64, result *shard.Result, refusal *apierr
 	}
 	message.writes = rpc.AppendField(message.writes, writesField, encoded)
 	o.queuedBytes.Add(int64(responseOverheadBytes + payloadBytes))
-	switch {
-	case o.slot.window == 0 || o.unansweredCount == 0 || refusal != nil:
-		o.wakeSender()
-	case isFirst:
-		o.timer.Reset(o.slot.window / slotMarginDivisor)
-		o.isTimerRunning = true
-	}
+	o.scheduleSend(isFirst, refusal != nil)
 }
 
 // sendMessages sends what is queued, or else an empty message if isHeartbeatDue and a request is unanswered.

@@ -91,7 +91,13 @@ func TestResultsOfARoundShareAMessageUnlessOneIsLate(t *testing.T) {
 		require.Zero(t, receiveAfter(window/slotMarginDivisor).BatchWindowUs)
 		require.Empty(t, receiveAfter(heartbeatInterval).Writes)
 
-		dispatch(1, sendSlot{})
+		dispatch(1, newSendSlot(0, 0, window)) // With the write that is still unanswered.
+		o.addResponse(0, func(message *rootdiffv1.Responses) { message.Reads = append(message.Reads, new(rootdiffv1.KeyReadResult)) })
+		answerAfter(time.Millisecond)
+		message = receiveAfter(0)
+		require.Equal(t, []int{1, 1}, []int{len(message.Reads), len(message.Writes)})
+
+		dispatch(2, sendSlot{})
 		answerAfter(0)
 		require.Len(t, receiveAfter(0).Writes, 1)
 		answerAfter(0)
