@@ -32,9 +32,10 @@ const (
 	HistoryQuery_KIND_ROOTS HistoryQuery_Kind = 2
 	// A page of the versions after from and up to to.
 	HistoryQuery_KIND_VERSIONS HistoryQuery_Kind = 3
-	// A page of the records at to.
+	// Some pages of the records at to, in several answers.
 	HistoryQuery_KIND_RECORDS HistoryQuery_Kind = 4
-	// The files of the last flush, if they hold all retained history and have no known damage.
+	// The files of the last flush, if they hold all retained history and have no known damage. If some are runs, only
+	// those, and the root of that flush as data.
 	HistoryQuery_KIND_FILES HistoryQuery_Kind = 5
 	// The contents of file, in several answers.
 	HistoryQuery_KIND_FILE_CONTENTS HistoryQuery_Kind = 6

@@ -17,9 +17,11 @@ var ErrRootMismatch = errors.New("the replayed contents have another root")
 
 // Builder is the writer of a store that is not in service yet. What it has flushed survives a restart.
 type Builder struct {
-	store *history.Store
-	// seed is non-nil from StartAt until the store has reached that root.
-	seed *seedProgress
+	environment *history.Environment
+	directory   string
+	// store is nil from StartAt until the directory has the records of seedRoot.
+	store    *history.Store
+	seedRoot wire.Root
 	// stepOrigin is non-nil while the store holds only the first keys of the change set after that root. Each of
 	// them has its last version, so a replay of the whole change set may follow.
 	stepOrigin *wire.Root
@@ -28,51 +30,47 @@ type Builder struct {
 	hasUnflushed bool
 }
 
-type seedProgress struct {
-	root    wire.Root
-	lastKey []byte
-}
-
 // encodeProgress returns the state of a flush before Finish. No shard state begins with a zero byte.
-func (b *Builder) encodeProgress() []byte {
-	encodeRoot := func(root wire.Root) []byte {
-		return append(wire.AppendUvarints([]byte{0}, root.Epoch, root.Generation), root.Hash[:]...)
+func encodeProgress(stepOrigin *wire.Root) []byte {
+	if stepOrigin == nil {
+		return []byte{0}
 	}
-	switch {
-	case b.seed != nil:
-		return wire.AppendBytes(encodeRoot(b.seed.root), b.seed.lastKey)
-	case b.stepOrigin != nil:
-		return encodeRoot(*b.stepOrigin)
-	}
-	return []byte{0}
+	return append(wire.AppendUvarints([]byte{0}, stepOrigin.Epoch, stepOrigin.Generation), stepOrigin.Hash[:]...)
 }
 
 // OpenBuilder opens or creates the store in directory, which may also be a copy of a replica's.
-func OpenBuilder(environment *history.Environment, directory string) (*Builder, error) {
-	store, state, err := environment.Open(directory)
+func OpenBuilder(environment *history.Environment, directory string) (_ *Builder, err error) {
+	b := &Builder{environment: environment, directory: directory}
+	b.seedRoot, b.isResumable, err = environment.FindSeed(directory)
+	if err == nil && !b.isResumable {
+		err = b.openStore()
+	}
 	if err != nil {
 		return nil, err
 	}
-	b := &Builder{store: store, isResumable: state != nil}
+	return b, nil
+}
+
+func (b *Builder) openStore() error {
+	store, state, err := b.environment.Open(b.directory)
+	if err != nil {
+		return err
+	}
+	b.store, b.isResumable = store, state != nil
 	if len(state) > 1 && state[0] == 0 {
 		decoder := wire.NewDecoder(state[1:])
-		root := wire.Root{Position: wire.Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}}
-		copy(root.Hash[:], decoder.ReadFixed(tree.HashSize))
-		if decoder.Len() == 0 {
-			b.stepOrigin = &root
-		} else {
-			b.seed = &seedProgress{root, decoder.ReadBytes()}
-		}
+		b.stepOrigin = &wire.Root{Position: wire.Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}}
+		copy(b.stepOrigin.Hash[:], decoder.ReadFixed(tree.HashSize))
 		b.isResumable = decoder.Err() == nil
 	}
-	return b, nil
+	return nil
 }
 
 // GetRoot returns the root from which Advance would replay. Without one, the store must be empty and needs StartAt.
 func (b *Builder) GetRoot() (root wire.Root, found bool) {
 	switch {
-	case b.seed != nil:
-		return b.seed.root, b.isResumable
+	case b.store == nil:
+		return b.seedRoot, b.isResumable
 	case b.stepOrigin != nil:
 		return *b.stepOrigin, b.isResumable
 	}
@@ -83,7 +81,8 @@ func (b *Builder) GetRoot() (root wire.Root, found bool) {
 func (b *Builder) StartAt(root wire.Root) {
 	b.isResumable = true
 	if root.Position != (wire.Position{}) {
-		b.seed = &seedProgress{root: root}
+		_ = b.store.Close() // It has no file.
+		b.store, b.seedRoot = nil, root
 	}
 }
 
@@ -114,34 +113,21 @@ func runPipeline[Part any](ctx context.Context, fetch func(context.Context, func
 }
 
 func (b *Builder) finishSeed(ctx context.Context, fetcher *Fetcher) error {
-	var set changeSet
-	root, afterKey := b.seed.root, b.seed.lastKey
-	fetch := func(ctx context.Context, emit func(recordPage) error) error {
-		return fetcher.fetchRecords(ctx, root, afterKey, emit)
-	}
-	err := runPipeline(ctx, fetch, func(page recordPage) error {
-		set.writes, set.depths = set.writes[:0], set.depths[:0]
-		reader := wire.NewChangeReader(page.changes)
-		for record := (wire.Change{}); reader.Next(&record); {
-			set.writes, set.depths = append(set.writes, history.Write{Key: record.Key, Value: record.Value}), append(set.depths, record.Depth)
-		}
-		// Generations must ascend up to that of root. A page is larger than a log entry, so they rarely run out.
-		generation := b.store.GetCurrentRoot().Generation + 1
-		if err := errors.Join(reader.Err(), b.stageChanges(set)); err != nil || generation >= root.Generation {
-			return err
-		}
-		if _, _, err := b.store.Publish(wire.Position{Generation: generation}, 0); err != nil {
-			return err
-		}
-		b.seed.lastKey = page.lastKey
-		b.markResumable()
-		return nil
-	})
+	seed, err := b.environment.OpenSeed(ctx, b.directory, b.seedRoot)
 	if err != nil {
 		return err
 	}
-	b.seed, b.isResumable = nil, false
-	return b.publishRoot(root, 0)
+	afterKey := seed.GetLastKey()
+	err = runPipeline(ctx, func(ctx context.Context, emit func([]byte) error) error {
+		return fetcher.fetchRecords(ctx, b.seedRoot, afterKey, emit)
+	}, seed.AddRecords)
+	if err == nil {
+		err = seed.Finish(encodeProgress(nil))
+	}
+	if err := errors.Join(err, seed.Close()); err != nil {
+		return err
+	}
+	return b.openStore()
 }
 
 // Advance replays the change sets from the store's root to target.
@@ -150,7 +136,7 @@ func (b *Builder) Advance(ctx context.Context, fetcher *Fetcher, target wire.Roo
 	if from.Compare(target.Position) > 0 {
 		return fmt.Errorf("expected a target at or after %s, actual %s", from.Position, target.Position)
 	}
-	if b.seed != nil {
+	if b.store == nil {
 		if err := b.finishSeed(ctx, fetcher); err != nil {
 			return err
 		}
@@ -230,7 +216,7 @@ func (b *Builder) publishRoot(expected wire.Root, clockMs uint64) error {
 func (b *Builder) markResumable() {
 	b.isResumable, b.hasUnflushed = true, true
 	if b.store.ShouldFlush() {
-		b.store.Flush(b.encodeProgress(), func(error) {})
+		b.store.Flush(encodeProgress(b.stepOrigin), func(error) {})
 	}
 }
 
@@ -251,8 +237,11 @@ func (b *Builder) Finish(state []byte) error {
 
 // Close saves the progress, and closes the store. It may be called again.
 func (b *Builder) Close() (err error) {
+	if b.store == nil {
+		return nil
+	}
 	if b.isResumable && b.hasUnflushed {
-		err = b.flush(b.encodeProgress())
+		err = b.flush(encodeProgress(b.stepOrigin))
 	}
 	return errors.Join(err, b.store.Close())
 }

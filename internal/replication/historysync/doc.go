@@ -6,8 +6,6 @@
 // a [Builder] replays the pages through the ordinary writer of a new store. It compares the hash of every root, so
 // nothing that a source got wrong is ever installed. None of this depends on the file format.
 //
-// Old history, and the state of a small shard, are copied as the files of one intact source, which needs no hashing.
-//
-// A store that does not begin at the empty root is seeded: its first root is loaded in steps, each of which
-// publishes a seed root. Those have epoch 0, which no real root but the empty one has, and no source offers them.
+// Old history, and the state of a small shard, are copied as the files of one intact source. A store that does not
+// begin at the empty root is seeded with the records at its first root; see [history.Seed].
 package historysync

@@ -62,5 +62,3 @@ func readVersion(decoder *wire.Decoder) (version history.Version) {
 	version.Key, version.Value = decoder.ReadBytes(), decoder.ReadBytes()
 	return version
 }
-
-func isSeedRoot(position wire.Position) bool { return position.Epoch == 0 && position.Generation > 0 }

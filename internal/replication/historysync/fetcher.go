@@ -66,19 +66,29 @@ func (f *Fetcher) listSources() []Source {
 
 // querySource returns the only answer to query.
 func (f *Fetcher) querySource(ctx context.Context, source Source, query *peerpb.HistoryQuery) (answer *peerpb.HistoryAnswer, err error) {
-	err = source.Query(ctx, query, func(received *peerpb.HistoryAnswer) error {
+	err = f.streamAnswers(ctx, source, query, func(received *peerpb.HistoryAnswer) error {
 		answer = received
 		return nil
+	})
+	return answer, err
+}
+
+// streamAnswers is Source.Query, and also returns the error in the last answer. It records whether source is reachable.
+func (f *Fetcher) streamAnswers(ctx context.Context, source Source, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error {
+	var refusal string
+	err := source.Query(ctx, query, func(answer *peerpb.HistoryAnswer) error {
+		refusal = answer.Error
+		return receive(answer)
 	})
 	if index := slices.Index(f.Peers, source); err != nil && index >= 0 {
 		f.Peers, f.unreachablePeers = slices.Delete(f.Peers, index, index+1), append(f.unreachablePeers, source)
 	} else if index := slices.Index(f.unreachablePeers, source); err == nil && index >= 0 {
 		f.Peers, f.unreachablePeers = append(f.Peers, source), slices.Delete(f.unreachablePeers, index, index+1)
 	}
-	if err == nil && answer.Error != "" {
-		err = errors.New(answer.Error)
+	if err == nil && refusal != "" {
+		err = errors.New(refusal)
 	}
-	return answer, err
+	return err
 }
 
 func (f *Fetcher) fetchPage(ctx context.Context, query *peerpb.HistoryQuery) (*peerpb.HistoryAnswer, error) {
@@ -274,20 +284,34 @@ func (f *Fetcher) fetchSpans(ctx context.Context, from, target wire.Root, emit f
 	return nil
 }
 
-// recordPage holds packed changes, and the key at which the next page starts.
-type recordPage struct{ changes, lastKey []byte }
-
-// fetchRecords passes on the records at root that follow afterKey.
-func (f *Fetcher) fetchRecords(ctx context.Context, root wire.Root, afterKey []byte, emit func(recordPage) error) error {
-	query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_RECORDS, To: root.ToProto(), AfterKey: afterKey}
-	for {
-		answer, err := f.fetchPage(ctx, query)
-		if err != nil {
-			return fmt.Errorf("records at %s: %w", root.Position, err)
+// fetchRecords passes on the records at root that follow afterKey, in pages of packed changes.
+func (f *Fetcher) fetchRecords(ctx context.Context, root wire.Root, afterKey []byte, emit func(changes []byte) error) error {
+	var isDone bool
+	var emitErr error
+	receive := func(answer *peerpb.HistoryAnswer) error {
+		if answer.Error != "" {
+			return nil
 		}
-		if err := emit(recordPage{answer.Data, answer.LastKey}); err != nil || answer.IsDone {
-			return err
-		}
-		query.AfterKey = answer.LastKey
+		afterKey, isDone = answer.LastKey, answer.IsDone
+		emitErr = cmp.Or(f.paceBytes(ctx, len(answer.Data)), emit(answer.Data))
+		return emitErr
 	}
+	for !isDone {
+		errs, startKey := []error{ErrUnreadable}, afterKey
+		for _, source := range f.listSources() {
+			query := &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_RECORDS, To: root.ToProto(), AfterKey: afterKey}
+			errs = append(errs, f.streamAnswers(ctx, source, query, receive))
+			if err := cmp.Or(emitErr, context.Cause(ctx)); err != nil {
+				return err
+			}
+			if isDone || !bytes.Equal(afterKey, startKey) {
+				errs = nil
+				break
+			}
+		}
+		if errs != nil {
+			return fmt.Errorf("records at %s: %w", root.Position, errors.Join(errs...))
+		}
+	}
+	return nil
 }

@@ -44,7 +44,8 @@ type fileOffer struct {
 	*peerpb.HistoryAnswer
 }
 
-// CopyFiles makes directory a copy of one peer's last flush, with all history. It keeps the files that directory has already.
+// CopyFiles makes directory a store at one peer's last flush, with all history. It keeps the files that directory has
+// already. If the peer has runs only those travel, and the tree and the last change sets are computed.
 func (f *Fetcher) CopyFiles(ctx context.Context, environment *history.Environment, directory string) error {
 	isPresent, err := environment.ListImportedFiles(directory)
 	if err != nil {
@@ -54,10 +55,27 @@ func (f *Fetcher) CopyFiles(ctx context.Context, environment *history.Environmen
 	if err != nil {
 		return err
 	}
-	return f.copyOffer(ctx, environment, directory, offers[0], isPresent)
+	offer := offers[0]
+	lastFlush, err := decodeRoots(offer.Data)
+	if err == nil {
+		err = f.copyOffer(ctx, environment, directory, offer, isPresent)
+	}
+	if err != nil || len(lastFlush) == 0 {
+		return err
+	}
+	if err := environment.RebuildTree(ctx, directory, encodeProgress(nil)); err != nil {
+		return err
+	}
+	builder, err := OpenBuilder(environment, directory)
+	if err != nil {
+		return err
+	}
+	// The root at the end of the runs may have expired, so only the store that is still frozen is sure to have it.
+	err = builder.Advance(ctx, &Fetcher{Peers: []Source{offer.source}, SpanBytes: f.SpanBytes, Pace: f.Pace}, lastFlush[0].Root)
+	return errors.Join(err, builder.Close())
 }
 
-// CopyStateFiles is CopyFiles for a flush at or before target, and may omit old history. partialSince is then the
+// CopyStateFiles copies the files of a flush at or before target, and may omit old history. partialSince is then the
 // generation of the oldest root, and otherwise 0. It returns ErrStateTooLarge if every peer's files exceed maxBytes.
 func (f *Fetcher) CopyStateFiles(ctx context.Context, environment *history.Environment, directory string, target wire.Root, maxBytes int64) (partialSince uint64, err error) {
 	isPresent, err := environment.ListImportedFiles(directory)

@@ -34,12 +34,7 @@ func Serve(stream peerpb.History_ReadServer, openSource func(shard uint32) (*Loc
 	}
 	defer source.Close()
 	for err == nil {
-		err = source.Query(stream.Context(), query, func(answer *peerpb.HistoryAnswer) error {
-			if isCompressed(query) {
-				answer.Data = getEncoder().EncodeAll(answer.Data, nil)
-			}
-			return stream.Send(answer)
-		})
+		err = sendAnswers(stream, source, query)
 		if err == nil {
 			query, err = stream.Recv()
 		}
@@ -48,6 +43,19 @@ func Serve(stream peerpb.History_ReadServer, openSource func(shard uint32) (*Loc
 		return nil
 	}
 	return err
+}
+
+// sendAnswers compresses each answer while source reads the next.
+func sendAnswers(stream peerpb.History_ReadServer, source Source, query *peerpb.HistoryQuery) error {
+	if !isCompressed(query) {
+		return source.Query(stream.Context(), query, stream.Send)
+	}
+	return runPipeline(stream.Context(), func(ctx context.Context, emit func(*peerpb.HistoryAnswer) error) error {
+		return source.Query(ctx, query, emit)
+	}, func(answer *peerpb.HistoryAnswer) error {
+		answer.Data = getEncoder().EncodeAll(answer.Data, nil)
+		return stream.Send(answer)
+	})
 }
 
 // Peers creates the sources of other nodes.

@@ -15,11 +15,13 @@ import (
 var (
 	pageBytes    = failpoint.SelectLimit(2<<20, 4<<10)
 	rootsPerPage = failpoint.SelectLimit(16<<10, 64)
+	// recordPagesPerQuery is how many pages one source sends before the next takes its turn.
+	recordPagesPerQuery = failpoint.SelectLimit(16, 3)
 )
 
 // Source answers queries about one frozen store, one query at a time.
 type Source interface {
-	// Query calls receive with each answer, which is valid during the call. An error that does not come from
+	// Query calls receive with each answer. The part of a file is valid only during the call. An error that does not come from
 	// receive means that the source is unreachable.
 	Query(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error
 	// GetCopyPermits returns the semaphore of the copies of state files from the source's node, or nil for no limit.
@@ -53,7 +55,7 @@ func (s *LocalSource) Query(ctx context.Context, query *peerpb.HistoryQuery, rec
 	case peerpb.HistoryQuery_KIND_VERSIONS:
 		err = s.readVersions(query, answer)
 	case peerpb.HistoryQuery_KIND_RECORDS:
-		err = s.readRecords(query, answer)
+		return s.sendRecords(query, receive)
 	case peerpb.HistoryQuery_KIND_FILES:
 		err = s.listFiles(answer)
 	case peerpb.HistoryQuery_KIND_STATE_FILES:
@@ -79,11 +81,7 @@ func (s *LocalSource) findFirstRoot(answer *peerpb.HistoryAnswer) error {
 	answer.IsDone = s.PartialSince == 0
 	for position := (wire.Position{}); ; {
 		roots, err := s.ListRoots(position, rootsPerPage)
-		for index, root := range roots {
-			precedesSeed := root.Position == wire.Position{} && index+1 < len(roots) && isSeedRoot(roots[index+1].Position)
-			if precedesSeed || isSeedRoot(root.Position) {
-				continue
-			}
+		for _, root := range roots {
 			if root.Generation <= s.PartialSince && !answer.IsDone && !root.IsExpired {
 				return errors.New("the replica's history is partial")
 			}
@@ -107,13 +105,13 @@ func (s *LocalSource) HasExpired(root wire.Root) bool {
 	return len(roots) > 0 && root.Generation >= s.PartialSince && (roots[0].IsExpired || roots[0].Root != root)
 }
 
-// listRealRoots returns at least from, and no seed root.
-func (s *LocalSource) listRealRoots(from wire.Root, maxCount int) ([]history.RootRecord, error) {
+// listRootsFrom returns at least from.
+func (s *LocalSource) listRootsFrom(from wire.Root, maxCount int) ([]history.RootRecord, error) {
 	roots, err := s.ListRoots(from.Position, maxCount)
 	if len(roots) == 0 && err != nil {
 		return nil, err
 	}
-	if roots[0].Root != from || slices.ContainsFunc(roots, func(root history.RootRecord) bool { return isSeedRoot(root.Position) }) {
+	if roots[0].Root != from {
 		return nil, fmt.Errorf("%w: %s", history.ErrRootNotRetained, from)
 	}
 	return roots, nil
@@ -124,7 +122,7 @@ func (s *LocalSource) listRoots(query *peerpb.HistoryQuery, answer *peerpb.Histo
 	if err != nil {
 		return err
 	}
-	roots, err := s.listRealRoots(from, rootsPerPage)
+	roots, err := s.listRootsFrom(from, rootsPerPage)
 	for _, root := range roots {
 		answer.Data = appendRoot(answer.Data, root)
 	}
@@ -137,7 +135,7 @@ func (s *LocalSource) readVersions(query *peerpb.HistoryQuery, answer *peerpb.Hi
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return err
 	}
-	if _, err := s.listRealRoots(from, 2); err != nil {
+	if _, err := s.listRootsFrom(from, 2); err != nil {
 		return err
 	}
 	err := s.ScanVersions(from, to, history.VersionID{Key: query.AfterKey, Generation: query.AfterGeneration}, func(version *history.Version) bool {
@@ -151,14 +149,29 @@ func (s *LocalSource) readVersions(query *peerpb.HistoryQuery, answer *peerpb.Hi
 	return err
 }
 
-// readRecords shortens a page until it ends before the damage.
-func (s *LocalSource) readRecords(query *peerpb.HistoryQuery, answer *peerpb.HistoryAnswer) error {
+// sendRecords answers with several pages, so that the source reads one while the earlier ones travel.
+func (s *LocalSource) sendRecords(query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error {
 	to, err := wire.ParseRoot(query.To)
-	if err != nil {
-		return err
+	for afterKey, pageCount := query.AfterKey, 1; ; pageCount++ {
+		answer := &peerpb.HistoryAnswer{}
+		if err == nil {
+			err = s.readRecords(to, afterKey, answer)
+		}
+		if err != nil {
+			return receive(&peerpb.HistoryAnswer{Error: err.Error()})
+		}
+		isLast := answer.IsDone || pageCount == recordPagesPerQuery
+		afterKey, answer.HasContinuation = answer.LastKey, !isLast
+		if err := receive(answer); err != nil || isLast {
+			return err
+		}
 	}
+}
+
+// readRecords shortens a page until it ends before the damage.
+func (s *LocalSource) readRecords(to wire.Root, afterKey []byte, answer *peerpb.HistoryAnswer) error {
 	for maxBytes := pageBytes; ; maxBytes /= 8 {
-		page, err := s.ReadDiffPage(history.DiffRequest{To: to, AfterKey: query.AfterKey, MaxBytes: max(maxBytes, 1)})
+		page, err := s.ReadDiffPage(history.DiffRequest{To: to, AfterKey: afterKey, MaxBytes: max(maxBytes, 1)})
 		if maxBytes == 0 || !errors.Is(err, history.ErrCorrupt) {
 			answer.Data, answer.LastKey, answer.IsDone = page.Changes, page.LastKey, page.Done
 			return err
@@ -170,8 +183,14 @@ func (s *LocalSource) listFiles(answer *peerpb.HistoryAnswer) error {
 	if s.PartialSince > 0 || s.IsDamaged {
 		return errors.New("the replica's history is partial or damaged")
 	}
-	answer.Files = formatFiles(s.ListFiles())
-	return nil
+	files := s.ListRunFiles()
+	if len(files) == 0 {
+		answer.Files = formatFiles(s.ListFiles())
+		return nil
+	}
+	root, _, err := s.ReadDurableState()
+	answer.Files, answer.Data = formatFiles(files), appendRoot(nil, history.RootRecord{Root: root})
+	return err
 }
 
 func (s *LocalSource) listStateFiles(query *peerpb.HistoryQuery, answer *peerpb.HistoryAnswer) error {

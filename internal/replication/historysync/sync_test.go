@@ -274,18 +274,15 @@ func TestRepairSkipsExpiredRootsAfterAHeldOne(t *testing.T) {
 	require.False(t, local.HasExpired(held))
 }
 
-// Seed roots are superseded at clock 0, which is not before the horizon until the first expiry.
 func TestPartialStoreServesNoDiffAcrossItsSeed(t *testing.T) {
 	f := newShardFixture(t, 2, 60)
 	first, last := f.roots[30], f.roots[60]
 	require.NoError(t, f.buildStore("/seeded", &Fetcher{Peers: []Source{f.openPeer("/replica0")}}, first))
-	roots, err := f.openSource("/seeded").ListRoots(wire.Position{}, 2)
-	require.NoError(t, err)
 	store, _, err := f.environment.Open("/seeded")
 	require.NoError(t, err)
 	store.MarkPartial()
-	for _, from := range roots {
-		_, err = store.ReadDiffPage(history.DiffRequest{From: &from.Root, To: last, IncludesRevertedKeys: true})
+	for _, from := range []wire.Root{f.roots[0], {Position: wire.Position{Generation: 1}}, f.roots[29]} {
+		_, err = store.ReadDiffPage(history.DiffRequest{From: &from, To: last, IncludesRevertedKeys: true})
 		require.ErrorIs(t, err, apierror.Unavailable, "from %s", from.Position)
 	}
 	_, err = store.ReadDiffPage(history.DiffRequest{From: &first, To: last})

@@ -233,9 +233,9 @@ func assembleView(files []*segmentFile) (assembled *view, replacedFiles []*segme
 	return assembled, replacedFiles, nil
 }
 
-// assembleRuns selects the newest base, and undo and forward runs that cover the segments before and
+// selectRuns selects the newest base, and undo and forward runs that cover the segments before and
 // after its end once. A base merge takes effect with its base, so an undo run beyond that is unused.
-func (v *view) assembleRuns(runs []*runFile) error {
+func (v *view) selectRuns(runs []*runFile) error {
 	var baseEnd, coveredNumber uint32
 	for _, run := range runs {
 		if run.Kind == baseRun {
@@ -255,6 +255,15 @@ func (v *view) assembleRuns(runs []*runFile) error {
 			return fmt.Errorf("%w: the run of segment %d is missing before %s", ErrCorrupt, coveredNumber+1, run.GetPath())
 		}
 	}
+	return nil
+}
+
+// assembleRuns is selectRuns for a view that has its segment files.
+func (v *view) assembleRuns(runs []*runFile) error {
+	if err := v.selectRuns(runs); err != nil {
+		return err
+	}
+	coveredNumber := v.getMergedNumber()
 	needsRuns := len(v.runs) > 0 || slices.ContainsFunc(v.files, func(file *segmentFile) bool { return file.Version == runFormatVersion })
 	if needsRuns && (coveredNumber < v.baseNumber || coveredNumber > v.getDurableNumber()) {
 		return fmt.Errorf("%w: expected the runs to end at a segment from %d to %d, actual %d", ErrCorrupt, v.baseNumber, v.getDurableNumber(), coveredNumber)

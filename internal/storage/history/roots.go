@@ -32,8 +32,7 @@ func (r *reader) locateRoot(root wire.Root) (locatedRoot, error) {
 	if err != nil {
 		return located, err
 	}
-	// The roots of epoch 0 in a partial store are the steps that loaded its first state, and not the shard's history.
-	if !found || located.root != root || isStep(root) || root.Epoch == 0 && r.store.isPartial.Load() {
+	if !found || located.root != root || isStep(root) {
 		return located, fmt.Errorf("%w: %s is unknown or expired", ErrRootNotRetained, root)
 	}
 	return located, r.checkHorizon(located)

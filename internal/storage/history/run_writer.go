@@ -44,6 +44,17 @@ func (w *runWriter) addRoot(root wire.Root, supersededMs uint64) {
 // addKey appends a key that follows the previous one, and copies the values that this kind of run
 // stores from r. states is the state before and at least one version, or for a base run one state.
 func (w *runWriter) addKey(r *reader, key []byte, states []keyVersion) error {
+	if err := w.addEntry(r, key, states); err != nil {
+		return err
+	}
+	if w.description.Kind == undoRun {
+		return w.copyValue(r, key, states[0].value, primaryStream)
+	}
+	return w.copyValue(r, key, states[len(states)-1].value, primaryStream)
+}
+
+// addEntry is addKey without the primary value. It uses r only for versions before the last.
+func (w *runWriter) addEntry(r *reader, key []byte, states []keyVersion) error {
 	if invariants.Enabled {
 		w.assertOrder(key, states)
 	}
@@ -63,10 +74,7 @@ func (w *runWriter) addKey(r *reader, key []byte, states []keyVersion) error {
 	if len(w.group) >= w.groupBytes {
 		w.finishGroup()
 	}
-	if w.description.Kind == undoRun {
-		return w.copyValue(r, key, states[0].value, primaryStream)
-	}
-	return w.copyValue(r, key, last.value, primaryStream)
+	return nil
 }
 
 func (w *runWriter) assertOrder(key []byte, states []keyVersion) {

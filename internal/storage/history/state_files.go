@@ -48,7 +48,12 @@ func (e *Environment) CompleteStateFiles(directory string) error {
 	if err != nil {
 		return err
 	}
-	writer, err := (&Store{environment: e, directory: directory}).createRunWriter(runMetadata{FirstNumber: 1, Kind: undoRun, IsExpired: true, End: base.End})
+	return (&Store{environment: e, directory: directory}).createExpiredRun(base.End)
+}
+
+// createExpiredRun writes an empty undo run for the segments up to end.
+func (s *Store) createExpiredRun(end boundary) error {
+	writer, err := s.createRunWriter(runMetadata{FirstNumber: 1, Kind: undoRun, IsExpired: true, End: end})
 	if err != nil {
 		return err
 	}
