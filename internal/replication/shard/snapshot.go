@@ -27,7 +27,7 @@ import (
 //
 //   - A returning replica replays the change sets that it has missed, onto links to its own files.
 //   - A new replica loads the records at the root, and votes. Its history is then partial, until a repair has copied a
-//     peer's files. If the files that hold the state are small, it copies those at once instead.
+//     peer's runs. If the files that hold the state are small, it copies those at once instead.
 //
 // In version 1 the sender exports all its files. Either form ends with the idempotency keys.
 
