@@ -128,6 +128,9 @@ func (r *replica) getFlags() replicaFlags {
 	if r.worker.avoidsLeadership() {
 		flags |= flagAvoidsLeadership
 	}
+	if r.worker.hasStalled() {
+		flags |= flagHasStalled
+	}
 	if r.group.getHistoryProblem() != "" {
 		flags |= flagIncompleteHistory
 	}

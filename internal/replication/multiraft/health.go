@@ -74,7 +74,9 @@ func (w *worker) beginOperation(resource health.Resource) health.Operation {
 func (w *worker) beginRound() health.Operation {
 	now, monitor := w.host.getTimestamp(), w.host.config.Health
 	if len(w.replicas) > 0 && w.nextTickAt != 0 {
-		monitor.Observe(health.Process, time.Duration(now-max(w.nextTickAt, w.deferredUntil)))
+		lateness := time.Duration(now - max(w.nextTickAt, w.deferredUntil))
+		monitor.Observe(health.Process, lateness)
+		w.recordLateness(now, lateness)
 	}
 	return monitor.Begin(health.Process, w.host.convertTimestamp(now))
 }

@@ -178,3 +178,43 @@ func TestSimulationWithHalfDeadNodes(t *testing.T) {
 		})
 	}
 }
+
+// The verdict takes 4 s, in which the queues of a busy node that runs a fifth of the time grow by 3 s.
+func TestStallingLeaderYieldsLongBeforeTheVerdict(t *testing.T) {
+	for name, fault := range map[string]struct {
+		inject func(*simulator, *simulatedNode)
+		limit  time.Duration
+	}{
+		"paused 400 ms of every 500": {func(s *simulator, node *simulatedNode) {
+			s.repeatFor(10*time.Second, 500*time.Millisecond, func() { node.pausedUntil = s.now + 400*time.Millisecond })
+		}, 1100 * time.Millisecond},
+		"paused 500 ms of every 520": {func(s *simulator, node *simulatedNode) {
+			halfDeadFaults["paused 500 ms of every 520"].inject(s, node, 10*time.Second)
+		}, 1700 * time.Millisecond},
+		"disk frozen 600 ms of every 650": {func(s *simulator, node *simulatedNode) {
+			s.repeatFor(10*time.Second, 650*time.Millisecond, func() { node.diskStalledUntil = s.now + 600*time.Millisecond })
+		}, 600 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for offset := time.Duration(0); offset < heartbeatInterval; offset += heartbeatInterval / 4 {
+				s := newHealthSimulator(t, 3)
+				s.startLoad(2 * time.Millisecond)
+				s.runFor(offset)
+				fault.inject(s, s.getNode(1))
+				s.runUntil(fault.limit, "another leader", func() bool { return s.getStatus(2).IsLeader || s.getStatus(3).IsLeader })
+				electionCount := s.countElections()
+				s.runFor(5 * time.Second)
+				require.Equal(t, electionCount, s.countElections(), "the leadership does not return")
+			}
+		})
+	}
+}
+
+func TestOneShortPauseMovesNoLeader(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	electionCount := s.countElections()
+	s.repeatFor(10*time.Second, 2*time.Second, func() { s.getNode(1).pausedUntil = s.now + 400*time.Millisecond })
+	s.runFor(10 * time.Second)
+	require.Equal(t, electionCount, s.countElections())
+}

@@ -82,6 +82,8 @@ const (
 	flagAvoidsLeadership
 	// flagIncompleteHistory: the machine serves, but has a history problem.
 	flagIncompleteHistory
+	// flagHasStalled: the node has had a stall lately; see stall.go.
+	flagHasStalled
 )
 
 type heartbeatReply struct {

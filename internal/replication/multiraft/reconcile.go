@@ -27,7 +27,7 @@ func (r *replica) reconcile() {
 	if (!r.hasOpenMachine() || w.isWithdrawing() || w.getOldestWriteTicks() >= yieldingDiskTicks) && r.yieldLeadership() || r.yieldToCompleteVoter() {
 		return
 	}
-	if !r.canChangeConfiguration() {
+	if r.yieldIfStalling() || !r.canChangeConfiguration() {
 		return
 	}
 	desired := r.getDesiredNodes()

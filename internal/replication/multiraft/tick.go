@@ -68,6 +68,9 @@ func (w *worker) tick(at timestamp) {
 	if w.getOldestWriteTicks() >= slowDiskTicks {
 		w.slowDiskUntilTick = w.tickCount + slowDiskMemoryTicks
 	}
+	if w.getOldestWriteTicks() >= stallTicks {
+		w.stalledUntilTick = w.tickCount + slowDiskMemoryTicks
+	}
 	w.visitReplicas((*replica).tick)
 	w.sendTokenRequests()
 	if w.tickCount%truncationIntervalTicks == 0 {

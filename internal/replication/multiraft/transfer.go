@@ -63,7 +63,7 @@ func (r *replica) canTakeOver(p *peer) bool {
 func (r *replica) transferToPreferred(desired []NodeID) {
 	l, tick := r.leadership, r.worker.tickCount
 	p := r.findPeer(r.configuration.findReplica(desired[0]))
-	if r.canTakeOver(p) && p.hasCompleteHistory() && tick-p.caughtUpTick >= stableTicks && tick >= l.transferRetryTick && r.pinnedIndex == 0 {
+	if r.canTakeOver(p) && p.hasCompleteHistory() && !p.hasStalled() && tick-p.caughtUpTick >= stableTicks && tick >= l.transferRetryTick && r.pinnedIndex == 0 {
 		r.transferLeadership(p.id)
 	}
 }

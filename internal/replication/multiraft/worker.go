@@ -64,6 +64,7 @@ type worker struct {
 	// writeStartTicks holds the tick at which each batch in flight was appended.
 	writeStartTicks   []int64
 	slowDiskUntilTick int64
+	stallState
 
 	// replayQueue holds the replicas that wait for a step of their replay; replayStepCount steps are running.
 	replayQueue     []*replica

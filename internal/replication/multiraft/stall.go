@@ -1,0 +1,48 @@
+package multiraft
+
+import "time"
+
+// A stall is a pause of the process, or a write to the log, that lasts stallTicks. The health verdict takes four
+// seconds, so a leader that is stalling yields before it, but only to a peer that has had no stall lately. Where
+// all nodes stall, as on one overloaded host, no peer qualifies and nothing moves.
+const stallTicks = ticksPerSecond / 4
+
+type stallState struct {
+	// stalledUntilTick is slowDiskMemoryTicks after the last stall.
+	stalledUntilTick int64
+	// pausedUntilTick is shortly after the last pause, and stutteringUntilTick after the last that closely followed
+	// another. Ticks count only while the process runs.
+	pausedUntilTick, stutteringUntilTick int64
+	// resumedAt and previousResumedAt are the ends of the last two pauses.
+	resumedAt, previousResumedAt timestamp
+}
+
+// recordLateness takes the time by which the round at now has started late.
+func (w *worker) recordLateness(now timestamp, lateness time.Duration) {
+	if lateness < time.Duration(stallTicks)*tickInterval {
+		return
+	}
+	untilTick := w.tickCount + 2*stallTicks
+	if w.tickCount < w.pausedUntilTick {
+		w.stutteringUntilTick = untilTick
+	}
+	w.pausedUntilTick, w.stalledUntilTick = untilTick, w.tickCount+slowDiskMemoryTicks
+	w.previousResumedAt, w.resumedAt = w.resumedAt, now
+}
+
+func (w *worker) hasStalled() bool { return w.tickCount < w.stalledUntilTick }
+
+func (p *peer) hasStalled() bool { return p.reply.flags&flagHasStalled != 0 }
+
+// yieldIfStalling reports whether it has started a transfer. A reply from before this node's last two pauses does not
+// show whether the peer has shared them.
+func (r *replica) yieldIfStalling() bool {
+	return r.worker.isStalling() && r.transferToFirst(func(p *peer) bool {
+		return p.hasCompleteHistory() && !p.hasStalled() && p.reply.heartbeatSentAt >= r.worker.previousResumedAt
+	})
+}
+
+// isStalling reports whether a stall goes on or repeats. By then the peers that share it have said so.
+func (w *worker) isStalling() bool {
+	return w.tickCount < w.stutteringUntilTick || w.getOldestWriteTicks() >= stallTicks+2*heartbeatIntervalTicks
+}
