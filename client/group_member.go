@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -28,10 +29,11 @@ const (
 // Its heartbeats list the shards of the last assignment and those that a follower still reads. The
 // coordinator passes a shard on when a heartbeat omits it, and that heartbeat carries its last cursor.
 type groupMember struct {
-	cluster  *cluster
-	options  *FollowOptions
-	prefixes [][]byte
-	id       string
+	cluster        *cluster
+	options        *FollowOptions
+	prefixes       [][]byte
+	id             string
+	firstRequestID uint64
 	// isReassigned signals a change of assignedShards, and isReleased the end of the follower that read a shard.
 	isReassigned, isReleased chan struct{}
 
@@ -52,7 +54,7 @@ type groupMember struct {
 }
 
 func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte) *groupMember {
-	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: cmp.Or(options.GroupMember, rand.Text()),
+	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: cmp.Or(options.GroupMember, rand.Text()), firstRequestID: mathrand.Uint64(),
 		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}}
 }
 
@@ -69,6 +71,9 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 		case err == nil:
 			m.adoptAssignment(heartbeat, endedLeaseCount, assignment, startedAt)
 			failureCount, answeredAt = 0, time.Now()
+			if assignment.NextHeartbeatMs != 0 {
+				delay = min(delay, time.Duration(assignment.NextHeartbeatMs)*time.Millisecond)
+			}
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case isPermanent(err.Code):
@@ -117,7 +122,7 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.
 	defer m.mutex.Unlock()
 	heartbeat = &rootdiffv1.GroupHeartbeat{Group: m.options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: m.options.NeedsKeepAlive,
 		Shards:        slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.assignedShards, m.followedShards)))),
-		StoresCursors: m.options.StoreCursors, NeedsLeases: hasAllCursors}
+		StoresCursors: m.options.StoreCursors, NeedsLeases: hasAllCursors, RequestId: m.firstRequestID + uint64(m.assignmentCount)}
 	heartbeat.Cursors, endedLeaseCount = m.leases.ListReceipts(hasAllCursors)
 	for shard, cursor := range m.cursors {
 		if cursor != "" && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {

@@ -147,7 +147,9 @@ type GroupHeartbeat struct {
 	// the lease that may have changed its copy, and SAFE_CURSOR the latest ShardLease.cursor with that ID and count.
 	StoresCursors bool `protobuf:"varint,9,opt,name=stores_cursors,json=storesCursors,proto3" json:"stores_cursors,omitempty"`
 	// Asks for the leases of all shards. Set it every 2 s.
-	NeedsLeases   bool `protobuf:"varint,10,opt,name=needs_leases,json=needsLeases,proto3" json:"needs_leases,omitempty"`
+	NeedsLeases bool `protobuf:"varint,10,opt,name=needs_leases,json=needsLeases,proto3" json:"needs_leases,omitempty"`
+	// A random number that changes after each answer. A heartbeat that repeats it gets the leases of a lost answer again.
+	RequestId     uint64 `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,14 +254,23 @@ func (x *GroupHeartbeat) GetNeedsLeases() bool {
 	return false
 }
 
+func (x *GroupHeartbeat) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 type GroupAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that the member should read, sorted.
 	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// With stores_cursors: the new leases, or all if the heartbeat asked for them.
-	Leases        []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leases []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	// Unless 0, another member's lease is about to end, and the next heartbeat should follow after this time.
+	NextHeartbeatMs uint32 `protobuf:"varint,3,opt,name=next_heartbeat_ms,json=nextHeartbeatMs,proto3" json:"next_heartbeat_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupAssignment) Reset() {
@@ -304,6 +315,13 @@ func (x *GroupAssignment) GetLeases() []*ShardLease {
 		return x.Leases
 	}
 	return nil
+}
+
+func (x *GroupAssignment) GetNextHeartbeatMs() uint32 {
+	if x != nil {
+		return x.NextHeartbeatMs
+	}
+	return 0
 }
 
 // When id or rewind_count changes, finish the shard's batches and continue from cursor, with reverted keys.
@@ -386,7 +404,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x18\n" +
 	"\acursors\x18\x03 \x03(\tR\acursors\x12\x16\n" +
 	"\x06member\x18\x04 \x01(\tR\x06member\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xc8\x02\n" +
+	"\x16ConfirmCursorsResponse\"\xe7\x02\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -399,10 +417,13 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x0fis_confirmation\x18\b \x01(\bR\x0eisConfirmation\x12%\n" +
 	"\x0estores_cursors\x18\t \x01(\bR\rstoresCursors\x12!\n" +
 	"\fneeds_leases\x18\n" +
-	" \x01(\bR\vneedsLeases\"Z\n" +
+	" \x01(\bR\vneedsLeases\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\v \x01(\x06R\trequestId\"\x86\x01\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
-	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\"m\n" +
+	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +
+	"\x11next_heartbeat_ms\x18\x03 \x01(\rR\x0fnextHeartbeatMs\"m\n" +
 	"\n" +
 	"ShardLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +

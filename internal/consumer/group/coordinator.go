@@ -2,7 +2,6 @@ package group
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -47,7 +46,7 @@ type Result struct {
 }
 
 // ApplyHeartbeats answers heartbeats that ValidateHeartbeat returned. It plans each group once, so a burst of
-// joins costs one rebalance. Results for which NeedsQuorum is true may be sent only after ListUnsavedRecords.
+// joins costs one rebalance. See NeedsQuorum before sending the results.
 func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) []Result {
 	results, groups := make([]Result, len(heartbeats)), make([]*group, len(heartbeats))
 	for index, heartbeat := range heartbeats {
@@ -64,7 +63,7 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 			isPlanned[g] = true
 			g.planTargets(now)
 		}
-		assignment := &rootdiffv1.GroupAssignment{}
+		assignment := &rootdiffv1.GroupAssignment{NextHeartbeatMs: g.getNextHeartbeatMs(now)}
 		for _, shardIndex := range g.grantShards(heartbeat.Member) {
 			assignment.Shards = append(assignment.Shards, g.shards[shardIndex])
 			if lease := g.grantLease(heartbeat, shardIndex, now); lease != nil {
@@ -161,29 +160,6 @@ func (c *Coordinator) TakeRecords(now time.Time, visit func(record *peerpb.Consu
 		if g.contactAt.After(g.recordedAt) {
 			visit(g.buildRecord(id, c.generations, now), g.hasDeparture)
 			g.recordedAt, g.hasDeparture = g.contactAt, false
-		}
-	}
-}
-
-// NeedsQuorum reports whether the answer to heartbeat concerns cursors that the cluster stores. It is then valid only once
-// the records of ListUnsavedRecords are replicated, and a quorum has confirmed the coordinator after the heartbeat.
-func NeedsQuorum(heartbeat *rootdiffv1.GroupHeartbeat) bool {
-	return heartbeat.StoresCursors || slices.ContainsFunc(heartbeat.Cursors, wire.IsReceipt)
-}
-
-// ListUnsavedRecords returns the records of the heartbeats' groups that have a grant or a rewind which is not replicated,
-// and a function to call once they are.
-func (c *Coordinator) ListUnsavedRecords(heartbeats []*rootdiffv1.GroupHeartbeat, now time.Time) (records []*peerpb.ConsumerRecord, markSaved func()) {
-	versions := map[*group]uint64{}
-	for _, heartbeat := range heartbeats {
-		id := getID(heartbeat)
-		if g := c.groups[id]; g != nil && g.leaseVersion > max(g.savedLeaseVersion, versions[g]) {
-			records, versions[g] = append(records, g.buildRecord(id, c.generations, now)), g.leaseVersion
-		}
-	}
-	return records, func() {
-		for g, version := range versions {
-			g.savedLeaseVersion = max(g.savedLeaseVersion, version)
 		}
 	}
 }

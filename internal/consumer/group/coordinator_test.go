@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -81,15 +82,16 @@ func (s *simulation) run(duration time.Duration) {
 		for index, result := range s.coordinator.ApplyHeartbeats(heartbeats, shardCount, s.now) {
 			require.NoError(s, result.Err)
 			if !heartbeats[index].IsConfirmation {
-				s.adoptShards(s.members[heartbeats[index].Member], result.Assignment.Shards)
+				s.adoptShards(s.members[heartbeats[index].Member], result.Assignment)
 			}
 		}
 		s.listOwners()
 	}
 }
 
-func (s *simulation) adoptShards(m *simulatedMember, shards []uint32) {
-	m.nextHeartbeatAt = s.now.Add(wire.GroupHeartbeatInterval)
+func (s *simulation) adoptShards(m *simulatedMember, assignment *rootdiffv1.GroupAssignment) {
+	shards := assignment.Shards
+	m.nextHeartbeatAt = s.now.Add(cmp.Or(time.Duration(assignment.NextHeartbeatMs)*time.Millisecond, wire.GroupHeartbeatInterval))
 	if slices.ContainsFunc(m.shards, func(shard uint32) bool { return !containsShard(shards, shard) }) {
 		m.nextHeartbeatAt = s.now
 	}
@@ -137,7 +139,7 @@ func TestOnlyTheShardsThatMustMoveDo(t *testing.T) {
 				id := s.drawMemberID()
 				expectedCount := len(s.members[id].shards)
 				delete(s.members, id)
-				s.run(wire.GroupLeaseDuration + wire.GroupHeartbeatInterval)
+				s.run(wire.GroupLeaseDuration + stepInterval)
 				require.Equal(t, expectedCount, s.grantCount)
 			}
 			s.requireBalance()

@@ -41,6 +41,8 @@ type membership struct {
 	renewedAt time.Time
 	// Until waitUntil no member expires and no shard moves, unless every shard has been claimed.
 	waitUntil time.Time
+	// earliestExpiry is the first end of a lease that covers a shard, as of the last plan.
+	earliestExpiry time.Time
 	// isUnbalanced is true from a change of the members until the next plan.
 	isUnbalanced bool
 }
@@ -125,7 +127,21 @@ func (m *membership) planTargets(now time.Time) {
 	if m.isUnbalanced && len(m.members) > 0 {
 		m.balanceTargets()
 	}
-	m.isUnbalanced = false
+	m.isUnbalanced, m.earliestExpiry = false, now.Add(wire.GroupLeaseDuration)
+	for _, l := range m.leases {
+		if l.owner != nil && l.owner.renewedAt.Add(wire.GroupLeaseDuration).Before(m.earliestExpiry) {
+			m.earliestExpiry = l.owner.renewedAt.Add(wire.GroupLeaseDuration)
+		}
+	}
+}
+
+// getNextHeartbeatMs returns the time until a shard's lease ends, if that precedes the next regular heartbeat, and otherwise 0.
+// A takeover then needs no more than the lease, whatever the phases of the members' heartbeats.
+func (m *membership) getNextHeartbeatMs(now time.Time) uint32 {
+	if remaining := m.earliestExpiry.Sub(now); remaining > 0 && remaining < wire.GroupHeartbeatInterval {
+		return uint32(remaining.Milliseconds()) + 1
+	}
+	return 0
 }
 
 // balanceTargets makes the members' shard counts differ by at most 1, and changes the fewest targets that do so.

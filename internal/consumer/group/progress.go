@@ -21,8 +21,12 @@ type group struct {
 	// progress is parallel to shards. Its elements are replaced, never modified, because records share them.
 	progress    []*peerpb.GroupProgress
 	cursorBytes int
-	// leaseVersion counts the grants and rewinds of stored cursors, of which savedLeaseVersion are replicated.
-	leaseVersion, savedLeaseVersion uint64
+	// unsavedIndexes has the shards with a grant or a rewind of stored cursors since the last TakeLeaseChanges.
+	unsavedIndexes map[int]bool
+	// hasSavedRecord is true if the replicas have a record to update.
+	hasSavedRecord bool
+	// grantRequestIDs is parallel to shards, and has the request ID of the heartbeat that started each lease.
+	grantRequestIDs []uint64
 	// contactAt is the last heartbeat or confirmation, and recordedAt the contactAt of the last record.
 	contactAt, recordedAt time.Time
 	// hasDeparture is true from the moment that a member leaves until the next record.
@@ -32,7 +36,8 @@ type group struct {
 }
 
 func newGroup(shards []uint32, saved *peerpb.ConsumerRecord) *group {
-	g := &group{membership: newMembership(shards), progress: make([]*peerpb.GroupProgress, len(shards)), keepAlives: map[string]time.Time{}}
+	g := &group{membership: newMembership(shards), progress: make([]*peerpb.GroupProgress, len(shards)), keepAlives: map[string]time.Time{},
+		unsavedIndexes: map[int]bool{}, hasSavedRecord: saved != nil, grantRequestIDs: make([]uint64, len(shards))}
 	copy(g.progress, saved.GetProgress())
 	for index, progress := range g.progress {
 		if progress == nil {
@@ -115,11 +120,14 @@ func (g *group) buildRecord(id ID, generations timeline, now time.Time) *peerpb.
 			report.LagMs = max(report.LagMs, uint64(max(g.contactAt.Sub(supersededAt).Milliseconds(), 0)))
 		}
 	}
-	record := &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: g.contactAt.UnixMilli(), Progress: slices.Clone(g.progress)}
+	return &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: g.contactAt.UnixMilli(), Progress: slices.Clone(g.progress), MemberCount: g.countMembers(now)}
+}
+
+func (g *group) countMembers(now time.Time) (memberCount uint32) {
 	for _, candidate := range g.members {
 		if now.Sub(candidate.renewedAt) < recoveryDuration {
-			record.MemberCount++
+			memberCount++
 		}
 	}
-	return record
+	return memberCount
 }

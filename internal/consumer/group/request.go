@@ -46,7 +46,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	valid := &rootdiffv1.GroupHeartbeat{
 		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
 		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
-		StoresCursors: heartbeat.StoresCursors, NeedsLeases: heartbeat.NeedsLeases,
+		StoresCursors: heartbeat.StoresCursors, NeedsLeases: heartbeat.NeedsLeases, RequestId: heartbeat.RequestId,
 	}
 	if err := checkCursorBytes(valid, heartbeat.Cursors, topology.ShardCount); err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ import (
 //     rewinds the stored cursor to before those batches, and the present holder restarts from there.
 //   - A rewind keeps the lease ID. The holder's own earlier batches precede its restart, so their receipts must cause no
 //     further rewind; they only lose the right to move the cursor.
-//   - No answer leaves before the grants and rewinds are replicated (see ListUnsavedRecords). A cursor that moves forward may be
+//   - No answer leaves before the grants and rewinds are replicated (see TakeLeaseChanges). A cursor that moves forward may be
 //     lost with the coordinator, since an older one satisfies the invariant too.
 //
 // None of this depends on a clock. What remains is a member that applies a batch late and never confirms it.
@@ -46,10 +46,12 @@ func (g *group) grantLease(heartbeat *rootdiffv1.GroupHeartbeat, index int, now 
 		}
 		return nil
 	}
-	// A member that does not list the shard may be another process with the same ID.
-	if progress.Holder != heartbeat.Member || !containsShard(heartbeat.Shards, g.shards[index]) {
-		progress = g.startLease(index, heartbeat.Member, now)
-	} else if !heartbeat.NeedsLeases {
+	// A holder that does not list the shard may be another process with the same ID. If it has only missed the answer, a further
+	// lease would need a further commit, and an overloaded coordinator would never catch up.
+	isListed, isRetry := containsShard(heartbeat.Shards, g.shards[index]), heartbeat.RequestId != 0 && heartbeat.RequestId == g.grantRequestIDs[index]
+	if progress.Holder != heartbeat.Member || !isListed && !isRetry {
+		progress, g.grantRequestIDs[index] = g.startLease(index, heartbeat.Member, now), heartbeat.RequestId
+	} else if isListed && !isRetry && !heartbeat.NeedsLeases {
 		return nil
 	}
 	return &rootdiffv1.ShardLease{Shard: g.shards[index], Id: progress.LeaseId, RewindCount: progress.RewindCount, Cursor: progress.Cursor}
@@ -60,7 +62,7 @@ func (g *group) startLease(index int, holder string, now time.Time) *peerpb.Grou
 	recordFormerLease(progress, progress.LeaseId, progress.BatchCount)
 	// The time keeps the IDs of a group apart from those of a removed one with the same name.
 	progress.Holder, progress.LeaseId, progress.RewindCount, progress.BatchCount = holder, max(progress.LeaseId+1, uint64(now.UnixMicro())), 0, 0
-	g.leaseVersion++
+	g.unsavedIndexes[index] = true
 	return progress
 }
 
@@ -95,7 +97,7 @@ func (g *group) confirmReceipt(receipt wire.Receipt) {
 	progress := g.copyProgress(index)
 	recordFormerLease(progress, receipt.LeaseID, receipt.BatchCount)
 	progress.RewindCount++
-	g.leaseVersion++
+	g.unsavedIndexes[index] = true
 }
 
 // getCommonSource returns the cursor of the latest root that is not after any key of either cursor. It is empty if
@@ -110,4 +112,43 @@ func getCommonSource(first, second string) string {
 		return string(secondInfo.GetSourceCursor())
 	}
 	return string(firstInfo.GetSourceCursor())
+}
+
+// NeedsQuorum reports whether the answer to heartbeat concerns cursors that the cluster stores. It is then valid only once
+// a later TakeLeaseChanges is replicated, and a quorum has confirmed the coordinator after the heartbeat.
+func NeedsQuorum(heartbeat *rootdiffv1.GroupHeartbeat) bool {
+	return heartbeat.StoresCursors || slices.ContainsFunc(heartbeat.Cursors, wire.IsReceipt)
+}
+
+// TakeLeaseChanges returns the grants and rewinds of stored cursors since the last call, as one entry per group. The caller must
+// replicate them before any later record, or else stop using the coordinator.
+func (c *Coordinator) TakeLeaseChanges(now time.Time) (entries []*peerpb.MetadataEntry) {
+	for id, g := range c.groups {
+		if len(g.unsavedIndexes) == 0 {
+			continue
+		}
+		entry := &peerpb.MetadataEntry{}
+		if g.hasSavedRecord {
+			update := &peerpb.GroupUpdate{Name: id.Name, Instance: id.Instance, MemberCount: g.countMembers(now), Progress: map[uint32]*peerpb.GroupProgress{}}
+			for index := range g.unsavedIndexes {
+				update.Progress[uint32(index)] = g.progress[index]
+			}
+			entry.GroupUpdates = append(entry.GroupUpdates, update)
+		} else {
+			entry.Consumers = append(entry.Consumers, g.buildRecord(id, c.generations, now))
+		}
+		entries, g.hasSavedRecord = append(entries, entry), true
+		clear(g.unsavedIndexes)
+	}
+	return entries
+}
+
+// ApplyUpdate returns a copy of a group's record with update.
+func ApplyUpdate(record *peerpb.ConsumerRecord, update *peerpb.GroupUpdate) *peerpb.ConsumerRecord {
+	updated := &peerpb.ConsumerRecord{Report: record.Report, ReportedUnixMs: record.ReportedUnixMs, EndGenerations: record.EndGenerations,
+		MemberCount: update.MemberCount, Progress: slices.Clone(record.Progress)}
+	for index, progress := range update.Progress {
+		updated.Progress[index] = progress
+	}
+	return updated
 }

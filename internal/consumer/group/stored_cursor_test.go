@@ -28,6 +28,7 @@ type modelBatch struct {
 // modelMember drives a wire.LeaseTable as the client does, but never checks its lease before a batch.
 type modelMember struct {
 	id        string
+	requestID uint64
 	hasProxy  bool
 	leases    wire.LeaseTable
 	assigned  []uint32
@@ -52,8 +53,8 @@ type copyModel struct {
 	saved       []*peerpb.ConsumerRecord
 	members     []*modelMember
 	// delayed has heartbeats whose sender has timed out.
-	delayed              []*rootdiffv1.GroupHeartbeat
-	joinCount, lateCount int
+	delayed                           []*rootdiffv1.GroupHeartbeat
+	joinCount, lateCount, changeCount int
 	// hasFaults enables lost messages, failovers and failed handlers.
 	hasFaults bool
 }
@@ -62,7 +63,7 @@ func (m *copyModel) drawFault(odds int) bool { return m.hasFaults && m.random.In
 
 func (m *copyModel) newMember() *modelMember {
 	m.joinCount++
-	return &modelMember{id: fmt.Sprint(m.joinCount), hasProxy: m.random.IntN(2) == 0}
+	return &modelMember{id: fmt.Sprint(m.joinCount), requestID: m.random.Uint64(), hasProxy: m.random.IntN(2) == 0}
 }
 
 // sendHeartbeat returns false if no answer arrives.
@@ -72,18 +73,20 @@ func (m *copyModel) sendHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat) (*rootdi
 		m.delayed = append(m.delayed, heartbeat)
 		return nil, false
 	}
-	heartbeats := []*rootdiffv1.GroupHeartbeat{heartbeat}
-	result := m.coordinator.ApplyHeartbeats(heartbeats, 1, m.now)[0]
+	result := m.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{heartbeat}, 1, m.now)[0]
 	require.NoError(m, result.Err)
 	if m.saved != nil && m.drawFault(30) {
 		m.coordinator = NewCoordinator(m.saved, m.now)
 		return nil, false
 	}
-	records, markSaved := m.coordinator.ListUnsavedRecords(heartbeats, m.now)
-	if len(records) > 0 {
-		m.saved = records
+	for _, entry := range m.coordinator.TakeLeaseChanges(m.now) {
+		m.changeCount++
+		if entry.Consumers != nil {
+			m.saved = entry.Consumers
+		} else {
+			m.saved = []*peerpb.ConsumerRecord{ApplyUpdate(m.saved[0], entry.GroupUpdates[0])}
+		}
 	}
-	markSaved()
 	if m.drawFault(10) {
 		m.coordinator.TakeRecords(m.now, func(record *peerpb.ConsumerRecord, _ bool) { m.saved = []*peerpb.ConsumerRecord{record} })
 	}
@@ -92,12 +95,13 @@ func (m *copyModel) sendHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat) (*rootdi
 
 func (m *copyModel) renewLease(member *modelMember) {
 	hasAllCursors := !m.drawFault(2)
-	heartbeat := &rootdiffv1.GroupHeartbeat{Member: member.id, StoresCursors: true, NeedsLeases: hasAllCursors, Shards: slices.Compact(slices.Concat(member.assigned, member.followed))}
+	heartbeat := &rootdiffv1.GroupHeartbeat{Member: member.id, RequestId: member.requestID, StoresCursors: true, NeedsLeases: hasAllCursors, Shards: slices.Compact(slices.Concat(member.assigned, member.followed))}
 	receipts, endedCount := member.leases.ListReceipts(hasAllCursors)
 	if !member.hasProxy {
 		heartbeat.Cursors = receipts
 	}
 	if assignment, isAnswered := m.sendHeartbeat(heartbeat); isAnswered {
+		member.requestID++
 		member.isStopped = member.leases.AdoptLeases(assignment.Leases, endedCount) || member.isStopped || !slices.Equal(member.assigned, assignment.Shards)
 		member.assigned, member.hasLateBatch = assignment.Shards, member.hasLateBatch && (member.hasProxy || !hasAllCursors)
 	}
@@ -211,7 +215,7 @@ func (m *copyModel) runFaults(stepCount int) {
 
 // settle runs the members without faults, and requires that the rewinds end.
 func (m *copyModel) settle() {
-	var leaseVersion uint64
+	var changeCount int
 	for round := range 40 {
 		m.now = m.now.Add(wire.GroupHeartbeatInterval)
 		for _, member := range m.members {
@@ -223,10 +227,10 @@ func (m *copyModel) settle() {
 			m.confirmBatches(member)
 		}
 		if round == 30 {
-			leaseVersion = m.coordinator.groups[ID{"archive", InstancePrefix}].leaseVersion
+			changeCount = m.changeCount
 		}
 	}
-	require.Equal(m, leaseVersion, m.coordinator.groups[ID{"archive", InstancePrefix}].leaseVersion)
+	require.Equal(m, changeCount, m.changeCount)
 }
 
 func TestCopyWithoutFenceEndsEqualToTheRoot(t *testing.T) {
@@ -242,4 +246,19 @@ func TestCopyWithoutFenceEndsEqualToTheRoot(t *testing.T) {
 		lateCount += m.lateCount
 	}
 	require.Greater(t, lateCount, 1000)
+}
+
+func TestLostAnswerStartsNoFurtherLease(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	coordinator := NewCoordinator(nil, now)
+	requestLeases := func(requestID uint64) []*rootdiffv1.ShardLease {
+		now = now.Add(wire.GroupHeartbeatInterval)
+		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "archive", Member: "a", StoresCursors: true, RequestId: requestID}}, 1, now)[0].Assignment.Leases
+	}
+	require.Empty(t, requestLeases(1))
+	leaseID := requestLeases(2)[0].Id
+	require.Len(t, coordinator.TakeLeaseChanges(now), 1)
+	require.Equal(t, leaseID, requestLeases(2)[0].Id)
+	require.Empty(t, coordinator.TakeLeaseChanges(now))
+	require.NotEqual(t, leaseID, requestLeases(3)[0].Id)
 }

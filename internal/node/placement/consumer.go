@@ -47,6 +47,14 @@ func (t consumerTable) merge(records []*peerpb.ConsumerRecord) {
 	}
 }
 
+func (t consumerTable) updateGroups(updates []*peerpb.GroupUpdate) {
+	for _, update := range updates {
+		if key := (consumerKey{update.Name, update.Instance}); t[key] != nil {
+			t[key] = group.ApplyUpdate(t[key], update)
+		}
+	}
+}
+
 func (t consumerTable) forgetBefore(unixMs int64, state *peerpb.ClusterState) {
 	maps.DeleteFunc(t, func(_ consumerKey, record *peerpb.ConsumerRecord) bool {
 		return record.ReportedUnixMs < unixMs && !isPermanent(record, state)

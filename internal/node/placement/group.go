@@ -120,7 +120,7 @@ func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHear
 	results := l.groups.ApplyHeartbeats(request.Heartbeats, l.agent.getState().Config.ShardCount, time.Now())
 	l.groupMutex.Unlock()
 	if slices.ContainsFunc(request.Heartbeats, group.NeedsQuorum) {
-		if err := l.saveLeases(ctx, request.Heartbeats); err != nil {
+		if err := l.saveLeases(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -135,37 +135,30 @@ func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHear
 	return response, nil
 }
 
-// saveLeases replicates the grants and rewinds of the heartbeats' groups, and confirms this leader with a quorum.
-func (l *leader) saveLeases(ctx context.Context, heartbeats []*rootdiffv1.GroupHeartbeat) error {
-	listRecords := func() ([]*peerpb.ConsumerRecord, func()) {
-		l.groupMutex.Lock()
-		defer l.groupMutex.Unlock()
-		return l.groups.ListUnsavedRecords(heartbeats, time.Now())
-	}
-	if records, _ := listRecords(); len(records) == 0 {
-		return l.confirmLeadership(ctx)
-	}
+// saveLeases replicates the grants and rewinds of every group, so concurrent callers share a commit, and confirms this leader with a quorum.
+func (l *leader) saveLeases(ctx context.Context) error {
 	l.proposalMutex.Lock()
-	defer l.proposalMutex.Unlock()
-	records, markSaved := listRecords() // The previous holder of the mutex may have saved them.
-	if len(records) == 0 {
+	l.groupMutex.Lock()
+	changes := l.groups.TakeLeaseChanges(time.Now())
+	l.groupMutex.Unlock()
+	if len(changes) == 0 {
+		l.proposalMutex.Unlock()
 		return l.confirmLeadership(ctx)
 	}
-	l.mutex.Lock()
-	l.unsavedConsumers.merge(records) // No older record may follow them into the log.
-	l.mutex.Unlock()
-	for len(records) > 0 {
-		entry := &peerpb.MetadataEntry{BaseVersion: l.machine.getVersion()}
-		for entryBytes := 0; len(records) > 0 && entryBytes < maxConsumerEntryBytes; records = records[1:] {
-			entry.Consumers, entryBytes = append(entry.Consumers, records[0]), entryBytes+proto.Size(records[0])
+	defer l.proposalMutex.Unlock()
+	for len(changes) > 0 {
+		entry := &peerpb.MetadataEntry{}
+		for entryBytes := 0; len(changes) > 0 && entryBytes < maxConsumerEntryBytes; changes = changes[1:] {
+			entry.Consumers, entry.GroupUpdates = append(entry.Consumers, changes[0].Consumers...), append(entry.GroupUpdates, changes[0].GroupUpdates...)
+			entryBytes += proto.Size(changes[0])
 		}
-		if !l.propose(entry) {
-			return errNotLeader
+		// The changes exist nowhere else, and repeating an entry is harmless.
+		for entry.BaseVersion = l.machine.getVersion(); !l.propose(entry); entry.BaseVersion = l.machine.getVersion() {
+			if !wait.Sleep(l.ctx, groupBatchWindow) {
+				return errNotLeader
+			}
 		}
 	}
-	l.groupMutex.Lock()
-	defer l.groupMutex.Unlock()
-	markSaved()
 	return nil
 }
 

@@ -130,6 +130,7 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 		m.state = mergeDelta(m.state, command.Delta)
 	}
 	m.consumers.merge(command.Consumers)
+	m.consumers.updateGroups(command.GroupUpdates)
 	for _, removed := range command.RemovedConsumers {
 		delete(m.consumers, getConsumerKey(removed))
 	}

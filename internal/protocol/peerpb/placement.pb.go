@@ -774,6 +774,76 @@ func (x *GroupProgress) GetFormerLeases() []*FormerLease {
 	return nil
 }
 
+// GroupUpdate replaces the progress of some shards in the record of a group.
+type GroupUpdate struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Instance    string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	MemberCount uint32                 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// By index in ConsumerRecord.progress.
+	Progress      map[uint32]*GroupProgress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupUpdate) Reset() {
+	*x = GroupUpdate{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupUpdate) ProtoMessage() {}
+
+func (x *GroupUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupUpdate.ProtoReflect.Descriptor instead.
+func (*GroupUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GroupUpdate) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GroupUpdate) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
+}
+
+func (x *GroupUpdate) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *GroupUpdate) GetProgress() map[uint32]*GroupProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type FormerLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -784,7 +854,7 @@ type FormerLease struct {
 
 func (x *FormerLease) Reset() {
 	*x = FormerLease{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +866,7 @@ func (x *FormerLease) String() string {
 func (*FormerLease) ProtoMessage() {}
 
 func (x *FormerLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +879,7 @@ func (x *FormerLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerLease.ProtoReflect.Descriptor instead.
 func (*FormerLease) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FormerLease) GetId() uint64 {
@@ -836,7 +906,7 @@ type GroupHeartbeats struct {
 
 func (x *GroupHeartbeats) Reset() {
 	*x = GroupHeartbeats{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +918,7 @@ func (x *GroupHeartbeats) String() string {
 func (*GroupHeartbeats) ProtoMessage() {}
 
 func (x *GroupHeartbeats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +931,7 @@ func (x *GroupHeartbeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeats.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeats) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupHeartbeats) GetClusterId() []byte {
@@ -888,7 +958,7 @@ type GroupAssignments struct {
 
 func (x *GroupAssignments) Reset() {
 	*x = GroupAssignments{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +970,7 @@ func (x *GroupAssignments) String() string {
 func (*GroupAssignments) ProtoMessage() {}
 
 func (x *GroupAssignments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +983,7 @@ func (x *GroupAssignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignments.ProtoReflect.Descriptor instead.
 func (*GroupAssignments) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupAssignments) GetResults() []*GroupResult {
@@ -933,7 +1003,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1015,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1028,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupResult) GetAssignment() *v1.GroupAssignment {
@@ -987,13 +1057,14 @@ type MetadataEntry struct {
 	ConsumerHorizonUnixMs int64 `protobuf:"varint,5,opt,name=consumer_horizon_unix_ms,json=consumerHorizonUnixMs,proto3" json:"consumer_horizon_unix_ms,omitempty"`
 	// Consumers to forget, by name and instance.
 	RemovedConsumers []*v1.ConsumerReport `protobuf:"bytes,6,rep,name=removed_consumers,json=removedConsumers,proto3" json:"removed_consumers,omitempty"`
+	GroupUpdates     []*GroupUpdate       `protobuf:"bytes,7,rep,name=group_updates,json=groupUpdates,proto3" json:"group_updates,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1076,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1089,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MetadataEntry) GetFormatVersion() uint32 {
@@ -1063,6 +1134,13 @@ func (x *MetadataEntry) GetRemovedConsumers() []*v1.ConsumerReport {
 	return nil
 }
 
+func (x *MetadataEntry) GetGroupUpdates() []*GroupUpdate {
+	if x != nil {
+		return x.GroupUpdates
+	}
+	return nil
+}
+
 type MetadataSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -1074,7 +1152,7 @@ type MetadataSnapshot struct {
 
 func (x *MetadataSnapshot) Reset() {
 	*x = MetadataSnapshot{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1164,7 @@ func (x *MetadataSnapshot) String() string {
 func (*MetadataSnapshot) ProtoMessage() {}
 
 func (x *MetadataSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1177,7 @@ func (x *MetadataSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataSnapshot.ProtoReflect.Descriptor instead.
 func (*MetadataSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetadataSnapshot) GetAppliedIndex() uint64 {
@@ -1135,7 +1213,7 @@ type MembershipFile struct {
 
 func (x *MembershipFile) Reset() {
 	*x = MembershipFile{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1225,7 @@ func (x *MembershipFile) String() string {
 func (*MembershipFile) ProtoMessage() {}
 
 func (x *MembershipFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1238,7 @@ func (x *MembershipFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipFile.ProtoReflect.Descriptor instead.
 func (*MembershipFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MembershipFile) GetNodeId() uint32 {
@@ -1194,7 +1272,7 @@ type NodeTarget struct {
 
 func (x *NodeTarget) Reset() {
 	*x = NodeTarget{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1284,7 @@ func (x *NodeTarget) String() string {
 func (*NodeTarget) ProtoMessage() {}
 
 func (x *NodeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1297,7 @@ func (x *NodeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTarget.ProtoReflect.Descriptor instead.
 func (*NodeTarget) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeTarget) GetClusterId() []byte {
@@ -1246,7 +1324,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1336,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1349,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IdentifyRequest) GetNodeId() uint32 {
@@ -1298,7 +1376,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1388,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1401,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IdentifyResponse) GetClusterId() []byte {
@@ -1373,7 +1451,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1463,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1476,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinRequest) GetNode() *v1.Node {
@@ -1439,7 +1517,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1529,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1542,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JoinResponse) GetNodeId() uint32 {
@@ -1498,7 +1576,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1588,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1601,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SyncRequest) GetClusterId() []byte {
@@ -1593,7 +1671,7 @@ type AgedConsumerReport struct {
 
 func (x *AgedConsumerReport) Reset() {
 	*x = AgedConsumerReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1683,7 @@ func (x *AgedConsumerReport) String() string {
 func (*AgedConsumerReport) ProtoMessage() {}
 
 func (x *AgedConsumerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1696,7 @@ func (x *AgedConsumerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgedConsumerReport.ProtoReflect.Descriptor instead.
 func (*AgedConsumerReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AgedConsumerReport) GetReport() *v1.ConsumerReport {
@@ -1655,7 +1733,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1745,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1758,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SyncResponse) GetDelta() *ClusterState {
@@ -1740,7 +1818,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1830,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1843,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForwardHeartbeatsRequest) GetClusterId() []byte {
@@ -1818,7 +1896,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1908,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1921,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
@@ -1886,7 +1964,7 @@ type FetchStateRequest struct {
 
 func (x *FetchStateRequest) Reset() {
 	*x = FetchStateRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1976,7 @@ func (x *FetchStateRequest) String() string {
 func (*FetchStateRequest) ProtoMessage() {}
 
 func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1989,7 @@ func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
 func (*FetchStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FetchStateRequest) GetClusterId() []byte {
@@ -1947,7 +2025,7 @@ type FetchStateResponse struct {
 
 func (x *FetchStateResponse) Reset() {
 	*x = FetchStateResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2037,7 @@ func (x *FetchStateResponse) String() string {
 func (*FetchStateResponse) ProtoMessage() {}
 
 func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2050,7 @@ func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
 func (*FetchStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FetchStateResponse) GetDelta() *ClusterState {
@@ -2002,7 +2080,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2092,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2105,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -2076,7 +2154,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2166,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2179,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -2213,7 +2291,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2303,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2316,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2401,7 +2479,15 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\frewind_count\x18\x06 \x01(\x04R\vrewindCount\x12\x1f\n" +
 	"\vbatch_count\x18\a \x01(\x04R\n" +
 	"batchCount\x12B\n" +
-	"\rformer_leases\x18\b \x03(\v2\x1d.rootdiff.peer.v1.FormerLeaseR\fformerLeases\">\n" +
+	"\rformer_leases\x18\b \x03(\v2\x1d.rootdiff.peer.v1.FormerLeaseR\fformerLeases\"\x87\x02\n" +
+	"\vGroupUpdate\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\tR\binstance\x12!\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12G\n" +
+	"\bprogress\x18\x04 \x03(\v2+.rootdiff.peer.v1.GroupUpdate.ProgressEntryR\bprogress\x1a\\\n" +
+	"\rProgressEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v1.GroupProgressR\x05value:\x028\x01\">\n" +
 	"\vFormerLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\x04R\n" +
@@ -2418,14 +2504,15 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rootdiff.v1.GroupAssignmentR\n" +
 	"assignment\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\xd2\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\x96\x03\n" +
 	"\rMetadataEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x124\n" +
 	"\x05delta\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12>\n" +
 	"\tconsumers\x18\x04 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\x127\n" +
 	"\x18consumer_horizon_unix_ms\x18\x05 \x01(\x03R\x15consumerHorizonUnixMs\x12H\n" +
-	"\x11removed_consumers\x18\x06 \x03(\v2\x1b.rootdiff.v1.ConsumerReportR\x10removedConsumers\"\xad\x01\n" +
+	"\x11removed_consumers\x18\x06 \x03(\v2\x1b.rootdiff.v1.ConsumerReportR\x10removedConsumers\x12B\n" +
+	"\rgroup_updates\x18\a \x03(\v2\x1d.rootdiff.peer.v1.GroupUpdateR\fgroupUpdates\"\xad\x01\n" +
 	"\x10MetadataSnapshot\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\x12>\n" +
@@ -2575,7 +2662,7 @@ func file_internal_protocol_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*ClusterState)(nil),              // 0: rootdiff.peer.v1.ClusterState
 	(*NodeRecord)(nil),                // 1: rootdiff.peer.v1.NodeRecord
@@ -2587,102 +2674,107 @@ var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*HeldRange)(nil),                 // 7: rootdiff.peer.v1.HeldRange
 	(*ConsumerRecord)(nil),            // 8: rootdiff.peer.v1.ConsumerRecord
 	(*GroupProgress)(nil),             // 9: rootdiff.peer.v1.GroupProgress
-	(*FormerLease)(nil),               // 10: rootdiff.peer.v1.FormerLease
-	(*GroupHeartbeats)(nil),           // 11: rootdiff.peer.v1.GroupHeartbeats
-	(*GroupAssignments)(nil),          // 12: rootdiff.peer.v1.GroupAssignments
-	(*GroupResult)(nil),               // 13: rootdiff.peer.v1.GroupResult
-	(*MetadataEntry)(nil),             // 14: rootdiff.peer.v1.MetadataEntry
-	(*MetadataSnapshot)(nil),          // 15: rootdiff.peer.v1.MetadataSnapshot
-	(*MembershipFile)(nil),            // 16: rootdiff.peer.v1.MembershipFile
-	(*NodeTarget)(nil),                // 17: rootdiff.peer.v1.NodeTarget
-	(*IdentifyRequest)(nil),           // 18: rootdiff.peer.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),          // 19: rootdiff.peer.v1.IdentifyResponse
-	(*JoinRequest)(nil),               // 20: rootdiff.peer.v1.JoinRequest
-	(*JoinResponse)(nil),              // 21: rootdiff.peer.v1.JoinResponse
-	(*SyncRequest)(nil),               // 22: rootdiff.peer.v1.SyncRequest
-	(*AgedConsumerReport)(nil),        // 23: rootdiff.peer.v1.AgedConsumerReport
-	(*SyncResponse)(nil),              // 24: rootdiff.peer.v1.SyncResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 25: rootdiff.peer.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 26: rootdiff.peer.v1.ForwardHeartbeatsResponse
-	(*FetchStateRequest)(nil),         // 27: rootdiff.peer.v1.FetchStateRequest
-	(*FetchStateResponse)(nil),        // 28: rootdiff.peer.v1.FetchStateResponse
-	(*AddressHint)(nil),               // 29: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),                // 30: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),             // 31: rootdiff.peer.v1.ReplicaReport
-	nil,                               // 32: rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	(*v1.ClusterConfig)(nil),          // 33: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                   // 34: rootdiff.v1.Node
-	(v1.NodeState)(0),                 // 35: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),         // 36: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),                  // 37: rootdiff.v1.Token
-	(*v1.ConsumerReport)(nil),         // 38: rootdiff.v1.ConsumerReport
-	(*v1.GroupHeartbeat)(nil),         // 39: rootdiff.v1.GroupHeartbeat
-	(*v1.GroupAssignment)(nil),        // 40: rootdiff.v1.GroupAssignment
-	(*v1.Error)(nil),                  // 41: rootdiff.v1.Error
-	(*v1.ConfirmDiskResponse)(nil),    // 42: rootdiff.v1.ConfirmDiskResponse
+	(*GroupUpdate)(nil),               // 10: rootdiff.peer.v1.GroupUpdate
+	(*FormerLease)(nil),               // 11: rootdiff.peer.v1.FormerLease
+	(*GroupHeartbeats)(nil),           // 12: rootdiff.peer.v1.GroupHeartbeats
+	(*GroupAssignments)(nil),          // 13: rootdiff.peer.v1.GroupAssignments
+	(*GroupResult)(nil),               // 14: rootdiff.peer.v1.GroupResult
+	(*MetadataEntry)(nil),             // 15: rootdiff.peer.v1.MetadataEntry
+	(*MetadataSnapshot)(nil),          // 16: rootdiff.peer.v1.MetadataSnapshot
+	(*MembershipFile)(nil),            // 17: rootdiff.peer.v1.MembershipFile
+	(*NodeTarget)(nil),                // 18: rootdiff.peer.v1.NodeTarget
+	(*IdentifyRequest)(nil),           // 19: rootdiff.peer.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 20: rootdiff.peer.v1.IdentifyResponse
+	(*JoinRequest)(nil),               // 21: rootdiff.peer.v1.JoinRequest
+	(*JoinResponse)(nil),              // 22: rootdiff.peer.v1.JoinResponse
+	(*SyncRequest)(nil),               // 23: rootdiff.peer.v1.SyncRequest
+	(*AgedConsumerReport)(nil),        // 24: rootdiff.peer.v1.AgedConsumerReport
+	(*SyncResponse)(nil),              // 25: rootdiff.peer.v1.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 26: rootdiff.peer.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 27: rootdiff.peer.v1.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),         // 28: rootdiff.peer.v1.FetchStateRequest
+	(*FetchStateResponse)(nil),        // 29: rootdiff.peer.v1.FetchStateResponse
+	(*AddressHint)(nil),               // 30: rootdiff.peer.v1.AddressHint
+	(*NodeReport)(nil),                // 31: rootdiff.peer.v1.NodeReport
+	(*ReplicaReport)(nil),             // 32: rootdiff.peer.v1.ReplicaReport
+	nil,                               // 33: rootdiff.peer.v1.GroupUpdate.ProgressEntry
+	nil,                               // 34: rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	(*v1.ClusterConfig)(nil),          // 35: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                   // 36: rootdiff.v1.Node
+	(v1.NodeState)(0),                 // 37: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),         // 38: rootdiff.v1.ShardPlacement
+	(*v1.Token)(nil),                  // 39: rootdiff.v1.Token
+	(*v1.ConsumerReport)(nil),         // 40: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),         // 41: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),        // 42: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                  // 43: rootdiff.v1.Error
+	(*v1.ConfirmDiskResponse)(nil),    // 44: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
-	33, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	35, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
 	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
 	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
 	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
 	5,  // 5: rootdiff.peer.v1.ClusterState.holds:type_name -> rootdiff.peer.v1.HoldSet
-	34, // 6: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	35, // 7: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	36, // 6: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
+	37, // 7: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 8: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	36, // 9: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	38, // 9: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
 	4,  // 10: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	37, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
+	39, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
 	6,  // 12: rootdiff.peer.v1.HoldSet.records:type_name -> rootdiff.peer.v1.HoldRecord
 	7,  // 13: rootdiff.peer.v1.HoldRecord.ranges:type_name -> rootdiff.peer.v1.HeldRange
-	38, // 14: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	40, // 14: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
 	9,  // 15: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
-	10, // 16: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
-	39, // 17: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
-	13, // 18: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
-	40, // 19: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	41, // 20: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
-	0,  // 21: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 22: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	38, // 23: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 24: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 25: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	0,  // 26: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	34, // 27: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 28: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	34, // 29: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	30, // 30: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	23, // 31: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	38, // 32: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 33: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	29, // 34: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	22, // 35: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 36: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 37: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	31, // 38: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	32, // 39: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	18, // 40: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	20, // 41: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	22, // 42: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	27, // 43: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	25, // 44: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	11, // 45: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
-	17, // 46: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	17, // 47: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	19, // 48: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	21, // 49: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	24, // 50: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	28, // 51: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	26, // 52: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	12, // 53: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
-	30, // 54: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	42, // 55: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	48, // [48:56] is the sub-list for method output_type
-	40, // [40:48] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	11, // 16: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
+	33, // 17: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
+	41, // 18: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	14, // 19: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
+	42, // 20: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	43, // 21: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 22: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 23: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	40, // 24: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	10, // 25: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
+	0,  // 26: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 27: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	0,  // 28: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
+	36, // 29: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 30: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
+	36, // 31: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	31, // 32: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	24, // 33: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	40, // 34: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 35: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	30, // 36: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	23, // 37: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 38: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 39: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	32, // 40: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	34, // 41: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	9,  // 42: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
+	19, // 43: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	21, // 44: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	23, // 45: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	28, // 46: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	26, // 47: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	12, // 48: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
+	18, // 49: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	18, // 50: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	20, // 51: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	22, // 52: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	25, // 53: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	29, // 54: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	27, // 55: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	13, // 56: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
+	31, // 57: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	44, // 58: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	51, // [51:59] is the sub-list for method output_type
+	43, // [43:51] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -2690,15 +2782,15 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	if File_internal_protocol_peerpb_placement_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_placement_proto_rawDesc), len(file_internal_protocol_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

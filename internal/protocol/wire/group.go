@@ -3,7 +3,7 @@ package wire
 import "time"
 
 // A member of a consumer group renews its lease four times per lease, so one call may time out and be
-// repeated on another node. A dead member's shards pass on within the sum of the two durations.
+// repeated on another node. A dead member's shards pass on at the end of its lease.
 const (
 	GroupHeartbeatInterval = 500 * time.Millisecond
 	GroupLeaseDuration     = 2 * time.Second

@@ -22,8 +22,7 @@ const (
 	groupMemberCount = 3
 	// memberFaultDuration outlasts a lease, so that a paused or partitioned member returns to shards that it has lost.
 	memberFaultDuration = 3 * time.Second
-	// takeoverLimit is the promised 3 s and a slack for a busy machine.
-	takeoverLimit = 5 * time.Second
+	takeoverLimit       = 3 * time.Second
 	// coordinatorRecoveryLimit is how long a coordinator may wait for the members after a fault.
 	coordinatorRecoveryLimit = 5 * time.Second
 )
