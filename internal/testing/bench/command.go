@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -72,6 +73,11 @@ func (o *CommandOptions) Execute(command *cobra.Command, driver Driver, isJSON b
 func (o *Options) ConfigureRuntime(sharesMachine bool) {
 	if os.Getenv("GOMAXPROCS") == "" && sharesMachine {
 		runtime.GOMAXPROCS(max(2, runtime.NumCPU()*3/8))
+	}
+	// Without a limit, garbageCollectionPercent lets the heaps of this process and the writers' outgrow the machine.
+	machineBytes, err := memlimit.FromSystem()
+	if err == nil {
+		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(machineBytes/5*2)))
 	}
 	goheap.AdviseHugePages(hugePageHeapBytes)
 	if os.Getenv("GOGC") == "" {
