@@ -24,7 +24,7 @@ const monitorInterval = 100 * time.Millisecond
 // cluster holds all state that is tied to one cluster ID.
 //
 // Lock order: follower.mutex, shardWriter.mutex or doorbellHub.mutex, then cluster.mutex, node.mutex,
-// exchange.mutex. No lock is held during network I/O or a call of user code.
+// exchange.mutex. bulkQueue.mutex is a leaf. No lock is held during network I/O or a call of user code.
 type cluster struct {
 	client     *Client
 	id         ClusterID
@@ -41,6 +41,7 @@ type cluster struct {
 	writersDue atomic.Int64
 	hub        doorbellHub
 	pushes     pushHub
+	bulkQueue  bulkQueue
 
 	isMonitorArmed atomic.Bool
 	monitorDue     atomic.Int64

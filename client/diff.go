@@ -52,6 +52,8 @@ type diffReader struct {
 	lastKey          []byte
 	// pageBytes is the size of the next page.
 	pageBytes int
+	// isBulk is true if the node counted the last page as bulk work.
+	isBulk bool
 	// acceptsEarlierTarget applies to the next page only; see PageRead.accepts_earlier_to.
 	acceptsEarlierTarget bool
 	// includesRevertedKeys is PageRead.includes_reverted_keys.
@@ -138,6 +140,9 @@ func (r *diffReader) startPage(call *readCall, maxBytes, maxChanges uint32) *rea
 // newPageRequest returns the request of call for keys, and gives call the reader's encoder.
 func (r *diffReader) newPageRequest(call *readCall, keys KeyRange, maxBytes, maxChanges uint32) *rootdiffv1.PageRead {
 	call.encoder = r.encoder
+	if r.isBulk && r.isMidDiff() {
+		call.windowBytes = min(int(maxBytes), wire.RangeBytes)
+	}
 	request := &rootdiffv1.PageRead{Id: call.id, Shard: r.shard, FromIsBare: r.fromKind == rootBare, ToIsBare: r.toKind == rootBare,
 		AfterKey: keys.AfterKey, EndKey: keys.EndKey, RangeBounds: r.selection.getRangeBounds(keys), HashRatio: r.selection.hashRatio,
 		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes / pageDivisor, MaxChanges: maxChanges,
@@ -186,6 +191,7 @@ func (r *diffReader) consumePage(page *rootdiffv1.PageReadResult) (target wire.R
 		r.fromKind, r.from = rootExact, from
 	}
 	r.toKind, r.to, r.lastKey, r.pageBytes = rootExact, to, bytes.Clone(page.LastKey), wire.GetNextPageBytes(r.pageBytes)
+	r.isBulk = page.BulkServiceUs > 0
 	r.plan.advanceTo(r.lastKey, page.SplitKeys)
 	if len(r.plan.ranges) > 0 {
 		r.pageBytes = wire.RangeBytes
@@ -193,8 +199,14 @@ func (r *diffReader) consumePage(page *rootdiffv1.PageReadResult) (target wire.R
 	return to, nil
 }
 
-// waitForPage waits for call within Config.Timeout.
+// waitForPage waits for call within Config.Timeout, which starts once the call has left the bulkQueue.
 func (c *Client) waitForPage(ctx context.Context, call *readCall) (*rootdiffv1.PageReadResult, error) {
+	if call.admitted != nil {
+		select {
+		case <-call.admitted:
+		case <-ctx.Done():
+		}
+	}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	return waitForRead[*rootdiffv1.PageReadResult](ctx, call)

@@ -12,7 +12,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -178,27 +177,6 @@ func TestScanMergesShardsInKeyOrder(t *testing.T) {
 			keys = append(keys, string(record.Key))
 		}
 		assert.Equal(t, test.expected, keys)
-	}
-}
-
-func TestScanRequestsThePageSizeThatANodeReadsAhead(t *testing.T) {
-	t.Parallel()
-	for _, shardCount := range []int{1, 128, 256, 512} {
-		fake := startFakeCluster(t, shardCount)
-		var pageBytes int
-		fake.runLocked(func() {
-			fake.pageFault = func(_ *fakeNode, request *rootdiffv1.PageRead) *Error {
-				pageBytes = int(request.MaxBytes)
-				return nil
-			}
-		})
-		for _, err := range fake.newClient(t, Config{}).Scan(t.Context(), ScanOptions{}) {
-			require.NoError(t, err)
-		}
-		fake.runLocked(func() {
-			assert.Positive(t, pageBytes)
-			assert.Equal(t, pageBytes, wire.GetNextPageBytes(pageBytes), "%d shards", shardCount)
-		})
 	}
 }
 

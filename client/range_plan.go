@@ -146,7 +146,7 @@ func (p *rangePlan) advanceTo(lastKey []byte, splitKeys [][]byte) {
 // startPlannedPage is startPage for a reader whose plan has ranges.
 func (r *diffReader) startPlannedPage(call *readCall) *readCall {
 	plan := &r.plan
-	request, first := r.newPageRequest(call, plan.ranges[0].KeyRange, wire.MaxPageBytes, 0), plan.ranges[0].prefetch
+	request, first := r.newPageRequest(call, plan.ranges[0].KeyRange, r.cluster.bulkQueue.copyWindow().getRangePageBytes(), 0), plan.ranges[0].prefetch
 	if first == nil {
 		// This takes pageLane, where it does not queue behind the prefetches of later pages.
 		call.start(request)
@@ -174,8 +174,11 @@ func (p *rangePlan) adjustWindow() {
 	}
 }
 
-// startPrefetch requests the range at index. It returns false if the client's read-ahead memory is used up.
+// startPrefetch requests the range at index. It returns false if the client's bulk window or read-ahead memory is used up.
 func (r *diffReader) startPrefetch(ctx context.Context, index int) bool {
+	if !r.cluster.bulkQueue.copyWindow().hasRoom() {
+		return false
+	}
 	planned, releaseBytes := &r.plan.ranges[index], r.cluster.client.reserveReadAhead(ctx, index-1)
 	if releaseBytes == nil {
 		return false

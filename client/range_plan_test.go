@@ -75,6 +75,7 @@ func TestSplitDiffIsExactWhateverTheReplicasDo(t *testing.T) {
 			fake.modifyPage = func(node *fakeNode, request *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) {
 				if node.id != oldNodeID {
 					applyRangeFields(t, request, page, func() int { return 1 + random.IntN(maxStride) })
+					page.BulkServiceUs = seed % 2 * random.Uint64N(100_000)
 				}
 			}
 		})
@@ -100,6 +101,7 @@ func TestSplitDiffIsExactWhateverTheReplicasDo(t *testing.T) {
 		require.Equal(t, [][]string{expected, expected, expected}, [][]string{diffed, scanned, followed}, "seed %d", seed)
 	}
 	waitUntil(t, "the read-ahead memory is released", func() bool { return client.readAheadBytes.Load() == 0 })
+	waitUntil(t, "the bulk window is empty", func() bool { return client.cluster.Load().bulkQueue.copyWindow().inFlightBytes == 0 })
 }
 
 func TestSplitDiffReadsEachRangeOnceFromAllReplicas(t *testing.T) {

@@ -67,6 +67,9 @@ type readCall struct {
 	onDone func()
 	done   chan struct{}
 
+	bulkState
+	// node is that of the latest attempt, and has the ID nodeID.
+	node   *node
 	nodeID uint32
 	// isFallback is true if the attempt avoids a replica that failed.
 	isFallback            bool
@@ -86,7 +89,11 @@ func (c *cluster) newRead(ctx context.Context, shard uint32, field protowire.Num
 
 func (r *readCall) start(request rpc.Encodable) *readCall {
 	r.setRequest(request)
-	r.sendAttempt()
+	if r.windowBytes > 0 {
+		r.cluster.bulkQueue.submitCall(r)
+	} else {
+		r.sendAttempt()
+	}
 	return r
 }
 
@@ -134,6 +141,7 @@ func (r *readCall) sendAttempt() {
 	stream, err := cluster.selectExchange(r.shard, preferredID, startIndex, lane)
 	if err == nil {
 		r.nodeID, r.isFallback = stream.node.id, r.failureCount > 0 || preferredID != 0
+		r.node, r.sentAt = stream.node, getMonotonicTime()
 		err = stream.enqueue(nil, r)
 	}
 	if err != nil {
@@ -142,6 +150,8 @@ func (r *readCall) sendAttempt() {
 }
 
 func (r *readCall) handleResult(result readResult) {
+	page, isPage := result.(*rootdiffv1.PageReadResult)
+	r.recordTransit(page)
 	if message := result.GetError(); message != nil {
 		if err := apierror.FromProto(message); err.Code == apierror.Unavailable && r.shouldRetrySameReplica() {
 			r.lastError.Store(err)
@@ -156,7 +166,6 @@ func (r *readCall) handleResult(result readResult) {
 	if r.failureCount > 0 && r.lastError.Load().Code != apierror.Overloaded {
 		r.cluster.setFallbackReplica(fallbackKey{r.shard, r.getLane()}, r.nodeID)
 	}
-	page, isPage := result.(*rootdiffv1.PageReadResult)
 	if isPage && (page.IsCompressed || r.encoder != nil) {
 		go r.finishPage(page)
 		return
@@ -183,6 +192,7 @@ func (r *readCall) shouldRetrySameReplica() bool {
 }
 
 func (r *readCall) handleFailure(err *Error) {
+	r.recordTransit(nil)
 	if closedError := r.cluster.getError(); closedError != nil {
 		r.finish(nil, closedError)
 		return

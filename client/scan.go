@@ -139,7 +139,7 @@ func (s *shardScanner) startPage() {
 	if s.pageCount > 2 && !s.isLong {
 		s.growBuffer(s.reader.cluster.client)
 	}
-	pageBytes := uint32(wire.GetConstantPageBytes(s.bufferBytes / s.shardCount))
+	pageBytes := uint32(min(s.bufferBytes/s.shardCount, wire.FullPageBytes))
 	s.call = s.reader.startPage(s.reader.cluster.newRead(s.ctx, s.reader.shard, pagesField), pageBytes, s.pageChanges)
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path"
 	"sync"
 	"testing"
 	"time"
@@ -112,7 +113,13 @@ func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 	}
 }
 
-func TestStalledExchangeUploadsAreEvictedAndAnIdleStreamIsNot(t *testing.T) {
+func TestStalledStreamUploadsAreEvictedAndAnIdleStreamIsNot(t *testing.T) {
+	for _, method := range []string{rootdiffv1.Replica_Exchange_FullMethodName, rootdiffv1.Push_PushChanges_FullMethodName} {
+		t.Run(path.Base(method), func(t *testing.T) { testStalledStreamUploads(t, method) })
+	}
+}
+
+func testStalledStreamUploads(t *testing.T, method string) {
 	f := newFixture(t)
 	connection := f.dialGRPC(t)
 	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(t.Context(), &rootdiffv1.GetTopologyRequest{})
@@ -129,7 +136,7 @@ func TestStalledExchangeUploadsAreEvictedAndAnIdleStreamIsNot(t *testing.T) {
 	requireResponse(wire.MaxValueBytes)
 
 	ctx, disconnect := context.WithCancel(t.Context())
-	request := f.encodeIncompleteGRPCMessage(t, rootdiffv1.Replica_Exchange_FullMethodName)
+	request := f.encodeIncompleteGRPCMessage(t, method)
 	defer sendAndStall(ctx, t, f.node.GRPCAddress, request, connectionCount)()
 	defer disconnect()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {

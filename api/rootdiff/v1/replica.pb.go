@@ -1311,7 +1311,10 @@ type PageReadResult struct {
 	// Ascending keys between last_key and the request's end_key, inside its prefixes; see split_bytes.
 	SplitKeys [][]byte `protobuf:"bytes,20,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// True if changes is one MinLZ block.
-	IsCompressed  bool `protobuf:"varint,21,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	IsCompressed bool `protobuf:"varint,21,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	// Set if the node counts the diff as bulk work: the time from reading the request until the page was ready.
+	// The rest of the page's latency is transit, and a client should request less while that rises.
+	BulkServiceUs uint64 `protobuf:"varint,22,opt,name=bulk_service_us,json=bulkServiceUs,proto3" json:"bulk_service_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1431,13 @@ func (x *PageReadResult) GetIsCompressed() bool {
 		return x.IsCompressed
 	}
 	return false
+}
+
+func (x *PageReadResult) GetBulkServiceUs() uint64 {
+	if x != nil {
+		return x.BulkServiceUs
+	}
+	return 0
 }
 
 // WatchFramesRequest starts at the current roots. A subscriber that resumes drops those that it has.
@@ -1813,7 +1823,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\frange_bounds\x18\x17 \x03(\fR\vrangeBounds\x12\x1d\n" +
 	"\n" +
 	"hash_ratio\x18\x18 \x01(\rR\thashRatio\x124\n" +
-	"\x16includes_reverted_keys\x18\x19 \x01(\bR\x14includesRevertedKeys\"\x88\x03\n" +
+	"\x16includes_reverted_keys\x18\x19 \x01(\bR\x14includesRevertedKeys\"\xb0\x03\n" +
 	"\x0ePageReadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
@@ -1828,7 +1838,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	" \x01(\bR\visToEarlier\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x14 \x03(\fR\tsplitKeys\x12#\n" +
-	"\ris_compressed\x18\x15 \x01(\bR\fisCompressed\",\n" +
+	"\ris_compressed\x18\x15 \x01(\bR\fisCompressed\x12&\n" +
+	"\x0fbulk_service_us\x18\x16 \x01(\x04R\rbulkServiceUs\",\n" +
 	"\x12WatchFramesRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"n\n" +
 	"\x05Frame\x12\x1c\n" +

@@ -1230,6 +1230,13 @@ func (m *PageReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BulkServiceUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkServiceUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsCompressed {
 		i--
 		if m.IsCompressed {
@@ -2149,6 +2156,9 @@ func (m *PageReadResult) SizeVT() (n int) {
 	}
 	if m.IsCompressed {
 		n += 3
+	}
+	if m.BulkServiceUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulkServiceUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5707,6 +5717,25 @@ func (m *PageReadResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCompressed = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkServiceUs", wireType)
+			}
+			m.BulkServiceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkServiceUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

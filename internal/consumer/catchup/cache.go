@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -83,7 +82,6 @@ type cacheEntry struct {
 	key       string
 	waiters   []*task
 	page      builtPage
-	buffer    *pageBuffer // nil unless page.Changes is recycled.
 	target    wire.Root
 	expiresAt time.Time
 }
@@ -122,7 +120,6 @@ func (c *pageCache) evictFirst(fifo *[]*cacheEntry) {
 	entry := (*fifo)[0]
 	c.bytes -= entry.getSizeBytes()
 	delete(c.entries, entry.key)
-	entry.buffer.addReferences(-1)
 	(*fifo)[0], *fifo = nil, (*fifo)[1:]
 }
 
@@ -155,7 +152,7 @@ func (s *Service) runTask(t *task) int {
 	if t.acceptsEarlierTarget() {
 		s.adoptSharedTarget(t)
 	}
-	return s.readPage(&t.query, t)
+	return s.readPage(t)
 }
 
 // adoptSharedTarget gives t the target of a long diff that has recently begun at the same root. On a shard
@@ -177,7 +174,6 @@ func (s *Service) addEntry(entry *cacheEntry, isLongDiff bool) {
 		fifo, lifetime = &s.cache.longFIFO, longDiffLifetime
 	}
 	entry.expiresAt = now.Add(lifetime)
-	entry.buffer.addReferences(1)
 	s.cache.entries[entry.key] = entry
 	*fifo = append(*fifo, entry)
 	s.cache.bytes += entry.getSizeBytes()
@@ -185,87 +181,58 @@ func (s *Service) addEntry(entry *cacheEntry, isLongDiff bool) {
 	s.scheduleSweep()
 }
 
-// readPage gets a page from the cache or the store for t, which is nil for a readahead. It returns the
-// number of bytes that it delivered.
-func (s *Service) readPage(query *pageQuery, t *task) int {
+// readPage gets the page of t from the cache or the store. It returns the number of bytes that it delivered.
+func (s *Service) readPage(t *task) int {
 	var keyBuffer [256]byte
-	key := query.appendPageKey(keyBuffer[:0])
+	key := t.query.appendPageKey(keyBuffer[:0])
 	s.mutex.Lock()
 	s.cache.evictEntries(time.Now())
 	entry, isShared := s.cache.entries[string(key)]
-	if !isShared {
+	if isShared {
+		s.stats.SharedPages++
+	} else {
 		entry = &cacheEntry{key: string(key)}
 		s.cache.entries[entry.key] = entry
 	}
 	isCached := !entry.expiresAt.IsZero()
-	switch {
-	case t == nil:
-	case isCached:
-		entry.buffer.addReferences(1)
-		s.readAhead(query, &entry.page)
-	default:
+	if !isCached {
 		entry.waiters = append(entry.waiters, t)
-	}
-	if t != nil && isShared {
-		s.stats.SharedPages++
-	} else if t == nil && !isShared {
-		s.stats.ReadaheadPages++
 	}
 	s.mutex.Unlock()
 
-	if !isShared {
-		return s.fillEntry(query, entry, t != nil && t.class == live)
-	}
-	if t == nil || !isCached {
+	switch {
+	case !isShared:
+		return s.fillEntry(t, entry)
+	case !isCached:
 		return 0
 	}
 	t.complete(entry, nil)
 	return len(entry.page.Changes)
 }
 
-// fillEntry reads a page and answers the tasks that wait for it.
-func (s *Service) fillEntry(query *pageQuery, entry *cacheEntry, isLive bool) int {
-	var allocate func(int) []byte
-	if isLive {
-		allocate = entry.allocateChanges
-	}
-	page, err := query.buildPage(allocate)
-	if entry.buffer == nil || len(page.Changes) == cap(page.Changes) {
-		entry.buffer, page.Changes = nil, slices.Clip(page.Changes)
-	}
+// fillEntry reads the page of first, and answers the tasks that wait for it.
+func (s *Service) fillEntry(first *task, entry *cacheEntry) int {
+	query := &first.query
+	page, err := query.buildPage()
 	s.mutex.Lock()
 	s.stats.NodesRead += uint64(page.NodesRead)
 	s.stats.ChangeEntriesRead += uint64(page.ChangeEntriesRead)
 	s.stats.BytesRead += uint64(page.BytesRead)
 	waiters := entry.waiters
 	entry.waiters, entry.page = nil, page
-	entry.buffer.addReferences(len(waiters))
 	if err == nil && len(page.Changes)+page.BytesRead >= minCachedWork {
-		s.addEntry(entry, !isLive && (!page.Done || len(query.diff.AfterKey) > 0))
+		s.addEntry(entry, first.class == bulk && (!page.Done || len(query.diff.AfterKey) > 0))
 	} else {
 		delete(s.cache.entries, entry.key)
 	}
-	if err == nil && !page.Done && len(waiters) > 0 && waiters[0].acceptsEarlierTarget() && !waiters[0].isToEarlier {
+	if err == nil && !page.Done && first.acceptsEarlierTarget() && !first.isToEarlier {
 		if key := query.getTargetKey(); s.cache.entries[key] == nil {
 			s.addEntry(&cacheEntry{key: key, target: query.diff.To}, true)
 		}
-	}
-	if err == nil && len(waiters) > 0 {
-		s.readAhead(query, &page)
 	}
 	s.mutex.Unlock()
 	for _, t := range waiters {
 		t.complete(entry, err)
 	}
 	return len(waiters) * len(page.Changes)
-}
-
-// readAhead schedules the page after one that is being delivered. A request with a change limit
-// probably stops there, and a client that reads key ranges reads ahead by itself. The caller holds s.mutex.
-func (s *Service) readAhead(query *pageQuery, page *builtPage) {
-	if !page.Done && query.diff.MaxChanges == 0 && len(query.diff.EndKey) == 0 && len(page.splitKeys) == 0 {
-		next := *query
-		next.diff.AfterKey, next.diff.MaxBytes = page.LastKey, wire.GetNextPageBytes(query.diff.MaxBytes)
-		s.scheduleReadahead(next)
-	}
 }

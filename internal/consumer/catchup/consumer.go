@@ -4,19 +4,16 @@ import (
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
-	// maxPageBytes is the page size. smallPageBytes replaces it while the node is over its budget.
-	maxPageBytes   = 1 << 20
-	smallPageBytes = 32 << 10
-	// windowBytes bounds a consumer's undelivered bytes plus maxPageBytes per read in progress. Once
-	// half of the node's budget is used, smallPageBytes does, which admits one page at a time.
-	windowBytes = 8 << 20
-	// maxPendingBytes bounds a consumer's unanswered requests, each counted with taskOverheadBytes.
-	maxPendingBytes   = 8 << 20
-	taskOverheadBytes = 512
+	// maxConsumerBytes bounds a consumer's unanswered requests, and also its undelivered bytes plus wire.RangeBytes per
+	// read in progress. While the node is short of memory, a consumer has one page of smallPageBytes at a time.
+	maxConsumerBytes = 8 << 20
+	smallPageBytes   = 32 << 10
 	// maxInlineDuration bounds how long one Submit reads pages itself, since the caller's stream also
 	// carries writes.
 	maxInlineDuration = 2 * time.Millisecond
@@ -32,14 +29,13 @@ type Consumer struct {
 	pendingBytes     int
 	undeliveredBytes int
 	runningCount     int
-	buffers          map[Result]*pageBuffer
 	queues           [classCount]queue
 }
 
 // OpenConsumer registers a stream. deliver must not block. It runs on any goroutine, also inside
 // Submit, and may still run during or just after Close.
 func (s *Service) OpenConsumer(deliver func(id uint64, result Result)) *Consumer {
-	c := &Consumer{service: s, deliver: deliver, buffers: map[Result]*pageBuffer{}}
+	c := &Consumer{service: s, deliver: deliver}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stats.ConsumerCount++
@@ -50,7 +46,7 @@ func (s *Service) OpenConsumer(deliver func(id uint64, result Result)) *Consumer
 func (c *Consumer) Submit(requests []*rootdiffv1.PageRead) {
 	start := time.Now()
 	for _, request := range requests {
-		t := &task{consumer: c, request: request, weightBytes: request.SizeVT() + taskOverheadBytes}
+		t := &task{consumer: c, request: request, weightBytes: request.SizeVT() + admission.MessageOverheadBytes, receivedAt: start}
 		err := c.admit(t)
 		if err == nil {
 			err = t.parseRequest()
@@ -73,9 +69,9 @@ func (c *Consumer) admit(t *task) error {
 	c.service.mutex.Lock()
 	defer c.service.mutex.Unlock()
 	c.pendingBytes += t.weightBytes
-	if c.pendingBytes > maxPendingBytes {
+	if c.pendingBytes > maxConsumerBytes {
 		c.service.stats.OverloadedCount++
-		return apierror.New(apierror.Overloaded, "the stream's unanswered page requests take %d bytes, limit is %d", c.pendingBytes, maxPendingBytes)
+		return apierror.New(apierror.Overloaded, "the stream's unanswered page requests take %d bytes, limit is %d", c.pendingBytes, maxConsumerBytes)
 	}
 	return nil
 }
@@ -92,10 +88,6 @@ func (c *Consumer) Release(results ...Result) {
 	s := c.service
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, result := range results {
-		c.buffers[result].addReferences(-1)
-		delete(c.buffers, result)
-	}
 	if !c.isClosed {
 		c.undeliveredBytes -= byteCount
 		s.stats.UndeliveredBytes -= int64(byteCount)
@@ -133,9 +125,9 @@ func (c *Consumer) Close() {
 // hasWindow reports whether c may start another page. If not, a Release or the end of one of its own
 // reads will follow, so no consumer ever waits for another. The caller holds Service.mutex.
 func (c *Consumer) hasWindow() bool {
-	window := windowBytes
-	if c.service.getCommittedBytes() > c.service.config.MaxUndeliveredBytes/2 {
+	window := maxConsumerBytes
+	if c.service.isShortOfMemory() {
 		window = smallPageBytes
 	}
-	return c.undeliveredBytes+c.runningCount*maxPageBytes < window
+	return c.undeliveredBytes+c.runningCount*wire.RangeBytes < window
 }

@@ -35,10 +35,9 @@ func (p *builtPage) getSizeBytes() int {
 	return byteCount
 }
 
-// buildPage reads the page of q. allocate, which may be nil, provides the memory of uncompressed changes.
-func (q *pageQuery) buildPage(allocate func(byteCount int) []byte) (page builtPage, err error) {
+// buildPage reads the page of q.
+func (q *pageQuery) buildPage() (page builtPage, err error) {
 	request := q.diff
-	request.Allocate = allocate
 	if q.isCompressed {
 		request.Allocate = rpc.TakeBuffer
 	}

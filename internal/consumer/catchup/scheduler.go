@@ -55,6 +55,23 @@ func (s *Service) enqueue(t *task) {
 	}
 }
 
+// takeTask starts the turn of a queue of c, and returns nil if that has no task that may run.
+func (s *Service) takeTask(c *Consumer, queue *queue) *task {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue.isScheduled = false
+	if s.isClosed || len(queue.tasks) == 0 || !c.hasWindow() {
+		return nil
+	}
+	t := queue.tasks[0]
+	queue.tasks[0], queue.tasks = nil, queue.tasks[1:]
+	s.stats.QueuedRequestCount--
+	s.turns.Add(1)
+	s.startRunning(t)
+	s.schedule(c)
+	return t
+}
+
 // schedule asks for a turn for each queue of c that could use one. The caller holds s.mutex, as for the
 // functions below.
 func (s *Service) schedule(c *Consumer) {
@@ -64,47 +81,26 @@ func (s *Service) schedule(c *Consumer) {
 			continue
 		}
 		queue.isScheduled = true
-		s.submitTurn(class(index), &queue.flow, func() (read func() int) {
-			queue.isScheduled = false
-			if len(queue.tasks) == 0 || !c.hasWindow() {
-				return nil
+		s.config.Scheduler.Submit(class(index), &queue.flow, func() time.Duration {
+			t := s.takeTask(c, queue)
+			if t == nil {
+				return 0
 			}
-			t := queue.tasks[0]
-			queue.tasks[0], queue.tasks = nil, queue.tasks[1:]
-			s.stats.QueuedRequestCount--
-			s.startRunning(t)
-			s.schedule(c)
-			return func() int { return s.runTask(t) }
+			defer s.turns.Done()
+			return time.Duration(s.runTask(t)) * sendCostPerByte
 		})
 	}
 }
 
-// submitTurn has the scheduler call selectRead under s.mutex, and then the read that it returns, if any, without
-// the mutex. read returns the number of bytes that it delivered.
-func (s *Service) submitTurn(class class, flow *admission.Flow, selectRead func() (read func() int)) {
-	s.config.Scheduler.Submit(class, flow, func() time.Duration {
-		var read func() int
-		s.mutex.Lock()
-		if !s.isClosed {
-			read = selectRead()
-			s.turns.Add(1)
-			defer s.turns.Done()
-		}
-		s.mutex.Unlock()
-		if read == nil {
-			return 0
-		}
-		return time.Duration(read()) * sendCostPerByte
-	})
+// isShortOfMemory reports whether the unsent pages, and those being read, exceed Config.MaxUndeliveredBytes.
+func (s *Service) isShortOfMemory() bool {
+	return s.stats.UndeliveredBytes+s.reservedBytes > s.config.MaxUndeliveredBytes
 }
-
-// getCommittedBytes returns what counts against Config.MaxUndeliveredBytes.
-func (s *Service) getCommittedBytes() int64 { return s.stats.UndeliveredBytes + s.reservedBytes }
 
 func (s *Service) startRunning(t *task) {
 	t.isRunning = true
 	t.consumer.runningCount++
-	if s.getCommittedBytes() > s.config.MaxUndeliveredBytes {
+	if s.isShortOfMemory() {
 		t.query.diff.MaxBytes = min(t.query.diff.MaxBytes, smallPageBytes)
 	}
 	s.reservedBytes += int64(t.query.diff.MaxBytes)
@@ -117,17 +113,4 @@ func (s *Service) stopRunning(t *task) {
 		s.reservedBytes -= int64(t.query.diff.MaxBytes)
 		s.schedule(t.consumer)
 	}
-}
-
-// scheduleReadahead reads a page before it is requested, unless requested ones wait.
-func (s *Service) scheduleReadahead(query pageQuery) {
-	if s.config.Scheduler.HasBacklog(bulk) {
-		return
-	}
-	s.submitTurn(bulk, &s.readaheadFlow, func() func() int {
-		if s.config.Scheduler.HasBacklog(bulk) {
-			return nil
-		}
-		return func() int { return s.readPage(&query, nil) }
-	})
 }

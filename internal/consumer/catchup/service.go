@@ -12,12 +12,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
-const (
-	defaultCacheBytes = 64 << 20
-	// DefaultMaxUndeliveredBytes is the default of Config.MaxUndeliveredBytes.
-	DefaultMaxUndeliveredBytes = 384 << 20
-)
-
 // Shard is a local replica. Its callbacks may run on any goroutine; those of this package do not block.
 type Shard interface {
 	GetStore() *history.Store
@@ -37,10 +31,10 @@ type Config struct {
 	GetShard func(shard uint32) (Shard, error)
 	// Scheduler runs the reads that are not inline.
 	Scheduler *admission.Scheduler
-	// CacheBytes bounds the page cache. 0 means 64 MiB.
+	// CacheBytes bounds the page cache.
 	CacheBytes int64
 	// MaxUndeliveredBytes is the node's budget for results that are not yet released. Beyond it, each
-	// consumer is limited to one small page. 0 means 384 MiB.
+	// consumer is limited to one small page.
 	MaxUndeliveredBytes int64
 	Logger              *slog.Logger
 }
@@ -53,8 +47,8 @@ type Stats struct {
 	ConsumerCount, QueuedRequestCount int
 	UndeliveredBytes, CacheBytes      int64
 	// LivePages and BulkPages count delivered pages, and SharedPages those that needed no read of their
-	// own. ReadaheadPages counts pages that were read before they were requested.
-	LivePages, BulkPages, SharedPages, ReadaheadPages    uint64
+	// own.
+	LivePages, BulkPages, SharedPages                    uint64
 	BytesServed, NodesRead, ChangeEntriesRead, BytesRead uint64
 	ResnapshotCount, OverloadedCount, ReadErrorCount     uint64
 }
@@ -65,9 +59,8 @@ type Service struct {
 	// turns counts the running tasks of the scheduler.
 	turns sync.WaitGroup
 
-	mutex         sync.Mutex // Guards the fields below.
-	isClosed      bool
-	readaheadFlow admission.Flow
+	mutex    sync.Mutex // Guards the fields below.
+	isClosed bool
 	// inlineCount is the number of live pages that are being read on their callers' goroutines.
 	inlineCount int
 	// reservedBytes sums the page sizes of the running tasks, of which any number may wait for one read.
@@ -79,9 +72,8 @@ type Service struct {
 // NewService returns an idle Service.
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.MaxUndeliveredBytes = cmp.Or(config.MaxUndeliveredBytes, DefaultMaxUndeliveredBytes)
 	s := &Service{config: config}
-	s.cache = pageCache{entries: map[string]*cacheEntry{}, maxBytes: cmp.Or(config.CacheBytes, defaultCacheBytes)}
+	s.cache = pageCache{entries: map[string]*cacheEntry{}, maxBytes: config.CacheBytes}
 	return s
 }
 

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -81,6 +82,7 @@ func newTestShard(t testing.TB, config Config) *testShard {
 	var err error
 	s.store, _, err = environment.Open("/shard")
 	require.NoError(t, err)
+	config.CacheBytes, config.MaxUndeliveredBytes = cmp.Or(config.CacheBytes, 64<<20), cmp.Or(config.MaxUndeliveredBytes, 256<<20)
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.GetShard = func(uint32) (Shard, error) { return s, nil }
 	config.Scheduler = admission.NewScheduler(t.Context(), &s.controller, 8)
@@ -136,7 +138,7 @@ func (c testConsumer) requireDiff(t *testing.T, request *rootdiffv1.PageRead, ke
 	for isDone := false; !isDone; pageCount++ {
 		result := c.readPage(request)
 		require.Nil(t, result.Error)
-		require.LessOrEqual(t, len(result.Changes), maxPageBytes+2*valueBytes)
+		require.LessOrEqual(t, len(result.Changes), wire.RangeBytes+2*valueBytes)
 		var change wire.Change
 		for reader := wire.NewChangeReader(result.Changes); reader.Next(&change); index++ {
 			require.True(t, bytes.Equal(formatKey(index), change.Key), "change %d has key %q", index, change.Key)
@@ -253,26 +255,11 @@ func TestReplicaThatIsCatchingUpRefusesATargetThatItLacks(t *testing.T) {
 	})
 }
 
-func TestReadaheadPredictsTheClientsPageSizes(t *testing.T) {
-	runShard(t, Config{}, func(t *testing.T, s *testShard) {
-		consumer, to := s.openConsumer(), s.publishKeys(2000, 1)
-		var lastKey []byte
-		for _, pageBytes := range []uint32{64 << 10, 128 << 10, 512 << 10, 512 << 10} {
-			lastKey = consumer.readPage(&rootdiffv1.PageRead{To: to, AfterKey: lastKey, MaxBytes: pageBytes}).LastKey
-			synctest.Wait()
-		}
-		require.EqualValues(t, 3, s.service.Stats().SharedPages)
-	})
-}
-
 func TestIdenticalPagesAreReadOnce(t *testing.T) {
 	runShard(t, Config{}, func(t *testing.T, s *testShard) {
 		from, to := s.publishKeys(1, 1), s.publishKeys(3000, 10_000)
 		request := &rootdiffv1.PageRead{From: from, To: to}
 		first := s.openConsumer()
-		first.readPage(request)
-		synctest.Wait()
-		require.EqualValues(t, 1, s.service.Stats().ReadaheadPages)
 		pageCount := first.requireDiff(t, request, 3000)
 		synctest.Wait()
 		before := s.service.Stats()
@@ -355,12 +342,12 @@ func TestTooManyRequestsAreOverloaded(t *testing.T) {
 				overloadedCount.Add(1)
 			}
 		})
-		for range maxPendingBytes / taskOverheadBytes {
+		for range maxConsumerBytes / admission.MessageOverheadBytes {
 			consumer.Submit([]*rootdiffv1.PageRead{request})
 		}
 		synctest.Wait()
 		require.NotZero(t, overloadedCount.Load())
-		require.LessOrEqual(t, s.service.Stats().UndeliveredBytes, int64(windowBytes+maxPageBytes))
+		require.LessOrEqual(t, s.service.Stats().UndeliveredBytes, int64(maxConsumerBytes+wire.RangeBytes))
 	})
 }
 

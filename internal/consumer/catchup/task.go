@@ -32,6 +32,7 @@ type task struct {
 	consumer    *Consumer
 	request     *rootdiffv1.PageRead
 	weightBytes int
+	receivedAt  time.Time
 	shard       Shard
 	query       pageQuery
 	class       class
@@ -55,7 +56,7 @@ func (t *task) parseRequest() (err error) {
 	}
 	*diff = history.DiffRequest{
 		AfterKey: request.AfterKey, EndKey: request.EndKey, Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
-		MaxBytes: int(min(cmp.Or(request.MaxBytes, maxPageBytes), wire.MaxPageBytes)), MaxChanges: int(request.MaxChanges),
+		MaxBytes: int(min(cmp.Or(request.MaxBytes, wire.RangeBytes), wire.MaxPageBytes)), MaxChanges: int(request.MaxChanges),
 		IncludesRevertedKeys: request.IncludesRevertedKeys,
 	}
 	if prefixes := request.Prefixes; len(prefixes) > 1 || len(prefixes) == 1 && len(prefixes[0]) == 0 {
@@ -234,7 +235,10 @@ func (t *task) complete(entry *cacheEntry, err error) {
 		result.To = t.query.diff.To.ToProto()
 	}
 	result.FromAgeMs = t.getFromAgeMs(&page.DiffPage)
-	t.finish(result, entry.buffer)
+	if t.class == bulk {
+		result.BulkServiceUs = uint64(max(time.Since(t.receivedAt).Microseconds(), 1))
+	}
+	t.finish(result)
 }
 
 func (t *task) handleReadError(err error) {
@@ -269,20 +273,17 @@ func (t *task) failWithResnapshot(format string, arguments ...any) {
 }
 
 func (t *task) fail(err error) {
-	t.finish(&rootdiffv1.PageReadResult{Error: apierror.ToProto(err)}, nil)
+	t.finish(&rootdiffv1.PageReadResult{Error: apierror.ToProto(err)})
 }
 
-// finish delivers the task's only result, and passes the reference to its buffer, if any, to the consumer.
-func (t *task) finish(result Result, buffer *pageBuffer) {
+// finish delivers the task's only result.
+func (t *task) finish(result Result) {
 	c := t.consumer
 	s := c.service
 	s.mutex.Lock()
 	c.pendingBytes -= t.weightBytes
 	isClosed := c.isClosed
 	if !isClosed {
-		if buffer != nil {
-			c.buffers[result] = buffer
-		}
 		c.undeliveredBytes += len(result.Changes)
 		s.stats.UndeliveredBytes += int64(len(result.Changes))
 		s.stats.BytesServed += uint64(len(result.Changes))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // Priority orders the reservations that wait for a Budget, and selects the workers of a Scheduler.
@@ -25,12 +26,10 @@ const (
 	priorityCount
 )
 
-// maxInteractiveBytes is the size of the largest Interactive request or value.
-const maxInteractiveBytes = 64 << 10
-
-// GetPriority returns the priority of a request or value of byteCount bytes.
+// GetPriority returns the priority of a request or value of byteCount bytes. Up to the size of a live
+// diff's page it is Interactive.
 func GetPriority(byteCount int) Priority {
-	if byteCount > maxInteractiveBytes {
+	if byteCount > wire.FirstPageBytes {
 		return Bulk
 	}
 	return Interactive

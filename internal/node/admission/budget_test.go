@@ -17,6 +17,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const mebibyte = 1 << 20
@@ -29,7 +31,7 @@ func newTestBudget(limitBytes int64, connectionsByAddress map[net.Addr]net.Conn)
 }
 
 func TestOnlyTheOldestStallsBeyondTheLimitAreClosed(t *testing.T) {
-	const heldBytes, stalledBytes = mebibyte, 2 * (mebibyte + streamOverheadBytes)
+	const heldBytes, stalledBytes = mebibyte, 2 * (mebibyte + StreamOverheadBytes)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -104,7 +106,7 @@ func TestSlowUploadIsEvictedOnlyForAWaiter(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.Zero(t, budget.Stats().EvictionCount)
-		require.NoError(t, budget.OpenAccount(t.Context(), nil).Reserve(t.Context(), Interactive, maxInteractiveBytes, 0))
+		require.NoError(t, budget.OpenAccount(t.Context(), nil).Reserve(t.Context(), Interactive, wire.FirstPageBytes, 0))
 		require.NoError(t, budget.OpenAccount(t.Context(), nil).Reserve(t.Context(), Bulk, mebibyte, 2*checkInterval))
 		close(finish)
 		uploads.Wait()

@@ -18,8 +18,8 @@ import (
 const (
 	stallThreshold = 250 * time.Millisecond
 	checkInterval  = 100 * time.Millisecond
-	// streamOverheadBytes estimates the goroutine stacks and transport state of a stream.
-	streamOverheadBytes = 32 << 10
+	// StreamOverheadBytes estimates the goroutine stacks and transport state of a stream.
+	StreamOverheadBytes = 32 << 10
 )
 
 // scheduleCheck requires b.mutex.
@@ -86,7 +86,7 @@ func (b *Budget) findStalls() map[evictionUnit]stall {
 				continue
 			}
 		}
-		estimatedBytes := streamOverheadBytes
+		estimatedBytes := StreamOverheadBytes
 		if account.estimateBytes != nil {
 			estimatedBytes += account.estimateBytes()
 		}

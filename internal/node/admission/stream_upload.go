@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"strings"
+
 	"google.golang.org/grpc"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -8,13 +10,14 @@ import (
 )
 
 // maxUntrackedMessageBytes is the size up to which a stream's message takes no lock. It holds no more than the stream itself.
-const maxUntrackedMessageBytes = streamOverheadBytes
+const maxUntrackedMessageBytes = StreamOverheadBytes
 
-// NewStreamUploadInterceptor makes each large message that a stream of method receives a transfer, from its
-// header to its last byte. An idle stream has none. It must be the server's first stream interceptor.
-func (b *Budget) NewStreamUploadInterceptor(method string) grpc.StreamServerInterceptor {
+// NewStreamUploadInterceptor makes each large message that a client's stream receives a transfer, from its
+// header to its last byte. An idle stream has none. It must be the server's first stream interceptor. The
+// streams between nodes, whose methods begin with peerPrefix, are left alone: replication never yields.
+func (b *Budget) NewStreamUploadInterceptor(peerPrefix string) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if info.FullMethod != method {
+		if !info.IsClientStream || strings.HasPrefix(info.FullMethod, peerPrefix) {
 			return handler(service, stream)
 		}
 		// The responses have another account, so that reading them does not count as progress of an upload.

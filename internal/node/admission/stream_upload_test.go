@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
@@ -23,8 +24,8 @@ func TestOnlyIncompleteMessagesCauseTheRefusalOfALargeMessage(t *testing.T) {
 		require.NoError(t, large.BeginReceive(16*mebibyte))
 		require.EqualValues(t, 24*mebibyte, budget.Stats().UsedBytes)
 		require.Equal(t, apierror.Overloaded, apierror.Convert(other.BeginReceive(mebibyte)).Code)
-		require.NoError(t, other.BeginReceive(maxInteractiveBytes))
-		other.EndReceive(maxInteractiveBytes)
+		require.NoError(t, other.BeginReceive(wire.FirstPageBytes))
+		other.EndReceive(wire.FirstPageBytes)
 		large.EndReceive(16 * mebibyte)
 		require.NoError(t, other.BeginReceive(mebibyte))
 		other.EndReceive(mebibyte)

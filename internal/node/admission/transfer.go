@@ -6,8 +6,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
-// messageOverheadBytes estimates what gRPC allocates for a queued message beside its encoding.
-const messageOverheadBytes = 512
+// MessageOverheadBytes estimates what a queued request or response takes beside its encoding.
+const MessageOverheadBytes = 512
 
 // transferState describes the reads and writes of an Account that wait for its client.
 type transferState struct {
@@ -87,7 +87,7 @@ type trackedMessage struct {
 func (m *trackedMessage) GetMessage() any { return m.message }
 
 func (m *trackedMessage) HandleEncoding(byteCount int) {
-	m.message, m.heldBytes = nil, byteCount+messageOverheadBytes
+	m.message, m.heldBytes = nil, byteCount+MessageOverheadBytes
 	m.account.BeginTransfer(m.heldBytes)
 }
 

@@ -19,17 +19,13 @@ const (
 	shortDiffBytes = 2 * wire.FirstPageBytes
 	// longDiffBytes covers the page that is being sent and the next. Those after it, of all diffs, scans and
 	// follows, share the embedded client's Config.ReadAheadBytes, and do without when that is used up.
-	longDiffBytes = 3 << 20
+	longDiffBytes = wire.RangeBytes + wire.MaxPageBytes
 	// oneShardScanBytes adds the chunks that are being encoded, and the page that they refer to.
 	oneShardScanBytes = 2 * longDiffBytes
 	// allShardScanBytes covers two pages of every shard.
 	allShardScanBytes = 32 << 20
-	// streamBytes and streamBytesPerShard cover the goroutines and the state of a watch or follow.
-	streamBytes         = 32 << 10
+	// streamBytesPerShard covers the state of a watch or follow.
 	streamBytesPerShard = 384
-
-	// maxPendingWriteBytes keeps the writes to unavailable shards, which no eviction ends, from filling the budget.
-	maxPendingWriteBytes = 256 << 20
 
 	// A write is refused after waiting for writeReserveTimeout, and a get or scan after readReserveTimeout.
 	// Diffs and follows wait as long as their clients do.
@@ -80,5 +76,5 @@ func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account,
 	if err != nil {
 		return err
 	}
-	return account.ReserveResident(streamBytes + len(shards)*streamBytesPerShard + requestBytes)
+	return account.ReserveResident(admission.StreamOverheadBytes + len(shards)*streamBytesPerShard + requestBytes)
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
-	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
@@ -73,9 +72,10 @@ func (c *Config) getClientBudgetBytes() int64 {
 
 // getMaxUndeliveredBytes returns the size of the unsent pages from which pages become small. It is well
 // below getClientBudgetBytes, so that slow consumers get small pages before any is disconnected.
-func (c *Config) getMaxUndeliveredBytes() int64 {
-	return min(c.getClientBudgetBytes()/2, catchup.DefaultMaxUndeliveredBytes)
-}
+func (c *Config) getMaxUndeliveredBytes() int64 { return c.getClientBudgetBytes() / 4 }
+
+// getReadAheadBytes returns the budget of the pages that the gateway's long diffs request ahead of time.
+func (c *Config) getReadAheadBytes() int64 { return c.getClientBudgetBytes() / 8 }
 
 // addPeer identifies an HTTP connection to the budget as gRPC does.
 func addPeer(ctx context.Context, connection net.Conn) context.Context {

@@ -76,7 +76,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	}
 
 	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)
-	trackUploads := grpc.ChainStreamInterceptor(n.budget.NewStreamUploadInterceptor(rootdiffv1.Replica_Exchange_FullMethodName))
+	trackUploads := grpc.ChainStreamInterceptor(n.budget.NewStreamUploadInterceptor(auth.PeerMethodPrefix))
 	// trackUploads replaces RecvMsg, so the authenticator must wrap its stream to check for a revoked token.
 	options := slices.Concat(rpc.NewServerOptions(), []grpc.ServerOption{trackUploads}, n.newLimitOptions(), authenticator.NewServerOptions(reserveUpload), n.newStartupInterceptors())
 	if n.certificates != nil {

@@ -68,6 +68,3 @@ func (c *Config) getHistoryConfig() history.Config {
 // getIdempotencyIndexBytes returns the budget of the filters of idempotency keys. At the default
 // limit of 3.5 GiB it covers 230 million keys, which 300,000 replicated writes a second leave on a node.
 func (c *Config) getIdempotencyIndexBytes() int64 { return c.MemoryLimitBytes / 10 }
-
-// getReadAheadBytes returns the budget of the pages that the gateway's long diffs request ahead of time.
-func (c *Config) getReadAheadBytes() int64 { return min(c.MemoryLimitBytes/32, 256<<20) }

@@ -10,7 +10,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -219,7 +218,7 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) error {
 }
 
 func isLargePage(page *rootdiffv1.PageReadResult) bool {
-	return len(page.Changes) >= minSharedChangesBytes && !catchup.IsBorrowed(page)
+	return len(page.Changes) >= minSharedChangesBytes
 }
 
 // encodeResponses returns what to send for the encoded writes and message. The result refers to the changes

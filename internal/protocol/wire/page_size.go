@@ -1,8 +1,8 @@
 package wire
 
 // The sizes of a diff's pages depend only on the position in the diff, so the requests of all clients are
-// identical and a node can read ahead. They start small because Follow reserves a whole page for each of
-// many shards at once. See journal/catch-up-admission.md.
+// identical and share a node's cache. They start small because Follow reserves a whole page for each of
+// many shards at once.
 const (
 	FirstPageBytes  = 64 << 10
 	secondPageBytes = 128 << 10
@@ -22,13 +22,4 @@ func GetNextPageBytes(pageBytes int) int {
 		return FullPageBytes
 	}
 	return pageBytes
-}
-
-// GetConstantPageBytes returns the largest size up to limitBytes for a reader whose pages all have one size,
-// such as a scan. It avoids the sizes after which a node reads a larger page ahead.
-func GetConstantPageBytes(limitBytes int) int {
-	if GetNextPageBytes(limitBytes) != limitBytes {
-		return limitBytes - 1
-	}
-	return min(limitBytes, FullPageBytes)
 }

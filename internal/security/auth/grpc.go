@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	peerMethodPrefix   = "/rootdiff.peer."
+	// PeerMethodPrefix begins the names of the methods that only nodes may call.
+	PeerMethodPrefix   = "/rootdiff.peer."
 	healthMethodPrefix = "/grpc.health."
 )
 
@@ -48,7 +49,7 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 		}
 	}
 	ctx, cancel, err := a.authenticate(ctx, getAuthorization(ctx), connection)
-	if err == nil && strings.HasPrefix(method, peerMethodPrefix) {
+	if err == nil && strings.HasPrefix(method, PeerMethodPrefix) {
 		if err = GetPrincipal(ctx).CheckRight(Peer); err != nil {
 			cancel()
 		}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// simulateLink has clientCount clients read for 20 s through one FIFO link, after baseLatency for the node and the
+// distance. It returns the longest queueing delay and each client's bytes in the last 10 s.
+func simulateLink(clientCount int, bytesPerSecond float64, baseLatency time.Duration) (maxDelay time.Duration, receivedBytes []int) {
+	type page struct {
+		client, byteCount int
+		sentAt, arrivesAt time.Duration
+	}
+	var (
+		pages           []page
+		now, linkFreeAt time.Duration
+	)
+	windows, receivedBytes := make([]bulkWindow, clientCount), make([]int, clientCount)
+	requestPages := func(client int) {
+		for window := &windows[client]; window.hasRoom(); {
+			byteCount := min(int(window.getRangePageBytes()), wire.RangeBytes)
+			window.inFlightBytes += byteCount
+			linkFreeAt = max(linkFreeAt, now+baseLatency) + time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second))
+			pages = append(pages, page{client, byteCount, now, linkFreeAt})
+		}
+	}
+	for client := range windows {
+		requestPages(client)
+	}
+	for ; now < 20*time.Second; pages = pages[1:] {
+		arrived := pages[0]
+		now = arrived.arrivesAt
+		window, latency := &windows[arrived.client], now-arrived.sentAt
+		window.recordPage(arrived.byteCount, latency, latency-baseLatency)
+		window.inFlightBytes -= arrived.byteCount
+		requestPages(arrived.client)
+		if now > 10*time.Second {
+			maxDelay = max(maxDelay, latency-baseLatency)
+			receivedBytes[arrived.client] += arrived.byteCount
+		}
+	}
+	return maxDelay, receivedBytes
+}
+
+func TestBulkWindowsFillALinkAndKeepItsQueueShort(t *testing.T) {
+	for _, test := range []struct {
+		name                  string
+		clientCount           int
+		bytesPerSecond        float64
+		baseLatency, maxDelay time.Duration
+	}{
+		{"one client", 1, 750e6, 5 * time.Millisecond, 25 * time.Millisecond},
+		{"a distant or busy node", 1, 750e6, 150 * time.Millisecond, 25 * time.Millisecond},
+		{"a slow link", 1, 4e6, 5 * time.Millisecond, 50 * time.Millisecond},
+		{"the fleets of one machine", 22, 750e6, 10 * time.Millisecond, 40 * time.Millisecond},
+		{"all consumers of one machine", 188, 750e6, 10 * time.Millisecond, 60 * time.Millisecond},
+	} {
+		maxDelay, receivedBytes := simulateLink(test.clientCount, test.bytesPerSecond, test.baseLatency)
+		totalBytes := 0
+		for _, byteCount := range receivedBytes {
+			totalBytes += byteCount
+		}
+		assert.LessOrEqual(t, maxDelay, test.maxDelay, test.name)
+		assert.Greater(t, float64(totalBytes), 0.85*10*test.bytesPerSecond, test.name)
+		assert.Less(t, slices.Max(receivedBytes), 2*slices.Min(receivedBytes), test.name)
+	}
+}
+
+func TestLongDiffRequestsLessWhileItsPagesAreDelayedInTransit(t *testing.T) {
+	t.Parallel()
+	fake, client, expected := startSplittingCluster(t, Config{})
+	var lastPageBytes uint32
+	pageCounts := map[uint32]int{}
+	fake.runLocked(func() {
+		fake.modifyPage = func(node *fakeNode, request *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) {
+			applyRangeFields(t, request, page, func() int { return fakePageChanges - 1 })
+			// The second page of a node has its shortest transit, since the first may wait for a connection.
+			page.BulkServiceUs, lastPageBytes = 1, request.MaxBytes
+			pageCounts[node.id]++
+			if pageCounts[node.id] > 2 {
+				time.Sleep(5 * targetBulkDelay)
+			}
+		}
+	})
+	actual, _, err := readDiff(t, client, DiffOptions{}, 0)
+	require.NoError(t, err)
+	assert.Equal(t, expected, actual)
+	fake.runLocked(func() { assert.Less(t, lastPageBytes, uint32(wire.FullPageBytes)) })
+}
