@@ -117,6 +117,10 @@ func buildPage(r *reader, request DiffRequest) (page DiffPage, err error) {
 	b := pageBuilderPool.Get().(*pageBuilder)
 	defer b.release()
 	b.reader, b.request, b.lastKey = r, request, request.AfterKey
+	// Old values are each in another block, and would only replace the blocks of the new ones.
+	if !request.OldValues {
+		r.blocks.Shared = r.store.environment.blocks
+	}
 	page.FromSupersededClockMs, err = b.addSources()
 	if err != nil {
 		return page, err

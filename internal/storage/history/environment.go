@@ -70,6 +70,7 @@ type Environment struct {
 	policy policy
 	files  *segment.FileCache
 	cache  *otter.Cache[cacheKey, cacheEntry]
+	blocks *blockCache
 
 	// sealedBytes is the size of the memtables whose flush is waiting or running.
 	sealedBytes atomic.Int64
@@ -95,14 +96,16 @@ type Environment struct {
 	lastStoreID uint64
 }
 
-// cacheKey names a stored record, the fences of a run, or a merged block by its segment, first ordinal and size.
+// cacheKey names a stored record, the fences of a run, a merged block by its segment, first ordinal and size, or
+// the tree diff of two checkpoints.
 // A storeID is never reused, so a closed store's entries are unreachable. They stay, within the
 // cache's budget, until they are evicted.
 type cacheKey struct {
-	storeID        uint64
-	locator        tree.Locator
-	mergedSetCount int
-	run            *runFile
+	storeID              uint64
+	locator              tree.Locator
+	mergedSetCount       int
+	lastCheckpointNumber uint32
+	run                  *runFile
 }
 
 // cacheEntry holds one of a tree node, a section of a segment's index, a merged block and the fences of a run.
@@ -166,6 +169,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 			MaximumWeight: uint64(config.CacheBytes),
 			Weigher:       weighCacheEntry,
 		}),
+		blocks:          newBlockCache(config.MemoryBytes / 8),
 		flushTurn:       make(chan struct{}, 1),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, compactionSlotCount),
@@ -191,6 +195,7 @@ func (e *Environment) runMaintenance() {
 		case <-e.stop:
 			return
 		case now := <-ticker.C:
+			e.blocks.clearIfUnused()
 			e.mutex.Lock()
 			for store := range e.stores {
 				store.releaseDurableMemtable(now)

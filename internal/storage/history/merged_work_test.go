@@ -23,3 +23,18 @@ func TestMergedDiffWorkFollowsChangedKeys(t *testing.T) {
 		require.Less(t, total.BytesRead, maxBytesPerChange*changedKeyCount, "%d keys", keyCount)
 	}
 }
+
+func TestDiffFromTheEndOfABulkLoadSkipsItsKeys(t *testing.T) {
+	t.Parallel()
+	const keyCount, changedKeyCount = 100_000, 10
+	w := newMergingWorkload(t, vfs.NewMem(), keyCount)
+	from := w.getRoot(0)
+	w.write(changedKeyCount)
+	w.writeAndMerge(3, 1)
+	current := w.store.view.Load()
+	run := current.runs[current.findRunIndex(from.Generation)]
+	require.Less(t, run.StartGeneration+10, from.Generation, "the run has a part of the load")
+	total := w.sumPages(DiffRequest{From: &from, To: w.getRoot(0)})
+	require.Equal(t, changedKeyCount+3, total.ChangeCount)
+	require.Less(t, total.ChangeEntriesRead, 100*total.ChangeCount)
+}

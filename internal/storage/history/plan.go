@@ -119,7 +119,11 @@ func (p *plan) addRuns(r *reader, from, to locatedRoot, keepsTransientKeys bool)
 
 func (p *plan) addRun(r *reader, index int, source runSource) error {
 	source.run, source.runNumber, source.skipCount = r.getRunReader(index), uint16(index+1), &p.entriesRead
-	source.run.scan.groupIndex, source.run.scan.isValid = -1, false
+	cursor := &source.run.scan
+	cursor.groupIndex, cursor.isValid, cursor.minGeneration = -1, false, 0
+	if startGeneration := source.run.file.StartGeneration; source.from > startGeneration {
+		cursor.minGeneration = source.from - startGeneration + 1
+	}
 	p.sources = append(p.sources, &source)
 	return r.loadFences(source.run)
 }
@@ -138,7 +142,30 @@ func (p *plan) addSegments(r *reader, from, to point) error {
 	if err := p.addChangeSets(r, from, point{number: first.Number + 1}); err != nil {
 		return err
 	}
-	return p.addFromTree(r, first.getTreeRef(), last, to)
+	if max(first.KeyCount, last.KeyCount) > r.store.environment.policy.maxCachedDiffKeys {
+		return p.addFromTree(r, first.getTreeRef(), last, to)
+	}
+	changes, err := p.readCheckpointDiff(r, first, last)
+	if err != nil {
+		return err
+	}
+	p.sources = append(p.sources, &listSource{changeList: *changes})
+	return p.addChangeSets(r, point{number: last.Number + 1}, to)
+}
+
+// readCheckpointDiff returns the whole tree diff of two checkpoints, through the shared cache.
+func (p *plan) readCheckpointDiff(r *reader, first, last *boundary) (*changeList, error) {
+	entry, err := r.readCached(cacheKey{locator: makeLocator(first.Number, 0), lastCheckpointNumber: last.Number}, func() (cacheEntry, error) {
+		changes := new(changeList)
+		p.trees = treeSource{reader: r, from: first.getTreeRef(), to: last.getTreeRef()}
+		p.trees.seek(tree.Range{})
+		for next := (change{}); ; changes.appendChange(next.key, next.transition) {
+			if found, err := p.trees.next(&next); !found {
+				return cacheEntry{merged: changes}, err
+			}
+		}
+	})
+	return entry.merged, err
 }
 
 // prefersIndexes reports whether a range of unmerged segments is short, and has fewer changes than the tree has keys.

@@ -47,6 +47,8 @@ type policy struct {
 	// A diff reads the change indexes of up to maxIndexedSegments after the runs, and otherwise compares trees. The indexes
 	// are sequential, while a tree diff reads old leaves from all over the files. Only a backlog of merges exceeds it.
 	maxIndexedSegments uint32
+	// The tree diffs of up to maxCachedDiffKeys keys are cached whole. Consumers at different roots share them.
+	maxCachedDiffKeys uint64
 	// minBaseMergeBytes keeps a small base from producing many small undo runs.
 	minBaseMergeBytes uint64
 	// Merged segments are compacted at maxMergedFiles files, or at nodeGarbageRatio times the size of the tree.
@@ -90,6 +92,7 @@ var defaultPolicy = policy{
 	forwardTier:             failpoint.SelectLimit(tierPolicy{10, 8}, tierPolicy{3, 2}),
 	undoTier:                failpoint.SelectLimit(tierPolicy{16, 6}, tierPolicy{3, 2}),
 	maxIndexedSegments:      failpoint.SelectLimit[uint32](64, 4),
+	maxCachedDiffKeys:       failpoint.SelectLimit[uint64](4096, 256),
 	minBaseMergeBytes:       failpoint.SelectLimit[uint64](32<<20, 16<<10),
 	maxMergedFiles:          failpoint.SelectLimit(192, 8),
 	nodeGarbageRatio:        4,

@@ -34,7 +34,7 @@ var runKindNames = [...]string{undoRun: "undo", baseRun: "base", forwardRun: "fo
 // The streams of a run. Their IDs are part of the format.
 const (
 	keyStream        = iota + 1 // one block per group of entries
-	fenceStream                 // the last key of each group
+	fenceStream                 // the last key and the latest generation of each group
 	primaryStream               // per key: the last value, or in an undo run the value before
 	versionStream               // per key: the versions before the last
 	earlierStream               // the values of those versions
@@ -54,7 +54,7 @@ func (k runKind) getStreamFormat(id uint8) segment.StreamFormat {
 	case k == undoRun:
 		format.BlockBytes = 16 << 10
 	case id == keyStream:
-		format.BlockBytes = 2 << 10
+		format.BlockBytes = 1 << 10
 	}
 	return format
 }

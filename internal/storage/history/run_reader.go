@@ -20,7 +20,7 @@ const (
 	mergedOffset = math.MaxUint32
 )
 
-// fenceList holds the last key of each group of a run.
+// fenceList holds the last key and the latest generation of each group of a run.
 type fenceList struct {
 	encoded []byte
 	offsets []uint32 // of each length-prefixed key
@@ -29,6 +29,13 @@ type fenceList struct {
 func (l *fenceList) getKey(groupIndex int) []byte {
 	decoder := entryDecoder{l.encoded, int(l.offsets[groupIndex])}
 	return decoder.readBytes(decoder.readUvarint())
+}
+
+// getGeneration returns the group's latest version, as a distance from the run's start.
+func (l *fenceList) getGeneration(groupIndex int) uint64 {
+	decoder := entryDecoder{l.encoded, int(l.offsets[groupIndex])}
+	decoder.readBytes(decoder.readUvarint())
+	return decoder.readUvarint()
 }
 
 // runReader holds a reader's positions and buffers in one run.
@@ -86,6 +93,7 @@ func (r *reader) loadFences(run *runReader) error {
 		for index := range fences.offsets {
 			fences.offsets[index] = uint32(decoder.offset)
 			decoder.readBytes(decoder.readUvarint())
+			decoder.readUvarint()
 		}
 		if decoder.offset != len(decoder.data) {
 			return cacheEntry{}, run.makeDecodeError("fences")
@@ -106,6 +114,9 @@ type runCursor struct {
 	keys       segment.StreamReader
 	groupIndex int // -1 before the first seek
 	group      entryDecoder
+	// minGeneration makes the cursor skip the groups whose versions all precede that distance from the run's start.
+	// A diff from the end of a bulk load then reads one group for each later write, and not the whole run.
+	minGeneration uint64
 
 	// The current entry, if isValid. A base run has only last.
 	isValid      bool
@@ -129,6 +140,14 @@ func (c *runCursor) findGroup(key []byte) int {
 	return first + sort.Search(len(fences.offsets)-first, func(index int) bool { return bytes.Compare(fences.getKey(first+index), key) >= 0 })
 }
 
+// skipOldGroups returns the first group from index on that reaches minGeneration.
+func (c *runCursor) skipOldGroups(index int) int {
+	for fences := c.run.fences; c.minGeneration > 0 && index < len(fences.offsets) && fences.getGeneration(index) < c.minGeneration; {
+		index++
+	}
+	return index
+}
+
 // seekForward moves to the first entry at or after key, and never backward.
 func (c *runCursor) seekForward(key []byte) error {
 	if c.isValid && bytes.Compare(c.key, key) >= 0 || c.groupIndex == len(c.run.fences.offsets) {
@@ -148,7 +167,7 @@ func (c *runCursor) advanceEntry() error {
 	c.isValid = false
 	group, file := &c.group, c.run.file
 	if !group.hasUnread() {
-		c.groupIndex++
+		c.groupIndex = c.skipOldGroups(c.groupIndex + 1)
 		if c.groupIndex == len(c.run.fences.offsets) {
 			return nil
 		}

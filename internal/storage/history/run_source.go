@@ -32,7 +32,7 @@ type runSource struct {
 func (s *runSource) seek(keyRange tree.Range) {
 	s.keyRange, s.isSeekNeeded = keyRange, true
 	cursor := &s.run.scan
-	cursor.keys.Prefetch(uint64(cursor.findGroup(keyRange.Start)), 2)
+	cursor.keys.Prefetch(uint64(cursor.skipOldGroups(cursor.findGroup(keyRange.Start))), 2)
 }
 
 func (s *runSource) next(current *change) (bool, error) {

@@ -17,6 +17,8 @@ type runWriter struct {
 	description runMetadata
 	streams     [streamCount]*segment.Stream
 	groupBytes  int
+	// groupGeneration is the latest version in group, as a distance from the run's start.
+	groupGeneration uint64
 
 	group, previousKey, buffer []byte
 }
@@ -90,7 +92,7 @@ func (w *runWriter) assertOrder(key []byte, states []keyVersion) {
 func (w *runWriter) addVersions(r *reader, key []byte, states []keyVersion) error {
 	generation := w.description.StartGeneration
 	field := (states[len(states)-1].generation - generation) << 1
-	w.group = appendKeyState(w.group, &states[0])
+	w.group, w.groupGeneration = appendKeyState(w.group, &states[0]), max(w.groupGeneration, field>>1)
 	if len(states) == 2 {
 		w.group = binary.AppendUvarint(w.group, field)
 		return nil
@@ -119,8 +121,8 @@ func (w *runWriter) copyValue(r *reader, key []byte, value valueRef, streamID in
 
 func (w *runWriter) finishGroup() {
 	w.streams[keyStream].AppendBlock(w.group)
-	w.streams[fenceStream].Append(wire.AppendBytes(w.group[:0], w.previousKey))
-	w.group, w.previousKey = w.group[:0], w.previousKey[:0]
+	w.streams[fenceStream].Append(binary.AppendUvarint(wire.AppendBytes(w.group[:0], w.previousKey), w.groupGeneration))
+	w.group, w.previousKey, w.groupGeneration = w.group[:0], w.previousKey[:0], 0
 	w.description.GroupCount++
 }
 

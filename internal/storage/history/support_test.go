@@ -31,7 +31,7 @@ var smallPolicy = func() policy {
 	small.minGarbageBytes, small.compactedFileBytes, small.compactionWindowBytes = 1<<10, 8<<10, 64<<10
 	small.maintenanceInterval = time.Hour
 	small.segmentBatchFiles, small.minBaseMergeBytes, small.maxMergedFiles = 2, 32<<10, 8
-	small.maxIndexedSegments, small.segmentBatchSpread = 4, 0
+	small.maxIndexedSegments, small.segmentBatchSpread, small.maxCachedDiffKeys = 4, 0, 300
 	small.forwardTier, small.undoTier = tierPolicy{3, 2}, tierPolicy{3, 2}
 	small.catalogBatchFiles = 4
 	return small

@@ -69,7 +69,7 @@ func (b *valueBatch) read(r *reader) ([]byte, error) {
 	r.store.environment.runInParallel(partCount, func(index int) {
 		partReader := r.store.acquireReader(r.view)
 		defer partReader.release()
-		partReader.blocks.PrefetchReadCount = r.blocks.PrefetchReadCount
+		partReader.blocks.PrefetchReadCount, partReader.blocks.Shared = r.blocks.PrefetchReadCount, r.blocks.Shared
 		errs[index] = b.readPart(partReader, b.fileReads[index*len(b.fileReads)/partCount:(index+1)*len(b.fileReads)/partCount])
 		bytesRead[index] = partReader.blocks.BytesRead
 	})

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +29,19 @@ type datasetWriter struct {
 	data      *dataset.Dataset
 	generator *dataset.Generator
 	values    [][]byte
+}
+
+func newDatasetWriters(b *testing.B, environment *Environment, storeCount, keyCount int, zipfShare float64) (writers []*datasetWriter) {
+	data, values := dataset.New(dataset.Config{Seed: 1, ShardCount: 1, DepotCount: 4}), make([][]byte, 1<<12)
+	for index := range values {
+		values[index] = data.AppendValue(nil, uint32(index), 1)
+	}
+	directory := b.TempDir()
+	for index := range storeCount {
+		generator := data.NewGenerators(dataset.Traffic{RecordCount: keyCount + index, ZipfShare: zipfShare, Shards: []uint32{0}}, 1)[0]
+		writers = append(writers, &datasetWriter{newWorkload(b, environment, fmt.Sprint(directory, "/", index), 0), data, generator, values})
+	}
+	return writers
 }
 
 func (w *datasetWriter) setWrite(write *Write, operation dataset.Operation) {
@@ -76,16 +90,8 @@ func BenchmarkWritePath(b *testing.B) {
 			if shape.storeCount == 1 {
 				config.MemoryBytes = defaultMemoryBytes
 			}
-			environment, directory := newTestEnvironment(b, config, defaultPolicy), b.TempDir()
-			data, values := dataset.New(dataset.Config{Seed: 1, ShardCount: 1, DepotCount: 4}), make([][]byte, 1<<12)
-			for index := range values {
-				values[index] = data.AppendValue(nil, uint32(index), 1)
-			}
-			writers, startTime := make([]*datasetWriter, shape.storeCount), measureProcessTime(b)
-			for index := range writers {
-				generator := data.NewGenerators(dataset.Traffic{RecordCount: shape.keyCount + index, ZipfShare: shape.zipfShare, Shards: []uint32{0}}, 1)[0]
-				writers[index] = &datasetWriter{newWorkload(b, environment, fmt.Sprint(directory, "/", index), 0), data, generator, values}
-			}
+			environment, startTime := newTestEnvironment(b, config, defaultPolicy), measureProcessTime(b)
+			writers := newDatasetWriters(b, environment, shape.storeCount, shape.keyCount, shape.zipfShare)
 			forEachWriter := func(action func(*datasetWriter)) (diskBytes int64) {
 				for _, w := range writers {
 					action(w)
@@ -131,4 +137,39 @@ func BenchmarkWritePath(b *testing.B) {
 func (s *Store) hasDueWork() bool {
 	base, merges := s.listDueWork(s.view.Load())
 	return base != nil || len(merges) > 0
+}
+
+// BenchmarkDiffsFromDifferentRoots has the shards of the workload catch-up: 390 keys, each written ten times within 20 s.
+func BenchmarkDiffsFromDifferentRoots(b *testing.B) {
+	const rootCount = 780
+	writers := newDatasetWriters(b, newTestEnvironment(b, Config{}, defaultPolicy), 1, 390, 0)
+	for len(writers) < 100 {
+		writers = append(writers, newDatasetWriters(b, writers[0].store.environment, 1, 390, 0)...)
+	}
+	writes, operations := make([]Write, 5), make([]dataset.Operation, 0, 1)
+	for _, w := range writers {
+		w.loadRecords()
+		for range rootCount {
+			for index := range writes {
+				w.setWrite(&writes[index], w.generator.DrawWrite(&dataset.Mix{}, operations)[0])
+			}
+			w.stageWrites(writes)
+			w.publish()
+			for w.store.runningFlushCount.Load() > 0 {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		releaseMemtables(w.store)
+	}
+	var changeCount int
+	var buffer []byte
+	allocate := func(byteCount int) []byte {
+		buffer = slices.Grow(buffer[:0], byteCount)
+		return buffer
+	}
+	for count := 0; b.Loop(); count++ {
+		w := writers[count%len(writers)]
+		changeCount += w.sumPages(DiffRequest{From: new(w.getRoot(rootCount - w.random.IntN(rootCount/2))), To: w.getRoot(0), Allocate: allocate}).ChangeCount
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(changeCount), "ns/key")
 }

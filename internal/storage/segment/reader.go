@@ -12,6 +12,16 @@ const (
 	maxRetainedBlocks = 48 << 20 / BlockBytes
 )
 
+// Block is a decoded block.
+type Block = [BlockBytes]byte
+
+// BlockCache holds immutable blocks. It is safe for concurrent use.
+type BlockCache interface {
+	// GetBlock returns nil if the block is absent.
+	GetBlock(file *File, number uint64) *Block
+	SetBlock(file *File, number uint64, block *Block)
+}
+
 // Reader reads byte ranges of Files through a small direct-mapped cache of decoded blocks. The zero
 // value is ready for use, by one goroutine at a time.
 type Reader struct {
@@ -21,16 +31,20 @@ type Reader struct {
 	// reads have fallen among them. A prefetch suits reads that will cover most of an area, in any order, and
 	// wastes disk bandwidth on isolated ones.
 	PrefetchReadCount int
+	// Shared, unless nil, receives the decoded blocks, and supplies those of other Readers.
+	Shared BlockCache
 
 	slots    [readerSlotCount]readerSlot
-	retained map[uint64]*[BlockBytes]byte // nil before RetainBlocks
-	stored   [maxStoredBlockBytes]byte
+	retained map[uint64]*Block // nil before RetainBlocks
+	// lastShared is the last block from Shared.
+	lastShared readerSlot
+	stored     [maxStoredBlockBytes]byte
 }
 
 type readerSlot struct {
 	file   *File // nil if the slot is empty
 	number uint64
-	block  *[BlockBytes]byte
+	block  *Block
 }
 
 // Reset empties the cache and keeps its memory.
@@ -38,7 +52,7 @@ func (r *Reader) Reset() {
 	for _, block := range r.retained {
 		blockPool.Put(block)
 	}
-	r.retained = nil
+	r.retained, r.Shared, r.lastShared = nil, nil, readerSlot{}
 	if r.BytesRead == 0 {
 		return
 	}
@@ -69,7 +83,7 @@ func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
 	}
 	r.BytesRead += len(stored)
 	if slot.block == nil {
-		slot.block = blockPool.Get().(*[BlockBytes]byte)
+		slot.block = blockPool.Get().(*Block)
 	}
 	block, err := decodeBlock(slot.block[:], number, stored)
 	if err != nil {
@@ -85,13 +99,13 @@ func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
 	return nil
 }
 
-var blockPool = sync.Pool{New: func() any { return new([BlockBytes]byte) }}
+var blockPool = sync.Pool{New: func() any { return new(Block) }}
 
 // RetainBlocks makes the Reader keep up to maxRetainedBlocks blocks until Reset, for a caller that reads
 // a part of some files in random order. The files must not share addresses.
-func (r *Reader) RetainBlocks() { r.retained = map[uint64]*[BlockBytes]byte{} }
+func (r *Reader) RetainBlocks() { r.retained = map[uint64]*Block{} }
 
-func (r *Reader) getBlock(file *File, number uint64) (*[BlockBytes]byte, error) {
+func (r *Reader) getBlock(file *File, number uint64) (*Block, error) {
 	if block := r.retained[number]; block != nil {
 		return block, nil
 	}
@@ -103,10 +117,28 @@ func (r *Reader) getBlock(file *File, number uint64) (*[BlockBytes]byte, error) 
 		r.retained[number] = slot.block
 		return slot.block, nil
 	}
+	if r.Shared != nil {
+		return r.getSharedBlock(file, number)
+	}
 	slot := &r.slots[number*0x9e3779b97f4a7c15>>(64-readerSlotBits)]
 	if slot.file == file && slot.number == number {
 		return slot.block, nil
 	}
 	err := r.loadBlock(slot, file, number)
 	return slot.block, err
+}
+
+func (r *Reader) getSharedBlock(file *File, number uint64) (*Block, error) {
+	slot := &r.lastShared
+	if slot.file == file && slot.number == number {
+		return slot.block, nil
+	}
+	*slot = readerSlot{file, number, r.Shared.GetBlock(file, number)}
+	if slot.block == nil {
+		if err := r.loadBlock(slot, file, number); err != nil {
+			return nil, err
+		}
+		r.Shared.SetBlock(file, number, slot.block)
+	}
+	return slot.block, nil
 }

@@ -1,0 +1,69 @@
+package history
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
+)
+
+// blockCache shares the decoded segment blocks among a node's long diffs. Values lie in a segment in publish order, so
+// a diff decodes a block for every few values, and consumers that return together need the same blocks whatever their
+// roots. Runs need no such cache, because a diff uses most of each block.
+//
+// A block has a set of two slots, and replaces the older. The cache is emptied after an interval without use.
+type blockCache struct {
+	sets   [][2]atomic.Pointer[cachedBlock]
+	isUsed atomic.Bool
+	// isEmpty belongs to the caller of clearIfUnused.
+	isEmpty bool
+}
+
+type blockKey struct {
+	file   *segment.File
+	number uint64
+}
+
+type cachedBlock struct {
+	blockKey
+	block *segment.Block
+}
+
+func newBlockCache(maxBytes int64) *blockCache {
+	return &blockCache{sets: make([][2]atomic.Pointer[cachedBlock], max(maxBytes/(2*segment.BlockBytes), 1))}
+}
+
+func (c *blockCache) findSet(key blockKey) *[2]atomic.Pointer[cachedBlock] {
+	return &c.sets[maphash.Comparable(keySeed, key)%uint64(len(c.sets))]
+}
+
+// GetBlock implements segment.BlockCache.
+func (c *blockCache) GetBlock(file *segment.File, number uint64) *segment.Block {
+	if !c.isUsed.Load() {
+		c.isUsed.Store(true)
+	}
+	key := blockKey{file, number}
+	set := c.findSet(key)
+	for index := range set {
+		if entry := set[index].Load(); entry != nil && entry.blockKey == key {
+			return entry.block
+		}
+	}
+	return nil
+}
+
+// SetBlock implements segment.BlockCache.
+func (c *blockCache) SetBlock(file *segment.File, number uint64, block *segment.Block) {
+	key := blockKey{file, number}
+	set := c.findSet(key)
+	set[1].Store(set[0].Swap(&cachedBlock{key, block}))
+}
+
+func (c *blockCache) clearIfUnused() {
+	isUnused := !c.isUsed.Swap(false)
+	for index := 0; isUnused && !c.isEmpty && index < len(c.sets); index++ {
+		c.sets[index][0].Store(nil)
+		c.sets[index][1].Store(nil)
+	}
+	c.isEmpty = isUnused
+}
