@@ -289,5 +289,9 @@ func (b *pageBuilder) encodeChanges() ([]byte, error) {
 		values.addWithLength(b.reader, selected.key, selected.after)
 		values.addWithLength(b.reader, selected.key, selected.before)
 	}
+	// A scan has the kernel read ahead. A diff without runs is recent, and so is probably in the page cache.
+	if b.plan.hasRuns && !b.reader.runUsage.IsScan {
+		values.prefetchValues(b.reader)
+	}
 	return values.read(b.reader)
 }

@@ -10,12 +10,13 @@ import (
 // plan selects the sources of a diff and merges them. It reuses its memory after reset.
 type plan struct {
 	merger
-	lists []listSource
-	trees treeSource
+	lists   []listSource
+	trees   treeSource
+	hasRuns bool
 }
 
 func (p *plan) reset() {
-	p.trees = treeSource{}
+	p.trees, p.hasRuns = treeSource{}, false
 	clear(p.lists)
 	clear(p.heads[:min(len(p.heads), len(p.sources))])
 	clear(p.sources)
@@ -124,7 +125,7 @@ func (p *plan) addRun(r *reader, index int, source runSource) error {
 	if startGeneration := source.run.file.StartGeneration; source.from > startGeneration {
 		cursor.minGeneration = source.from - startGeneration + 1
 	}
-	p.sources = append(p.sources, &source)
+	p.sources, p.hasRuns = append(p.sources, &source), true
 	return r.loadFences(source.run)
 }
 

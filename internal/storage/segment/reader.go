@@ -75,6 +75,14 @@ func (r *Reader) ReadAt(file *File, address uint64, destination []byte) error {
 	return nil
 }
 
+// Prefetch has the kernel start to read byteCount bytes from address in file, unless Shared has the first.
+func (r *Reader) Prefetch(file *File, address uint64, byteCount int) {
+	first, last := address/BlockBytes, (address+uint64(byteCount)-1)/BlockBytes
+	if r.Shared == nil || r.Shared.GetBlock(file, first) == nil {
+		file.prefetchBlocks(first, int(last-first)+1)
+	}
+}
+
 func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
 	slot.file = nil
 	stored, err := file.readStoredBlock(number, &r.stored, r.PrefetchReadCount)
