@@ -236,7 +236,8 @@ func (s *realSizeRun) readRetainedBytes(ctx context.Context) float64 {
 }
 
 // ageShards writes the hours as fast as the store takes them. On the run's own cluster it sets the retention
-// period to the time that the last retentionHours took, and restores it at the end so that the roots stay.
+// period to the time that the last retentionHours took. It restores the period for the last hour, whose waits for
+// merges take as long as many others, and would expire the roots of the steps.
 func (s *realSizeRun) ageShards(ctx context.Context) error {
 	administrator, canExpire := s.store.(Administrator)
 	canExpire = canExpire && s.store.GetCluster() != nil && s.options.Hours > retentionHours
@@ -245,7 +246,11 @@ func (s *realSizeRun) ageShards(ctx context.Context) error {
 	for hour := range s.options.Hours {
 		hourStarts = append(hourStarts, time.Now())
 		if canExpire && hour >= retentionHours {
-			if err := administrator.SetRetention(ctx, time.Since(hourStarts[hour-retentionHours])); err != nil {
+			retention := time.Since(hourStarts[hour-retentionHours])
+			if hour == s.options.Hours-1 {
+				retention = s.info.Retention
+			}
+			if err := administrator.SetRetention(ctx, retention); err != nil {
 				return err
 			}
 		}
@@ -262,9 +267,6 @@ func (s *realSizeRun) ageShards(ctx context.Context) error {
 		}
 	}
 	s.recordSeconds("aging_seconds", start)
-	if canExpire {
-		return administrator.SetRetention(ctx, s.info.Retention)
-	}
 	return nil
 }
 
