@@ -29,7 +29,8 @@ type benchmarkMember struct {
 
 	mutex sync.Mutex
 	// isCaughtUp has the member's shards.
-	isCaughtUp map[uint32]bool
+	isCaughtUp                  map[uint32]bool
+	assignmentCount, batchCount int
 }
 
 // kill ends the member without telling the coordinator.
@@ -53,6 +54,7 @@ func (m *benchmarkMember) run(ctx context.Context, b *testing.B, endpoints []str
 	err = store.Follow(ctx, client.FollowOptions{Group: fmt.Sprint("fleet", m.groupIndex), StoreCursors: true, OnError: func(error) {}, OnAssign: func(shards []uint32) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
+		m.assignmentCount++
 		m.isCaughtUp = map[uint32]bool{}
 		for _, shard := range shards {
 			m.isCaughtUp[shard] = false
@@ -60,6 +62,7 @@ func (m *benchmarkMember) run(ctx context.Context, b *testing.B, endpoints []str
 	}}, func(_ context.Context, batch *client.Batch) error {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
+		m.batchCount++
 		m.isCaughtUp[batch.Shard] = batch.CaughtUp
 		return nil
 	})
@@ -120,8 +123,14 @@ func BenchmarkGroups(b *testing.B) {
 			}
 			measureSettling(func() { restartMembers(memberCount) })
 			var rejoinSeconds, takeoverSeconds float64
+			var assignmentCount, batchCount int
 			for b.Loop() {
 				rejoinSeconds = max(rejoinSeconds, measureSettling(func() { restartMembers(memberCount) }))
+				for _, m := range slices.Concat(groups...) {
+					m.mutex.Lock()
+					assignmentCount, batchCount = assignmentCount+m.assignmentCount, batchCount+m.batchCount
+					m.mutex.Unlock()
+				}
 				takeoverSeconds = max(takeoverSeconds, measureSettling(func() {
 					for index, members := range groups {
 						victimIndex := slices.IndexFunc(members, func(m *benchmarkMember) bool {
@@ -135,6 +144,8 @@ func BenchmarkGroups(b *testing.B) {
 				}))
 			}
 			b.ReportMetric(rejoinSeconds, "rejoin-s")
+			b.ReportMetric(float64(assignmentCount)/float64(b.N*memberCount), "assignments/member")
+			b.ReportMetric(float64(batchCount)/float64(b.N*groupCount*shardCount), "reads/shard")
 			b.ReportMetric(takeoverSeconds, "takeover-s")
 		})
 	}

@@ -213,6 +213,19 @@ func TestThousandsOfMembersRejoin(t *testing.T) {
 	s.requireBalance()
 }
 
+func TestFleetThatRejoinsSlowlyIsDividedOnce(t *testing.T) {
+	s := newSimulation(t, 1, 30)
+	clear(s.members)
+	for range 30 {
+		s.addMembers(1)
+		s.members[fmt.Sprint(s.joinCount)].nextHeartbeatAt = s.now
+		s.run(3 * stepInterval)
+	}
+	s.run(time.Second)
+	s.requireBalance()
+	require.Equal(t, shardCount, s.grantCount)
+}
+
 func TestLagFollowsConfirmedCursorsAcrossCoordinators(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	coordinator := NewCoordinator(nil, now)

@@ -14,8 +14,9 @@ const (
 	// recoveryDuration is how long a coordinator that has been out of contact with a group waits for
 	// its members. The nodes that forward their heartbeats find a new coordinator at different times.
 	recoveryDuration = 2 * wire.GroupLeaseDuration
-	// formationDuration lets members that start together join before the first of them is given every shard.
-	formationDuration = wire.GroupHeartbeatInterval / 2
+	// formationDuration is the pause in the joins after which a group without readers is divided, or else after recoveryDuration.
+	// Dividing it among the first members, and again after each further one, read every shard three times.
+	formationDuration = wire.GroupHeartbeatInterval * 4 / 5
 )
 
 type member struct {
@@ -41,6 +42,8 @@ type membership struct {
 	renewedAt time.Time
 	// Until waitUntil no member expires and no shard moves, unless every shard has been claimed.
 	waitUntil time.Time
+	// joinedAt is the latest join, and unreadSince the first plan that found no shard being read, or zero.
+	joinedAt, unreadSince time.Time
 	// earliestExpiry is the first end of a lease that covers a shard, as of the last plan.
 	earliestExpiry time.Time
 	// isUnbalanced is true from a change of the members until the next plan.
@@ -58,20 +61,15 @@ func (m *membership) mayWrite(id string, index int) bool {
 
 // renewMember records a heartbeat that lists the sorted heldShards, and extends the lease from leaseStart.
 func (m *membership) renewMember(id string, heldShards []uint32, leaseStart, now time.Time) {
-	if now.Sub(m.renewedAt) >= wire.GroupLeaseDuration {
-		// A member that still has shards shows that the silence may have been the coordinator's.
-		if len(heldShards) > 0 {
-			m.waitUntil = now.Add(recoveryDuration)
-		} else if now.After(m.waitUntil) {
-			m.expireMembers(now)
-			m.waitUntil = now.Add(formationDuration)
-		}
+	// A member that still has shards shows that the silence may have been the coordinator's.
+	if now.Sub(m.renewedAt) >= wire.GroupLeaseDuration && len(heldShards) > 0 {
+		m.waitUntil = now.Add(recoveryDuration)
 	}
 	renewed := m.members[id]
 	if renewed == nil {
 		m.joinCount++
 		renewed = &member{joinIndex: m.joinCount}
-		m.members[id], m.isUnbalanced = renewed, true
+		m.members[id], m.isUnbalanced, m.joinedAt = renewed, true, now
 	}
 	renewed.renewedAt, m.renewedAt = leaseStart, now
 	for index := range m.leases {
@@ -124,6 +122,13 @@ func (m *membership) planTargets(now time.Time) {
 	}
 	m.waitUntil = time.Time{}
 	m.expireMembers(now)
+	if m.isForming(now) {
+		for index := range m.leases {
+			m.leases[index].target = m.leases[index].owner
+		}
+		m.isUnbalanced = true
+		return
+	}
 	if m.isUnbalanced && len(m.members) > 0 {
 		m.balanceTargets()
 	}
@@ -133,6 +138,20 @@ func (m *membership) planTargets(now time.Time) {
 			m.earliestExpiry = l.owner.renewedAt.Add(wire.GroupLeaseDuration)
 		}
 	}
+}
+
+// isForming reports whether members are still joining and no shard is being read. Owners that died together expire
+// one by one, so an overdue one does not count. It updates unreadSince.
+func (m *membership) isForming(now time.Time) bool {
+	isRead := func(l lease) bool { return l.owner != nil && now.Sub(l.owner.renewedAt) < wire.GroupHeartbeatTimeout }
+	if now.Sub(m.joinedAt) >= formationDuration || slices.ContainsFunc(m.leases, isRead) {
+		m.unreadSince = time.Time{}
+		return false
+	}
+	if m.unreadSince.IsZero() {
+		m.unreadSince = now
+	}
+	return now.Sub(m.unreadSince) < recoveryDuration && len(m.members) < len(m.leases)
 }
 
 // getNextHeartbeatMs returns the time until a shard's lease ends, if that precedes the next regular heartbeat, and otherwise 0.

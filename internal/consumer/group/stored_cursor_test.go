@@ -255,7 +255,6 @@ func TestLostAnswerStartsNoFurtherLease(t *testing.T) {
 		now = now.Add(wire.GroupHeartbeatInterval)
 		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "archive", Member: "a", StoresCursors: true, RequestId: requestID}}, 1, now)[0].Assignment.Leases
 	}
-	require.Empty(t, requestLeases(1))
 	leaseID := requestLeases(2)[0].Id
 	require.Len(t, coordinator.TakeLeaseChanges(now), 1)
 	require.Equal(t, leaseID, requestLeases(2)[0].Id)
