@@ -39,8 +39,8 @@ func (r *batchResult) iterateOutcomes(batch *writeBatch) iter.Seq2[*transaction,
 func (o transactionOutcome) interpret() (WriteResult, error) {
 	result, outcome := o.result, o.outcome
 	switch outcome {
-	case wire.OutcomeChanged, wire.OutcomeUnchanged:
-		result.Changed = outcome == wire.OutcomeChanged
+	case wire.OutcomeChanged, wire.OutcomeUnchanged, wire.OutcomeReplaced:
+		result.Changed, result.Replaced = outcome != wire.OutcomeUnchanged, outcome == wire.OutcomeReplaced
 		return result, nil
 	case wire.OutcomeConditionFailed:
 		return result, apierror.New(apierror.ConditionFailed, "shard %d: a condition of the write does not hold", result.Shard)

@@ -29,6 +29,10 @@ func IfValueHash(valueHash tree.Hash) WriteOption {
 	return WriteOption{condition: ConditionValueHash, valueHash: valueHash}
 }
 
+// ReportReplacement sets WriteResult.Replaced, and takes the place of a condition. The write fails until the
+// cluster has format version 2.
+func ReportReplacement() WriteOption { return WriteOption{condition: wire.ConditionAny} }
+
 // WithIdempotencyKey makes a repeat of the write, by any client within 10 minutes, return the first
 // result. A different write to the shard with the same key fails with ErrInvalidArgument.
 func WithIdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }

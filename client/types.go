@@ -76,6 +76,8 @@ type WriteResult struct {
 	Position Position
 	// Changed is false if the write left every key as it was.
 	Changed bool
+	// Replaced is true if a write with ReportReplacement changed a key that existed.
+	Replaced bool
 }
 
 // Record is a key and its value. Scan leaves ValueHash unset; tree.HashValue computes it.

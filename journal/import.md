@@ -58,11 +58,13 @@ Files with other spellings of dates, numbers and headers import with those spell
 | Option | Verdict |
 |---|---|
 | A diff from the starting roots | Counts other writers' changes, and an undo would revert them: 3 million in a 10 s import at peak |
-| A new outcome, "replaced", in the write result | Free, but changes the replicated results, and works only after an upgrade. Not built |
-| **A probe before each put (delete if absent), and a fingerprint of each write in an undo file** | Exact, and the probe needs only `write` |
+| A probe before each put (delete if absent) | Exact, and needs no upgrade. The first choice |
+| A "replaced" outcome for every write | Released clients take an unknown outcome for `outcome_unknown` |
+| **A condition that always holds and asks for that outcome**, and a fingerprint of each write in an undo file | Chosen. Before format version 2 the count is unknown |
 
 With 2 million records, 5 nodes and 32 idle cores, in three alternating runs, an import took 3.0–3.5 s before and 4.9–5.3 s with probes and fingerprints.
-`del --prefix` of those keys took 0.9–1.8 s, and its undo 2.6–3.9 s. Four goroutines now hash and issue the records; that was not measured, so the manual has these figures.
+The guess that a probe is cheap because it changes nothing was wrong. For 1 million records on a shared machine, the nodes took 28.2 and 29.1 CPU-s with probes
+and 17.1 and 17.8 without. `del --prefix` of 2 million keys took 0.9–1.8 s, and its undo 2.6–3.9 s, when both read their diffs twice; with `--force` they now read them once.
 
 The first `del --prefix` was unconditional. A model-labelled review found that its undo then lost a write made between the count and the delete.
 

@@ -47,6 +47,8 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 				fmt.Fprintf(command.stdout, "%d records are valid; nothing was written\n", result.RecordCount)
 			case options.IfAbsent:
 				fmt.Fprintf(command.stdout, "imported %d records and skipped %d existing keys in %s\n", result.RecordCount-result.SkippedCount, result.SkippedCount, formatElapsed(startedAt))
+			case result.ReplacedCount < 0:
+				fmt.Fprintf(command.stdout, "imported %d records in %s\n", result.RecordCount, formatElapsed(startedAt))
 			default:
 				fmt.Fprintf(command.stdout, "imported %d records in %s; %d replaced an existing value\n", result.RecordCount, formatElapsed(startedAt), result.ReplacedCount)
 			}

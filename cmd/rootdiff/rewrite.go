@@ -18,16 +18,16 @@ func init() { addCommand(newUndoCommand) }
 
 // rewriteFlags are the flags of the commands that derive writes from a diff.
 type rewriteFlags struct {
-	recordsPerSecond uint
-	isDryRun         bool
-	undoPath         string
+	recordsPerSecond   uint
+	isDryRun, isForced bool
+	undoPath           string
 }
 
 func (f *rewriteFlags) addTo(command *cobra.Command) {
 	flags := command.Flags()
 	flags.UintVar(&f.recordsPerSecond, "rate", 0, "maximum keys per second; 0 means no limit")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "only print the keys")
-	flags.Bool("force", false, "do not ask for confirmation")
+	flags.BoolVar(&f.isForced, "force", false, "do not count the keys and ask for confirmation")
 	addUndoFileFlag(command, &f.undoPath)
 }
 
@@ -63,46 +63,67 @@ func (c *dataCommand) createUndoFile(path string, roots []transfer.ShardCursor) 
 	return file, writer, nil
 }
 
-// runRewrite counts the writes of rewrite, asks for confirmation and applies them. warningFormat takes the count.
-func (c *dataCommand) runRewrite(ctx context.Context, rewrite *transfer.Rewrite, flags *rewriteFlags, warningFormat, pastVerb string) error {
-	if flags.isDryRun {
-		return c.printRewrite(ctx, rewrite)
-	}
+// rewriteSummary is the output of a rewrite.
+type rewriteSummary struct {
+	transfer.RewriteResult
+	UndoPath string `json:"undo_file,omitempty"`
+}
+
+func (c *dataCommand) countWrites(ctx context.Context, rewrite *transfer.Rewrite) (int64, error) {
 	progress := newProgressBar(c.ErrOrStderr())
 	defer progress.clear()
-	var totalCount, sentCount atomic.Int64
+	var writeCount atomic.Int64
 	err := rewrite.Visit(ctx, func(_ context.Context, operations []client.Operation) error {
-		totalCount.Add(int64(len(operations)))
+		writeCount.Add(int64(len(operations)))
 		progress.addRecords("counting", int64(len(operations)), -1)
 		return nil
 	})
-	progress.clear()
+	return writeCount.Load(), err
+}
+
+// applyRewrite takes a totalCount of 0 if that is unknown.
+func (c *dataCommand) applyRewrite(ctx context.Context, rewrite *transfer.Rewrite, flags *rewriteFlags, totalCount int64) (summary rewriteSummary, _ error) {
+	roots, err := c.listCurrentRoots(ctx)
 	if err != nil {
-		return err
+		return summary, err
 	}
-	var summary struct {
-		transfer.RewriteResult
-		UndoPath string `json:"undo_file,omitempty"`
+	undoFile, undoWriter, err := c.createUndoFile(flags.undoPath, roots)
+	if err != nil {
+		return summary, err
 	}
-	if totalCount.Load() > 0 {
-		if err := confirmAction(c.Command, warningFormat, totalCount.Load()); err != nil {
-			return err
+	defer undoFile.Close()
+	progress := newProgressBar(c.ErrOrStderr())
+	defer progress.clear()
+	var sentCount atomic.Int64
+	summary.UndoPath = undoFile.Name()
+	summary.RewriteResult, err = rewrite.Apply(ctx, transfer.RewriteOptions{RecordsPerSecond: flags.recordsPerSecond, Undo: undoWriter, OnProgress: func(writeCount int) {
+		progress.addRecords("writing", int64(writeCount), computeFraction(sentCount.Add(int64(writeCount)), totalCount))
+	}})
+	return summary, err
+}
+
+// runRewrite applies rewrite. Without --force it first reads the diffs to count the writes, and asks for confirmation. warningFormat takes the count.
+func (c *dataCommand) runRewrite(ctx context.Context, rewrite *transfer.Rewrite, flags *rewriteFlags, warningFormat, pastVerb string) (err error) {
+	if flags.isDryRun {
+		return c.printRewrite(ctx, rewrite)
+	}
+	var totalCount int64
+	if !flags.isForced {
+		totalCount, err = c.countWrites(ctx, rewrite)
+		if err == nil && totalCount > 0 {
+			err = confirmAction(c.Command, warningFormat, totalCount)
 		}
-		roots, err := c.listCurrentRoots(ctx)
 		if err != nil {
 			return err
 		}
-		undoFile, undoWriter, err := c.createUndoFile(flags.undoPath, roots)
-		if err != nil {
+	}
+	var summary rewriteSummary
+	if flags.isForced || totalCount > 0 {
+		summary, err = c.applyRewrite(ctx, rewrite, flags, totalCount)
+		if err != nil && summary.UndoPath != "" {
+			return fmt.Errorf("%w; %s at least %d keys, run the command again to continue", err, pastVerb, summary.ChangedCount)
+		} else if err != nil {
 			return err
-		}
-		defer undoFile.Close()
-		summary.UndoPath = undoFile.Name()
-		summary.RewriteResult, err = rewrite.Apply(ctx, transfer.RewriteOptions{RecordsPerSecond: flags.recordsPerSecond, Undo: undoWriter, OnProgress: func(writeCount int) {
-			progress.addRecords("writing", int64(writeCount), computeFraction(sentCount.Add(int64(writeCount)), totalCount.Load()))
-		}})
-		if err != nil {
-			return fmt.Errorf("%w; %s at least %d of %d keys, run the command again to continue", err, pastVerb, summary.ChangedCount, totalCount.Load())
 		}
 	}
 	if c.isJSON() {

@@ -128,18 +128,20 @@ func (e *exchange) validateWrite(request *rootdiffv1.ShardWrite) (write shard.Wr
 		return write, err
 	}
 	write.IsWriteBack = true
+	hasKeyedTransaction := false
 	reader := &e.transactions
 	for reader.Reset(request.Transactions); reader.Next(); write.TransactionCount++ {
 		if err := e.validateTransaction(request.Shard, reader.Depth, reader.Operations); err != nil {
 			return write, err
 		}
 		write.IsWriteBack = write.IsWriteBack && reader.Depth > 0
-		write.HasKeyedTransaction = write.HasKeyedTransaction || len(reader.IdempotencyKey) > 0
+		hasKeyedTransaction = hasKeyedTransaction || len(reader.IdempotencyKey) > 0
+		write.NeedsVersion2 = write.NeedsVersion2 || reader.NeedsVersion2()
 	}
 	if err := reader.Err(); err != nil {
 		return write, err
 	}
-	if write.TransactionCount == 0 || request.IdempotencyKey != "" && (write.TransactionCount > 1 || write.HasKeyedTransaction) {
+	if write.TransactionCount == 0 || request.IdempotencyKey != "" && (write.TransactionCount > 1 || hasKeyedTransaction) {
 		return write, apierror.New(apierror.InvalidArgument, "the write has %d transactions; expected at least 1, and with idempotency_key exactly 1 that has no key of its own", write.TransactionCount)
 	}
 	write.Command = shard.Command{

@@ -27,6 +27,8 @@ const (
 	ConditionAbsent
 	ConditionPresent
 	ConditionValueHash
+	// ConditionAny always holds, and asks for OutcomeReplaced. It needs FormatVersion2.
+	ConditionAny
 	// ConditionConflict stands for several different conditions on one operation. It fails validation.
 	ConditionConflict
 )
@@ -44,13 +46,15 @@ type Operation struct {
 // Outcome is the result of one transaction.
 type Outcome = byte
 
-// The outcomes. Only OutcomeChanged changes the shard.
+// The outcomes. Only OutcomeChanged and OutcomeReplaced change the shard.
 const (
 	OutcomeChanged Outcome = iota
 	OutcomeUnchanged
 	OutcomeConditionFailed
 	// OutcomeIdempotencyMismatch means that the idempotency key was used for another transaction.
 	OutcomeIdempotencyMismatch
+	// OutcomeReplaced is OutcomeChanged if the key of an operation with ConditionAny existed before.
+	OutcomeReplaced
 )
 
 // ValidateTransaction checks operations against the limits and returns the one shard that they belong to.
@@ -73,7 +77,7 @@ func ValidateTransaction(depth uint8, operations []Operation, shardCount uint32)
 		if operation.Condition != ConditionValueHash && operation.ValueHash != (tree.Hash{}) {
 			return 0, apierror.New(apierror.InvalidArgument, "operation %d has a ValueHash and condition %d, expected ConditionValueHash", index, operation.Condition)
 		}
-		if operation.Kind < OperationPut || operation.Kind > OperationCheck || operation.Condition > ConditionValueHash {
+		if operation.Kind < OperationPut || operation.Kind > OperationCheck || operation.Condition > ConditionAny {
 			return 0, apierror.New(apierror.InvalidArgument, "operation %d has unknown kind %d or condition %d", index, operation.Kind, operation.Condition)
 		}
 		if err := ValidateKey(operation.Key); err != nil {
@@ -169,6 +173,16 @@ func (r *TransactionReader) Next() bool {
 	}
 	r.PackedOperations = packed[:len(packed)-decoder.Len()]
 	return !decoder.hasFailed
+}
+
+// NeedsVersion2 reports whether a node without FormatVersion2 would misread the transaction.
+func (r *TransactionReader) NeedsVersion2() bool {
+	for index := range r.Operations {
+		if r.Operations[index].Condition == ConditionAny {
+			return true
+		}
+	}
+	return len(r.IdempotencyKey) > 0
 }
 
 // Err returns ErrMalformed if Next stopped before the end.

@@ -122,7 +122,7 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 }
 
 // singleOutcomes backs the results of the commands with one transaction, which most are.
-var singleOutcomes = [...]wire.Outcome{wire.OutcomeChanged, wire.OutcomeUnchanged, wire.OutcomeConditionFailed, wire.OutcomeIdempotencyMismatch}
+var singleOutcomes = [...]wire.Outcome{wire.OutcomeChanged, wire.OutcomeUnchanged, wire.OutcomeConditionFailed, wire.OutcomeIdempotencyMismatch, wire.OutcomeReplaced}
 
 // keyedPosition is the position that a transaction with an idempotency key reports.
 type keyedPosition struct {
@@ -140,7 +140,7 @@ func (r *Replica) executeTransactions(transactions, commandKey []byte, transacti
 	reader := &r.transactions
 	execute := func() (wire.Outcome, error) {
 		outcome, err := r.executeTransaction(reader.Depth, reader.Operations, writes)
-		if outcome == wire.OutcomeChanged {
+		if outcome == wire.OutcomeChanged || outcome == wire.OutcomeReplaced {
 			r.position = wire.Position{Epoch: r.term, Generation: r.appliedIndex}
 			if failpoint.IsActive("generation_reset") {
 				r.position = wire.Position{Epoch: 1, Generation: r.appliedIndex - r.termStartIndex}
@@ -187,9 +187,14 @@ func (r *Replica) executeTransactions(transactions, commandKey []byte, transacti
 // executeTransaction evaluates every condition against the state before the transaction. It stores
 // only the last write to each key, so a concurrent read cannot see an intermediate value.
 func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation, writes []history.Write) (wire.Outcome, error) {
+	changedOutcome := wire.OutcomeChanged
 	for index := range operations {
-		if holds, err := r.evaluateCondition(&operations[index]); !holds {
+		holds, found, err := r.evaluateCondition(&operations[index])
+		if !holds {
 			return wire.OutcomeConditionFailed, err
+		}
+		if found && operations[index].Condition == wire.ConditionAny {
+			changedOutcome = wire.OutcomeReplaced
 		}
 	}
 	var writtenKeys map[string]bool
@@ -211,7 +216,7 @@ func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation, w
 			continue
 		}
 		if r.store.Stage(&writes[index], depth) {
-			outcome = wire.OutcomeChanged
+			outcome = changedOutcome
 		}
 	}
 	return outcome, nil
@@ -229,18 +234,21 @@ func containsWrite(operations []wire.Operation, key []byte) bool {
 	return false
 }
 
-func (r *Replica) evaluateCondition(operation *wire.Operation) (holds bool, err error) {
+// evaluateCondition looks the key up only if operation has a condition.
+func (r *Replica) evaluateCondition(operation *wire.Operation) (holds, found bool, err error) {
 	if operation.Condition == wire.ConditionNone {
-		return true, nil
+		return true, false, nil
 	}
 	valueHash, found, err := r.store.Lookup(operation.Key)
 	switch {
 	case err != nil:
-		return false, err
+		return false, false, err
+	case operation.Condition == wire.ConditionAny:
+		return true, found, nil
 	case operation.Condition == wire.ConditionAbsent:
-		return !found, nil
+		return !found, found, nil
 	}
-	return found && (operation.Condition == wire.ConditionPresent || valueHash == operation.ValueHash), nil
+	return found && (operation.Condition == wire.ConditionPresent || valueHash == operation.ValueHash), found, nil
 }
 
 func (r *Replica) publishRoot() error {

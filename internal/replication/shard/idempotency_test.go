@@ -79,7 +79,7 @@ func TestKeyLimitEndsWithTheFirstEntryOfVersion2(t *testing.T) {
 	require.ErrorIs(t, f.execute(newCommandWithKey(maxRecordCount+1)).refusal, apierror.Overloaded)
 	require.EqualValues(t, wire.FormatVersion1, f.replica.encode()[0])
 	var refusal *apierror.Error
-	f.replica.Propose(Write{Command: newKeyedCommand(2, 0, 1), HasKeyedTransaction: true, Done: func(_ Result, err *apierror.Error) { refusal = err }})
+	f.replica.Propose(Write{Command: newKeyedCommand(2, 0, 1), NeedsVersion2: true, Done: func(_ Result, err *apierror.Error) { refusal = err }})
 	require.ErrorIs(t, refusal, apierror.Unavailable)
 
 	pending := f.propose(newCommandWithKey(maxRecordCount + 1))

@@ -37,8 +37,8 @@ type Write struct {
 	TransactionCount int
 	// IsWriteBack is true if every transaction has a depth above 0. Such writes are shed first.
 	IsWriteBack bool
-	// HasKeyedTransaction is true if a transaction has its own idempotency key.
-	HasKeyedTransaction bool
+	// NeedsVersion2 is wire.TransactionReader.NeedsVersion2 of any transaction.
+	NeedsVersion2 bool
 	// Done is called once, with a result or a refusal. It must not block.
 	Done func(Result, *apierror.Error)
 }
@@ -114,8 +114,8 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	if !p.isLeader {
 		return false, p.newNotLeaderError(false)
 	}
-	if write.HasKeyedTransaction && p.replica.getEntryVersion() < wire.FormatVersion2 {
-		return false, apierror.New(apierror.Unavailable, "shard %d: idempotency keys within transactions need format version %d on every node", p.replica.shard, wire.FormatVersion2)
+	if write.NeedsVersion2 && p.replica.getEntryVersion() < wire.FormatVersion2 {
+		return false, apierror.New(apierror.Unavailable, "shard %d: idempotency keys within transactions and ReportReplacement need format version %d on every node", p.replica.shard, wire.FormatVersion2)
 	}
 	if nodeBytes := manager.pendingBytes.Load(); p.pendingBytes > shardLimit || nodeBytes > nodeLimit {
 		return false, apierror.New(apierror.Overloaded, "shard %d has %d pending bytes (limit %d) and its node %d (limit %d)",

@@ -17,11 +17,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 )
 
 // Records are written in groups, shard by shard, because a large batch per shard costs the cluster far
-// less than records in file order (journal/import.md). A group ends at the first of these limits.
+// less than records in file order: a third less CPU time. A group ends at the first of these limits.
 const (
 	maxGroupBytes   = 16 << 20
 	maxGroupRecords = 1 << 16
@@ -52,6 +53,7 @@ type ImportResult struct {
 	// SkippedCount is how many of them IfAbsent left out.
 	SkippedCount int64 `json:"skipped_count"`
 	// ReplacedCount is how many of them overwrote a different value, which may be that of an earlier line.
+	// It is -1 if the cluster cannot tell, before format version 2.
 	ReplacedCount int64 `json:"replaced_count"`
 	// NextLine is the StartLine with which to resume.
 	NextLine int64 `json:"next_line"`
@@ -70,12 +72,12 @@ type writeGroup struct {
 
 // importer collects records into groups and issues them. One goroutine uses it.
 type importer struct {
-	store    *client.Client
-	ifAbsent bool
-	undo     *UndoWriter
-	limiter  *rate.Limiter
-	fail     func(error)
-	issued   chan<- *writeGroup
+	store   *client.Client
+	option  client.WriteOption
+	undo    *UndoWriter
+	limiter *rate.Limiter
+	fail    func(error)
+	issued  chan<- *writeGroup
 	// group is not issued yet. entriesByShard holds its records, in file order.
 	group          *writeGroup
 	entriesByShard [][]*recordfile.Entry
@@ -85,9 +87,18 @@ type importer struct {
 // records from NextLine on may or may not have been written.
 func Import(ctx context.Context, store *client.Client, input io.Reader, options ImportOptions) (ImportResult, error) {
 	result := ImportResult{NextLine: max(options.StartLine, 1)}
-	shardCount, err := store.GetShardCount(ctx)
+	topology, err := store.GetTopology(ctx)
 	if err != nil {
 		return result, err
+	}
+	var option client.WriteOption
+	switch {
+	case options.IfAbsent:
+		option = client.IfAbsent()
+	case topology.FormatVersion >= wire.FormatVersion2:
+		option = client.ReportReplacement()
+	default:
+		result.ReplacedCount = -1
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -111,8 +122,8 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 		}
 	})
 
-	writer := importer{store: store, ifAbsent: options.IfAbsent, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
-		entriesByShard: make([][]*recordfile.Entry, shardCount)}
+	writer := importer{store: store, option: option, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
+		entriesByShard: make([][]*recordfile.Entry, topology.ShardCount)}
 	err = recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
 		for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
 			if entries[index].Line >= options.StartLine {
@@ -180,9 +191,6 @@ func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
 }
 
 // issueEntries starts the writes of one shard.
-//
-// A write's result does not say whether the key existed, so a probe precedes it: a delete on the condition that
-// the key is absent, which never changes anything. A shard's callbacks run one at a time, in issue order.
 func (i *importer) issueEntries(ctx context.Context, group *writeGroup, entries []*recordfile.Entry) error {
 	err := i.undo.recordWrites(len(entries), func(index int) fingerprint {
 		return computeFingerprint(entries[index].Key, entries[index].Value, false)
@@ -190,8 +198,6 @@ func (i *importer) issueEntries(ctx context.Context, group *writeGroup, entries 
 	if err != nil {
 		return err
 	}
-	wasPresent := false
-	onProbed := func(_ client.WriteResult, err error) { wasPresent = errors.Is(err, client.ErrConditionFailed) }
 	onWritten := func(result client.WriteResult, err error) {
 		switch {
 		case errors.Is(err, client.ErrConditionFailed):
@@ -199,20 +205,14 @@ func (i *importer) issueEntries(ctx context.Context, group *writeGroup, entries 
 		case err != nil:
 			group.isIncomplete.Store(true)
 			i.fail(err)
-		case wasPresent && result.Changed:
+		case result.Replaced:
 			group.replacedCount.Add(1)
 		}
 		group.pending.Done()
 	}
 	for _, entry := range entries {
-		var condition client.WriteOption
-		if i.ifAbsent {
-			condition = client.IfAbsent()
-		} else if err := i.store.DeleteAsync(ctx, entry.Key, onProbed, client.IfAbsent()); err != nil {
-			return err
-		}
 		group.pending.Add(1)
-		if err := i.store.PutAsync(ctx, entry.Key, entry.Value, onWritten, condition); err != nil {
+		if err := i.store.PutAsync(ctx, entry.Key, entry.Value, onWritten, i.option); err != nil {
 			group.pending.Done()
 			return err
 		}
