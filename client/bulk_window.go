@@ -124,7 +124,8 @@ func (q *bulkQueue) finishCall(call *readCall, latency, delay time.Duration) {
 // its excess over the shortest transit to that node is queueing.
 func (r *readCall) recordTransit(page *rootdiffv1.PageReadResult) {
 	var latency, delay time.Duration
-	if page.GetBulkServiceUs() > 0 {
+	// A probe does not pass through sendAttempt, and has no node.
+	if page.GetBulkServiceUs() > 0 && r.node != nil {
 		latency = getMonotonicTime() - r.sentAt
 		delay = r.node.observeTransit(latency - time.Duration(page.BulkServiceUs)*time.Microsecond)
 	}

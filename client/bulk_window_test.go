@@ -95,3 +95,21 @@ func TestLongDiffRequestsLessWhileItsPagesAreDelayedInTransit(t *testing.T) {
 	assert.Equal(t, expected, actual)
 	fake.runLocked(func() { assert.Less(t, lastPageBytes, uint32(wire.FullPageBytes)) })
 }
+
+func TestProbeFromAnOldRootIsNotTimed(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{})
+	putKeys(t, client, "k", 1, "v")
+	fake.runLocked(func() {
+		fake.modifyPage = func(_ *fakeNode, _ *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) { page.BulkServiceUs = 1 }
+	})
+	cluster := client.cluster.Load()
+	stream, refusal := cluster.selectExchange(0, 0, 0, pageLane)
+	require.Nil(t, refusal)
+	call := cluster.newRead(t.Context(), 0, pagesField)
+	call.setRequest(&rootdiffv1.PageRead{Id: call.id})
+	require.Nil(t, stream.enqueue(nil, call))
+	_, err := client.waitForPage(t.Context(), call)
+	require.NoError(t, err)
+}
