@@ -70,7 +70,8 @@ func BenchmarkFrame(b *testing.B) {
 		}
 		source.stream.frame.doorbells = frames[index%len(frames)]
 		hub.applyFrame(hub.feed, source, source.stream)
-		if doorbells, _ = w.collectDoorbells(subscription, doorbells[:0]); len(doorbells) != shardCount {
+		doorbells, _ = w.collectDoorbells(subscription, doorbells[:0])
+		if len(doorbells) != shardCount {
 			b.Fatalf("expected %d doorbells, actual %d", shardCount, len(doorbells))
 		}
 	}

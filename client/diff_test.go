@@ -30,7 +30,8 @@ func readDiff(t *testing.T, client *Client, options DiffOptions, pageLimit int) 
 		for _, change := range page.Changes {
 			changes = append(changes, fmt.Sprintf("%s %s", change.Kind, change.Key))
 		}
-		if last, pageLimit = page, pageLimit-1; pageLimit == 0 {
+		last, pageLimit = page, pageLimit-1
+		if pageLimit == 0 {
 			return errInjected
 		}
 		return nil
@@ -187,7 +188,8 @@ func TestLaggingReplicaIsAskedAgainBeforeAnotherIsDialled(t *testing.T) {
 		var nodeIDs []uint32
 		fake.runLocked(func() {
 			fake.pageFault = func(node *fakeNode, _ *rootdiffv1.PageRead) *Error {
-				if nodeIDs = append(nodeIDs, node.id); node.id == 2 {
+				nodeIDs = append(nodeIDs, node.id)
+				if node.id == 2 {
 					return apierror.New(apierror.Unavailable, "this replica is behind")
 				}
 				return nil

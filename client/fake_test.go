@@ -360,7 +360,8 @@ func (f *fakeCluster) applyTransaction(contents map[string]fakeValue, reader *wi
 		key := string(operation.Key)
 		old, found := contents[key]
 		if operation.Kind == OperationPut {
-			if f.appliedValues = append(f.appliedValues, string(operation.Value)); !found || old.value != string(operation.Value) {
+			f.appliedValues = append(f.appliedValues, string(operation.Value))
+			if !found || old.value != string(operation.Value) {
 				contents[key], outcome = fakeValue{string(operation.Value), reader.Depth}, wire.OutcomeChanged
 			}
 		} else if operation.Kind == OperationDelete && found {

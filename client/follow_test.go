@@ -319,7 +319,8 @@ func TestFollowContinuesPastAnEarlierTarget(t *testing.T) {
 	putKeys(t, client, "k", 1, "current")
 	var deliveries []string
 	require.NoError(t, client.Follow(t.Context(), FollowOptions{LoadCursors: consumer.loadCursors}, func(_ context.Context, batch *Batch) error {
-		if deliveries = append(deliveries, string(batch.Changes[0].Value)); batch.CaughtUp {
+		deliveries = append(deliveries, string(batch.Changes[0].Value))
+		if batch.CaughtUp {
 			return StopFollow(nil)
 		}
 		return nil

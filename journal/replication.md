@@ -102,3 +102,9 @@ Sleeping through every second tick, and quiescing idle groups, are untried.
 | Reading Raft's source | A sole voter answers ReadIndex before its first entry is committed | Such reads wait |
 
 After these fixes, 5,000 schedules pass.
+
+## A power loss that one seed did not reproduce
+
+The simulation cut the power with Pebble's `MemFS.CrashClone`, which draws its random numbers in the iteration order of a map. That did not matter while a log had one unsynced
+file. With a second, one seed gave several results. `cloneAfterPowerLoss` visits the files in sorted order and keeps 4 KiB blocks at random, as before. Unlike `CrashClone`,
+it does not model a file that was recreated without a sync of its directory.

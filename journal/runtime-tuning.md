@@ -42,3 +42,8 @@ idle mark workers occupy every processor. With five nodes and a cycle every 3.6 
 A Go allocation profile lags by up to two cycles, and that one still contained the consumers' initial snapshots.
 
 Half of a node's 850,000 heap objects are tree nodes.
+
+## A memory test that counted the reservation
+
+`TestSlowClientsKeepTheNodeWithinItsMemoryLimit` sampled `go_memstats_heap_inuse_bytes` and failed at random. To advise huge pages, a node briefly allocates a whole memory
+limit that it never touches, and a sample could fall on that. The test now takes the lower of that figure and the resident memory, so it misses only allocations that are never touched.

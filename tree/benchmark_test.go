@@ -79,7 +79,8 @@ func BenchmarkWrite(b *testing.B) {
 				if _, _, err := trees[treeIndex].Get(edit.Key); err != nil {
 					b.Fatal(err)
 				}
-				if edits = append(edits, edit); len(edits) < benchmarkBatchEdits {
+				edits = append(edits, edit)
+				if len(edits) < benchmarkBatchEdits {
 					continue
 				}
 				slices.SortFunc(edits, compareEdits)

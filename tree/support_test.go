@@ -68,7 +68,8 @@ func (s *memoryStore) ReadNode(ref Ref) (node *Node, err error) {
 	if s.readCount++; s.readCount == s.failingRead {
 		return nil, errInjected
 	}
-	if node = s.decoded[ref.Locator]; node == nil {
+	node = s.decoded[ref.Locator]
+	if node == nil {
 		if node, err = DecodeNode(recordList(s.encoded), ref.Locator); err != nil {
 			return nil, err
 		}

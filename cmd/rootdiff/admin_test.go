@@ -59,7 +59,8 @@ func (m *mockAdmin) runCommand(input, commandLine string) (output string, err er
 var mockClusterConfig = &rootdiffv1.ClusterConfig{ShardCount: 8, ReplicaCount: 3, RetentionMs: 3_600_000, RepairGraceMs: 60_000}
 
 func (m *mockAdmin) Init(_ context.Context, request *rootdiffv1.InitRequest) (*rootdiffv1.InitResponse, error) {
-	if m.initRequestIDs = append(m.initRequestIDs, request.RequestId); len(m.initRequestIDs) < 3 {
+	m.initRequestIDs = append(m.initRequestIDs, request.RequestId)
+	if len(m.initRequestIDs) < 3 {
 		return nil, apierror.New(apierror.Unavailable, "waiting for nodes")
 	}
 	return &rootdiffv1.InitResponse{ClusterId: "ab", Config: request.Config, NodeCount: request.NodeCount}, nil

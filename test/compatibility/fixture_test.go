@@ -67,7 +67,8 @@ func applyChanges(t *testing.T, contents map[string]string, changes []client.Cha
 		require.Equal(t, change.Kind != client.ChangeAdd, found, "%s of key %q", change.Kind, key)
 		require.Equal(t, before, string(change.OldValue), "old value of key %q", key)
 		require.NotEqual(t, before, string(change.Value), "%s of key %q changes nothing", change.Kind, key)
-		if contents[key] = string(change.Value); change.Kind == client.ChangeDelete {
+		contents[key] = string(change.Value)
+		if change.Kind == client.ChangeDelete {
 			delete(contents, key)
 		}
 	}

@@ -55,7 +55,8 @@ type generator struct {
 // writeKey deletes key if value is empty.
 func (g *generator) writeKey(key, value string) {
 	contents := g.contents[keyspace.LocateKey([]byte(key), shardCount)]
-	if contents[key] = value; value == "" {
+	contents[key] = value
+	if value == "" {
 		delete(contents, key)
 		require.NoError(g.t, g.Client.DeleteAsync(g.t.Context(), []byte(key), nil))
 	} else {

@@ -22,7 +22,7 @@ const (
 	farDistance  = 8192
 	// A replica that lacks a request's target waits targetTimeout for it, and then confirmationTimeout
 	// to learn whether it exists. The leader has every delivered root, so the client gets its page sooner
-	// from another replica than from one that is catching up. See journal/catch-up-admission.md.
+	// from another replica than from one that is catching up.
 	targetTimeout       = 150 * time.Millisecond
 	confirmationTimeout = 100 * time.Millisecond
 )

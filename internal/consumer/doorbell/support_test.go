@@ -84,7 +84,8 @@ func (c *testConnection) Read(buffer []byte) (int, error) {
 	for {
 		count, err := c.Conn.Read(buffer)
 		time.Sleep(time.Duration(c.node.feedDelay.Swap(0)))
-		if c.isSilent = c.isSilent || c.node.isCutOff.Load(); err != nil || !c.isSilent {
+		c.isSilent = c.isSilent || c.node.isCutOff.Load()
+		if err != nil || !c.isSilent {
 			c.reader.useProcessor(1)
 			return count, err
 		}

@@ -193,7 +193,8 @@ func testFollowResumesInMidDiff(t *testing.T, f *fixture) {
 		for _, change := range batch["changes"].([]any) {
 			keys = append(keys, change.(object)["key"])
 		}
-		if cursor = id; batch["snapshot_end"] == true {
+		cursor = id
+		if batch["snapshot_end"] == true {
 			require.Greater(t, connectionCount, 2)
 			break
 		}

@@ -41,7 +41,8 @@ type pipeListener struct{ connection net.Conn }
 
 func (l *pipeListener) Accept() (net.Conn, error) {
 	connection := l.connection
-	if l.connection = nil; connection == nil {
+	l.connection = nil
+	if connection == nil {
 		return nil, net.ErrClosed
 	}
 	return connection, nil

@@ -1,5 +1,5 @@
 // Package goheap tunes the Go runtime's heap. The settings for a large, fast-changing heap wait until
-// the heap is large, so they cost a small process nothing. See journal/runtime-tuning.md.
+// the heap is large, so they cost a small process nothing.
 package goheap
 
 import (

@@ -65,7 +65,7 @@ type advisedRange struct {
 
 // populateToGoal makes the pages resident that the heap will reach before the next collection, and runs
 // again after that collection. On a virtual machine, a node whose threads all touch fresh memory can stall
-// for seconds. See journal/scale.md.
+// for seconds.
 func (r advisedRange) populateToGoal() {
 	// Spans take about an eighth more than their objects. Near the memory limit the runtime must decide.
 	heapBytes := min(uintptr(readMetric("/gc/heap/goal:bytes"))/8*9, min(r.end-r.start, uintptr(debug.SetMemoryLimit(-1)))/4*3)

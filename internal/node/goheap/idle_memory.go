@@ -7,7 +7,7 @@ import (
 )
 
 // A process that is nearly idle returns its garbage to the operating system. The runtime alone would keep
-// what a burst left, such as 1,000 joins, for minutes. See journal/scale.md.
+// what a burst left, such as 1,000 joins, for minutes.
 const (
 	// Below minReleaseBytes there is little to gain. Above maxReleaseBytes the process holds data, and a
 	// forced collection would be costly.

@@ -45,7 +45,8 @@ type faultInjector struct {
 func (f *faultInjector) setFaults(next faults) (counts *trafficCounts) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if counts = f.counts; counts == nil {
+	counts = f.counts
+	if counts == nil {
 		f.busyUntil = map[string]time.Time{}
 	} else {
 		close(f.replaced)

@@ -20,7 +20,7 @@ const (
 
 // tokenLease records when other members last confirmed this node's state: one that has a metadata leader,
 // or a majority of all members. Any two majorities intersect, so a revocation that a majority holds takes
-// effect everywhere within tokenLeaseDuration. See journal/security-and-operations.md.
+// effect everywhere within tokenLeaseDuration.
 type tokenLease struct {
 	mutex sync.Mutex // Guards answeredAt, and serializes the writers of confirmedAt.
 	// answeredAt holds, by member ID, when the last answered request was sent.

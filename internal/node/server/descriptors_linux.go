@@ -8,7 +8,7 @@ const reservedDescriptorCount = 16 << 10
 
 // growDescriptorTable enlarges the kernel's table of this process's file descriptors in one step. Linux
 // otherwise doubles it on demand, and each doubling blocks every open and accept for an RCU grace
-// period, 20 to 30 ms on a busy machine. A failure costs only those delays. See journal/catch-up-admission.md.
+// period, 20 to 30 ms on a busy machine. A failure costs only those delays.
 func growDescriptorTable() {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {

@@ -23,8 +23,8 @@ const (
 	maxUnsentReads = 64
 )
 
-// exchange validates, authorizes and dispatches the requests of one Replica.Exchange stream.
-type exchange struct {
+// exchangeHandler validates, authorizes and dispatches the requests of one Replica.Exchange stream.
+type exchangeHandler struct {
 	node       *node
 	principal  auth.Principal
 	shardCount uint32
@@ -37,7 +37,7 @@ type exchange struct {
 }
 
 func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) error {
-	e := &exchange{
+	e := &exchangeHandler{
 		node: node, principal: auth.GetPrincipal(stream.Context()), shardCount: shardCount,
 		readSlots: make(chan struct{}, maxUnsentReads), done: stream.Context().Done(),
 	}
@@ -76,13 +76,13 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 	}
 }
 
-func (e *exchange) getQueuedBytes() int {
+func (e *exchangeHandler) getQueuedBytes() int {
 	return e.outbox.getQueuedBytes() + e.consumer.GetPendingBytes()
 }
 
 // prepareRelease returns a function that frees what message holds. It retains no value, since the encoding
 // has a copy.
-func (e *exchange) prepareRelease(message *rootdiffv1.Responses) func() {
+func (e *exchangeHandler) prepareRelease(message *rootdiffv1.Responses) func() {
 	pages, slotCount := message.Pages, 0
 	for _, read := range message.Reads {
 		if read.Error == nil {
@@ -97,7 +97,7 @@ func (e *exchange) prepareRelease(message *rootdiffv1.Responses) func() {
 	}
 }
 
-func (e *exchange) submitWrite(request *rootdiffv1.ShardWrite) {
+func (e *exchangeHandler) submitWrite(request *rootdiffv1.ShardWrite) {
 	id := request.Id
 	complete := func(result shard.Result, refusal *apierror.Error) { e.outbox.addWriteResult(id, &result, refusal) }
 	write, err := e.validateWrite(request)
@@ -116,7 +116,7 @@ func (e *exchange) submitWrite(request *rootdiffv1.ShardWrite) {
 	replica.Propose(write)
 }
 
-func (e *exchange) validateWrite(request *rootdiffv1.ShardWrite) (write shard.Write, err error) {
+func (e *exchangeHandler) validateWrite(request *rootdiffv1.ShardWrite) (write shard.Write, err error) {
 	if len(request.Session) != len(write.Session) || request.Sequence == 0 {
 		return write, apierror.New(apierror.InvalidArgument, "expected a session of %d bytes and a sequence above 0, actual %d bytes and %d", len(write.Session), len(request.Session), request.Sequence)
 	}
@@ -151,7 +151,7 @@ func (e *exchange) validateWrite(request *rootdiffv1.ShardWrite) (write shard.Wr
 	return write, nil
 }
 
-func (e *exchange) validateTransaction(expectedShard uint32, depth uint8, operations []wire.Operation) error {
+func (e *exchangeHandler) validateTransaction(expectedShard uint32, depth uint8, operations []wire.Operation) error {
 	actualShard, err := wire.ValidateTransaction(depth, operations, e.shardCount)
 	if err != nil {
 		return err
@@ -162,7 +162,7 @@ func (e *exchange) validateTransaction(expectedShard uint32, depth uint8, operat
 	return e.principal.CheckOperations(operations)
 }
 
-func (e *exchange) submitKeyRead(request *rootdiffv1.KeyRead) {
+func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 	complete := func(response *rootdiffv1.KeyReadResult, err error) {
 		if err != nil {
 			response = &rootdiffv1.KeyReadResult{Error: apierror.ToProto(err)}
@@ -227,7 +227,7 @@ func readKey(replica *shard.Replica, request *rootdiffv1.KeyRead) (response *roo
 	return response, err
 }
 
-func (e *exchange) submitRootRead(request *rootdiffv1.RootRead) {
+func (e *exchangeHandler) submitRootRead(request *rootdiffv1.RootRead) {
 	var replica *shard.Replica
 	complete := func(root wire.Root, err error) {
 		response := &rootdiffv1.RootReadResult{Id: request.Id, Error: apierror.ToProto(err)}
@@ -247,7 +247,7 @@ func (e *exchange) submitRootRead(request *rootdiffv1.RootRead) {
 	replica.ReadCurrentRoot(complete)
 }
 
-func (e *exchange) submitPageReads(requests []*rootdiffv1.PageRead) {
+func (e *exchangeHandler) submitPageReads(requests []*rootdiffv1.PageRead) {
 	admitted := requests[:0]
 	for _, request := range requests {
 		if err := errors.Join(wire.ValidateShard(request.Shard, e.shardCount), e.principal.CheckFilter(auth.Read, request.Prefixes)); err != nil {
@@ -261,6 +261,6 @@ func (e *exchange) submitPageReads(requests []*rootdiffv1.PageRead) {
 	}
 }
 
-func (e *exchange) completePage(_ uint64, result catchup.Result) {
+func (e *exchangeHandler) completePage(_ uint64, result catchup.Result) {
 	e.outbox.addResponse(len(result.Changes)+len(result.LastKey), func(message *rootdiffv1.Responses) { message.Pages = append(message.Pages, result) })
 }

@@ -18,7 +18,7 @@ import (
 
 // A restarted node accepts peers and watches once it has read its log, and writes and reads once its
 // shards have recovered. Otherwise the backlog of the first shards would take the processors from the
-// replay of the others. See journal/restart-time.md.
+// replay of the others.
 const (
 	// maxStartupHold is how long an early call waits before it is refused, which spaces the retries of
 	// thousands of clients. It is below their silence limits.

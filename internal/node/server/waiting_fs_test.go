@@ -18,7 +18,8 @@ type fullFile struct {
 }
 
 func (f *fullFile) Write(data []byte) (int, error) {
-	if f.data = append(f.data, data[0]); len(data) > 1 {
+	f.data = append(f.data, data[0])
+	if len(data) > 1 {
 		return 1, syscall.ENOSPC
 	}
 	return 1, nil

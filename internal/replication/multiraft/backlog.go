@@ -10,7 +10,7 @@ import (
 // A node that returns is behind in hundreds of groups at once, and Raft answers one
 // acknowledgement with a whole window of entries. Reading and sending all of them in
 // one round would stop the worker's other groups, so such acknowledgements are
-// queued. To Raft that is network delay. See journal/backlog-pacing.md.
+// queued. To Raft that is network delay.
 const (
 	// minBacklogEntries is the lag behind the commit index from which an acknowledgement may wait.
 	minBacklogEntries = 32

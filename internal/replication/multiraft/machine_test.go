@@ -177,7 +177,8 @@ func (m *testMachine) TakeProposal(time.Time) (Proposal, time.Duration) {
 		return Proposal{}, wakeAfter
 	}
 	writes := m.queued
-	if m.queued = nil; m.hasFullWrites && len(writes) > 1 {
+	m.queued = nil
+	if m.hasFullWrites && len(writes) > 1 {
 		writes, m.queued, wakeAfter = writes[:1], writes[1:], WakeAtOnce
 	}
 	var data []byte

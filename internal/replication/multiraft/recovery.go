@@ -9,13 +9,15 @@ import (
 )
 
 // Restart recovery. A replica whose disk may have been rolled back can have
-// forgotten votes and acknowledged entries. It makes up for them in four steps,
-// which journal/restart-recovery.md derives:
+// forgotten votes and acknowledged entries. It makes up for them in four steps:
 //
 //  1. markUnproven logs a flag, so that another restart does not end the recovery.
 //  2. tickRecovery asks the other voters for their terms, logs and configurations.
 //  3. finishPolling moves to a term above all of theirs, with its vote used up.
 //  4. canVoteFor and campaign hold it back until its log is as good as theirs.
+//
+// Step 2 also asks every voter that the answers name, since an old disk has an old configuration. The new term of
+// step 3 forces an election, which makes the leader forget what it believes this replica to have.
 
 const (
 	pollRetryTicks  = 4

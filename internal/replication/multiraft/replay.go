@@ -10,7 +10,7 @@ import (
 // Replay. After a restart Raft runs at once, and counts every committed entry as applied. The
 // machines follow in steps, on other goroutines: the first opens a machine, and each later one
 // applies entries from the log. A worker therefore reads no old entries, elections do not wait for
-// the machines, and the third of them that will lead can go first. See journal/restart-time.md.
+// the machines, and the third of them that will lead can go first.
 
 const (
 	replayStepEntryCount = 128

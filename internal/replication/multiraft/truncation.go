@@ -5,7 +5,7 @@ import "math"
 const (
 	truncationIntervalTicks = ticksPerSecond / 2
 	// logRetentionTicks is the age at which entries should leave the log, because a restart reads and
-	// applies them. The log clamps their size. See journal/restart-time.md.
+	// applies them. The log clamps their size.
 	logRetentionTicks = 6 * ticksPerSecond
 	// growthPeriodCount such periods give the write rate, so that a short outage and its backlog cancel out.
 	growthPeriodCount = 3

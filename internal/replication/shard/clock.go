@@ -28,7 +28,6 @@ type commitSample struct {
 //
 // A later leader knows the stamps but not when their entries committed, so the shard clock must lose
 // the time by which a commit is late. This leader does know, and its horizon makes up for that loss.
-// See journal/shard-state-machine.md.
 type leaderClock struct {
 	// value is the shard clock at updatedAt. It never runs faster than real time.
 	value     time.Duration

@@ -39,7 +39,7 @@ const (
 
 // maxCopiedStateBytes is about 4 s of a slow link. Files need no second pass if they hold all history, but they are
 // five times the size of the compressed records and come from one peer: eight shards of 1.8 GB took 117 s as files
-// and 49 s as records, over links of 60 to 190 MB/s. See journal/state-transfer.md.
+// and 49 s as records, over links of 60 to 190 MB/s.
 var maxCopiedStateBytes = failpoint.SelectLimit[int64](256<<20, 2<<20)
 
 // snapshotReference precedes the node IDs and the shard state. Its fields are exported for encoding/binary.

@@ -96,7 +96,8 @@ func (w *workload) publish() {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	if w.roots = append(w.roots, root); w.store.ShouldFlush() {
+	w.roots = append(w.roots, root)
+	if w.store.ShouldFlush() {
 		w.store.Flush(nil, func(err error) {
 			if err != nil {
 				w.t.Error(err)

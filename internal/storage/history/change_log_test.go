@@ -30,7 +30,8 @@ func TestChangeLogSnapshotsAreUnaffectedByLaterSets(t *testing.T) {
 				list.appendChange(next.key, next.transition)
 			}
 		})
-		if expectedSets = append(expectedSets, changes); ordinal%50 != 49 {
+		expectedSets = append(expectedSets, changes)
+		if ordinal%50 != 49 {
 			continue
 		}
 		snapshot, snapshotSets := log, expectedSets

@@ -49,7 +49,8 @@ func (h *harness) writeBatch(count int) {
 	writes := make([]Write, count)
 	for index := range writes {
 		key, value := h.drawKey(), fmt.Sprintf("%0200d", h.random.Uint32())
-		if writes[index] = (Write{Key: []byte(key), Value: []byte(value), IsDelete: h.random.IntN(4) == 0}); writes[index].IsDelete {
+		writes[index] = Write{Key: []byte(key), Value: []byte(value), IsDelete: h.random.IntN(4) == 0}
+		if writes[index].IsDelete {
 			delete(h.contents, key)
 		} else {
 			h.contents[key] = value

@@ -46,7 +46,8 @@ func BenchmarkBusyNode(b *testing.B) {
 			for ; b.Loop(); writeCount++ {
 				entryCount, write := writeCount/writesPerEntry, &writes[writeCount%writesPerEntry]
 				storeIndex, keyIndex, percent := entryCount%storeCount, int(keyIndexes[writeCount%len(keyIndexes)]), random.IntN(100)
-				if write.IsDelete = percent < 4; write.IsDelete {
+				write.IsDelete = percent < 4
+				if write.IsDelete {
 					keyIndex = random.IntN(keyCount + insertCounts[storeIndex])
 				} else if percent < 12 {
 					keyIndex = keyCount + insertCounts[storeIndex]

@@ -222,7 +222,8 @@ func computeDiff(from, to map[string]string, request DiffRequest) (changes []tes
 			expected.kind = wire.ChangeDelete
 		}
 		if !request.KeysOnly {
-			if expected.value = value; request.OldValues {
+			expected.value = value
+			if request.OldValues {
 				expected.oldValue = oldValue
 			}
 		}
@@ -287,7 +288,8 @@ func drawRequest(random *rand.Rand) DiffRequest {
 // checkDiff compares a diff between two root indexes with the model. A negative fromIndex selects a snapshot.
 func (h *harness) checkDiff(fromIndex, toIndex int, request DiffRequest) {
 	var from modelRoot
-	if request.To = h.roots[toIndex].Root; fromIndex >= 0 {
+	request.To = h.roots[toIndex].Root
+	if fromIndex >= 0 {
 		from = h.roots[fromIndex]
 		request.From = &from.Root
 	}

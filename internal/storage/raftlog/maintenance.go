@@ -45,7 +45,7 @@ type PinningGroup struct {
 
 // getPinningDistance returns a distance between 3/4 of retentionBytes and all of
 // it. With equal distances, groups that have flushed together once would do so
-// ever after, and delay commits. See journal/garbage-collection.md.
+// ever after, and delay commits.
 func getPinningDistance(group GroupID, retentionBytes int64) int64 {
 	const stepCount = 61 // A prime, since a node's group IDs may have a common stride.
 	return retentionBytes - retentionBytes/4*int64(group%stepCount)/stepCount

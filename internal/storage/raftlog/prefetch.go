@@ -6,7 +6,7 @@ import "sync"
 const prefetchFileCount = 4
 
 // filePrefetcher reads log files into the page cache during recovery. After a reboot, one reader gets
-// a fraction of the disk's bandwidth; see journal/restart-time.md.
+// a fraction of the disk's bandwidth.
 type filePrefetcher struct {
 	log *Log
 	// startedNumber is the highest file whose read has started, and lastNumber the highest that exists.

@@ -139,7 +139,8 @@ func (s *memoryStore) Watch(ctx context.Context, _ client.WatchOptions, handler 
 			if binary.BigEndian.PutUint64(doorbell.Root[:], doorbell.Position.Generation+1); doorbell.Root == doorbell.PriorRoot {
 				continue
 			}
-			if last[shard] = doorbell; s.corruptDoorbell != nil {
+			last[shard] = doorbell
+			if s.corruptDoorbell != nil {
 				s.corruptDoorbell(&doorbell)
 			}
 			_ = handler(ctx, []client.Doorbell{doorbell})
@@ -186,7 +187,8 @@ func (s *memoryStore) Follow(ctx context.Context, options client.FollowOptions, 
 			}
 			start, _ := strconv.Atoi(string(batch.PreviousCursor))
 			batch.Changes, batch.Position.Generation = composeChanges(history[start:], options.Prefixes), uint64(len(history))
-			if cursors[shard] = batch.Cursor; s.corruptBatch != nil {
+			cursors[shard] = batch.Cursor
+			if s.corruptBatch != nil {
 				s.corruptBatch(&batch)
 			}
 			_ = handler(ctx, &batch)

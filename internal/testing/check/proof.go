@@ -25,8 +25,11 @@ func (r *run) runProofReader(ctx context.Context) {
 		read.Return = r.getTime()
 		if err != nil {
 			read.Error = err.Error()
-		} else if read.Root, read.Proof = convertRoot(record.Root.Position, record.Root.Root), record.Proof; record.Found {
-			read.Value = hashValue(record.Value)
+		} else {
+			read.Root, read.Proof = convertRoot(record.Root.Position, record.Root.Root), record.Proof
+			if record.Found {
+				read.Value = hashValue(record.Value)
+			}
 		}
 		if ctx.Err() == nil {
 			r.record(func(h *History) {

@@ -241,7 +241,7 @@ func (c *Cluster) startProcess(index int, hasSeeds bool) error {
 	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
 	isOversubscribed := len(c.members) > 8*runtime.NumCPU()
 	if isOversubscribed {
-		coreCount = 1 // A second thread would only spin for work; see journal/idle-cost.md.
+		coreCount = 1 // A second thread would only spin for work.
 	}
 	environment := append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount), fmt.Sprintf("ROOTDIFF_MEMORY_PERCENT=%d", goheap.DefaultMemoryPercent/len(c.members))}, c.config.Environment...)
 	prepareThread := func() error {

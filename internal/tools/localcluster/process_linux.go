@@ -15,7 +15,7 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// prepareOversubscribedThread sets what a node inherits from the calling thread; see journal/scale.md.
+// prepareOversubscribedThread sets what a node inherits from the calling thread.
 // The timer slack makes the runtime's monitor thread poll 30 times less often after each wake-up.
 // The priority keeps 1,000 nodes from starving the one process that runs all of their clients.
 func prepareOversubscribedThread() {

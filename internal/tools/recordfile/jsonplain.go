@@ -9,7 +9,7 @@ import (
 var unescaped = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
 
 // plainParser parses the usual line, {"key":"...","value":"..."} without \u escapes, several times
-// faster than encoding/json (journal/import.md). It leaves every other line, and every error, to that.
+// faster than encoding/json. It leaves every other line, and every error, to that.
 type plainParser struct {
 	// decoded holds the keys and values of all lines so far.
 	decoded []byte
