@@ -8,10 +8,10 @@ const (
 	largeHeapGrowthPercent = 400
 	// A process may use baseLimitBytes, or its live heap and the headroom if that is more.
 	baseLimitBytes = 3840 << 20
-	// The headroom is maxHeadroomPercent of the live heap up to headroomBytes, and at least minHeadroomPercent.
-	// A larger heap is mostly tree leaves, which hold no pointers and produce little garbage.
-	maxHeadroomPercent, minHeadroomPercent = 140, 20
-	headroomBytes                          = 3328 << 20
+	// The headroom is headroomBytes, or headroomPercent of the live heap if that is more. A large heap is
+	// mostly tree leaves, which hold no pointers and produce little garbage.
+	headroomBytes   = 1536 << 20
+	headroomPercent = 20
 )
 
 // PaceCollections spends memory, up to maxLimitBytes, on rarer garbage collections: each one takes
@@ -32,6 +32,6 @@ func followLiveHeap(maxLimitBytes int64) {
 }
 
 func computeLimit(liveBytes, maxLimitBytes int64) int64 {
-	headroom := max(min(liveBytes/100*maxHeadroomPercent, headroomBytes), liveBytes/100*minHeadroomPercent)
+	headroom := max(headroomBytes, liveBytes/100*headroomPercent)
 	return min(max(liveBytes+headroom, baseLimitBytes), maxLimitBytes)
 }

@@ -8,8 +8,8 @@ import (
 
 func TestLimitFollowsTheLiveHeapWithinBounds(t *testing.T) {
 	require.EqualValues(t, baseLimitBytes, computeLimit(100<<20, 64<<30))
-	require.EqualValues(t, 4_800_000_000, computeLimit(2_000_000_000, 64<<30))
-	require.EqualValues(t, 10_000_000_000+headroomBytes, computeLimit(10_000_000_000, 64<<30))
+	require.EqualValues(t, baseLimitBytes, computeLimit(2_000_000_000, 64<<30))
+	require.EqualValues(t, 5_000_000_000+headroomBytes, computeLimit(5_000_000_000, 64<<30))
 	require.EqualValues(t, 36_000_000_000, computeLimit(30_000_000_000, 64<<30))
 	require.EqualValues(t, 64<<30, computeLimit(60<<30, 64<<30))
 	require.EqualValues(t, 512<<20, computeLimit(100<<20, 512<<20))
