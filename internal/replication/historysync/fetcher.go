@@ -30,7 +30,7 @@ var ErrUnreadable = errors.New("no replica can read this part of the history")
 type Fetcher struct {
 	// Local may be nil. It goes first, so only what it cannot read travels.
 	Local *LocalSource
-	// Peers take turns, which spreads the load. An unreachable one leaves the list, and is asked only if the others fail.
+	// Peers are asked in order of their cost, and equals take turns. An unreachable one leaves the list, and is asked only if the others fail.
 	Peers []Source
 	// SpanBytes sizes the spans of roots whose versions are held in memory, since those arrive in key order and are
 	// replayed in root order. Two spans exist at a time, each of up to twice this size. A source reads a whole run
@@ -55,7 +55,12 @@ func (f *Fetcher) getSpanBytes() int {
 
 func (f *Fetcher) listSources() []Source {
 	if len(f.Peers) > 1 {
+		costs := map[Source]float64{}
+		for _, peer := range f.Peers {
+			costs[peer] = peer.EstimateCost()
+		}
 		f.Peers = slices.Concat(f.Peers[1:], f.Peers[:1])
+		slices.SortStableFunc(f.Peers, func(a, b Source) int { return cmp.Compare(costs[a], costs[b]) })
 	}
 	sources := slices.Concat(f.Peers, f.unreachablePeers)
 	if f.Local != nil {

@@ -67,17 +67,25 @@ type Peers struct {
 	// ObserveBytes receives the size of each answer.
 	ObserveBytes func(byteCount int)
 
-	// copyPermits maps a node ID to its chan struct{}.
-	copyPermits sync.Map
+	// nodes maps a node ID to its *peerNode.
+	nodes sync.Map
+}
+
+// peerNode is shared by the sources of one node.
+type peerNode struct {
+	copyPermits chan struct{}
+	meter       throughputMeter
 }
 
 // NewSource returns the Source of a node's replica. It connects at its first query, and again after a failure.
 func (p *Peers) NewSource(nodeID, shard uint32) Source {
-	return &remoteSource{peers: p, nodeID: nodeID, shard: shard}
+	node, _ := p.nodes.LoadOrStore(nodeID, &peerNode{copyPermits: make(chan struct{}, maxCopiesPerPeer)})
+	return &remoteSource{peers: p, node: node.(*peerNode), nodeID: nodeID, shard: shard}
 }
 
 type remoteSource struct {
 	peers         *Peers
+	node          *peerNode
 	nodeID, shard uint32
 
 	// These are set while cancelStream is.
@@ -87,10 +95,9 @@ type remoteSource struct {
 	connection   *grpc.ClientConn
 }
 
-func (s *remoteSource) GetCopyPermits() chan struct{} {
-	permits, _ := s.peers.copyPermits.LoadOrStore(s.nodeID, make(chan struct{}, maxCopiesPerPeer))
-	return permits.(chan struct{})
-}
+func (s *remoteSource) GetCopyPermits() chan struct{} { return s.node.copyPermits }
+
+func (s *remoteSource) EstimateCost() float64 { return s.node.meter.recordChange(time.Now(), 0, 0, 0) }
 
 func (s *remoteSource) Close() {
 	if s.cancelStream != nil {
@@ -100,7 +107,9 @@ func (s *remoteSource) Close() {
 }
 
 func (s *remoteSource) Query(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error {
+	s.node.meter.recordChange(time.Now(), +1, 0, 0)
 	err := s.exchangeMessages(ctx, query, receive)
+	s.node.meter.recordChange(time.Now(), -1, 0, 0)
 	if err != nil {
 		s.Close()
 		return fmt.Errorf("node %d: %w", s.nodeID, err)
@@ -143,7 +152,9 @@ func (s *remoteSource) exchangeMessages(ctx context.Context, query *peerpb.Histo
 	query.Shard = s.shard
 	_ = s.stream.Send(query) // Recv returns the cause of a failure.
 	for {
+		s.node.meter.recordChange(time.Now(), 0, +1, 0)
 		answer, err := s.stream.Recv()
+		s.node.meter.recordChange(time.Now(), 0, -1, len(answer.GetData()))
 		if err != nil {
 			return err
 		}

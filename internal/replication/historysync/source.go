@@ -15,8 +15,8 @@ import (
 var (
 	pageBytes    = failpoint.SelectLimit(2<<20, 4<<10)
 	rootsPerPage = failpoint.SelectLimit(16<<10, 64)
-	// recordPagesPerQuery is how many pages one source sends before the next takes its turn.
-	recordPagesPerQuery = failpoint.SelectLimit(16, 3)
+	// recordPagesPerQuery is how many pages one source sends before the fastest is chosen again.
+	recordPagesPerQuery = failpoint.SelectLimit(8, 3)
 )
 
 // Source answers queries about one frozen store, one query at a time.
@@ -26,6 +26,8 @@ type Source interface {
 	Query(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error
 	// GetCopyPermits returns the semaphore of the copies of state files from the source's node, or nil for no limit.
 	GetCopyPermits() chan struct{}
+	// EstimateCost returns the seconds per byte that a further query can expect.
+	EstimateCost() float64
 	Close()
 }
 
@@ -39,6 +41,9 @@ type LocalSource struct {
 
 // GetCopyPermits implements Source.
 func (s *LocalSource) GetCopyPermits() chan struct{} { return nil }
+
+// EstimateCost implements Source.
+func (s *LocalSource) EstimateCost() float64 { return 0 }
 
 // Query implements Source. Its pages are not compressed.
 func (s *LocalSource) Query(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error {

@@ -59,6 +59,11 @@ func (r *replica) listVotersByPreference() []ReplicaID {
 	return slices.SortedStableFunc(slices.Values(r.configuration.voters), func(a, b ReplicaID) int { return getRank(a) - getRank(b) })
 }
 
+func (r *replica) isPreferredToSelf(other ReplicaID) bool {
+	voters := r.listVotersByPreference()
+	return slices.Index(voters, other) < slices.Index(voters, r.id)
+}
+
 // setElectionTimer schedules a campaign after baseTicks plus this replica's delay.
 func (r *replica) setElectionTimer(baseTicks int64) {
 	voters := slices.DeleteFunc(r.listVotersByPreference(), func(id ReplicaID) bool { return id == r.lastLeader && id != r.id })
@@ -182,9 +187,10 @@ func (r *replica) prepareVote(from ReplicaID, m *pb.Message) bool {
 			r.forgetLeader(rankDelayTicks)
 		}
 	}
-	// Two candidates with equal logs would grant each other's pre-vote and split the vote.
+	// Two candidates with equal logs would grant each other's pre-vote and split the vote. After a restart that is the
+	// rule, since all pre-votes wait for the same connections, so the order must spread the leaders as placement does.
 	lastEntry := entryID{m.GetLogTerm(), m.GetIndex()}
-	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.term && lastEntry == r.lastEntry && from < r.id {
+	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.term && lastEntry == r.lastEntry && r.isPreferredToSelf(from) {
 		r.hasConceded = true
 	}
 	return r.node != nil && r.canVoteFor(lastEntry)

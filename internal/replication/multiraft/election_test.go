@@ -120,6 +120,25 @@ func TestRestartElectsWithoutWaitingOrDisturbingLeader(t *testing.T) {
 	}
 }
 
+func TestSimultaneousCampaignsElectThePreferredNode(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.setDesiredNodes(0, 3, 2, 1)
+	s.verifyConvergence()
+	for _, node := range s.nodes {
+		s.kill(node.id)
+	}
+	for _, node := range s.nodes {
+		s.start(node.id)
+	}
+	s.runFor(tickInterval / 2)
+	for _, node := range s.nodes {
+		r := s.findReplica(node.id, 0)
+		r.worker.post(r.campaign)
+	}
+	s.write(0, 1)
+	require.EqualValues(t, 3, s.findLeader(0))
+}
+
 // Only node 1 can win, and it may first learn the term that node 2 has taken for its recovery.
 // Its rank may delay it once.
 func TestRecoveryTermDoesNotDelayElection(t *testing.T) {

@@ -24,7 +24,7 @@ func (r *replica) reconcile() {
 		}
 		return
 	}
-	if (!r.hasOpenMachine() || w.isWithdrawing() || w.getOldestWriteTicks() >= yieldingDiskTicks) && r.yieldLeadership() || r.yieldToCompleteVoter() {
+	if (!r.hasOpenMachine() || r.needsReplay() || w.isWithdrawing() || w.getOldestWriteTicks() >= yieldingDiskTicks) && r.yieldLeadership() || r.yieldToCompleteVoter() {
 		return
 	}
 	if r.yieldIfStalling() || !r.canChangeConfiguration() {

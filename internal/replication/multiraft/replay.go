@@ -15,8 +15,9 @@ import (
 const (
 	replayStepEntryCount = 128
 	// A worker starts a step while fewer than this many run. The lower limit leaves processors to the
-	// groups that already serve.
+	// groups that already serve, and counts an urgent step twice, because that of a large tree reads in parallel.
 	maxUrgentReplaySteps, maxBackgroundReplaySteps = 10, 5
+	placementDelayTicks                            = 4
 )
 
 // needsReplay reports whether the machine lacks entries that Raft will not deliver.
@@ -39,16 +40,22 @@ func (r *replica) scheduleReplay() {
 }
 
 func (w *worker) startReplaySteps() {
-	w.startSelectedReplaySteps(failpoint.SelectLimit(maxUrgentReplaySteps, 2), (*replica).isReplayUrgent)
-	w.startSelectedReplaySteps(failpoint.SelectLimit(maxBackgroundReplaySteps, 1), func(*replica) bool { return true })
+	w.startSelectedReplaySteps((*replica).isReplayUrgent, func() bool { return w.replayStepCount < failpoint.SelectLimit(maxUrgentReplaySteps, 2) })
+	// The placements arrive just after the start, and say which replicas are urgent.
+	if len(w.placements) == 0 && w.tickCount < placementDelayTicks {
+		return
+	}
+	w.startSelectedReplaySteps(func(*replica) bool { return true }, func() bool {
+		return w.replayStepCount+w.urgentReplayStepCount < failpoint.SelectLimit(maxBackgroundReplaySteps, 1)
+	})
 }
 
-func (w *worker) startSelectedReplaySteps(maxStepCount int, isSelected func(*replica) bool) {
-	if w.replayStepCount >= maxStepCount {
+func (w *worker) startSelectedReplaySteps(isSelected func(*replica) bool, canStart func() bool) {
+	if !canStart() {
 		return
 	}
 	w.replayQueue = slices.DeleteFunc(w.replayQueue, func(r *replica) bool {
-		if w.replayStepCount >= maxStepCount || !isSelected(r) {
+		if !canStart() || !isSelected(r) {
 			return false
 		}
 		r.startReplayStep()
@@ -61,11 +68,11 @@ func (r *replica) startReplayStep() {
 	if !r.isReplayScheduled {
 		return
 	}
-	w := r.worker
-	w.replayStepCount++
+	w, urgentCount := r.worker, int(encodeBool(r.isReplayUrgent()))
+	w.replayStepCount, w.urgentReplayStepCount = w.replayStepCount+1, w.urgentReplayStepCount+urgentCount
 	finishStep := func() {
 		w.post(func() {
-			w.replayStepCount--
+			w.replayStepCount, w.urgentReplayStepCount = w.replayStepCount-1, w.urgentReplayStepCount-urgentCount
 			r.isReplayScheduled = false
 			r.updateConfirmation()
 			r.scheduleReplay()

@@ -112,3 +112,26 @@ func TestSimulationWithSlowReplay(t *testing.T) {
 		})
 	}
 }
+
+func TestReplayingLeaderYieldsToACurrentFollower(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.slowDownReplay(0)
+	s.write(0, 3*replayStepEntryCount)
+	s.runFor(time.Second)
+	for _, node := range s.nodes {
+		s.kill(node.id)
+	}
+	s.slowDownReplay(20 * time.Millisecond)
+	for _, node := range s.nodes {
+		s.start(node.id)
+	}
+	// Node 1 opens its machine, and then gets no further step.
+	s.runUntil(time.Second, "a first step", func() bool { return s.findReplica(1, 0) != nil && s.findReplica(1, 0).machine != nil })
+	r := s.findReplica(1, 0)
+	r.worker.replayStepCount += maxUrgentReplaySteps
+	s.runUntil(time.Second, "a leader", func() bool { return r.leadership != nil })
+	require.True(t, r.hasOpenMachine() && r.needsReplay())
+	require.Less(t, s.write(0, 1), time.Second)
+	r.worker.replayStepCount -= maxUrgentReplaySteps
+	s.verifyConvergence()
+}

@@ -67,8 +67,8 @@ type worker struct {
 	stallState
 
 	// replayQueue holds the replicas that wait for a step of their replay; replayStepCount steps are running.
-	replayQueue     []*replica
-	replayStepCount int
+	replayQueue                            []*replica
+	replayStepCount, urgentReplayStepCount int
 
 	logGrowth logGrowth
 

@@ -40,6 +40,11 @@ func classifyError(shard uint32, err error) error {
 func (r *Replica) Apply(entries []multiraft.Entry) error {
 	batch := entryBatchPool.Get().(*entryBatch)
 	defer entryBatchPool.Put(batch)
+	if len(entries) >= minWarmUpEntryCount && r.store.IsTreeCold() {
+		if err := r.loadLeaves(batch, entries); err != nil {
+			return classifyError(r.shard, fmt.Errorf("load the leaves of the entries from %d: %w", entries[0].Index, err))
+		}
+	}
 	for len(entries) > 0 {
 		err := batch.decodeEntries(entries, &r.transactions)
 		if err == nil {
@@ -53,6 +58,26 @@ func (r *Replica) Apply(entries []multiraft.Entry) error {
 		batch.reset()
 	}
 	return nil
+}
+
+// minWarmUpEntryCount exceeds the entries between two publish points, unless the shard is hot.
+const minWarmUpEntryCount = 16
+
+// loadLeaves decodes entries a first time, for their keys. One publish at a time, a cold tree takes 50 µs per write.
+func (r *Replica) loadLeaves(batch *entryBatch, entries []multiraft.Entry) error {
+	defer batch.reset()
+	var keys [][]byte
+	for len(entries) > 0 {
+		if err := batch.decodeEntries(entries, &r.transactions); err != nil {
+			return err
+		}
+		for index := range batch.writes {
+			keys = append(keys, bytes.Clone(batch.writes[index].Key))
+		}
+		entries = entries[len(batch.entries):]
+		batch.reset()
+	}
+	return r.store.LoadLeaves(keys)
 }
 
 // CanDeferApply implements multiraft.DeferringMachine. Readers of a follower see only published roots,

@@ -116,12 +116,16 @@ func (t *repairTask) copyFilesIfPartial(ctx context.Context) error {
 	}
 	fetcher := m.newFetcher(t.shard, listMemberNodes(t.group))
 	defer fetcher.Close()
-	pace := m.newPacer()
-	fetcher.Pace = func(ctx context.Context, byteCount int) error {
-		// Replicas that do not vote yet need the network first.
+	// Replicas that do not vote yet need the network first.
+	waitForRestores := func(ctx context.Context) {
 		for m.repairs.restoreCount.Load() > 0 && ctx.Err() == nil {
 			wait.Sleep(ctx, repairPollInterval)
 		}
+	}
+	waitForRestores(ctx)
+	pace := m.newPacer()
+	fetcher.Pace = func(ctx context.Context, byteCount int) error {
+		waitForRestores(ctx)
 		return pace(ctx, byteCount)
 	}
 	err = fetcher.CopyFiles(ctx, m.config.History, m.getPath(t.shard, copySuffix))
