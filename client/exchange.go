@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -58,7 +59,7 @@ type exchange struct {
 	pending       map[uint64]pendingRequest
 	window        writeWindow
 	slot          sendSlot
-	silence       silenceDetector
+	silence       rpc.SilenceDetector
 	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
 	idleTickCount int
 	// isPrimary is true if the last request was a write, or a page request to its shard's primary replica.
@@ -201,7 +202,7 @@ func (e *exchange) getEarliestDeadline(now time.Duration) time.Duration {
 func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Requests, rootdiffv1.Responses]) {
 	// A node checks the credential and the cluster ID, sends the header, and only then reads a request.
 	header, _ := stream.Header() // RecvMsg returns the error.
-	roundTripTime := e.node.cluster.client.pool.GetRoundTripTime(e.node.address)
+	roundTripTime := rpc.GetRoundTripTime(e.getSocket())
 	e.mutex.Lock()
 	e.window.roundTripTime = roundTripTime
 	e.mutex.Unlock()
@@ -220,7 +221,7 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 		}
 		now := getMonotonicTime()
 		e.mutex.Lock()
-		e.silence.reset()
+		e.silence.Reset()
 		if len(responses.Writes) > 0 {
 			e.slot = sendSlot{time.Duration(responses.SendSlotUs) * time.Microsecond, time.Duration(responses.BatchWindowUs) * time.Microsecond}
 		}
@@ -266,6 +267,8 @@ func (e *exchange) takePending(id uint64) pendingRequest {
 	return request
 }
 
+func (e *exchange) getSocket() net.Conn { return e.node.cluster.client.pool.GetSocket(e.node.address) }
+
 // handleTick fails a silent stream, and reports whether requests are outstanding.
 func (e *exchange) handleTick(isLate bool) bool {
 	limit := exchangeSilenceTicks << min(e.node.silenceCount.Load(), 3)
@@ -276,9 +279,9 @@ func (e *exchange) handleTick(isLate bool) bool {
 		e.idleTickCount = 0
 	} else {
 		e.idleTickCount++
-		e.silence.reset()
+		e.silence.Reset()
 	}
-	isSilent := isActive && e.silence.countTick(limit, isLate, e.node.cluster.client.pool, e.node.address)
+	isSilent := isActive && e.silence.CountTick(limit, isLate, e.getSocket)
 	e.mutex.Unlock()
 	if isSilent {
 		e.node.silenceCount.Add(1)

@@ -162,7 +162,7 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *r
 	if h.feed != feed || source.stream != stream {
 		return
 	}
-	source.silence.reset()
+	source.silence.Reset()
 	h.recordDoorbells(source, stream.frame.doorbells)
 	clear(source.stale)
 	for _, shard := range stream.frame.staleShards {

@@ -102,7 +102,7 @@ func (f *relayFeed) handleStreamEnd(source *relaySource, stream *relayStream, er
 func (f *relayFeed) handleTick(isLate bool) {
 	f.planner.advanceTick()
 	for _, source := range f.planner.sources {
-		if source.silence.countTick(f.planner.getSilenceLimit(source), isLate, f.hub.cluster.client.pool, source.stream.address) {
+		if source.silence.CountTick(f.planner.getSilenceLimit(source), isLate, source.stream.getSocket) {
 			source.stream.abort(errSilentRelay)
 		}
 	}

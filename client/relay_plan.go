@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -44,7 +45,7 @@ type relaySource struct {
 
 	// The planner does not use these.
 	stream  *relayStream
-	silence silenceDetector
+	silence rpc.SilenceDetector
 }
 
 // relayEffects carries out a relayPlanner's decisions. Its methods must not call the planner.

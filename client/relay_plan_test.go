@@ -68,15 +68,15 @@ func (s *relaySimulation) runTicks(count int) {
 func (s *relaySimulation) stepSource(source *relaySource) {
 	isUnreachable := slices.Contains(s.unreachableIDs, source.relayID)
 	if isUnreachable || slices.Contains(s.silentIDs, source.relayID) {
-		source.silence.tickCount++
-		if isUnreachable && !source.hasFrame && source.silence.tickCount >= connectTimeoutTicks {
+		source.silence.TickCount++
+		if isUnreachable && !source.hasFrame && source.silence.TickCount >= connectTimeoutTicks {
 			s.recordFailure(source, false)
-		} else if source.silence.tickCount >= s.getSilenceLimit(source) {
+		} else if source.silence.TickCount >= s.getSilenceLimit(source) {
 			s.recordFailure(source, true)
 		}
 		return
 	}
-	source.silence.reset()
+	source.silence.Reset()
 	clear(source.stale)
 	for shard := range source.requested.iterateShards {
 		if s.confirms(source.relayID, shard) {

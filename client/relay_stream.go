@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -52,6 +53,8 @@ func (s *relayStream) receiveFrame() (err error) {
 	}
 	return s.frame.parseMessage(s.message.Data)
 }
+
+func (s *relayStream) getSocket() net.Conn { return s.client.pool.GetSocket(s.address) }
 
 func (s *relayStream) closeStream() {
 	if s.connection != nil && errors.Is(context.Cause(s.ctx), errSilentRelay) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 var processStart = time.Now()
@@ -57,31 +56,4 @@ func newTimeoutError(subject string, lastError *Error, cause error) error {
 		code = lastError.Code
 	}
 	return fmt.Errorf("%w: %w", apierror.New(code, "%s did not complete (last error: %s)", subject, lastError.Message), cause)
-}
-
-// getMinTimeout returns the lower bound of a timeout for address. The first response on a new connection takes
-// four round trips: for TCP, TLS, HTTP/2 and the request.
-func getMinTimeout(pool *rpc.Pool, address string) time.Duration {
-	return 5 * pool.GetRoundTripTime(address)
-}
-
-// silenceDetector counts the monitor ticks during which a stream delivered nothing. Counting ticks
-// instead of time makes a pause of this process count as one tick.
-type silenceDetector struct{ tickCount int }
-
-func (d *silenceDetector) reset() { d.tickCount = 0 }
-
-// countTick reports whether a stream on the connection of pool to address has been silent for limit ticks.
-// After a late tick, messages may be waiting for a goroutine that has not run yet, so such a tick
-// decides only at twice the limit.
-func (d *silenceDetector) countTick(limit int, isLate bool, pool *rpc.Pool, address string) bool {
-	d.tickCount++
-	if d.tickCount < limit {
-		return false
-	}
-	if pool.HasUnreadBytes(address) {
-		d.reset()
-	}
-	limit = max(limit, int(getMinTimeout(pool, address)/monitorInterval))
-	return d.tickCount >= 2*limit || d.tickCount >= limit && !isLate
 }

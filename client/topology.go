@@ -14,6 +14,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -273,7 +274,7 @@ func (c *Client) requestTopology(parent context.Context, address string, knownVe
 	if err != nil {
 		return nil, apierror.Convert(err)
 	}
-	timeout = max(timeout, getMinTimeout(c.pool, address))
+	timeout = max(timeout, rpc.GetMinTimeout(c.pool.GetSocket(address)))
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	start := getMonotonicTime()
@@ -281,7 +282,7 @@ func (c *Client) requestTopology(parent context.Context, address string, knownVe
 	if err != nil {
 		// Much more than timeout has passed if this process was paused, which is not the node's fault.
 		// Nor is a timeout that was set before the round-trip time was known.
-		if elapsed := getMonotonicTime() - start; elapsed >= max(timeout, getMinTimeout(c.pool, address)) && elapsed < timeout+monitorInterval {
+		if elapsed := getMonotonicTime() - start; elapsed >= max(timeout, rpc.GetMinTimeout(c.pool.GetSocket(address))) && elapsed < timeout+monitorInterval {
 			c.resetSilentConnection(address, connection)
 		} else if ctx.Err() == nil {
 			c.closeUnreachableConnection(address, connection)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -47,6 +48,14 @@ type feed struct {
 	neededAt, requestedAt time.Time
 	// isFailing is true from a failed attempt until the next frame.
 	isFailing bool
+	// attempt is nil unless a remote stream is open or opening.
+	attempt *feedAttempt
+}
+
+type feedAttempt struct {
+	address string
+	cancel  context.CancelFunc
+	silence rpc.SilenceDetector
 }
 
 type feedIntervals struct{ frame, heartbeat time.Duration }
@@ -72,7 +81,7 @@ func (r *Relay) runFeed(ctx context.Context, f *feed) {
 		r.mutex.Unlock()
 		wait.Sleep(ctx, minFeedRetryInterval-time.Since(startedAt))
 		// After a partition the feeds from other relays come first, and make most others unnecessary.
-		_ = r.redials.WaitToRedial(ctx, max(1, shardCount)) // The loop checks ctx.
+		_ = r.config.Pool.GetDialLimiter().WaitToRedial(ctx, max(1, shardCount)) // The loop checks ctx.
 	}
 }
 
@@ -149,15 +158,14 @@ func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 	}()
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	silence := time.AfterFunc(time.Duration(r.silenceTimeout.Load()), cancel)
-	defer silence.Stop()
+	r.setAttempt(f, &feedAttempt{address: address, cancel: cancel})
+	defer r.setAttempt(f, nil)
 	stream, err := peerpb.NewRootFeedClient(connection).Feed(rpc.WithClusterID(ctx, r.config.GetTopology().GetClusterId()))
 	if err != nil {
 		return err
 	}
 	return r.exchangeFrames(ctx, cancel, f, stream.Send, func() error {
 		for {
-			silence.Reset(time.Duration(r.silenceTimeout.Load()))
 			frame, err := stream.Recv()
 			if err == nil {
 				err = r.applyFrame(f, frame)
@@ -170,6 +178,27 @@ func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 	})
 }
 
+func (r *Relay) setAttempt(f *feed, attempt *feedAttempt) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	f.attempt = attempt
+}
+
+// endSilentFeeds counts a tick if one has begun since the last call. The caller holds r.mutex.
+func (r *Relay) endSilentFeeds(now time.Time) {
+	tick := now.UnixNano() / int64(rpc.SilenceTick)
+	if tick == r.silenceTick {
+		return
+	}
+	r.silenceTick = tick
+	limit := int(min(feedSilenceTimeout+r.getLagAllowance(), maxFeedSilenceTimeout) / rpc.SilenceTick)
+	for _, f := range r.feeds {
+		if a := f.attempt; a != nil && a.silence.CountTick(limit, false, func() net.Conn { return r.config.Pool.GetSocket(a.address) }) {
+			a.cancel()
+		}
+	}
+}
+
 func (r *Relay) hasFeedFrom(nodeID uint32) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -179,9 +208,12 @@ func (r *Relay) hasFeedFrom(nodeID uint32) bool {
 func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if f.attempt != nil {
+		f.attempt.silence.Reset()
+	}
 	if f.isFailing {
 		f.isFailing = false
-		r.redials.RecordSuccess()
+		r.config.Pool.GetDialLimiter().RecordSuccess()
 	}
 	previousVersion := r.table.version
 	if err := r.table.applyDoorbells(frame.Doorbells); err != nil {

@@ -29,7 +29,7 @@ const (
 func (r *Relay) planFeeds(now time.Time) {
 	topology := r.config.GetTopology()
 	r.table.setRetention(topology)
-	r.silenceTimeout.Store(int64(min(feedSilenceTimeout+r.getLagAllowance(), maxFeedSilenceTimeout)))
+	r.endSilentFeeds(now)
 	uncovered := r.listRequestedShards(topology, now)
 	feedLimit := len(r.feeds) + max(1, int(maxNewFeedCount*feedLagUnit/(feedLagUnit+r.frameDelay)))
 	requestedCount, collectedCount := len(uncovered), 0

@@ -60,9 +60,6 @@ type Relay struct {
 	goroutines        sync.WaitGroup
 	wake              signal
 	outboundFeedCount atomic.Int64
-	// silenceTimeout is the present timeout of a feed. Each plan sets it.
-	silenceTimeout atomic.Int64
-	redials        rpc.DialLimiter
 
 	// mutex guards the remaining fields. It is never held during I/O, and the commit path never takes it.
 	mutex      sync.Mutex
@@ -82,7 +79,9 @@ type Relay struct {
 	frameDelay time.Duration
 	intervals  feedIntervals
 	plannedAt  time.Time
-	stats      Stats
+	// silenceTick numbers the last rpc.SilenceTick that the feeds have counted.
+	silenceTick int64
+	stats       Stats
 }
 
 // NewRelay returns a Relay, which stays idle until it has a subscriber.

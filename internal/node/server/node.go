@@ -50,6 +50,7 @@ type node struct {
 	logger       *slog.Logger
 	certificates *certificate.Node // nil without TLS.
 	dialOptions  []grpc.DialOption
+	dialLimiter  rpc.DialLimiter
 	agent        *placement.Agent
 	listeners    *listeners
 	metrics      *metrics
@@ -157,7 +158,7 @@ func (n *node) getPath(name string) string { return filepath.Join(n.config.DataD
 
 func (n *node) start(ctx context.Context) (err error) {
 	config := &n.config
-	n.dialOptions = []grpc.DialOption{rpc.WithDialer(rpc.NewDialer(config.SourceAddress))}
+	n.dialOptions = []grpc.DialOption{rpc.WithDialer(rpc.NewDialer(config.SourceAddress)), rpc.WithDialLimiter(&n.dialLimiter)}
 	if !config.TLS.IsEmpty() {
 		if n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost()); err != nil {
 			return newConfigError("%v", err)
@@ -258,7 +259,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 
 	n.transport = transport.NewGRPC(transport.Config{
 		NodeID: n.identity.NodeID, ClusterID: hex.EncodeToString(n.identity.ClusterID[:]), Resolve: n.agent.ResolveAddress,
-		DialOptions: n.dialOptions, Dial: rpc.NewDialer(n.config.SourceAddress), Logger: n.logger,
+		DialOptions: n.dialOptions, Dial: rpc.NewDialer(n.config.SourceAddress), DialLimiter: &n.dialLimiter, Logger: n.logger,
 	})
 	n.addCleanup(n.transport.Close)
 	defer n.addCleanup(n.startRepairs())

@@ -92,7 +92,9 @@ func TestResultsOfARoundShareAMessageUnlessOneIsLate(t *testing.T) {
 		require.Empty(t, receiveAfter(heartbeatInterval).Writes)
 
 		dispatch(1, newSendSlot(0, 0, window)) // With the write that is still unanswered.
-		o.addResponse(0, func(message *rootdiffv1.Responses) { message.Reads = append(message.Reads, new(rootdiffv1.KeyReadResult)) })
+		o.addResponse(0, func(message *rootdiffv1.Responses) {
+			message.Reads = append(message.Reads, new(rootdiffv1.KeyReadResult))
+		})
 		answerAfter(time.Millisecond)
 		message = receiveAfter(0)
 		require.Equal(t, []int{1, 1}, []int{len(message.Reads), len(message.Writes)})

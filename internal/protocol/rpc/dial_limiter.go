@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 //
 // Redials take turns, in the order of their weight times their wait. Each success starts two more at once,
 // so after healing the queue drains as fast as handshakes complete, and the heaviest come first. A first
-// dial never waits. The zero value is ready for concurrent use.
+// dial never waits. A node has one for its Raft links, feeds and pools, and so has a client. The zero value is ready for concurrent use.
 type DialLimiter struct {
 	mutex                     sync.Mutex
 	waiters                   []*redialWaiter
@@ -40,22 +42,39 @@ type redialWaiter struct {
 	admitted chan struct{}
 }
 
-// WaitToRedial returns when the caller may redial, or with the error of ctx. weight is at least 1.
-func (l *DialLimiter) WaitToRedial(ctx context.Context, weight int) error {
+type limiterOption struct {
+	grpc.EmptyDialOption
+	limiter *DialLimiter
+}
+
+// WithDialLimiter makes a Pool use limiter instead of one of its own.
+func WithDialLimiter(limiter *DialLimiter) grpc.DialOption { return limiterOption{limiter: limiter} }
+
+// RequestRedial returns a channel that is closed when the caller may redial, and a function that withdraws the
+// request if it still waits. weight is at least 1.
+func (l *DialLimiter) RequestRedial(weight int) (admitted <-chan struct{}, cancel func()) {
 	waiter := &redialWaiter{weight: weight, queuedAt: time.Now(), admitted: make(chan struct{})}
 	l.updateQueue(func() { l.waiters = append(l.waiters, waiter) })
-	select {
-	case <-waiter.admitted:
-		return nil
-	case <-ctx.Done():
+	return waiter.admitted, func() {
 		l.updateQueue(func() {
 			l.waiters = slices.DeleteFunc(l.waiters, func(other *redialWaiter) bool { return other == waiter })
 		})
+	}
+}
+
+// WaitToRedial returns when the caller may redial, or with the error of ctx.
+func (l *DialLimiter) WaitToRedial(ctx context.Context, weight int) error {
+	admitted, cancel := l.RequestRedial(weight)
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+		cancel()
 		return ctx.Err()
 	}
 }
 
-// RecordSuccess reports that a dial has succeeded.
+// RecordSuccess reports that a redial has succeeded.
 func (l *DialLimiter) RecordSuccess() {
 	l.updateQueue(func() {
 		l.lastSuccessAt = time.Now()
@@ -107,16 +126,18 @@ func (l *DialLimiter) admitNext(now time.Time) {
 func (l *DialLimiter) wrapDialer(dial Dialer) Dialer {
 	var failedAt atomic.Pointer[time.Time]
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		if last := failedAt.Load(); last != nil && time.Since(*last) <= maxRedialAge {
+		last := failedAt.Load()
+		isRedial := last != nil && time.Since(*last) <= maxRedialAge
+		if isRedial {
 			if err := l.WaitToRedial(ctx, 1); err != nil {
 				return nil, err
 			}
 		}
 		connection, err := dial(ctx, address)
-		if err == nil {
-			l.RecordSuccess()
-		} else {
+		if err != nil {
 			failedAt.Store(new(time.Now()))
+		} else if isRedial {
+			l.RecordSuccess()
 		}
 		return connection, err
 	}

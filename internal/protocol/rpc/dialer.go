@@ -17,8 +17,8 @@ const (
 	// connectTimeout fails a dial before the kernel's 1 s retransmission, so that a new
 	// attempt is under way soon after a partition heals.
 	connectTimeout = 400 * time.Millisecond
-	// handshakeTimeout covers TLS and HTTP/2 set-up on a node that thousands of clients dial at once.
-	handshakeTimeout = 10 * time.Second
+	// HandshakeTimeout covers TLS and HTTP/2 set-up on a node that thousands of clients dial at once.
+	HandshakeTimeout = 10 * time.Second
 )
 
 var (
@@ -35,7 +35,7 @@ type dialerOption struct {
 	dial Dialer
 }
 
-// WithDialer is grpc.WithContextDialer, except that Pool.HasUnreadBytes sees the sockets of dial.
+// WithDialer is grpc.WithContextDialer, except that Pool.GetSocket sees the sockets of dial.
 func WithDialer(dial Dialer) grpc.DialOption {
 	return dialerOption{grpc.WithContextDialer(dial), dial}
 }
@@ -44,7 +44,7 @@ func WithDialer(dial Dialer) grpc.DialOption {
 // It tries a host's IP addresses in turn by itself, because net.Dialer can only be cancelled for all of them.
 func NewDialer(source net.IP) Dialer {
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 		defer cancel()
 		host, port, err := net.SplitHostPort(address)
 		if err != nil {

@@ -29,7 +29,7 @@ func NewDialOptions() []grpc.DialOption {
 		grpc.WithContextDialer(NewDialer(nil)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.3, MaxDelay: 200 * time.Millisecond},
-			MinConnectTimeout: handshakeTimeout,
+			MinConnectTimeout: HandshakeTimeout,
 		}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(WindowBytes),

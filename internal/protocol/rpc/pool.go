@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -18,7 +16,7 @@ import (
 type Pool struct {
 	dial    Dialer
 	options []grpc.DialOption
-	redials DialLimiter
+	redials *DialLimiter
 
 	mutex       sync.Mutex
 	connections map[string]*pooledConnection // nil after Close.
@@ -29,25 +27,29 @@ type Pool struct {
 type pooledConnection struct {
 	*grpc.ClientConn
 	dial Dialer
-	// socket is the latest result of dial that has a file descriptor.
-	socket atomic.Pointer[syscall.Conn]
+	// socket is the latest result of dial.
+	socket atomic.Pointer[net.Conn]
 }
 
 func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := c.dial(ctx, address)
-	if socket, hasDescriptor := connection.(syscall.Conn); err == nil && hasDescriptor {
-		c.socket.Store(&socket)
+	if err == nil {
+		c.socket.Store(&connection)
 	}
 	return connection, err
 }
 
-// NewPool returns a pool that dials with NewDialOptions followed by options. Set a dialer with WithDialer.
+// NewPool returns a pool that dials with NewDialOptions followed by options. Set a dialer with WithDialer,
+// and share a limiter with WithDialLimiter.
 func NewPool(options ...grpc.DialOption) *Pool {
-	p := &Pool{dial: NewDialer(nil), connections: map[string]*pooledConnection{}}
+	p := &Pool{dial: NewDialer(nil), redials: &DialLimiter{}, connections: map[string]*pooledConnection{}}
 	for _, option := range options {
-		if dialer, isDialer := option.(dialerOption); isDialer {
-			p.dial = dialer.dial
-		} else {
+		switch option := option.(type) {
+		case dialerOption:
+			p.dial = option.dial
+		case limiterOption:
+			p.redials = option.limiter
+		default:
 			p.options = append(p.options, option)
 		}
 	}
@@ -76,36 +78,19 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	return connection.ClientConn, nil
 }
 
-// HasUnreadBytes reports whether the kernel holds bytes from address that this process has yet to read.
-// In a process that is short of CPU they can wait for seconds, while its timers fire on time.
-func (p *Pool) HasUnreadBytes(address string) bool {
-	socket := p.getSocket(address)
-	return socket != nil && hasUnreadBytes(socket)
-}
-
-// GetRoundTripTime returns the shortest round trip that the kernel has measured on the connection to
-// address, which neither load nor a partition can raise. It is 0 if it is unknown, as outside Linux.
-func (p *Pool) GetRoundTripTime(address string) time.Duration {
-	if socket := p.getSocket(address); socket != nil {
-		return getMinRoundTripTime(socket)
-	}
-	return 0
-}
-
-// getSocket returns the latest socket of the connection to address, or nil.
-func (p *Pool) getSocket(address string) syscall.RawConn {
+// GetSocket returns the latest socket of the connection to address, or nil.
+func (p *Pool) GetSocket(address string) net.Conn {
 	p.mutex.Lock()
 	connection := p.connections[address]
 	p.mutex.Unlock()
 	if connection == nil || connection.socket.Load() == nil {
 		return nil
 	}
-	socket, err := (*connection.socket.Load()).SyscallConn()
-	if err != nil {
-		return nil
-	}
-	return socket
+	return *connection.socket.Load()
 }
+
+// GetDialLimiter returns the limiter of the pool's redials.
+func (p *Pool) GetDialLimiter() *DialLimiter { return p.redials }
 
 // Reset closes connection, which Get returned for address, so that the next Get dials anew. Call it
 // when a connection falls silent: after a partition, TCP's retransmission backoff keeps the old one

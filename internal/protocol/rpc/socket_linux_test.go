@@ -51,7 +51,7 @@ func TestDialerTakesTheConnectionOfAnOverdueHandshake(t *testing.T) {
 	require.ErrorIs(t, err, errConnectTimeout)
 
 	// The backlog now has room for the kernel's retransmission of that handshake.
-	require.NoError(t, listener.SetDeadline(time.Now().Add(handshakeTimeout)))
+	require.NoError(t, listener.SetDeadline(time.Now().Add(HandshakeTimeout)))
 	acceptConnection()
 	expected := acceptConnection().RemoteAddr()
 	backlogConnection, err := net.Dial("tcp", listener.Addr().String())
@@ -137,11 +137,11 @@ func TestPoolSeesUnreadBytesOfACustomDialer(t *testing.T) {
 	server, err := listener.Accept()
 	require.NoError(t, err)
 	defer server.Close()
-	require.False(t, pool.HasUnreadBytes("node"))
+	require.False(t, HasUnreadBytes(pool.GetSocket("node")))
 
 	_, err = server.Write([]byte("a"))
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return pool.HasUnreadBytes("node") }, handshakeTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return HasUnreadBytes(pool.GetSocket("node")) }, HandshakeTimeout, time.Millisecond)
 }
 
 func TestPoolSeesUnreadBytesOnlyUntilTheyAreRead(t *testing.T) {
@@ -150,13 +150,13 @@ func TestPoolSeesUnreadBytesOnlyUntilTheyAreRead(t *testing.T) {
 	defer listener.Close()
 	address, connection := listener.Addr().String(), &pooledConnection{dial: NewDialer(nil)}
 	pool := &Pool{connections: map[string]*pooledConnection{address: connection}}
-	require.False(t, pool.HasUnreadBytes(address))
+	require.False(t, HasUnreadBytes(pool.GetSocket(address)))
 	socket, err := connection.dialSocket(t.Context(), address)
 	require.NoError(t, err)
 	defer socket.Close()
 	server, err := listener.Accept()
 	require.NoError(t, err)
-	require.False(t, pool.HasUnreadBytes(address))
+	require.False(t, HasUnreadBytes(pool.GetSocket(address)))
 
 	_, err = server.Write([]byte("ab"))
 	require.NoError(t, err)
@@ -164,6 +164,6 @@ func TestPoolSeesUnreadBytesOnlyUntilTheyAreRead(t *testing.T) {
 	for _, expected := range []bool{true, false} {
 		_, err = socket.Read(make([]byte, 1))
 		require.NoError(t, err)
-		require.Equal(t, expected, pool.HasUnreadBytes(address))
+		require.Equal(t, expected, HasUnreadBytes(pool.GetSocket(address)))
 	}
 }

@@ -15,49 +15,55 @@ import (
 )
 
 const (
-	// attemptInterval bounds the delay between the end of a partition and a SYN.
+	// attemptInterval is the least time between two attempts, once their quick retries are over. Attempts overlap,
+	// so it also bounds the delay between the end of a partition and a SYN, unless the dial limiter has a queue.
 	attemptInterval = 200 * time.Millisecond
 	// firstRetryDelay doubles up to attemptInterval. It is short because a killed
 	// process's listener can outlive its connections by a moment.
 	firstRetryDelay = 2 * time.Millisecond
-	// maxHandshakeInterval spaces attempts while an earlier one has a TCP connection.
-	maxHandshakeInterval = time.Second
-	connectTimeout       = 1500 * time.Millisecond
-	handshakeTimeout     = 10 * time.Second
+	// handshakeInterval spaces attempts while an earlier one has a TCP connection.
+	handshakeInterval = time.Second
+	connectTimeout    = 1500 * time.Millisecond
 	// unreachableTicks of dialling without a result are reported as PeerUnreachable.
 	unreachableTicks = 10
 	// dialIdleTimeout stops the dialling of a link that nobody uses.
 	dialIdleTimeout = 5 * time.Second
+	// redialWeight puts a link ahead of a relay's feeds, whose weight is their number of shards.
+	redialWeight = 1 << 10
 )
-
-// dialRound is a series of overlapping connection attempts; the first to finish
-// its handshake is used.
-type dialRound struct {
-	link    *link
-	ctx     context.Context
-	results chan attemptResult
-	// handshakeCount counts the running attempts that have a TCP connection.
-	handshakeCount atomic.Int32
-
-	lastStartTime     time.Time
-	handshakeInterval time.Duration
-	retryDelay        time.Duration
-	hasFailure        bool
-}
 
 type attemptResult struct {
 	session *session
 	err     error
 }
 
-// connectSession returns true when s.current is a new session or has recovered
-// from its stall, and false when the link has stopped.
+// connectSession returns true when s.current is a new session or has recovered from its stall, and false when the
+// link has stopped. The first attempt, the quick retries and an attempt on the peer's own call start at once. The
+// others take turns in the node's dial limiter.
 func (s *supervisor) connectSession() bool {
 	ctx, cancel := context.WithCancel(s.transport.lifetime)
 	defer cancel()
-	round := dialRound{link: s.link, ctx: ctx, results: make(chan attemptResult), handshakeInterval: 2 * attemptInterval, retryDelay: firstRetryDelay}
-	attemptTimer := time.NewTimer(0)
-	defer attemptTimer.Stop()
+	var (
+		// handshakeCount counts the running attempts that have a TCP connection.
+		handshakeCount atomic.Int32
+		startedAt      time.Time
+		turn           <-chan struct{}
+		hasFailure     bool
+	)
+	limiter, results, retryDelay := s.transport.config.DialLimiter, make(chan attemptResult), firstRetryDelay
+	timer, needsTurn, cancelTurn := time.NewTimer(0), false, func() {}
+	defer timer.Stop()
+	defer func() { cancelTurn() }()
+	startAttempt := func() {
+		cancelTurn()
+		turn, needsTurn, cancelTurn, startedAt = nil, true, func() {}, time.Now()
+		timer.Reset(attemptInterval)
+		s.transport.tasks.Go(func() { s.runAttempt(ctx, &handshakeCount, results) })
+	}
+	retryAfter := func(delay time.Duration) {
+		needsTurn = false
+		timer.Reset(delay)
+	}
 
 	for tickCount := 0; ; {
 		var recovered, failed <-chan struct{}
@@ -72,34 +78,45 @@ func (s *supervisor) connectSession() bool {
 				return false
 			}
 			tickCount++
-			if tickCount == unreachableTicks && !round.hasFailure {
+			if tickCount == unreachableTicks && !hasFailure {
 				s.reportEvent(PeerUnreachable, errors.New("no response to connection attempts"))
 			}
 		case <-s.redialSignal:
-			if round.hasFailure {
-				attemptTimer.Reset(0)
+			if hasFailure {
+				retryAfter(0)
 			}
-		case <-attemptTimer.C:
-			round.startAttemptIfDue()
-			attemptTimer.Reset(attemptInterval)
+		case <-timer.C:
+			switch {
+			case handshakeCount.Load() > 0 && time.Since(startedAt) < handshakeInterval:
+				timer.Reset(attemptInterval)
+			case needsTurn:
+				turn, cancelTurn = limiter.RequestRedial(redialWeight)
+			default:
+				startAttempt()
+			}
+		case <-turn:
+			startAttempt()
 		case <-failed:
 			s.dropSession(context.Cause(s.current.ctx))
-			attemptTimer.Reset(0)
+			retryAfter(0)
 		case <-recovered:
-			s.adjustBackoff(&round)
+			s.adjustBackoff(hasFailure)
 			s.reportEvent(PeerReachable, nil)
 			return true
-		case result := <-round.results:
+		case result := <-results:
 			if result.err == nil {
-				s.adjustBackoff(&round)
+				if hasFailure {
+					limiter.RecordSuccess()
+				}
+				s.adjustBackoff(hasFailure)
 				s.adoptSession(result.session)
 				return true
 			}
-			round.hasFailure = true
+			hasFailure = true
 			s.handleDialFailure(result.err)
-			if round.retryDelay < attemptInterval {
-				attemptTimer.Reset(round.retryDelay)
-				round.retryDelay *= 2
+			if retryDelay < attemptInterval {
+				retryAfter(retryDelay)
+				retryDelay *= 2
 			}
 		}
 	}
@@ -107,43 +124,30 @@ func (s *supervisor) connectSession() bool {
 
 // adjustBackoff doubles the acknowledgement timeout after a stall during which
 // the peer was reachable.
-func (s *supervisor) adjustBackoff(round *dialRound) {
-	if s.current != nil && !round.hasFailure && !s.isSuspect {
+func (s *supervisor) adjustBackoff(hasDialFailure bool) {
+	if s.current != nil && !hasDialFailure && !s.isSuspect {
 		s.backoffShift = min(s.backoffShift+1, classLimits[s.class].backoffShift)
 	}
 }
 
-func (round *dialRound) startAttemptIfDue() {
-	if round.handshakeCount.Load() > 0 {
-		if time.Since(round.lastStartTime) < round.handshakeInterval {
-			return
-		}
-		round.handshakeInterval = min(2*round.handshakeInterval, maxHandshakeInterval)
+// runAttempt sends its result unless ctx ends first.
+func (l *link) runAttempt(ctx context.Context, handshakeCount *atomic.Int32, results chan<- attemptResult) {
+	var opened *session
+	connection, err := l.transport.dialPeer(ctx, l.peerID)
+	if err == nil {
+		handshakeContext, cancel := context.WithTimeout(ctx, rpc.HandshakeTimeout)
+		handshakeCount.Add(1)
+		opened, err = openSession(handshakeContext, l, connection)
+		handshakeCount.Add(-1)
+		cancel()
 	}
-	round.lastStartTime = time.Now()
-	round.link.transport.tasks.Go(func() {
-		session, err := round.runAttempt()
-		select {
-		case round.results <- attemptResult{session, err}:
-		case <-round.ctx.Done():
-			if err == nil {
-				session.cancel(context.Canceled)
-			}
+	select {
+	case results <- attemptResult{opened, err}:
+	case <-ctx.Done():
+		if err == nil {
+			opened.cancel(context.Canceled)
 		}
-	})
-}
-
-func (round *dialRound) runAttempt() (*session, error) {
-	link := round.link
-	connection, err := link.transport.dialPeer(round.ctx, link.peerID)
-	if err != nil {
-		return nil, err
 	}
-	round.handshakeCount.Add(1)
-	defer round.handshakeCount.Add(-1)
-	ctx, cancel := context.WithTimeout(round.ctx, handshakeTimeout)
-	defer cancel()
-	return openSession(ctx, link, connection)
 }
 
 // peerConnection is a gRPC channel bound to one TCP connection. gRPC never

@@ -17,7 +17,7 @@
 //   - When the Control link loses a peer, the Bulk link dials a replacement too.
 //   - Connection attempts overlap, one every 200 ms, so one starts soon after a
 //     partition heals. They slow down while the peer's kernel accepts connections
-//     that its process does not answer.
+//     that its process does not answer, and while many share the node's dial limiter.
 //   - A broken stream, in either direction, is redialled at once, and a refused
 //     connection is reported as [PeerGone].
 package transport

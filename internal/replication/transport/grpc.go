@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const protocolVersion = 1
@@ -28,8 +28,10 @@ type Config struct {
 	// DialOptions, such as credentials, follow rpc.NewDialOptions.
 	DialOptions []grpc.DialOption
 	// Dial opens a connection. The default is TCP.
-	Dial   func(ctx context.Context, address string) (net.Conn, error)
-	Logger *slog.Logger
+	Dial rpc.Dialer
+	// DialLimiter spaces the redials of all links. The default is one of the transport's own.
+	DialLimiter *rpc.DialLimiter
+	Logger      *slog.Logger
 
 	// IdleTimeout closes a connection that carries nothing. The default is 1 minute.
 	IdleTimeout time.Duration
@@ -88,10 +90,9 @@ func NewGRPC(config Config) *GRPC {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
 	config.SnapshotStallTimeout = cmp.Or(config.SnapshotStallTimeout, 15*time.Second)
+	config.DialLimiter = cmp.Or(config.DialLimiter, &rpc.DialLimiter{})
 	if config.Dial == nil {
-		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		config.Dial = rpc.NewDialer(nil)
 	}
 	t := &GRPC{config: config, processID: rand.Uint64(), peers: map[NodeID]*peer{}}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())

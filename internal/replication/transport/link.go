@@ -3,18 +3,20 @@ package transport
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const (
 	// Timeouts count ticks that this process observed, so its own pauses are not
 	// attributed to the peer.
-	tickInterval = 100 * time.Millisecond
+	tickInterval = rpc.SilenceTick
 	// maxTicksPerWake is how many ticks a link without an overdue probe counts at once.
 	maxTicksPerWake = 4
 	// backoffDecayTicks in which the base timeout sufficed halve a raised timeout.
@@ -198,7 +200,8 @@ func (l *link) run() {
 // when the link has stopped.
 func (s *supervisor) watchSession() bool {
 	session, config := s.current, &s.transport.config
-	stalledTicks, healthyTicks, ticksPerWake := 0, 0, 1
+	var silence rpc.SilenceDetector
+	healthyTicks, ticksPerWake := 0, 1
 	setTicksPerWake := func(count int) {
 		if count != ticksPerWake {
 			ticksPerWake = count
@@ -233,16 +236,14 @@ func (s *supervisor) watchSession() bool {
 			return false
 		}
 		timeoutTicks, waiting := session.checkProgress()
-		stalledTicks++
 		if !waiting {
-			stalledTicks = 0
-		}
-		if stalledTicks > timeoutTicks<<s.backoffShift {
+			silence.Reset()
+		} else if silence.CountTick(timeoutTicks<<s.backoffShift+1, false, func() net.Conn { return session.connection.socket }) {
 			s.transport.counters.stalledStreams.Add(1)
 			return true
 		}
 		healthyTicks += ticksPerWake
-		if stalledTicks > timeoutTicks {
+		if silence.TickCount > timeoutTicks {
 			healthyTicks = 0
 		} else if healthyTicks >= backoffDecayTicks && s.backoffShift > 0 {
 			healthyTicks = 0
@@ -251,7 +252,7 @@ func (s *supervisor) watchSession() bool {
 		if session.hasOutstandingProbe() {
 			setTicksPerWake(1)
 		} else {
-			stalledTicks = 0
+			silence.Reset()
 			setTicksPerWake(min(1+int(config.IdleTimeout/tickInterval/10), maxTicksPerWake))
 		}
 	}
