@@ -128,12 +128,13 @@ func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection 
 	if err == nil {
 		go h.sendRequests(ctx, stream, call)
 	}
-	var message rpc.Reused
+	var message rpc.Borrowed
 	for err == nil {
 		err = call.RecvMsg(&message)
 		if err == nil {
 			err = h.deliverPushes(stream, message.Data)
 		}
+		message.Release()
 	}
 	stream.cancel()
 	h.mutex.Lock()

@@ -36,7 +36,7 @@ type relayStream struct {
 
 	// stream is opened by the first receiveFrame.
 	stream  grpc.ClientStream
-	message rpc.Reused
+	message rpc.Borrowed
 	// frame is the latest one, and aliases message.
 	frame frame
 }
@@ -48,6 +48,7 @@ func (s *relayStream) receiveFrame() (err error) {
 			return err
 		}
 	}
+	s.message.Release()
 	if err := s.stream.RecvMsg(&s.message); err != nil {
 		return err
 	}

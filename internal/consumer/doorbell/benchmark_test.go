@@ -67,7 +67,7 @@ func BenchmarkFanOut(b *testing.B) {
 		require.NoError(b, err)
 		receivers.Go(func() {
 			var previous wire.Doorbell
-			var received rpc.Reused
+			var received rpc.Borrowed
 			var frame rootdiffv1.Frame
 			for stream.RecvMsg(&received) == nil && frame.UnmarshalVTUnsafe(received.Data) == nil {
 				if len(frame.Doorbells) == shardCount*wire.DoorbellBytes {
@@ -77,6 +77,7 @@ func BenchmarkFanOut(b *testing.B) {
 					previous.Decode(frame.Doorbells)
 				}
 				frame.Reset()
+				received.Release()
 			}
 		})
 	}

@@ -95,8 +95,20 @@ func (c codec) Marshal(message any) (mem.BufferSlice, error) {
 	return encoding.GetCodecV2(grpcproto.Name).Marshal(message)
 }
 
-// Reused receives an encoded message into Data, reusing its capacity.
-type Reused struct{ Data []byte }
+// Borrowed receives an encoded message into pooled memory. A buffer per stream would have left the processor's
+// caches by the stream's next message.
+type Borrowed struct {
+	Data   []byte
+	buffer mem.Buffer
+}
+
+// Release ends the use of Data. Call it before waiting for the next message.
+func (b *Borrowed) Release() {
+	if b.buffer != nil {
+		b.buffer.Free()
+	}
+	*b = Borrowed{}
+}
 
 // joinBuffers returns a copy of data. Unlike BufferSlice.Materialize, it does not first zero the memory.
 func joinBuffers(data mem.BufferSlice) []byte {
@@ -117,11 +129,9 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 			data.CopyTo(*message)
 		}
 		return nil
-	case *Reused:
-		message.Data = message.Data[:0]
-		for _, buffer := range data {
-			message.Data = append(message.Data, buffer.ReadOnlyData()...)
-		}
+	case *Borrowed:
+		message.buffer = data.MaterializeToBuffer(encodingPool)
+		message.Data = message.buffer.ReadOnlyData()
 		return nil
 	case proto.Message:
 		encoded := joinBuffers(data)

@@ -15,6 +15,7 @@ type stallState struct {
 	pausedUntilTick, stutteringUntilTick int64
 	// resumedAt and previousResumedAt are the ends of the last two pauses.
 	resumedAt, previousResumedAt timestamp
+	nextWarningTick              int64
 }
 
 // recordLateness takes the time by which the round at now has started late.
@@ -37,9 +38,16 @@ func (p *peer) hasStalled() bool { return p.reply.flags&flagHasStalled != 0 }
 // yieldIfStalling reports whether it has started a transfer. A reply from before this node's last two pauses does not
 // show whether the peer has shared them.
 func (r *replica) yieldIfStalling() bool {
-	return r.worker.isStalling() && r.transferToFirst(func(p *peer) bool {
-		return p.hasCompleteHistory() && !p.hasStalled() && p.reply.heartbeatSentAt >= r.worker.previousResumedAt
+	w := r.worker
+	isYielding := w.isStalling() && r.transferToFirst(func(p *peer) bool {
+		return p.hasCompleteHistory() && !p.hasStalled() && p.reply.heartbeatSentAt >= w.previousResumedAt
 	})
+	if isYielding && w.tickCount >= w.nextWarningTick {
+		w.nextWarningTick = w.tickCount + slowDiskMemoryTicks
+		r.logger.Warn("this node stalls, and hands its leaderships over", "is_pausing", w.tickCount < w.stutteringUntilTick,
+			"log_write_age", time.Duration(w.getOldestWriteTicks())*tickInterval)
+	}
+	return isYielding
 }
 
 // isStalling reports whether a stall goes on or repeats. By then the peers that share it have said so.
