@@ -38,11 +38,18 @@ func runCheck(t *testing.T, binary, directory string, duration time.Duration, fa
 
 // TestPromisesHold keeps the history and the logs of a failed run.
 func TestPromisesHold(t *testing.T) {
-	faults := []string{"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump", "disk_full"}
 	binary := buildBinary(t, failpoint.SmallLimits)
 	output, _ := exec.CommandContext(t.Context(), binary, "check", "--faults", "power_loss,flood").CombinedOutput()
 	require.Contains(t, string(output), `unknown fault "flood"`, "without --binary the check must find the hooks of its own executable")
-	require.True(t, runCheck(t, binary, os.TempDir(), 50*time.Second, faults).Passed)
+	for name, faults := range map[string][]string{
+		"failures":  {"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump", "disk_full"},
+		"half-dead": {"stutter", "stalled_reads", "stalled_flushes", "stalled_statfs"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.True(t, runCheck(t, binary, os.TempDir(), 50*time.Second, faults).Passed)
+		})
+	}
 }
 
 // TestCheckFindsPlantedBugs needs about 2 cores per bug. The flag -parallel bounds the concurrent bugs.

@@ -22,6 +22,9 @@ const (
 	Network
 	// Connections is the admission of gRPC connections. A refusal counts as a delay of one period.
 	Connections
+	// Writes is writing, syncing, renaming and removing any file. Flushes that stall delay no apply on a leader,
+	// which refuses writes instead.
+	Writes
 	// ResourceCount is the number of resources.
 	ResourceCount
 )
@@ -47,6 +50,8 @@ var resources = [ResourceCount]struct {
 	Apply:       {"applying an entry takes", 250 * time.Millisecond, queueSlowFactor},
 	Network:     {"the network delays messages by", 50 * time.Millisecond, slowFactor},
 	Connections: {"connections are refused for", 0, slowFactor},
+	// The sync of a merged run may take most of a second on a healthy disk.
+	Writes: {"writing a file takes", 900 * time.Millisecond, queueSlowFactor},
 }
 
 // operationSlotCount operations of a resource can be watched at once. One that finds its slot taken is measured

@@ -12,8 +12,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 )
 
-// monitoredFS measures opens and reads as health.Files. Writes and syncs matter only where they delay the log or
-// an apply, which are measured there.
+// monitoredFS measures opens and reads as health.Files, and the calls that change files as health.Writes.
 //
 // An open that finds no free descriptor is repeated until ctx ends. To its users that is a stalled disk, and not
 // a damaged file or a reason to stop.
@@ -57,6 +56,21 @@ func (m monitoredFS) List(directory string) (names []string, _ error) {
 	return names, err
 }
 
+func measureWrite(monitor *health.Monitor, write func() error) error {
+	operation := monitor.Begin(health.Writes, time.Now())
+	err := write()
+	operation.End(time.Now())
+	return err
+}
+
+func (m monitoredFS) Rename(oldName, newName string) error {
+	return measureWrite(m.monitor, func() error { return m.FS.Rename(oldName, newName) })
+}
+
+func (m monitoredFS) Remove(name string) error {
+	return measureWrite(m.monitor, func() error { return m.FS.Remove(name) })
+}
+
 type monitoredFile struct {
 	vfs.File
 	monitor *health.Monitor
@@ -68,3 +82,16 @@ func (f monitoredFile) ReadAt(data []byte, offset int64) (int, error) {
 	operation.End(time.Now())
 	return byteCount, err
 }
+
+func (f monitoredFile) Write(data []byte) (byteCount int, _ error) {
+	err := measureWrite(f.monitor, func() (err error) { byteCount, err = f.File.Write(data); return err })
+	return byteCount, err
+}
+
+func (f monitoredFile) WriteAt(data []byte, offset int64) (byteCount int, _ error) {
+	err := measureWrite(f.monitor, func() (err error) { byteCount, err = f.File.WriteAt(data, offset); return err })
+	return byteCount, err
+}
+
+func (f monitoredFile) Sync() error     { return measureWrite(f.monitor, f.File.Sync) }
+func (f monitoredFile) SyncData() error { return measureWrite(f.monitor, f.File.SyncData) }

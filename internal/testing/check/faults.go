@@ -57,6 +57,8 @@ var faultKinds = []faultKind{
 	{name: "stutter", inject: (*injection).stutterNode, needsWrites: true},
 	{name: "frozen_disk", inject: newDiskFault(".sync-stalled", "true", 1200*time.Millisecond, 200*time.Millisecond), needsHooks: true, needsWrites: true},
 	{name: "stalled_reads", inject: newDiskFault(".files", "stalled", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
+	{name: "stalled_flushes", inject: newDiskFault(".files", "flushes", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
+	{name: "stalled_statfs", inject: (*injection).stallSpaceQuery, needsHooks: true},
 	{name: "no_descriptors", inject: newDiskFault(".files", "exhausted", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
 	{name: "disk_full", inject: (*injection).fillDisks, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "clock_jump", inject: (*injection).jumpClocks, needsHooks: true},

@@ -85,3 +85,19 @@ func newDiskFault(suffix, value string, faultTime, normalTime time.Duration) fun
 		})
 	}
 }
+
+// stallSpaceQuery blocks a call that no request needs, on all nodes. They must stay ready.
+func (f *injection) stallSpaceQuery() (err error) {
+	members := f.listMembers()
+	for _, index := range members {
+		err = errors.Join(err, f.setHookValue(index, ".files", "statfs"))
+	}
+	f.holdFault()
+	for _, index := range members {
+		if _, fetchErr := f.Nodes()[index].Fetch(f.ctx, "/readyz"); fetchErr != nil && f.ctx.Err() == nil {
+			f.run.recordFailure("node%d is not ready while statfs blocks: %v", index+1, fetchErr)
+		}
+		err = errors.Join(err, f.setHookValue(index, ".files", ""))
+	}
+	return err
+}

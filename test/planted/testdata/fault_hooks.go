@@ -30,7 +30,8 @@ const stallPollInterval = 5 * time.Millisecond
 // DATA_DIR.power-lost. SIGUSR2 offsets its wall clock by the seconds in DATA_DIR.clock-offset, and blocks
 // or unblocks its syncs according to the boolean in DATA_DIR.sync-stalled. DATA_DIR.disk-space may then say
 // "reserve", which reports a full disk, or "none", which also fails every write that needs space. DATA_DIR.files may
-// say "stalled", which blocks every read, or "exhausted", which fails every open for lack of descriptors.
+// say "stalled", which blocks every read; "exhausted", which fails every open for lack of descriptors; "flushes", which
+// blocks the syncs of the shards' files; or "statfs", which blocks the query for free space.
 func init() {
 	if slices.Equal(os.Args[1:], []string{"has-fault-hooks"}) {
 		os.Exit(0)
@@ -63,8 +64,7 @@ func init() {
 			text, _ := os.ReadFile(disk.directory + ".sync-stalled")
 			disk.isStalled.Store(string(text) == "true")
 			text, _ = os.ReadFile(disk.directory + ".files")
-			disk.areReadsStalled.Store(string(text) == "stalled")
-			disk.lacksDescriptors.Store(string(text) == "exhausted")
+			disk.fileFault.Store(string(text))
 		}
 	}()
 }
@@ -86,11 +86,12 @@ type dirtyFile struct {
 // not undone.
 type volatileDisk struct {
 	vfs.FS
-	directory                         string
-	isHanging                         atomic.Bool
-	isStalled                         atomic.Bool
-	isFull, isExhausted               atomic.Bool
-	areReadsStalled, lacksDescriptors atomic.Bool
+	directory           string
+	isHanging           atomic.Bool
+	isStalled           atomic.Bool
+	isFull, isExhausted atomic.Bool
+	// fileFault holds the contents of DATA_DIR.files.
+	fileFault atomic.Value
 
 	mutex    sync.Mutex // Guards the fields below. It is never released after the power loss.
 	files    map[uint64]*dirtyFile
@@ -135,7 +136,14 @@ func (d *volatileDisk) loadSpace() {
 	d.isExhausted.Store(string(text) == "none")
 }
 
+func (d *volatileDisk) waitDuringFault(fault string) {
+	for d.fileFault.Load() == fault {
+		time.Sleep(stallPollInterval)
+	}
+}
+
 func (d *volatileDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	d.waitDuringFault("statfs")
 	usage, err := d.FS.GetDiskUsage(path)
 	if d.isFull.Load() {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
@@ -161,7 +169,7 @@ func (d *volatileDisk) awaitPower() {
 }
 
 func (d *volatileDisk) openFile(name string, open func() (vfs.File, error)) (vfs.File, error) {
-	if d.lacksDescriptors.Load() {
+	if d.fileFault.Load() == "exhausted" {
 		return nil, syscall.EMFILE
 	}
 	file, err := open()
@@ -170,7 +178,7 @@ func (d *volatileDisk) openFile(name string, open func() (vfs.File, error)) (vfs
 	}
 	var info syscall.Stat_t
 	mustSucceed(syscall.Fstat(int(file.Fd()), &info))
-	return &volatileFile{file, d, info.Ino}, nil
+	return &volatileFile{file, d, info.Ino, strings.HasPrefix(name, d.directory+"/shards/")}, nil
 }
 
 func (d *volatileDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -190,16 +198,15 @@ func (d *volatileDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, e
 }
 
 func (f *volatileFile) ReadAt(data []byte, offset int64) (int, error) {
-	for f.disk.areReadsStalled.Load() {
-		time.Sleep(stallPollInterval)
-	}
+	f.disk.waitDuringFault("stalled")
 	return f.File.ReadAt(data, offset)
 }
 
 type volatileFile struct {
 	vfs.File
-	disk  *volatileDisk
-	inode uint64
+	disk        *volatileDisk
+	inode       uint64
+	isShardFile bool
 }
 
 // saveUndoRecord needs the disk's mutex.
@@ -251,6 +258,9 @@ func (f *volatileFile) runSync(sync func() error) error {
 	d.mutex.Unlock()
 	for d.isStalled.Load() {
 		time.Sleep(stallPollInterval)
+	}
+	if f.isShardFile {
+		d.waitDuringFault("flushes")
 	}
 	if err := sync(); err != nil {
 		return err
