@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -231,4 +232,21 @@ func readUntilError(stream v1.Store_WatchClient) (err error) {
 		_, err = stream.Recv()
 	}
 	return err
+}
+
+func TestStalledCertificateFileBlocksNoRequest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	path := c.getFiles(nodeHost).Certificate
+	require.NoError(t, syscall.Mkfifo(path+".fifo", 0o600))
+	require.NoError(t, os.Rename(path+".fifo", path))
+	// The open returns once a node is reloading, whose read then blocks.
+	fifo, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer fifo.Close()
+	for _, n := range c.nodes {
+		_, err := n.newClient(t, c.admin).Put(newContext(t), []byte("a"), []byte("b"))
+		require.NoError(t, err)
+		require.NoError(t, n.callHTTP(t, c.admin, "GET", "/v1/shards", ""))
+	}
 }
