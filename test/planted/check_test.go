@@ -41,15 +41,16 @@ func TestPromisesHold(t *testing.T) {
 	binary := buildBinary(t, failpoint.SmallLimits)
 	output, _ := exec.CommandContext(t.Context(), binary, "check", "--faults", "power_loss,flood").CombinedOutput()
 	require.Contains(t, string(output), `unknown fault "flood"`, "without --binary the check must find the hooks of its own executable")
-	for name, faults := range map[string][]string{
-		"failures":  {"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump", "disk_full"},
-		"half-dead": {"stutter", "stalled_reads", "stalled_flushes", "stalled_statfs"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			require.True(t, runCheck(t, binary, os.TempDir(), 50*time.Second, faults).Passed)
-		})
-	}
+	t.Run("failures", func(t *testing.T) {
+		t.Parallel()
+		faults := []string{"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump", "disk_full"}
+		require.True(t, runCheck(t, binary, os.TempDir(), 50*time.Second, faults).Passed)
+	})
+	t.Run("half-dead nodes", func(t *testing.T) {
+		t.Parallel()
+		faults := []string{"stutter", "stalled_reads", "stalled_flushes", "stalled_statfs"}
+		require.True(t, runCheck(t, binary, os.TempDir(), 65*time.Second, faults).Passed)
+	})
 }
 
 // TestCheckFindsPlantedBugs needs about 2 cores per bug. The flag -parallel bounds the concurrent bugs.
