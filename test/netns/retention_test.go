@@ -51,10 +51,10 @@ func overwriteUntilRefused(t *testing.T, c *scenarios.Cluster, keyCount, valueBy
 func TestScenarioShorterRetentionFreesAFullDisk(t *testing.T) {
 	t.Parallel()
 	const valueBytes, liveBytes = 4096, 80 << 20
-	for _, shardCount := range []int{2, 64} {
-		t.Run(fmt.Sprint(shardCount, "_shards"), func(t *testing.T) {
+	for _, test := range []struct{ shardCount, diskMiB int }{{2, 512}, {64, 512}, {64, 1024}} {
+		t.Run(fmt.Sprintf("%d_shards_on_%d_MiB", test.shardCount, test.diskMiB), func(t *testing.T) {
 			t.Parallel()
-			c, _ := startOnSizedDisks(t, localcluster.Config{ShardCount: shardCount}, 512<<20)
+			c, _ := startOnSizedDisks(t, localcluster.Config{ShardCount: test.shardCount}, int64(test.diskMiB)<<20)
 			overwriteUntilRefused(t, c, liveBytes/valueBytes, valueBytes)
 			output, err := c.RunCommand(0, "cluster", "set", "--retention", "1s", "--force")
 			require.NoError(t, err, output)

@@ -260,6 +260,11 @@ func (b *pageBuilder) compareValues(key []byte, first, second valueRef) (isEqual
 		return false, nil
 	}
 	defer b.values.clearValues()
+	// Few keys revert. Reading ahead for their old values would read the whole base run.
+	if usage := &b.reader.runUsage; usage.IsScan && !b.request.OldValues {
+		usage.IsScan = false
+		defer func() { usage.IsScan = true }()
+	}
 	b.values.add(b.reader, key, first)
 	b.values.add(b.reader, key, second)
 	data, err := b.values.read(b.reader)
