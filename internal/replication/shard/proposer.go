@@ -23,11 +23,16 @@ const (
 	// maxEarlyPublishCount is how many roots a shard may publish within the publish interval after it was idle.
 	maxEarlyPublishCount = 2
 	minPublishInterval   = 25 * time.Millisecond
+	// requestedPublishInterval replaces minPublishInterval while a reader waits for the next root.
+	requestedPublishInterval = 4 * time.Millisecond
 )
 
 // getPublishInterval returns the least time between two roots of a busy shard. Hashing a root, recording it
 // and telling consumers cost more than the writes of one round, so every third round publishes.
-func getPublishInterval(batchWindow time.Duration) time.Duration {
+func getPublishInterval(batchWindow time.Duration, isRequested bool) time.Duration {
+	if isRequested {
+		return max(batchWindow*5/2, requestedPublishInterval)
+	}
 	return max(batchWindow*5/2, minPublishInterval)
 }
 
@@ -69,6 +74,8 @@ type proposer struct {
 	proposedAt           time.Time
 	publishedAt          time.Time
 	hasUnpublishedWrites bool
+	// isPublishRequested implies hasUnpublishedWrites.
+	isPublishRequested bool
 	// earlyPublishCount grows by one for each whole publish interval in which no root was due.
 	earlyPublishCount int
 	// nextWriteAt is the earliest time of the next entry with writes, while the store limits their rate.
@@ -135,6 +142,17 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	return len(p.queue) == 1, nil
 }
 
+// requestPublish brings the next root forward for a reader that waits for it.
+func (p *proposer) requestPublish() {
+	p.mutex.Lock()
+	isRequested := p.isLeader && p.hasUnpublishedWrites && !p.isPublishRequested
+	p.isPublishRequested = p.isPublishRequested || isRequested
+	p.mutex.Unlock()
+	if isRequested {
+		p.replica.group.Wake()
+	}
+}
+
 // getWriteDuration returns the time that byteCount bytes of writes take at the store's rate limit, and 0 without one.
 func (p *proposer) getWriteDuration(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount) / p.replica.store.GetWriteRateLimit() * float64(time.Second))
@@ -168,7 +186,7 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 		return nil, header, 0
 	}
 	hasWrites := len(p.queue) > 0 && !now.Before(p.nextWriteAt)
-	publishInterval := getPublishInterval(p.replica.group.GetBatchWindow())
+	publishInterval := getPublishInterval(p.replica.group.GetBatchWindow(), p.isPublishRequested)
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
 	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && hasWrites
 	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention.Period/50, 10*time.Minute)
@@ -185,7 +203,7 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 			p.nextWriteAt = now.Add(min(p.getWriteDuration(next.byteCount), admission.MaxWriteDelay))
 		}
 		if header.publish {
-			p.publishedAt = now
+			p.publishedAt, p.isPublishRequested = now, false
 		}
 	}
 	switch {
@@ -246,6 +264,7 @@ func (r *Replica) SetLeader(isLeader bool) {
 	p.addPendingBytes(-p.pendingBytes)
 	p.proposedAt = time.Now()
 	p.clock = leaderClock{value: time.Duration(r.clockMs) * time.Millisecond, updatedAt: p.proposedAt}
+	p.isPublishRequested = false
 	p.publishedAt, p.hasUnpublishedWrites = time.Time{}, r.position != r.store.GetCurrentRoot().Position
 	p.mutex.Unlock()
 

@@ -182,8 +182,11 @@ func (r *Replica) ReadCurrentRoot(done func(wire.Root, error)) {
 			return
 		}
 		r.view.mutex.Lock()
-		applied := r.view.applied
+		applied, published := r.view.applied, r.view.published.Position
 		r.view.mutex.Unlock()
+		if applied != published {
+			r.proposer.requestPublish()
+		}
 		r.AwaitPosition(applied, publishTimeout, func(err error) { done(r.store.GetCurrentRoot(), err) })
 	})
 }
