@@ -266,7 +266,9 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 		if !reader.isMidDiff() {
 			reader.toKind, reader.to = toKind, to
 		}
-		return reader.startPage(cluster.newRead(ctx, options.Shard, pagesField), uint32(reader.pageBytes), 0)
+		call := cluster.newRead(ctx, options.Shard, pagesField)
+		call.startsAtLeader = reader.toKind == rootUnset
+		return reader.startPage(call, uint32(reader.pageBytes), 0)
 	}
 	var page Page
 	for call := startPage(); !page.Done; {

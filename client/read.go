@@ -54,6 +54,8 @@ type readCall struct {
 	request rpc.Encodable
 	// isSinglePass makes the call fail once every replica has failed it.
 	isSinglePass bool
+	// startsAtLeader is set for a page that asks for the current root, which only the leader can publish early.
+	startsAtLeader bool
 	// isBulk sends a page request on rangeLane, so that the live pages of a gateway's other streams do not wait behind it.
 	isBulk bool
 	// prefetchNodeID, unless 0, sends a page request on rangeLane, to this replica first.
@@ -126,7 +128,7 @@ func (r *readCall) sendAttempt() {
 	} else if lane == rangeLane {
 		preferredID = r.prefetchNodeID
 	} else {
-		if lane == pageLane {
+		if lane == pageLane && !r.startsAtLeader {
 			startIndex = 1
 		}
 		cluster.mutex.RLock()
