@@ -6,10 +6,8 @@ const (
 	// smallHeapGrowthPercent and largeHeapGrowthPercent are the values of GOGC below and from minHeapBytes.
 	smallHeapGrowthPercent = 125
 	largeHeapGrowthPercent = 400
-	// A process may use baseLimitBytes, or its live heap and the headroom if that is more.
-	baseLimitBytes = 3840 << 20
-	// The headroom is headroomBytes, or headroomPercent of the live heap if that is more. A large heap is
-	// mostly tree leaves, which hold no pointers and produce little garbage.
+	// Beyond its live heap and its stacks, a process may use headroomBytes, or headroomPercent of them if that
+	// is more. A large heap is mostly tree leaves, which hold no pointers and produce little garbage.
 	headroomBytes   = 1536 << 20
 	headroomPercent = 20
 )
@@ -20,18 +18,18 @@ const (
 func PaceCollections(maxLimitBytes int64) {
 	debug.SetGCPercent(smallHeapGrowthPercent)
 	runWhenHeapIsLarge(func() {
-		followLiveHeap(maxLimitBytes)
+		followLiveHeap(expectedHeapBytes.Load(), maxLimitBytes)
 		debug.SetGCPercent(largeHeapGrowthPercent)
 	})
 }
 
-// followLiveHeap updates the soft memory limit now and after every collection.
-func followLiveHeap(maxLimitBytes int64) {
-	debug.SetMemoryLimit(computeLimit(int64(readMetric(liveBytesMetric)), maxLimitBytes))
-	runAfterNextCollection(func() { followLiveHeap(maxLimitBytes) })
+// followLiveHeap updates the soft memory limit now, for a live heap of at least minLiveBytes, and after every collection.
+func followLiveHeap(minLiveBytes uint64, maxLimitBytes int64) {
+	liveBytes := max(readMetric(liveBytesMetric), minLiveBytes) + readMetric("/memory/classes/heap/stacks:bytes")
+	debug.SetMemoryLimit(computeLimit(int64(liveBytes), maxLimitBytes))
+	runAfterNextCollection(func() { followLiveHeap(0, maxLimitBytes) })
 }
 
 func computeLimit(liveBytes, maxLimitBytes int64) int64 {
-	headroom := max(headroomBytes, liveBytes/100*headroomPercent)
-	return min(max(liveBytes+headroom, baseLimitBytes), maxLimitBytes)
+	return min(liveBytes+max(headroomBytes, liveBytes/100*headroomPercent), maxLimitBytes)
 }

@@ -7,8 +7,7 @@ import (
 )
 
 func TestLimitFollowsTheLiveHeapWithinBounds(t *testing.T) {
-	require.EqualValues(t, baseLimitBytes, computeLimit(100<<20, 64<<30))
-	require.EqualValues(t, baseLimitBytes, computeLimit(2_000_000_000, 64<<30))
+	require.EqualValues(t, 100<<20+headroomBytes, computeLimit(100<<20, 64<<30))
 	require.EqualValues(t, 5_000_000_000+headroomBytes, computeLimit(5_000_000_000, 64<<30))
 	require.EqualValues(t, 36_000_000_000, computeLimit(30_000_000_000, 64<<30))
 	require.EqualValues(t, 64<<30, computeLimit(60<<30, 64<<30))
