@@ -57,6 +57,8 @@ type activeKey struct {
 	heldWrites   []*pendingWrite
 	// reads is in the order of their start.
 	reads []*pendingRead
+	// firstVersions backs versions while it is short, which saves a cache miss.
+	firstVersions [4]uint32
 }
 
 func (k *activeKey) countSentWrites() int {
@@ -82,9 +84,14 @@ type pendingWrite struct {
 	writer     *writer
 	done       func(client.WriteResult, error)
 	operations []dataset.Operation
+	// keys is parallel to operations if the write is tracked.
+	keys []*activeKey
 	// segment is nil for an unscheduled write.
 	segment     *loadSegment
 	scheduledUs int64
+	// These back the slices of a write to one key, which saves cache misses.
+	firstOperation [1]dataset.Operation
+	firstKey       [1]*activeKey
 }
 
 // isTracked reports whether the write's keys are in activeKeys.
@@ -100,8 +107,8 @@ func (p *pendingWrite) complete(result client.WriteResult, err error) {
 		p.recordFailure(err)
 	}
 	if p.isTracked() {
-		for _, operation := range p.operations {
-			key := w.activeKeys[operation.Number]
+		for index, operation := range p.operations {
+			key := p.keys[index]
 			key.acknowledgeVersion()
 			if len(key.heldWrites) > 0 && key.countSentWrites() == 0 {
 				w.releasedKeys = append(w.releasedKeys, operation.Number)
@@ -146,7 +153,7 @@ func (w *writer) getActiveKey(operation dataset.Operation) *activeKey {
 	key := w.activeKeys[operation.Number]
 	if key == nil {
 		key = popOrAllocate(&w.freeKeys)
-		key.versions, key.acknowledgedIndex = append(key.versions[:0], operation.PreviousVersion), 0
+		key.versions, key.acknowledgedIndex = append(key.firstVersions[:0], operation.PreviousVersion), 0
 		w.activeKeys[operation.Number] = key
 	}
 	return key
@@ -183,7 +190,7 @@ func (w *writer) issueWrite(ctx context.Context, operations []dataset.Operation,
 	if pending.done == nil {
 		pending.writer, pending.done = w, pending.complete
 	}
-	pending.operations, pending.segment, pending.scheduledUs = append(pending.operations[:0], operations...), segment, scheduledUs
+	pending.operations, pending.segment, pending.scheduledUs = append(pending.firstOperation[:0], operations...), segment, scheduledUs
 	isHeld := pending.isTracked() && w.trackWrite(pending)
 	w.mutex.Unlock()
 	if !isHeld {
@@ -193,8 +200,10 @@ func (w *writer) issueWrite(ctx context.Context, operations []dataset.Operation,
 
 // trackWrite needs w.mutex.
 func (w *writer) trackWrite(pending *pendingWrite) (isHeld bool) {
+	pending.keys = pending.firstKey[:0]
 	for _, operation := range pending.operations {
 		key := w.getActiveKey(operation)
+		pending.keys = append(pending.keys, key)
 		if len(key.heldWrites) == 0 && operation.IsConditional && key.countSentWrites() > 0 {
 			w.heldKeyCount++
 			isHeld = true
