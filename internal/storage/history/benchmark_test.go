@@ -225,3 +225,19 @@ func BenchmarkLongDiff(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkGet reads random keys of a store whose values are nearly all merged.
+func BenchmarkGet(b *testing.B) {
+	w := newWorkload(b, newTestEnvironment(b, Config{}, defaultPolicy), b.TempDir(), 1_000_000)
+	w.isUniform = true
+	w.loadKeys()
+	w.write(500_000)
+	w.flush()
+	time.Sleep(4 * time.Second) // for the merges
+	for b.Loop() {
+		w.key = appendParcelKey(w.key[:0], w.drawKeyIndex())
+		if _, _, found, err := w.store.Get(w.key); !found {
+			b.Fatal(err)
+		}
+	}
+}
