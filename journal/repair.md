@@ -44,13 +44,9 @@ The log is scrubbed too, because an idle node keeps one file for months. Damage 
 ## Three gaps that were closed later
 
 - **A damaged trailer.** The file has no readable metadata, so a replica that restarted could not be opened even as a source. Its name still gives its range, and its successor the root
-  at its end. With that placeholder only the reads of that file fail. A second copy of the footer would also have saved the file's own blocks, but changes the format and does not help a truncated file.
+  at its end. With that placeholder only the reads of that file fail. A missing file gets one for the gap that it leaves. A second copy of the footer would also have saved the file's own blocks, but changes the format and does not help a truncated file.
 - **Idempotency runs** were not scrubbed, because they live for 14 minutes. Every lookup verified its block, so damage could not make a write apply twice, but it could stay unnoticed while
   the other copies were lost. The scrub now reads the runs that the durable state names, and damage has the replica rebuilt.
 - **The gap after a held root** is one change set, which can hold the whole shard, and the replay kept all its versions in memory. It is now published in steps of bounded size, at the unused
   generations between the two roots. Their clock alone would not hide the steps, because a hold covers a range of generations. So they are stored without a hash, and never listed. A step ends
   between two keys, which makes a second replay of the gap on top of it harmless.
-
-## What is left
-
-- A replica that lacks a whole file, and has restarted, is no source.

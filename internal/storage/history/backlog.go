@@ -57,7 +57,9 @@ func (s *Store) hasMergeBacklog() bool {
 	return len(files) >= maxBacklogBatches*limits.segmentBatchFiles || sumHistoryBytes(files) >= maxBacklogBatches*limits.segmentBatchBytes
 }
 
-// measureMergeBacklog returns the size of the segments that merges should have taken already.
+// measureMergeBacklog returns the size of the segments that merges should have taken already, less the lowest such size
+// since the store was opened. The history of format 1 therefore slows no writes while its conversion makes progress.
+// It requires Environment.mutex.
 func (s *Store) measureMergeBacklog() int64 {
 	limits, current := &s.environment.policy, s.view.Load()
 	if !s.canWriteRuns(current) {
@@ -68,7 +70,11 @@ func (s *Store) measureMergeBacklog() int64 {
 		regularBytes += files[len(files)-1].estimateHistoryBytes()
 		files = files[:len(files)-1]
 	}
-	return int64(sumHistoryBytes(files))
+	overdueBytes := int64(sumHistoryBytes(files))
+	if s.minOverdueBytes == nil || overdueBytes < *s.minOverdueBytes {
+		s.minOverdueBytes = new(overdueBytes)
+	}
+	return overdueBytes - *s.minOverdueBytes
 }
 
 // reportMergeBacklog requires Environment.mutex.

@@ -21,6 +21,8 @@ func TestMergeBacklogLimitsTheWriteRateUntilItIsMerged(t *testing.T) {
 	h.writeSegments(40)
 	require.True(t, math.IsInf(measureRate(), 1), "format 1 has no merges")
 	version = wire.FormatVersion2
+	require.True(t, math.IsInf(measureRate(), 1), "a conversion is no backlog")
+	h.writeSegments(40)
 	require.EqualValues(t, minSlowedBytesPerSecond, measureRate())
 	idle, _, err := h.environment.Open("/data/shards/8")
 	require.NoError(t, err)

@@ -150,7 +150,7 @@ func (e *Environment) loadDirectory(directory string, knownFiles map[string]*seg
 	return loaded, nil
 }
 
-// readDirectory changes nothing. If usesPlaceholders, a file with damaged metadata is no error, and the caller
+// readDirectory changes nothing. If usesPlaceholders, a file that is missing or has damaged metadata is no error, and the caller
 // must call completePlaceholders.
 func (e *Environment) readDirectory(directory string, knownFiles map[string]*segmentFile, usesPlaceholders bool) (loaded *view, obsoletePaths []string, _ error) {
 	filesystem := e.config.FS
@@ -189,9 +189,15 @@ func (e *Environment) readDirectory(directory string, knownFiles map[string]*seg
 	if err := cmp.Or(errs...); err != nil {
 		return nil, nil, err
 	}
+	if usesPlaceholders {
+		files = e.addMissingSegments(directory, files)
+	}
 	loaded, replacedFiles, err := assembleView(files)
 	if err != nil {
 		return nil, nil, err
+	}
+	if usesPlaceholders {
+		runs = e.addMissingRuns(directory, runs, loaded.baseNumber)
 	}
 	if err := loaded.assembleRuns(runs); err != nil {
 		return nil, nil, err

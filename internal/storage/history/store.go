@@ -50,6 +50,8 @@ type Store struct {
 	exportCount   int
 	obsoleteFiles []*segment.File // replaced by a merge or compaction, and deleted when no export runs
 
+	minOverdueBytes *int64 // belongs to measureMergeBacklog; nil before its first result
+
 	catalogEnd  catalogEnd // belongs to the running flush
 	maintenance maintenanceState
 	background  sync.WaitGroup

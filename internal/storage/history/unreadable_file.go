@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -9,7 +10,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// A store with a file whose metadata is unreadable cannot open, but its other files are still a source for repairs.
+// A store with a file that is missing, or whose metadata is unreadable, cannot open, but its other files are still a source for repairs.
 // OpenFrozen gives such a file a placeholder: the range in its name, the root at which its successor starts, and
 // sections that are not empty. Every read that needs the file therefore opens it, and fails with ErrCorrupt.
 
@@ -48,6 +49,70 @@ func (e *Environment) makeRunPlaceholder(path string) (*runFile, error) {
 		description.RootCount = 1
 	}
 	return &runFile{File: e.files.NewFile(path, nil), runMetadata: description}, err
+}
+
+// addMissingSegments adds placeholders for the segment numbers that no file covers, up to the last that one does.
+func (e *Environment) addMissingSegments(directory string, files []*segmentFile) []*segmentFile {
+	slices.SortFunc(files, func(a, b *segmentFile) int { return cmp.Compare(a.FirstNumber, b.FirstNumber) })
+	var coveredNumber, baseNumber uint32
+	for _, file := range files {
+		baseNumber = max(baseNumber, file.BaseNumber)
+	}
+	for _, file := range files {
+		for coveredNumber+1 < file.FirstNumber {
+			// A file ends at the base, and only files up to the base hold several segments.
+			missing := metadata{FirstNumber: coveredNumber + 1, End: boundary{Number: max(coveredNumber+1, min(baseNumber, file.FirstNumber-1))}}
+			placeholder, _ := e.makeSegmentPlaceholder(e.config.FS.PathJoin(directory, missing.getFileName())) // The name is valid.
+			files, coveredNumber = append(files, placeholder), missing.End.Number
+		}
+		coveredNumber = max(coveredNumber, file.End.Number)
+	}
+	return files
+}
+
+// addMissingRuns adds placeholders for the base and for the segments up to lastNumber that no undo or forward run covers.
+func (e *Environment) addMissingRuns(directory string, runs []*runFile, lastNumber uint32) []*runFile {
+	var baseEnd, undoEnd, coveredNumber uint32
+	firstForwardNumber := uint32(math.MaxUint32)
+	for _, run := range runs {
+		switch run.Kind {
+		case baseRun:
+			baseEnd = max(baseEnd, run.End.Number)
+		case undoRun:
+			undoEnd = max(undoEnd, run.End.Number)
+		case forwardRun:
+			firstForwardNumber = min(firstForwardNumber, run.FirstNumber)
+		}
+	}
+	addPlaceholder := func(kind runKind, firstNumber, endNumber uint32) {
+		missing := runMetadata{FirstNumber: firstNumber, Kind: kind, End: boundary{Number: endNumber}}
+		placeholder, _ := e.makeRunPlaceholder(e.config.FS.PathJoin(directory, missing.getFileName())) // The name is valid.
+		runs = append(runs, placeholder)
+	}
+	// After a crash within a base merge, the inputs of the last undo run still exist.
+	if undoEnd > baseEnd && firstForwardNumber > undoEnd {
+		baseEnd = undoEnd
+		addPlaceholder(baseRun, 1, baseEnd)
+	}
+	fillGap := func(endNumber uint32) {
+		if undoGapEnd := min(endNumber, baseEnd); coveredNumber < undoGapEnd {
+			addPlaceholder(undoRun, coveredNumber+1, undoGapEnd)
+			coveredNumber = undoGapEnd
+		}
+		if coveredNumber < endNumber {
+			addPlaceholder(forwardRun, coveredNumber+1, endNumber)
+		}
+	}
+	for _, run := range slices.SortedFunc(slices.Values(runs), func(a, b *runFile) int { return cmp.Compare(a.FirstNumber, b.FirstNumber) }) {
+		if run.Kind == forwardRun || run.Kind == undoRun && run.End.Number <= baseEnd {
+			fillGap(run.FirstNumber - 1)
+			coveredNumber = max(coveredNumber, run.End.Number)
+		}
+	}
+	if len(runs) > 0 {
+		fillGap(max(baseEnd, lastNumber))
+	}
+	return runs
 }
 
 // completePlaceholders sets the roots at the ends of the placeholders in r's view, which is not shared yet. If the

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each file in turn, and then pairs of them, lose their trailer. Every read is exact or reports damage, and only
+// Each file in turn, and then pairs of them, lose their trailer, and then each but the last is missing. Every read is exact or reports damage, and only
 // the versions in those files, or just before them, are unreadable.
-func TestStoreWithDamagedTrailersOffersItsOtherFiles(t *testing.T) {
+func TestStoreWithUnreadableFilesOffersItsOtherFiles(t *testing.T) {
 	memory := vfs.NewMem()
 	h := newHarness(t, 3, Config{FS: memory}, smallPolicy)
 	h.keyCount = 150
@@ -24,16 +24,25 @@ func TestStoreWithDamagedTrailersOffersItsOtherFiles(t *testing.T) {
 	require.NoError(t, h.store.Close())
 	require.NoError(t, memory.RemoveAll(memory.PathJoin(testDirectory, catalogFileName)))
 	files := current.listFiles()
-	flipTrailers := func(indexes []int) {
+	toggleDamage := func(indexes []int, removesFile bool) {
 		for _, index := range indexes {
+			if path := files[index].GetPath(); removesFile {
+				if memory.Rename(path, path+".lost") != nil {
+					require.NoError(t, memory.Rename(path+".lost", path))
+				}
+				continue
+			}
 			data, err := memory.UnsafeGetFileDataBuffer(files[index].GetPath())
 			require.NoError(t, err)
 			data[len(data)-2] ^= 1
 		}
 	}
-	for trial := range 2*len(files) - 1 {
-		indexes := slices.Compact([]int{trial / 2, (trial + 1) / 2})
-		flipTrailers(indexes)
+	for trial := range 3*len(files) - 2 {
+		indexes, removesFile := slices.Compact([]int{trial / 2, (trial + 1) / 2}), trial >= 2*len(files)-1
+		if removesFile {
+			indexes = []int{trial - (2*len(files) - 1)}
+		}
+		toggleDamage(indexes, removesFile)
 		frozen, err := h.environment.OpenFrozen(testDirectory)
 		require.NoError(t, err)
 		readableCount := 0
@@ -58,7 +67,7 @@ func TestStoreWithDamagedTrailersOffersItsOtherFiles(t *testing.T) {
 		_, _, err = frozen.ReadDurableState()
 		require.Equal(t, slices.Contains(indexes, len(files)-1), err != nil)
 		frozen.Close()
-		flipTrailers(indexes)
+		toggleDamage(indexes, removesFile)
 	}
 	h.restart(memory)
 	h.checkRetainedRoots()
