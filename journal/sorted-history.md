@@ -49,7 +49,7 @@ Two more layouts were rejected by arithmetic, and not built.
 - **Two old roots that are close together** cost a scan of their run's keys, about 0.2 s in a real-size undo run. Merges wait until an eighth as much newer history exists, so a diff to the current root never pays much for that.
 - **A point read** of a merged value takes two blocks, not one: 10.2–14.6 µs against 7.3–11.9, for the same store before and after its conversion, on one busy machine.
 - **A tiny, busy shard.** With 390 keys, a diff across 39,000 writes costs 2.5–2.9 µs per key against 2.1–2.2 in format 1, in three alternating runs, because it now reads runs and a tree diff.
-  Across 3,900 writes, before any merge, both cost 2.0–2.3. When 100 such consumers return at once, reading and expanding the same segment blocks is 17% of a node's CPU; a shared cache of blocks was not built.
+  Across 3,900 writes, before any merge, both cost 2.0–2.3. When 100 such consumers return at once, reading and expanding the same segment blocks is 17% of a node's CPU; a shared cache of blocks came [later](storage-costs.md).
 - **Each write is copied four more times:** into a forward run, into a larger one, with the base, and into an undo run. That is 4.9 µs.
 
 ## Where a write's CPU goes
@@ -106,7 +106,7 @@ A held root needs the versions that it contains, so expiry merges the expired un
 ## A backlog
 
 Ten real-size replicas on 8 cores, loaded as fast as they could be, filled 20 GB where 14 GB remained once the merges had caught up. Merges yielded to writes until a store had 192
-unmerged files, and two slots were too few. A store now counts as behind at 96 MiB of values, and then gets a slot of a second set and does not yield. That was not measured again on those machines.
+unmerged files, and two slots were too few. A store now counts as behind at 96 MiB of values, and then gets a slot of a second set and does not yield. That was not measured again on those machines. Writes now also [slow down](storage-costs.md#back-pressure).
 
 ## A full disk
 
