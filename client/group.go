@@ -118,7 +118,7 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 	defer func() {
 		endLease()
 		heartbeats.Wait()
-		m.leaveGroup()
+		m.leaveGroup(!errors.Is(context.Cause(ctx), wire.ErrMemberUnreachable))
 	}()
 	for hasLoaded := false; m.waitForAssignment(ctx); {
 		for err := errReassigned; errors.Is(err, errReassigned); {

@@ -98,9 +98,9 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 }
 
 // leaveGroup confirms the last cursors, and passes the shards on unless the member has a fixed ID and may return.
-func (m *groupMember) leaveGroup() {
+func (m *groupMember) leaveGroup(mayReturn bool) {
 	heartbeat, _ := m.buildHeartbeat(true)
-	heartbeat.IsLeaving = m.options.GroupMember == ""
+	heartbeat.IsLeaving = m.options.GroupMember == "" || !mayReturn
 	if !heartbeat.IsLeaving && len(heartbeat.Cursors) == 0 {
 		return
 	}

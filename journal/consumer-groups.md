@@ -36,6 +36,9 @@ cursors therefore has a fixed ID, and its stream ends when it gains a shard; the
 The first version renewed the lease for as long as the stream was open, so a stopped process kept its shards. TCP cannot tell it from a slow reader, since the kernel keeps
 acknowledging. `keep_alive` makes the lease run from the member's own calls. It is off by default because a plain `curl` or `EventSource` would get no shard.
 
+A lost machine kept its shards as well, until TCP gave up. The node now ends a member's stream once `TCP_INFO` shows a retransmission and no acknowledgement for 1.5 s.
+`TCP_USER_TIMEOUT` would be one call, but it also ends a connection whose receive window stays closed, which is how a slow reader looks.
+
 ## Stored cursors
 
 They ride on every fourth heartbeat and are replicated every 10 s, or in the next round after a member leaves.

@@ -35,6 +35,14 @@ func (b *Budget) OpenAccount(ctx context.Context, estimateBytes func() int) *Acc
 	return &Account{budget: b, peer: client, estimateBytes: estimateBytes}
 }
 
+// FindConnection returns the TCP connection of the account's request, or nil.
+func (a *Account) FindConnection() net.Conn {
+	if a.peer == nil || a.budget.config.FindConnection == nil {
+		return nil
+	}
+	return a.budget.config.FindConnection(a.peer.LocalAddr, a.peer.Addr)
+}
+
 // Close releases the account's reservations, and makes later ones free of charge. Pending transfers stay charged
 // until they end. It must not overlap with Reserve.
 func (a *Account) Close() {

@@ -80,7 +80,7 @@ func (b *Budget) findStalls() map[evictionUnit]stall {
 		account := stalled.account
 		unit := evictionUnit{upload: account}
 		if stalled.interrupt == nil {
-			unit = evictionUnit{connection: account.findConnection()}
+			unit = evictionUnit{connection: account.getCachedConnection()}
 			if unit.connection == nil || rpc.IsClosed(unit.connection) {
 				account.markDisconnected()
 				continue
@@ -101,9 +101,9 @@ func (b *Budget) findStalls() map[evictionUnit]stall {
 	return stalls
 }
 
-func (a *Account) findConnection() net.Conn {
-	if a.connection == nil && a.peer != nil {
-		a.connection = a.budget.config.FindConnection(a.peer.LocalAddr, a.peer.Addr)
+func (a *Account) getCachedConnection() net.Conn {
+	if a.connection == nil {
+		a.connection = a.FindConnection()
 	}
 	return a.connection
 }

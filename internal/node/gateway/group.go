@@ -3,13 +3,17 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"net"
 	"net/http"
 	"slices"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
@@ -41,6 +45,16 @@ func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRe
 		}
 	}
 	return nil
+}
+
+// endWhenUnreachable ends the stream of a member whose machine is lost or cut off, until ctx ends. The stream's heartbeats
+// give its kernel something to acknowledge; TCP by itself would retransmit them for 15 minutes.
+func endWhenUnreachable(ctx context.Context, connection net.Conn, endStream context.CancelCauseFunc) {
+	for wait.Sleep(ctx, wire.GroupHeartbeatInterval/2) {
+		if rpc.GetUnacknowledgedTime(connection) >= wire.GroupLeaseDuration-wire.GroupHeartbeatInterval {
+			endStream(wire.ErrMemberUnreachable)
+		}
+	}
 }
 
 // serveGroupFollow sends no resumable event IDs. EventSource still resumes by itself if the cluster stores the cursors.

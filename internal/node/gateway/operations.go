@@ -241,6 +241,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil)
+			go endWhenUnreachable(ctx, sink.account.FindConnection(), cancel)
 			if err := addGroupOptions(&options, request, cancel, func(assignment *rootdiffv1.Assignment) error {
 				return outbox.appendData(ctx, func(buffer []byte) []byte { return sink.appendAssignment(buffer, assignment) })
 			}); err != nil {

@@ -17,3 +17,13 @@ func getMinRoundTripTime(socket syscall.RawConn) (roundTripTime time.Duration) {
 	})
 	return roundTripTime
 }
+
+func getUnacknowledgedTime(socket syscall.RawConn) (silence time.Duration) {
+	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Unacked > 0 && info.Retransmits > 0 {
+			silence = time.Duration(info.Last_ack_recv) * time.Millisecond
+		}
+	})
+	return silence
+}

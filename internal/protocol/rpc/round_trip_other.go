@@ -8,3 +8,5 @@ import (
 )
 
 func getMinRoundTripTime(syscall.RawConn) time.Duration { return 0 }
+
+func getUnacknowledgedTime(syscall.RawConn) time.Duration { return 0 }

@@ -57,6 +57,15 @@ func GetRoundTripTime(socket net.Conn) time.Duration {
 	return 0
 }
 
+// GetUnacknowledgedTime returns for how long the kernel of socket's peer has acknowledged nothing, if data is waiting for that.
+// It is 0 for a peer that only reads slowly, and if it is unknown, as outside Linux.
+func GetUnacknowledgedTime(socket net.Conn) time.Duration {
+	if raw := getRawSocket(socket); raw != nil {
+		return getUnacknowledgedTime(raw)
+	}
+	return 0
+}
+
 // GetMinTimeout returns the lower bound of a timeout on socket. The first response on a new connection takes
 // four round trips: for TCP, TLS, HTTP/2 and the request.
 func GetMinTimeout(socket net.Conn) time.Duration { return 5 * GetRoundTripTime(socket) }
