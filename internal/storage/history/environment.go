@@ -75,13 +75,13 @@ type Environment struct {
 	// sealedBytes is the size of the memtables whose flush is waiting or running.
 	sealedBytes atomic.Int64
 	// mergeBacklogBytes is the sum of Store.mergeBacklogBytes.
-	mergeBacklogBytes                                    atomic.Int64
-	flushTurn                                            chan struct{}
-	nextFlushAt                                          time.Time // belongs to the holder of flushTurn
-	flushSlots, compactionSlots, backlogSlots, readSlots chan struct{}
-	footerTicker                                         *time.Ticker
-	stop                                                 chan struct{}
-	maintenance                                          sync.WaitGroup
+	mergeBacklogBytes                                                 atomic.Int64
+	flushTurn                                                         chan struct{}
+	nextFlushAt                                                       time.Time // belongs to the holder of flushTurn
+	flushSlots, compactionSlots, backlogSlots, readSlots, replaySlots chan struct{}
+	footerTicker                                                      *time.Ticker
+	stop                                                              chan struct{}
+	maintenance                                                       sync.WaitGroup
 
 	storeCount, treeBytes, unflushedBytes        atomic.Int64
 	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
@@ -174,6 +174,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, compactionSlotCount),
 		backlogSlots:    make(chan struct{}, 2*compactionSlotCount),
+		replaySlots:     make(chan struct{}, maxReplayGoroutines),
 		readSlots:       make(chan struct{}, min(max(3, runtime.GOMAXPROCS(0)/2), maxReadGoroutines)),
 		footerTicker:    time.NewTicker(limits.maintenanceInterval / footersPerMaintenanceInterval),
 		stop:            make(chan struct{}),

@@ -16,6 +16,10 @@ var minNodesPerGoroutine = failpoint.SelectLimit(24, 2)
 // The larger a tree, the more reads of a chunk of its nodes precede the prefetch of that chunk.
 const keysPerPrefetchRead, maxPrefetchReadCount = 256 << 10, 7
 
+// maxReplayGoroutines bounds a node's parallel reads for replays, the only batches above maxLockedLookups. Clients wait
+// for those, so they may take every core, and after a reboot they need a deep queue at the disk.
+const maxReplayGoroutines = 32
+
 var errNodeNotLoaded = errors.New("tree node is not loaded")
 
 // nodeLoader is the live tree's tree.RecordSource, guarded by Store.mutex. For the writer it reads the
@@ -39,12 +43,15 @@ func (l *nodeLoader) ReadRecords(nodeCount int, read func(records tree.RecordRea
 			return read(r, start, end)
 		})
 	}
-	partCount := min(nodeCount/minNodesPerGoroutine, maxReadGoroutines)
+	slots, partCount := l.store.environment.readSlots, min(nodeCount/minNodesPerGoroutine, maxReadGoroutines)
+	if nodeCount > maxLockedLookups {
+		slots, partCount = l.store.environment.replaySlots, min(nodeCount/minNodesPerGoroutine, maxReplayGoroutines/2)
+	}
 	if partCount <= 1 {
 		return readPart(0, nodeCount)
 	}
-	var errs [maxReadGoroutines]error
-	l.store.environment.runInParallel(partCount, func(index int) {
+	var errs [maxReplayGoroutines]error
+	runWithSlots(slots, partCount, func(index int) {
 		errs[index] = readPart(index*nodeCount/partCount, (index+1)*nodeCount/partCount)
 	})
 	return cmp.Or(errs[:]...)

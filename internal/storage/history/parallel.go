@@ -9,6 +9,11 @@ import (
 // decompression. Environment.readSlots bounds the additional goroutines of all calls, so many
 // concurrent diffs use about one core each.
 func (e *Environment) runInParallel(count int, run func(index int)) {
+	runWithSlots(e.readSlots, count, run)
+}
+
+// runWithSlots runs on the caller's goroutine, and on another for each slot that is free.
+func runWithSlots(slots chan struct{}, count int, run func(index int)) {
 	var group sync.WaitGroup
 	var startedCount atomic.Int64
 	runRemaining := func() {
@@ -16,19 +21,19 @@ func (e *Environment) runInParallel(count int, run func(index int)) {
 			run(int(index))
 		}
 	}
-	for goroutineCount := 1; goroutineCount < count && e.tryAcquireReadSlot(); goroutineCount++ {
+	for goroutineCount := 1; goroutineCount < count && tryAcquireSlot(slots); goroutineCount++ {
 		group.Go(func() {
 			runRemaining()
-			<-e.readSlots
+			<-slots
 		})
 	}
 	runRemaining()
 	group.Wait()
 }
 
-func (e *Environment) tryAcquireReadSlot() bool {
+func tryAcquireSlot(slots chan struct{}) bool {
 	select {
-	case e.readSlots <- struct{}{}:
+	case slots <- struct{}{}:
 		return true
 	default:
 		return false
