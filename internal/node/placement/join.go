@@ -40,8 +40,11 @@ func (a *Agent) AwaitIdentity(ctx context.Context) (Identity, error) {
 	} else if err := a.checkStoredIdentity(ctx); err != nil {
 		return Identity{}, err
 	}
-	return *a.identity.Load(), nil
+	return a.GetIdentity(), nil
 }
+
+// GetIdentity requires HasIdentity. A stored identity is unchecked until AwaitIdentity has returned.
+func (a *Agent) GetIdentity() Identity { return *a.identity.Load() }
 
 func (a *Agent) adoptMembership(membership *peerpb.MembershipFile) {
 	a.identity.Store(&Identity{ClusterID: [16]byte(membership.State.ClusterId), NodeID: membership.NodeId, DiskID: membership.DiskId})

@@ -184,13 +184,23 @@ func (n *node) start(ctx context.Context) (err error) {
 	}
 	defer n.addCleanup(n.listeners.stop)
 
-	if n.identity, err = n.agent.AwaitIdentity(ctx); err != nil {
-		return err
+	if !hadIdentity {
+		if _, err := n.agent.AwaitIdentity(ctx); err != nil {
+			return err
+		}
 	}
+	n.identity = n.agent.GetIdentity()
 	n.logger = n.logger.With("node", n.identity.NodeID)
 	slots := doorbell.NewSlots(wire.MaxShardCount)
 	if err := n.openShards(slots); err != nil {
 		return err
+	}
+	// The check of a stored identity can wait for the seeds, so the stores open meanwhile. The log must not, since a
+	// second process with this identity may share its marker.
+	if hadIdentity {
+		if _, err := n.agent.AwaitIdentity(ctx); err != nil {
+			return err
+		}
 	}
 	if err := n.openLog(hadIdentity); err != nil {
 		return err
