@@ -27,6 +27,9 @@ const (
 	// streamBytesPerShard covers the state of a watch or follow.
 	streamBytesPerShard = 384
 
+	// maxPendingWriteBytes keeps the writes to unavailable shards, which no eviction ends, from filling the budget.
+	maxPendingWriteBytes = 256 << 20
+
 	// A write is refused after waiting for writeReserveTimeout, and a get or scan after readReserveTimeout.
 	// Diffs and follows wait as long as their clients do.
 	writeReserveTimeout = 750 * time.Millisecond

@@ -31,8 +31,7 @@ func (g *Gateway) writeOperations(ctx context.Context, operations []client.Opera
 		byteCount += int64(len(operations[index].Key) + len(operations[index].Value))
 	}
 	defer g.pendingWriteBytes.Add(-byteCount)
-	// No eviction ends the writes to unavailable shards, so they must not fill the budget.
-	limitBytes := g.budget.GetLimitBytes() / 2
+	limitBytes := min(maxPendingWriteBytes, g.budget.GetLimitBytes()/4*3)
 	if pendingBytes := g.pendingWriteBytes.Add(byteCount); pendingBytes > limitBytes {
 		return client.WriteResult{}, apierror.New(apierror.Overloaded, "this node's unanswered writes would hold %d bytes, limit is %d", pendingBytes, limitBytes)
 	}
