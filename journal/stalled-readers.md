@@ -72,4 +72,14 @@ A message of the routed protocol is a transfer from its header to its last byte.
 byte count includes other streams, pings and TLS. So `rpc.GuardReceives` reads the header and the payload from gRPC's transport stream. The cost is a
 dependence on three undocumented methods, which a test compares with `RecvMsg`.
 
+The guard covers every stream on which a client sends several messages. gRPC documents no way to do it:
+
+| Documented means | Why not |
+|---|---|
+| `MaxRecvMsgSize`, and the flow-control windows | They are the same for all methods of a server, and a window grows to the size of the message that is being read |
+| A `stats.Handler`, a codec, an interceptor | Each sees a message only once it is complete |
+| Parsing HTTP/2 frames in a wrapper of the connection | Not built. It is exact, but must also parse the node's own frames to see a stream end, cannot refuse one call alone, cannot tell a peer from a client without HPACK, and loses gRPC's pooled read buffers |
+
+If gRPC removes a method, every such stream fails with an error that names it, and so does the test.
+
 Not charged: such a message of up to 32 KiB, and a leader's pending writes, which have their own limit of 256 MiB.
