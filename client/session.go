@@ -239,7 +239,7 @@ func (w *shardWriter) handleTick(now time.Duration) {
 		w.failAllAttempts(apierror.New(apierror.Unavailable, "node %d did not answer within %s", w.nodeID, attemptTimeout), true)
 	}
 	if w.isScheduled && w.stream != nil {
-		w.refuseLateWrites(w.stream.getEarliestDeadline(now))
+		w.refuseLateWrites(now, w.stream.getEarliestDeadline(now))
 	}
 	for _, batch := range w.queue {
 		if batch.earliestDeadline <= now {
@@ -264,14 +264,16 @@ func (w *shardWriter) abandonUntil(batch *writeBatch, lastDeadline time.Duration
 
 var errTooLate = fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "the shard's node is congested, and would not answer the write before its deadline"), context.DeadlineExceeded)
 
-// refuseLateWrites fails the unsent writes with a deadline up to earliestDeadline; see writeWindow.
-func (w *shardWriter) refuseLateWrites(earliestDeadline time.Duration) {
+// refuseLateWrites fails the unsent writes with a deadline up to earliestDeadline; see writeWindow. A batch
+// first waits for a third of its timeout, so that a brief congestion does not refuse every write with a short one.
+func (w *shardWriter) refuseLateWrites(now, earliestDeadline time.Duration) {
 	if earliestDeadline == 0 {
 		return
 	}
 	for _, batch := range w.queue {
-		if batch.sequence == 0 && batch.earliestDeadline <= earliestDeadline {
-			w.abandonUntil(batch, earliestDeadline, errTooLate)
+		lastDeadline := min(earliestDeadline, now+2*(now-batch.createdAt))
+		if batch.sequence == 0 && batch.earliestDeadline <= lastDeadline {
+			w.abandonUntil(batch, lastDeadline, errTooLate)
 		}
 	}
 	if w.hasAbandoned {

@@ -186,7 +186,7 @@ func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *roo
 		return buffer
 	}
 	w.isScheduled = false
-	w.refuseLateWrites(earliestDeadline)
+	w.refuseLateWrites(now, earliestDeadline)
 	for batch := w.getNextBatch(); batch != nil && len(buffer) < messageBytes; batch = w.getNextBatch() {
 		id := w.cluster.lastRequestID.Add(1)
 		if err := stream.register(id, pendingRequest{writer: w, byteCount: len(batch.data), sentAt: now}); err != nil {

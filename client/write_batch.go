@@ -35,7 +35,8 @@ type writeBatch struct {
 	// isFence is true once every transaction was abandoned while the batch had a sequence; see fence.go.
 	isFence bool
 	// ordinal orders a writer's batches for Flush.
-	ordinal uint64
+	ordinal   uint64
+	createdAt time.Duration
 	// liveCount counts the transactions that are not abandoned.
 	liveCount        int
 	earliestDeadline time.Duration
@@ -57,7 +58,7 @@ var batchPool = sync.Pool{New: func() any { return new(writeBatch) }}
 
 func newWriteBatch(ordinal uint64) *writeBatch {
 	batch := batchPool.Get().(*writeBatch)
-	batch.ordinal, batch.earliestDeadline = ordinal, math.MaxInt64
+	batch.ordinal, batch.createdAt, batch.earliestDeadline = ordinal, getMonotonicTime(), math.MaxInt64
 	return batch
 }
 

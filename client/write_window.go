@@ -3,8 +3,6 @@ package client
 import (
 	"math"
 	"time"
-
-	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
 const (
@@ -12,8 +10,9 @@ const (
 	// latency, because a client that starts during an overload would take the standing queue for distance, and
 	// would displace the others.
 	targetWriteDelay = 150 * time.Millisecond
-	// minWriteWindowBytes is the additive term, through which competing clients converge on equal shares.
-	minWriteWindowBytes = 64 << 10
+	// minWriteWindowBytes is the additive term, through which competing clients converge on equal shares. Each
+	// client adds that much to the node's queue, whatever the latency.
+	minWriteWindowBytes = 16 << 10
 	// A write stops counting one to two writeAgePeriods after it was sent, so that a stuck shard does not close
 	// the window for the node's other shards.
 	writeAgePeriod = 500 * time.Millisecond
@@ -26,9 +25,6 @@ const (
 // and can fail with a certain ErrOverloaded instead of ErrOutcomeUnknown. Times are those of getMonotonicTime.
 type writeWindow struct {
 	roundTripTime time.Duration
-	baseline      wait.Baseline
-	// queueingDelay is a moving average of the latency above baseline.
-	queueingDelay time.Duration
 	// answeredBytes is decayed exponentially until answeredAt.
 	answeredBytes float64
 	answeredAt    time.Duration
@@ -57,7 +53,6 @@ func (w *writeWindow) recordAnswer(now, sentAt time.Duration, byteCount int, isR
 		slot.byteCount -= byteCount
 	}
 	if !isRefused {
-		w.queueingDelay += (w.baseline.Observe(now, now-sentAt) - w.queueingDelay) / 16
 		// Answers come in bursts at the node's full rate, so without the discount for lateness every client
 		// would size its window for the whole node.
 		discount := float64(w.getTargetLatency()) / float64(max(now-sentAt, w.getTargetLatency()))
@@ -90,10 +85,11 @@ func (w *writeWindow) admitSend(now time.Duration) bool {
 }
 
 // getEarliestDeadline returns the deadline below which an unsent write should be refused, or 0 unless the
-// node is congested. Three times the mean latency covers its tail.
+// node is congested. It leaves the time for which a write counts as in flight, beyond the target. The mean latency
+// is no guide: it lags at the start of an overload, and the shards of one node differ.
 func (w *writeWindow) getEarliestDeadline(now time.Duration) time.Duration {
 	if now >= w.congestedUntil {
 		return 0
 	}
-	return now + 3*(w.baseline.GetMinimum()+w.queueingDelay)
+	return now + w.getTargetLatency() + writeAgePeriod
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // simulateSharedNode runs clients with unlimited demand against a FIFO node that answers one write of 4 KiB per
-// serviceTime, at a distance of roundTrip. Client i starts after i seconds. It returns figures of the last 2 of 9 s.
+// serviceTime, at a distance of roundTrip. Client i starts after i%3 seconds. It returns figures of the last 2 of 9 s.
 func simulateSharedNode(windows []writeWindow, serviceTime, roundTrip time.Duration) (answerCounts []int, maxLatency time.Duration) {
 	const byteCount = 4 << 10
 	type write struct {
@@ -28,7 +28,7 @@ func simulateSharedNode(windows []writeWindow, serviceTime, roundTrip time.Durat
 			}
 		}
 		for client := range windows {
-			for now >= time.Duration(client)*time.Second && windows[client].admitSend(now) {
+			for now >= time.Duration(client%3)*time.Second && windows[client].admitSend(now) {
 				windows[client].recordSend(now, byteCount)
 				idleAt = max(idleAt, now) + serviceTime
 				queue = append(queue, write{client, now, idleAt + roundTrip})
@@ -46,6 +46,27 @@ func TestWriteWindowFillsTheNodeWithABoundedQueueAtAnyDistance(t *testing.T) {
 		for _, count := range answerCounts {
 			require.Greater(t, count, 400, "round trip %s: %v", roundTrip, answerCounts)
 		}
+	}
+}
+
+func TestManyClientsLeaveANodeTimeToAnswerWhatTheySend(t *testing.T) {
+	// The node takes 10 MB/s.
+	_, maxLatency := simulateSharedNode(make([]writeWindow, 64), 400*time.Microsecond, 0)
+	require.Less(t, maxLatency, 2*targetWriteDelay)
+}
+
+func TestCongestionRefusesAWriteAfterAThirdOfItsTimeoutAndBeforeItsAnswerWouldBeLate(t *testing.T) {
+	for timeout, expectedWait := range map[time.Duration]time.Duration{
+		90 * time.Millisecond: 30 * time.Millisecond, 900 * time.Millisecond: 300 * time.Millisecond, 5 * time.Second: 4350 * time.Millisecond,
+	} {
+		window, batch, waiter := writeWindow{congestedUntil: time.Hour}, newWriteBatch(0), &writeWaiter{ready: make(chan struct{}, 1)}
+		batch.createdAt = 0
+		batch.record(transaction{waiter: waiter, deadline: timeout})
+		writer := &shardWriter{cluster: &cluster{client: &Client{}}, queue: []*writeBatch{batch}}
+		writer.refuseLateWrites(expectedWait-1, window.getEarliestDeadline(expectedWait-1))
+		require.Empty(t, waiter.ready, "timeout %s", timeout)
+		writer.refuseLateWrites(expectedWait, window.getEarliestDeadline(expectedWait))
+		require.ErrorIs(t, waiter.err, ErrOverloaded, "timeout %s", timeout)
 	}
 }
 
@@ -68,5 +89,5 @@ func TestOnlyCongestionRefusesWrites(t *testing.T) {
 	require.Zero(t, window.getEarliestDeadline(now))
 	window.recordSend(now, 1<<20)
 	require.False(t, window.admitSend(now))
-	require.Equal(t, now+3*roundTrip, window.getEarliestDeadline(now))
+	require.Equal(t, now+targetWriteDelay+writeAgePeriod, window.getEarliestDeadline(now))
 }

@@ -17,8 +17,8 @@ const (
 	// The signal moves halfway to the mean of each samplePeriod, and is 0 after signalLifetime without a sample.
 	samplePeriod   = 100 * time.Millisecond
 	signalLifetime = time.Second
-	// maxSample and minSampleCount keep the few commits that waited out a failover from dominating a mean.
-	maxSample      = 100 * time.Millisecond
+	// A sample counts as at most samplePeriod, and a mean as one of at least minSampleCount samples, so that the
+	// few commits that waited out a failover do not dominate it.
 	minSampleCount = 4
 
 	// messageCost is the inverse of an idle node's budget for one kind of message, 4,000 per second, which take
@@ -71,7 +71,7 @@ func (c *Controller) Observe(now time.Time, stage Stage, queueingDelay time.Dura
 	if c.getAge(now) > signalLifetime {
 		clear(c.samples[:])
 	}
-	c.samples[stage].sum += min(queueingDelay, maxSample)
+	c.samples[stage].sum += min(queueingDelay, samplePeriod)
 	c.samples[stage].count++
 	if c.getAge(now) < samplePeriod {
 		return
