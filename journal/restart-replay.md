@@ -35,5 +35,5 @@ For a node of 64 replicas that is about 0.1 core. A benchmark that writes a day 
 
 ## Open
 
-- Cold restarts are bound by random reads, two for each leaf and two for its parent.
+- Cold restarts are bound by the disk; [restart-time.md](restart-time.md#real-size-replicas-a-timeline) has their timeline.
 - A store without writes takes no periodic checkpoint, so it replays its last few seconds at every restart.

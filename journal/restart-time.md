@@ -144,6 +144,48 @@ The price is that a start no longer checks those files. A failed entry read dele
 writes when it stopped, as all of the user's are, the last logged root therefore misses acknowledged writes, and is not the latest root that the promise names. It would give
 an earlier doorbell for a root that no replica can diff yet, for 48 bytes in every entry.
 
+## Real-size replicas: a timeline
+
+The latest roots took 4.5 s with real-size shards, and I expected to need logged roots and a restart image. A timeline showed other causes. Three machines of 8 cores held 8 real-size replicas
+each and took 75,000 writes/s, the slice's load per node, with 750 consumers and TLS. An instrumented build recorded each phase of each replica. The hosts took up to 4 cores from a machine.
+
+| Phase | Before | Cause | Change |
+|---|--:|---|---|
+| Check the stored identity | 0.3 s | The seeds' answers waited behind the clients' TLS handshakes, until the timeout | The preferred stores open meanwhile |
+| Read the log | 0.05 s | | |
+| Elect | 0.3 s | **One node won all 8 shards.** All pre-votes waited for the same connections, and candidates with equal logs conceded to the lowest replica ID | They concede to the preferred node |
+| Open the stores | 1.3–2.6 s | 45,000–67,000 changes since the checkpoint at 17 µs, two thirds of it in reading nodes. Followers opened first, since the placements arrived 20 ms after the replay had started, and took the 4 read slots | Followers wait for the placements and for the leaders; replays get 32 slots |
+| Replay the log | 0.4–1.3 s | About 50 µs per write, since each publish loaded its own leaves | The leaves of up to 2 MiB of entries load together, in key order |
+| A slow node's leaders | | They kept their shards while other replicas were ready | A leader that replays yields to a current follower |
+
+The last leader was current after 3.5 s before, and 1.8 s after all changes but the first, on other machines. These were made together, except for the following, from one set of files with an empty page cache:
+
+| Variant | Last leader, s | Read by then, per node |
+|---|--:|--:|
+| 4 read slots | 2.01 | 1.3–1.9 GB |
+| **32 slots** | 1.92, 1.69 | 1.2–1.9 GB |
+| 32 slots, and no kernel readahead in segment files | 3.27, 3.05 | 1.0–1.9 GB |
+
+Loading the leaves together saved 10–15% of a follower's CPU when warm, and cut a cold replay of 5,000 writes from 2.7 to 1.6 s on a shared machine, one run each; a repeat took 2.7 s again. It is the least certain of the changes.
+A cold restart now runs at the disk's 1.3 GB/s.
+
+Under `peak`, with 128 to 256 small replicas per node and real power losses, the log was read after 0.25–0.4 s and the last leader was current after 1.4 s, twice. Followers took until 5–7 s, beside the resumed load.
+By the time that it has read its log a node has read 180–330 MB, so a disk of 110 MB/s would explain the node that once took 2.9 s to start. That did not recur, and remains a guess.
+
+### Why roots are not logged
+
+A doorbell from a logged root is right only if no entry follows it. On a busy shard the last 60–120 ms of entries always do, and some are acknowledged. Their root needs:
+
+- the outcome of each write, so the sessions and the conditions' values as of the logged root;
+- the hashes of every sibling on their paths, so the effect of all changes since the checkpoint.
+
+An image and a journal of leaf hashes supply only the second, for 40 more bytes per write and a new state of a leaf. The first needs the replay that they were to avoid, and so does the first diff or write after that doorbell.
+An idle shard would gain, but its replay is at most that of a busy one.
+
+Electing the replica with the least to replay was not built either. In the timeline it would have cut the worst shard's work from 84,000 to 74,000 changes.
+
 ## What is left
 
-- Opening a store applies up to 262,144 changes, so a node with many real-size shards needs more than 2 s.
+- The work is up to 12 s of a node's writes. With many real-size replicas at a low rate each write costs more, since few share a node, and a cold start reads 200–400 MB per leader. 64 such replicas were not measured,
+  since no machine had the disk for them; at 1.3 GB/s their 21 leaders would need 3–6 s after a reboot. A shorter checkpoint period would cut that in proportion, at the writes' expense.
+- After a power loss each shard waits until the slowest of its nodes has read its log.

@@ -41,6 +41,34 @@ the next takes whichever peer is free. And the history of the first eight shards
 
 For 11 shards on 8 cores, the floor of the records is 33 s of CPU, of which the merges are a third. That of the history is 20 GB over the node's network, 80 s at the 250 MB/s of those machines.
 
+## Reaching the network's limit
+
+Three causes remained. The figures are for real-size shards, one run each.
+
+| Cause | Change | Before | After |
+|---|---|--:|--:|
+| The records went through the writer, the flush and the merges | They are written once, as a base run, while a streaming builder writes the checkpoint | 24 CPU-s per shard | 8 |
+| Over half of a replica's files are tree nodes, mostly obsolete | Only runs travel. The same builder computes their tree in 4.4 CPU-s, and the last change sets are replayed | 1.8 GB | 0.74 GB |
+| **Peers took turns, page by page** | Each query goes to the peer with the least expected delay, from its measured throughput and its running queries | 8 voters after 122 s | 25 s |
+
+I had fixed the first two and still measured 122 s, with both the receiver and one source nearly idle. The other source, whose host took half of its cores, sent 11 MB/s, and every shard waited for its turns.
+That probably also explains the 49 and 117 s above. The 25 s were on other machines, without such a peer, so only a package test shows that one is avoided.
+
+In that run each source's link carried 65–75 MB/s, and a plain TCP stream no more. The state, 2.9 GB, and the history, 8.5 GB, arrived at 128 MB/s throughout, except for twice 9 s in which all four running copies computed their trees.
+All history was there after 107 s. At 250 MB/s the floor is 12 s for the voters and 46 s for the history.
+
+| Rejected | Why |
+|---|---|
+| Vote on the log alone, before the state | Safe, and it restores a quorum's slack at once, but it is no third copy |
+| Take the state from the peer's base and forward runs, which the history needs anyway | 800 MB per shard against 360, so the third vote comes twice as late, for a fifth less in all |
+| Save the progress every 256 MiB | Each part is a run, and they would be merged. A crash now loses up to 1 GiB of records per shard; any other interruption loses nothing |
+
+**A returning replica**, with the log limited to 32 MiB and 1.5 million records, missed 1,009,000 writes, which took 213 MB of log. It received 97 MB of change sets and 11 MB of log, 0.50 times as much.
+When it was killed halfway, the two attempts received 119 MB together.
+
+**Repairs in the full-size run** were not caused by its 30 s outage, as I had assumed. They began 7 minutes earlier. When most writers had finished the bulk load the mean rate fell, the last shards counted as hot,
+and placement moved nine replicas to nodes with too little space for two copies. The mean against which replicas are balanced now falls over minutes.
+
 ## Partial history
 
 A replica that lacks old roots cannot tell them from expired ones, so it answers `unavailable`. That is done in the store, where no reader can forget it. The marker is an empty file

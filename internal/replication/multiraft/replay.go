@@ -73,9 +73,12 @@ func (r *replica) startReplayStep() {
 	finishStep := func() {
 		w.post(func() {
 			w.replayStepCount, w.urgentReplayStepCount = w.replayStepCount-1, w.urgentReplayStepCount-urgentCount
-			r.isReplayScheduled = false
 			r.updateConfirmation()
-			r.scheduleReplay()
+			// A replica keeps its turn, since only one that has finished can serve reads or take over from a slow leader.
+			r.isReplayScheduled = r.needsReplay()
+			if r.isReplayScheduled {
+				w.replayQueue = slices.Insert(w.replayQueue, 0, r)
+			}
 		})
 	}
 	if r.machineState == machineRestarting {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,6 +65,11 @@ func TestLeadersReplayBeforeFollowers(t *testing.T) {
 		return s.checkAllLeaders(func(r *replica) bool { return r.leadership.isAcceptingProposals })
 	})
 	require.Less(t, s.countReplayedReplicas(entryCount), groupCount*3/2)
+
+	s.runUntil(time.Minute, "half of the followers", func() bool { return s.countReplayedReplicas(entryCount) >= 2*groupCount })
+	require.True(t, slices.ContainsFunc(s.listGroups(), func(group GroupID) bool {
+		return slices.ContainsFunc(s.listReplicas(group), func(r *replica) bool { return r.machine == nil })
+	}), "expected followers to finish before the last ones open")
 	s.verifyConvergence()
 }
 
