@@ -40,7 +40,7 @@ func classifyError(shard uint32, err error) error {
 func (r *Replica) Apply(entries []multiraft.Entry) error {
 	batch := entryBatchPool.Get().(*entryBatch)
 	defer entryBatchPool.Put(batch)
-	if len(entries) >= minWarmUpEntryCount && r.store.IsTreeCold() {
+	if isBacklog(entries) && r.store.IsTreeCold() {
 		if err := r.loadLeaves(batch, entries); err != nil {
 			return classifyError(r.shard, fmt.Errorf("load the leaves of the entries from %d: %w", entries[0].Index, err))
 		}
@@ -60,8 +60,17 @@ func (r *Replica) Apply(entries []multiraft.Entry) error {
 	return nil
 }
 
-// minWarmUpEntryCount exceeds the entries between two publish points, unless the shard is hot.
-const minWarmUpEntryCount = 16
+// isBacklog reports whether entries span several publishes, which those of a current replica do not.
+func isBacklog(entries []multiraft.Entry) bool {
+	const minPublishCount = 4
+	publishCount := 0
+	for _, entry := range entries {
+		if isPublishPoint(entry.Data) {
+			publishCount++
+		}
+	}
+	return publishCount >= minPublishCount
+}
 
 // loadLeaves decodes entries a first time, for their keys. One publish at a time, a cold tree takes 50 µs per write.
 func (r *Replica) loadLeaves(batch *entryBatch, entries []multiraft.Entry) error {
