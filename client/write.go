@@ -176,6 +176,11 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	if err != nil {
 		return nil, err
 	}
+	// A node would refuse the whole batch, with the other writes in it.
+	if option.condition == wire.ConditionAny && cluster.routing.Load().formatVersion < wire.FormatVersion2 {
+		c.refreshTopology()
+		return nil, apierror.New(apierror.Unavailable, "ReportReplacement needs format version %d, which the cluster reaches once every node is upgraded", wire.FormatVersion2)
+	}
 	writer := cluster.getWriter(shard, false)
 	// An overloaded shard sheds write-backs, which would hold up the outside writes behind them. They
 	// use a second session unless they have to stay behind an asynchronous write.

@@ -499,3 +499,13 @@ func TestWriteDoesNotExpireUnderTheLargestTimeout(t *testing.T) {
 	time.AfterFunc(5*monitorInterval, func() { fake.setWriteFault(nil) })
 	putValue(t, client, "key", "value")
 }
+
+func TestReportReplacementFailsAloneBeforeFormatVersion2(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{})
+	require.ErrorIs(t, client.PutAsync(t.Context(), testKey, []byte("reported"), nil, ReportReplacement()), ErrUnavailable)
+	_, err := client.Put(t.Context(), testKey, []byte("plain"))
+	require.NoError(t, err)
+	fake.runLocked(func() { assert.Equal(t, []string{"plain"}, fake.appliedValues) })
+}

@@ -16,9 +16,8 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
-
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
 const mebibyte = 1 << 20
