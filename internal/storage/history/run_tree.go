@@ -195,5 +195,16 @@ func (e *Environment) RebuildTree(ctx context.Context, directory string, state [
 	return nil
 }
 
-// ListRunFiles returns those of ListFiles that are runs.
-func (f *Frozen) ListRunFiles() []FileInfo { return f.ListFiles()[:len(f.store.view.Load().runs)] }
+// ListRunFiles returns those of ListFiles that are runs, or none if no replay can continue from their end, as at a
+// step of PublishAfterStep.
+func (f *Frozen) ListRunFiles() []FileInfo {
+	runs := f.store.view.Load().runs
+	if len(runs) == 0 {
+		return nil
+	}
+	end := runs[len(runs)-1].End.Root
+	if roots, _ := f.ListRoots(end.Position, 1); len(roots) == 0 || roots[0].Root != end {
+		return nil
+	}
+	return f.ListFiles()[:len(runs)]
+}

@@ -115,3 +115,25 @@ func TestRunsAloneYieldAStoreWithAllHistory(t *testing.T) {
 	require.NoError(t, environment.Close())
 	h.continueOnCopy(copied, 0)
 }
+
+// No replica could supply the change sets after such a root, so a copy of the runs would never be completed.
+func TestRunsThatEndAtAStepAreNotOfferedAlone(t *testing.T) {
+	h := newUnmergedHarness(t, vfs.NewMem())
+	position := h.getLatest().Position
+	for range 10 {
+		h.writeRandomKeys(20)
+		position.Generation++
+		_, _, err := h.store.PublishAfterStep(position, 0)
+		require.NoError(t, err)
+		h.flush()
+	}
+	require.NoError(t, h.store.compact())
+	frozen := h.store.Freeze()
+	defer frozen.Close()
+	runs := frozen.store.view.Load().runs
+	end := runs[len(runs)-1].End.Root
+	roots, err := frozen.ListRoots(end.Position, 1)
+	require.NoError(t, err)
+	require.NotEqual(t, end, roots[0].Root)
+	require.Empty(t, frozen.ListRunFiles())
+}
