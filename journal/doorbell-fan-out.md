@@ -57,6 +57,29 @@ may still help on a saturated or 2-core node; that is not measured.
 - **A relay never forgets a root, only its confirmation.** If it dropped the roots of unsubscribed shards, a confirmation
   still in flight could later vouch for a lagging follower's older root.
 
+## Where the latency goes
+
+Doorbell p99.9 in `peak` was 540–590 ms against a target of 200. The root interval, the feed interval and the tick all grew with the node's queueing delay, and a doorbell waits for each.
+`experiments/doorbell-trace` timed four shards through the stages: `bench peak --records 2000000 --duration 10s` on 32 cores of a noisy host, one run per cell, the two builds in alternation.
+Each cell is the mean and p99.9 in ms, counted from the acknowledgement.
+
+| Writes/s | Tick; feed interval | Median tick | Root published | At the relay | In a frame | At the client (benchmark's p99.9) | Cores: nodes; load |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 100,000 | 100–230; a fifth | 123 | 19, 100 | 31, 117 | 96, 251 | 256 | 11.9; 7.6 |
+| | 80–140; a tenth | 89 | 20, 97 | 24, 106 | 71, 193 | 176 | 11.7; 8.4 |
+| 200,000 | 100–230; a fifth | 146 | 20, 145 | 36, 186 | 118, 371 | 381 | 13.9; 8.8 |
+| | 80–140; a tenth | 88 | 15, 79 | 19, 86 | 64, 148 | 190 | 14.0; 9.7 |
+| 300,000 | 100–230; a fifth | 154 | 24, 142 | 40, 164 | 121, 322 | 348 | 14.2; 9.4 |
+| | 80–140; a tenth | 102 | 21, 118 | 26, 119 | 78, 211 | 217 | 14.8; 10.4 |
+
+The feed's share of the mean fell from 12–16 ms to 4–5, and the tick's from 65–82 to 45–52. The client adds 3–6. The second build also receives frames into pooled memory, which was not measured alone, and its last two runs had a quieter host.
+
+**Chosen: a tick of at most 100 ms at any load.** It equals the measured one at 300,000/s, and keeps the frame budget that `TestScenarioHotFanOut` asserts, which 80 ms broke. That exact setting was not measured.
+It costs about 1.5 of 25 cores at 300,000/s, two thirds of them in the consumers, so latency fell and CPU time did not. What remains above 200 ms is the root interval of 120 ms on an overloaded node.
+
+In a profile with a tick of about 230 ms, the doorbell code took 0.2 cores in the nodes before gRPC's writes, and 0.2 in 3,000 clients after gRPC's reads. The rest is per message, as above.
+Not built: feeds that are timed to arrive just before a cohort's visit, which would save the last 5 ms.
+
 ## Limits
 
 - A send blocks only once the client's flow-control window (4 MiB) is full, so a subscriber of a quiet shard that never

@@ -31,6 +31,54 @@ successor never learned the verdict, and it stayed a relay. Heartbeats now follo
 The thresholds on single events remain beside the verdict, because they act within a second and the verdict takes four. That for a stalled write fell from 1.5 s to 0.7 s,
 after `bench failover` had a write gap of 2.4 s with a slow disk: its syncs queue behind each other, and took 0.3 to over 1 s.
 
+## A saturated cluster
+
+A bulk load on 192 machines caused 507 verdicts in nine minutes, 124–137 a minute at its height, with up to 38 nodes unhealthy at once. All but two were for Apply and Log, mostly at 4 to 10 times the peers' delay.
+**Wrong guess:** that they came from the reconnect storm, which collapsed later in that run. It had four.
+
+| Cause | Change |
+|---|---|
+| Near saturation a queue's delay grows as 1/(1 − utilization), so equal machines differ severalfold | A multiple of 12 for the queues. A factor that grows with the peers' delay gives about the same limits, and was not built |
+| Any slow peer ended a node's hold, so among ten peers the holds hardly lasted, and nodes relapsed | A third of the peers must be unhealthy. That is also the bound: an unhealthy node is far slower than half of its peers, or fewer than a third of them are unhealthy |
+
+A longer memory in the peers' reports was rejected, since one stall of the whole cluster would then hide a fault for that long. `TestSaturatedClusterMovesLittle` has 192 monitors and log-normal noise, fitted to the old rule's figures:
+
+| Noise: deviation per node; over time | Old: verdicts a minute; most at once | New |
+|---|--:|--:|
+| 0.4; 0.8 | 62; 22 | 1; 2 |
+| 0.4; 1.0 | 110; 28 | 6; 3 |
+| **0.5; 1.05** | 142; 31 | 12; 6 |
+
+The model has no feedback from the moved work, and the load has not been repeated on machines.
+
+## Disconnected subscribers
+
+Once, in `peak` on a saturated machine, nodes ended 1,226 watch streams of consumers that read. That run's logs are lost. The cause is inferred: no send blocked for 5 s, since doorbell p99.9 was 590 ms, and the
+count is that of two relays. A withdrawing node closed its clients' connections to free their requests, and the watch streams with them. It now ends only the `Exchange` streams.
+A client leaves a former relay within a second, and only once the next one delivers. One attempt to provoke the verdict with the old build, at a third of the scale, failed.
+
+## A relay role that outlasted 10 s
+
+| Seeds | Cause, from the code and the status | Change |
+|---|---|---|
+| 2110, 3039 | The node fell silent just before it would have reported its verdict. 5 s of silence and a round followed | A relay loses its role after 3 s of silence, unless most nodes are late |
+| 3026, 3138 | Probably a metadata leader whose Raft worker was blocked. Its status still said leader, so it went on taking heartbeats | It stops when its last quorum confirmation is 1.75 s old |
+| 3035 | After a long pause the node ended its period before it had read any report. Without peers it was not slow, and the pause had used up its hold | Without peers, a verdict stands while a delay exceeds its floor |
+
+The convergence of 2.08 s in seed 3027 is not explained. Its logs show all links open 0.15 s after the healing. In the simulation that fault heals within 0.47 s in 360 runs, and within 0.93 s with syncs of 100 ms.
+
+## Yielding before the verdict
+
+A node that runs a fifth of the time falls 3 s behind in the 4 s of a verdict, which was the write gap. Shorter periods would turn one slow garbage collection into a verdict. Instead a leader yields at its second pause of 250 ms,
+or when a write is 450 ms old, to a peer that has had no such stall in 5 s. The first version moved a leader when all nodes paused twice, on a reply from before the pauses; an existing test found that.
+
+| Simulation: time until another node leads | Before | After |
+|---|--:|--:|
+| Paused 400 ms of every 500 | 3.91 s | 0.91 s |
+| Paused 500 ms of every 520 | 4.15 s | 1.03–1.55 s |
+
+The cost: where stalls of that length are rare but random, a node's leaders leave and return some 10 s later. A run at full scale, before and after, timed out on a starved host for both builds.
+
 ## Resources and blocking calls
 
 | Resource or call | Stall | Exhaustion | Injected by |
@@ -39,12 +87,16 @@ after `bench failover` had a write gap of 2.4 s with a slow disk: its syncs queu
 | Log write, fsync, marker | Log | The disk-full handover, and Log | Simulation; `check`: `frozen_disk`, `slow_sync`, `disk_full` |
 | Reads of the log by a Raft worker | Process, Files | | `check`: `stalled_reads` |
 | Reads of history, opens, listings | Files | Files: an open waits for a descriptor | Simulation; `check`: `stalled_reads`, `no_descriptors` |
-| Flushes, merges, the apply pool, locks | Apply, once they delay an entry | The same | Simulation |
+| Writes, syncs, renames and removals of history files | Writes. A leader refuses writes before a flush delays an apply, so Apply missed this | The disk-full handover | `check`: `stalled_flushes`, `disk_full` |
+| The apply pool, locks | Apply, once they delay an entry | The same | Simulation |
 | Peer links | Network | Network, as queues fill | Simulation: retransmissions, one-way; `bench failover`: packet loss |
 | Client connections | Eviction by the memory budget | Connections; each port has a share of the descriptors | `test/stalls`; the monitor's unit test |
 | Memory for clients | Eviction | `overloaded` | `test/stalls` |
 | Log output | Lines are queued | Lines are dropped | Unit test |
-| `statfs`, certificate files, name resolution | Their own goroutines; no verdict | | Not injected |
+| `statfs` | Its own goroutine; no verdict | | `check`: `stalled_statfs` |
+| Certificate files | The same | | `test/security` |
+| The metadata leader's Raft worker | Its heartbeats move | | `placement`'s tests |
+| Name resolution | A dial's goroutine and timeout | | Not injected |
 
 A node without replicas has no peers, and is never unhealthy. Clients leave such a relay by its stale shards.
 

@@ -78,6 +78,8 @@ core in all, one with a single follower replica 1.4%, and one with a single lead
 
 ## Feedback loops under overload
 
+[Ranked parents](ranked-sources.md#heartbeat-parents) have since replaced the delegates and searches of this section.
+
 With 1,000 nodes and 1,500 subscribers on 16 cores, a 10 s partition of a fifth of the nodes left the five voters saturated for minutes. The cluster accepted 2,000 to 3,000
 connections a second, and the relays were replaced again and again although none had been cut off. There were two loops:
 
@@ -148,8 +150,7 @@ The cluster was ready in 5.0 and 5.6 s (before: 4.6 and 4.8 s), and the zone was
 
 - A shard leader that is cut off from the metadata group reconciles toward its old copy of the map, and can undo a move until it is back in contact. It adds before it
   removes, so this costs copying but no data.
-- At 1,000 nodes, the nodes of a silent delegate can miss heartbeats for about 13 s, and count as down after 5 s.
-- A restarted node has no delegate, so its search is not paced by the search interval. Nor is the token gossip of a node without a leader, which spreads evenly over all nodes.
-- Shard replicas are spread over zones, not hosts.
+- A node whose three forwarders are silent misses heartbeats for over 5 s, and counts as down meanwhile.
+- The token gossip of a node without a leader is not paced. It spreads evenly over all nodes.
 - Balance ignores shard sizes and differences between machines.
 - The limit on moves counts moves, not bytes.

@@ -40,8 +40,30 @@ The package tests of the old mechanisms pass with their limits unchanged: 300 no
 | Time constants | 20 | 13 |
 | Size thresholds | 4: 100 nodes for relays and clients, 100 for roles, 32 for delegates, 128 feeds | 0 |
 
-Not replaced: the Raft transport's dial rounds, the late handshake, and the delegates' search for the metadata leader, which now runs at every size. The transport's first
-retries detect a killed process within milliseconds, and fewer peer redials had [saved nothing](partition-overload.md#rejected-and-wrong-guesses).
+## Heartbeat parents
+
+The metadata leader named each node's delegate, and a node whose delegate failed searched on a random timer that grew with the cluster ([placement](placement.md#feedback-loops-under-overload)). Parents are now a ranked list that each node
+derives from the state. By the plain rule a slow leader would make every parent late, and bring all nodes to the voters. So an answer from a forwarder ends a child's list, and only the three forwarders of a block search.
+Attempts share one backoff, since a node that is cut off would otherwise dial ten addresses in every interval.
+
+In the tests' model, with 64 nodes and the intervals of 1,000, three runs each:
+
+| Fault | Connections to the voters | The tests' limit, unchanged |
+|---|--:|--:|
+| Saturated voters | 43–45 | 64 |
+| A leader that serves nothing for 40 s | 92–93 | 640 |
+
+**Wrong guess:** that relays, which call the leader directly, are back within 5 s of its recovery. The backoff of a large cluster is 4 s, and three tests lost relays. The grace after a leader's failure therefore still grows with the cluster, to 19.5 s (35 s before).
+
+## One detector and one limiter
+
+Raft links, feeds and clients now share `rpc.SilenceDetector`, and a node's links, feeds and pools share one dial limiter. Only a redial's success releases others: a feed's first dial succeeds before its handshake has cost anything.
+
+Two parts remain. A Raft link's attempts still overlap, because its tests require traffic within 250 ms of healing and a dial fails only after 400 ms. Its first retries bypass the limiter, since they detect a killed process within milliseconds.
+The late handshake stays inside the one dialer. A redial with overlapping attempts and a long timeout could replace it, but callers would lose the early failure by which they choose another node.
+
+These two steps added about 100 lines of product code, where a reduction was expected. No threshold on the number of nodes remains, except the number of metadata voters. Heartbeat intervals grow in proportion to the members.
+A client still keeps 16 idle streams, and a pool 16 idle connections, before it closes any: without that, a client with a request every few seconds would pay a handshake for each.
 
 ## Results
 
@@ -60,6 +82,8 @@ The first version was worse on the starved host, and two changes followed, both 
 And it hedged within 0.5 s whenever a shard was stale, so after a short outage 1,500 clients dialled just as the relays recovered. The old code had avoided that with a timeout that grew
 as fewer shards were stale, and dropping it was a mistake. A hedge now waits 4 to 8 s unless another relay hosts many of the stale shards, or most shards are stale.
 **The final build has not run on a starved host.**
+
+With ranked parents and the shared limiter, one run on a quiet host had outages of 10, 1.6, 3.3 and 7 s. The slowest watcher took 0.47, 1.07, 0.40 and 0.40 s, and the slowest diff reader 0.79, 1.23, 0.88 and 1.09 s.
 
 ## Costs
 
