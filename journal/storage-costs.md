@@ -62,6 +62,7 @@ a single hour are mostly noise, 82–278 in five runs, and the earlier 111 had s
 | Radix sort of keys, for publishes and flushes | 0.30 µs per write → 0.09 |
 | `PREFETCHT0` of the nodes that are hashed next | Hashing in batches of 4,000 writes: 1.55 µs → 1.05–1.3. Nothing in `peak`'s shape |
 | A node-wide cache of decoded segment blocks, for diffs without old values | Shards of 390 keys, from different roots: 2.2 µs per key → 1.6 |
+| A block enters that cache at its second use | A single consumer had filled it for nobody, and took 0.11–0.49 s instead of 0.09 |
 | Small tree diffs are cached whole | The same: 1.6 → 0.87 |
 | Fences hold each group's latest generation | A diff from the end of a load reads fewer than 100 entries per change, and no longer the run |
 | The values in unmerged segments are prefetched together | A cold prefix in a simulated page cache: 47 waits for the disk → at most 6 |
@@ -75,7 +76,8 @@ benchmark's previous call had just ended at one. It now takes 7–15 ms on a sma
 ## What failed
 
 - **Prefetching fewer lines of a tree node:** the heads first, then one entry, and nothing for an update (`experiments/latency-patches/tree-prefetch.patch`). The misses moved to the next phase. Lookups, updates and hashes took 29.3 s against 27.3 in `peak`'s shape, and 38.6 against 38.6 on a real-size shard.
-- **Rejected by arithmetic.** Raw segments save 0.4 µs and double the pages that a flush touches. Value blocks of 2 KiB save 1.2 µs of a point read, and cost an eighth more disk. Mapping the files saves a third of an old value, and counts the page cache as resident memory.
+- **A point read as fast as in 0.1.0.** 800,000 took 9.8 s against 6.4, and the search of the run's keys is all of the difference. Skipping entries by their shared length gained nothing. Value blocks of 2 KiB gave 8.9 s, for an estimated eighth more disk.
+- **Rejected by arithmetic.** Raw segments save 0.4 µs and double the pages that a flush touches. Mapping the files saves a third of an old value, and counts the page cache as resident memory.
 
 ## Roofline
 
@@ -95,3 +97,6 @@ Under expiry 0.1.0 took 17 µs. A point read of a merged value has a second `pre
 
 An hour with old values takes 2.9–3.2 µs of the nodes' CPU per key on 8 cores, so 5 CPU-s. Reading and expanding blocks is 43% of a page, since the old values touch every block of the base; compressing it is 36%, and merging keys 17%.
 1.5 s therefore needs 3.3 free cores beside the client's, and a link of 300 MB/s.
+
+`catch-up` delivers 60M keys to its 300 consumers, in 9.9–11.6 s on 32 hardware threads of which 27 are busy. Per key, building a page takes 1.1 µs, compressing it 1.05, sending it 0.3 and the consumer 1.2. No two pages are equal, since the roots differ.
+With free pages the rest would still take 5.7 s. The 5 s would need uncompressed pages too, which triple the bytes on a network, and the network is what limits a real fleet.

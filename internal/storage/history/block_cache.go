@@ -26,7 +26,7 @@ type blockKey struct {
 
 type cachedBlock struct {
 	blockKey
-	block *segment.Block
+	block *segment.Block // nil after the first request
 }
 
 func newBlockCache(maxBytes int64) *blockCache {
@@ -37,26 +37,43 @@ func (c *blockCache) findSet(key blockKey) *[2]atomic.Pointer[cachedBlock] {
 	return &c.sets[maphash.Comparable(keySeed, key)%uint64(len(c.sets))]
 }
 
+// findSlot returns the slot of key and its entry, or else nil for both.
+func (c *blockCache) findSlot(key blockKey) (*atomic.Pointer[cachedBlock], *cachedBlock) {
+	set := c.findSet(key)
+	for index := range set {
+		if entry := set[index].Load(); entry != nil && entry.blockKey == key {
+			return &set[index], entry
+		}
+	}
+	return nil, nil
+}
+
 // GetBlock implements segment.BlockCache.
-func (c *blockCache) GetBlock(file *segment.File, number uint64) *segment.Block {
+func (c *blockCache) GetBlock(file *segment.File, number uint64) (block *segment.Block, isRepeated bool) {
 	if !c.isUsed.Load() {
 		c.isUsed.Store(true)
 	}
 	key := blockKey{file, number}
-	set := c.findSet(key)
-	for index := range set {
-		if entry := set[index].Load(); entry != nil && entry.blockKey == key {
-			return entry.block
-		}
+	if _, entry := c.findSlot(key); entry != nil {
+		return entry.block, true
 	}
-	return nil
+	set := c.findSet(key)
+	set[1].Store(set[0].Swap(&cachedBlock{blockKey: key}))
+	return nil, false
+}
+
+// HasBlock implements segment.BlockCache.
+func (c *blockCache) HasBlock(file *segment.File, number uint64) bool {
+	_, entry := c.findSlot(blockKey{file, number})
+	return entry != nil && entry.block != nil
 }
 
 // SetBlock implements segment.BlockCache.
 func (c *blockCache) SetBlock(file *segment.File, number uint64, block *segment.Block) {
 	key := blockKey{file, number}
-	set := c.findSet(key)
-	set[1].Store(set[0].Swap(&cachedBlock{key, block}))
+	if slot, _ := c.findSlot(key); slot != nil {
+		slot.Store(&cachedBlock{key, block})
+	}
 }
 
 func (c *blockCache) clearIfUnused() {

@@ -19,6 +19,7 @@ func TestDiffsFromDifferentRootsShareBlocksAndTreeDiffs(t *testing.T) {
 	}
 	first := readPage(1)
 	require.Positive(t, first.NodesRead)
+	readPage(3)
 	second := readPage(2)
 	require.Zero(t, second.NodesRead)
 	require.Less(t, second.BytesRead, first.BytesRead/4)

@@ -17,8 +17,9 @@ type Block = [BlockBytes]byte
 
 // BlockCache holds immutable blocks. It is safe for concurrent use.
 type BlockCache interface {
-	// GetBlock returns nil if the block is absent.
-	GetBlock(file *File, number uint64) *Block
+	// GetBlock returns nil if the block is absent. isRepeated is true if another call has asked for it recently.
+	GetBlock(file *File, number uint64) (block *Block, isRepeated bool)
+	HasBlock(file *File, number uint64) bool
 	SetBlock(file *File, number uint64, block *Block)
 }
 
@@ -31,7 +32,7 @@ type Reader struct {
 	// reads have fallen among them. A prefetch suits reads that will cover most of an area, in any order, and
 	// wastes disk bandwidth on isolated ones.
 	PrefetchReadCount int
-	// Shared, unless nil, receives the decoded blocks, and supplies those of other Readers.
+	// Shared, unless nil, supplies the blocks of other Readers, and receives those that a second Reader decodes.
 	Shared BlockCache
 
 	slots    [readerSlotCount]readerSlot
@@ -78,7 +79,7 @@ func (r *Reader) ReadAt(file *File, address uint64, destination []byte) error {
 // Prefetch has the kernel start to read byteCount bytes from address in file, unless Shared has the first.
 func (r *Reader) Prefetch(file *File, address uint64, byteCount int) {
 	first, last := address/BlockBytes, (address+uint64(byteCount)-1)/BlockBytes
-	if r.Shared == nil || r.Shared.GetBlock(file, first) == nil {
+	if r.Shared == nil || !r.Shared.HasBlock(file, first) {
 		file.prefetchBlocks(first, int(last-first)+1)
 	}
 }
@@ -125,24 +126,31 @@ func (r *Reader) getBlock(file *File, number uint64) (*Block, error) {
 		r.retained[number] = slot.block
 		return slot.block, nil
 	}
-	if r.Shared != nil {
-		return r.getSharedBlock(file, number)
-	}
 	slot := &r.slots[number*0x9e3779b97f4a7c15>>(64-readerSlotBits)]
 	if slot.file == file && slot.number == number {
 		return slot.block, nil
+	}
+	if r.Shared != nil {
+		if block, err := r.getSharedBlock(file, number); block != nil || err != nil {
+			return block, err
+		}
 	}
 	err := r.loadBlock(slot, file, number)
 	return slot.block, err
 }
 
+// getSharedBlock returns nil for the first use of a block, which spares a single reader the fresh memory.
 func (r *Reader) getSharedBlock(file *File, number uint64) (*Block, error) {
 	slot := &r.lastShared
 	if slot.file == file && slot.number == number {
 		return slot.block, nil
 	}
-	*slot = readerSlot{file, number, r.Shared.GetBlock(file, number)}
-	if slot.block == nil {
+	block, isRepeated := r.Shared.GetBlock(file, number)
+	if !isRepeated {
+		return nil, nil
+	}
+	*slot = readerSlot{file, number, block}
+	if block == nil {
 		if err := r.loadBlock(slot, file, number); err != nil {
 			return nil, err
 		}
