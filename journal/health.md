@@ -77,7 +77,8 @@ or when a write is 450 ms old, to a peer that has had no such stall in 5 s. The 
 | Paused 400 ms of every 500 | 3.91 s | 0.91 s |
 | Paused 500 ms of every 520 | 4.15 s | 1.03–1.55 s |
 
-The cost: where stalls of that length are rare but random, a node's leaders leave and return some 10 s later. A run at full scale, before and after, timed out on a starved host for both builds.
+The second version moved leaders 22 times in two minutes of `peak` on a host with six times more runnable threads than cores, where nodes stall at different times. A stall must now also exceed the verdict's limit.
+The cost: on such a host a node that really stutters waits for its verdict. A run at full scale, before and after, timed out on a starved host for both builds.
 
 ## Resources and blocking calls
 

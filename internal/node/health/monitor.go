@@ -25,6 +25,8 @@ const (
 type Monitor struct {
 	origin time.Time
 	meters [ResourceCount]meter
+	// limits holds the delay of each resource above which it was slow in the last period.
+	limits [ResourceCount]atomic.Int64
 	// problem is nil while the node is healthy.
 	problem atomic.Pointer[string]
 
@@ -73,6 +75,11 @@ func (m *Monitor) GetProblem() string {
 	return ""
 }
 
+// IsOutlier reports whether one delay of resource is far above what the peers report. It takes no lock.
+func (m *Monitor) IsOutlier(resource Resource, delay time.Duration) bool {
+	return m == nil || delay > time.Duration(m.limits[resource].Load())
+}
+
 // Update ends the period if that is due. Several goroutines should call it, since any of them may be the one that
 // stalls. A pause of the process makes a period longer, so it counts once.
 func (m *Monitor) Update(wallTime time.Time) {
@@ -93,7 +100,9 @@ func (m *Monitor) Update(wallTime time.Time) {
 	var problem string
 	for resource := range ResourceCount {
 		delay, reference := m.endResourcePeriod(resource, now), m.getPeerDelay(resource)
-		if problem == "" && canJudge && delay > resources[resource].floor+resources[resource].factor*reference {
+		limit := resources[resource].floor + resources[resource].factor*reference
+		m.limits[resource].Store(int64(limit))
+		if problem == "" && canJudge && delay > limit {
 			problem = fmt.Sprintf("%s %s, against %s on its peers", resources[resource].description, delay.Round(time.Millisecond), reference.Round(time.Millisecond))
 		}
 	}

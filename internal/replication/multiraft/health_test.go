@@ -218,3 +218,26 @@ func TestOneShortPauseMovesNoLeader(t *testing.T) {
 	s.runFor(10 * time.Second)
 	require.Equal(t, electionCount, s.countElections())
 }
+
+// Processes on an overloaded host wait for the CPU in bursts, each at other times.
+func TestNoisyOverloadMovesNoLeader(t *testing.T) {
+	s := newHealthSimulator(t, 5)
+	for _, node := range s.nodes {
+		var pauseNode func()
+		pauseNode = func() {
+			pause := 60*time.Millisecond + s.drawDuration(120*time.Millisecond)
+			if s.now > 12*time.Second && s.random.IntN(60) == 0 {
+				pause += 560 * time.Millisecond
+				s.schedule(pause/2, func() { node.pausedUntil = s.now + pause/2 })
+				node.pausedUntil = s.now + pause/2 - 10*time.Millisecond
+			} else {
+				node.pausedUntil = s.now + pause
+			}
+			s.schedule(pause+s.drawDuration(200*time.Millisecond), pauseNode)
+		}
+		s.schedule(s.drawDuration(100*time.Millisecond), pauseNode)
+	}
+	electionCount := s.countElections()
+	s.runFor(time.Minute)
+	require.Equal(t, electionCount, s.countElections())
+}

@@ -1,10 +1,15 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+)
 
 // A stall is a pause of the process, or a write to the log, that lasts stallTicks. The health verdict takes four
-// seconds, so a leader that is stalling yields before it, but only to a peer that has had no stall lately. Where
-// all nodes stall, as on one overloaded host, no peer qualifies and nothing moves.
+// seconds, so a leader that is stalling yields before it, but only to a peer that has had no stall lately. So
+// nothing moves when all nodes stall at once. On overloaded hosts they stall at different times, so the stall must
+// also exceed the limit that the verdict derives from the peers' delays.
 const stallTicks = ticksPerSecond / 4
 
 type stallState struct {
@@ -23,12 +28,15 @@ func (w *worker) recordLateness(now timestamp, lateness time.Duration) {
 	if lateness < time.Duration(stallTicks)*tickInterval {
 		return
 	}
+	w.stalledUntilTick = w.tickCount + slowDiskMemoryTicks
+	if !w.host.config.Health.IsOutlier(health.Process, lateness) {
+		return
+	}
 	untilTick := w.tickCount + 2*stallTicks
 	if w.tickCount < w.pausedUntilTick {
 		w.stutteringUntilTick = untilTick
 	}
-	w.pausedUntilTick, w.stalledUntilTick = untilTick, w.tickCount+slowDiskMemoryTicks
-	w.previousResumedAt, w.resumedAt = w.resumedAt, now
+	w.pausedUntilTick, w.previousResumedAt, w.resumedAt = untilTick, w.resumedAt, now
 }
 
 func (w *worker) hasStalled() bool { return w.tickCount < w.stalledUntilTick }
@@ -52,5 +60,7 @@ func (r *replica) yieldIfStalling() bool {
 
 // isStalling reports whether a stall goes on or repeats. By then the peers that share it have said so.
 func (w *worker) isStalling() bool {
-	return w.tickCount < w.stutteringUntilTick || w.getOldestWriteTicks() >= stallTicks+2*heartbeatIntervalTicks
+	writeTicks := w.getOldestWriteTicks()
+	return w.tickCount < w.stutteringUntilTick ||
+		writeTicks >= stallTicks+2*heartbeatIntervalTicks && w.host.config.Health.IsOutlier(health.Log, time.Duration(writeTicks)*tickInterval)
 }
