@@ -71,7 +71,7 @@ a single hour are mostly noise, 82–278 in five runs, and the earlier 111 had s
 | Key groups of 1 KiB instead of 2 | Within noise |
 
 **The cold prefix was not the disk.** After the prefetch it still took 28 ms in five runs, and 5 or 9 ms in two. The diff needs a root that covers every acknowledged write, so it waited for the next publish point, and the
-benchmark's previous call had just ended at one. It now takes 7–15 ms on a small shard, against 33–42.
+benchmark's previous call had just ended at one. A small shard on the busy machine now takes 7–15 ms, against 33–42.
 
 ## What failed
 
@@ -100,3 +100,19 @@ An hour with old values takes 2.9–3.2 µs of the nodes' CPU per key on 8 cores
 
 `catch-up` delivers 60M keys to its 300 consumers, in 9.9–11.6 s on 32 hardware threads of which 27 are busy. Per key, building a page takes 1.1 µs, compressing it 1.05, sending it 0.3 and the consumer 1.2. No two pages are equal, since the roots differ.
 With free pages the rest would still take 5.7 s. The 5 s would need uncompressed pages too, which triple the bytes on a network, and the network is what limits a real fleet.
+
+## Against release 0.1.0
+
+Three alternating runs on an idle 32-core machine. The first rows are `real-size --shards 1 --duration 12s --settle-timeout 4s`, and the others the store's benchmarks. They precede the early publish and the cache's second-use rule, except for the live diffs.
+
+| | 0.1.0 | Now |
+|---|--:|--:|
+| Load of 3.9M records, s | 31–37 | 25–27 |
+| Nodes' CPU per write and replica in the first hour, µs | 7.3–8.3 | 8.6–10.4 |
+| At 586 writes/s: write p99; median get, ms | 4.4–4.7; 1.2–1.7 | 4.4–4.6; 1.3–1.6 |
+| An hour with old values; cold, s | 5.8–6.6; 3.0–3.3 | 0.85–0.98; 1.11–1.27 |
+| A write to one of 300 small stores, µs | 3.0–4.0 | 2.6–2.9 |
+| `Get` of a merged value, µs | 5.7–6.3 | 8.2–10.7 |
+| A live diff of 88 changes; with old values; of an empty prefix, µs | 20–23; 86–100; 0.74–0.75 | 21–26; 84–97; 0.80–0.90 |
+
+An earlier series, which ran beside `real-size`, had 23–24 µs against 26–35 for the first of those diffs.
