@@ -39,7 +39,9 @@ type Fetcher struct {
 	// Pace is called with the size of each page before the next is read. It may be nil.
 	Pace func(ctx context.Context, byteCount int) error
 
-	unreachablePeers []Source
+	// keepsExpiredRoots suits a single source, which can supply every root that it lists.
+	keepsExpiredRoots bool
+	unreachablePeers  []Source
 }
 
 // Close closes the peers' sources.
@@ -180,7 +182,9 @@ func (f *Fetcher) fetchRoots(ctx context.Context, from, target wire.Root) (roots
 			roots = []history.RootRecord{page[0]}
 		}
 		from = page[len(page)-1].Root
-		roots = append(roots, slices.DeleteFunc(page[1:], func(root history.RootRecord) bool { return root.IsExpired && root.Root != target })...)
+		roots = append(roots, slices.DeleteFunc(page[1:], func(root history.RootRecord) bool {
+			return root.IsExpired && !f.keepsExpiredRoots && root.Root != target
+		})...)
 	}
 	return roots, nil
 }

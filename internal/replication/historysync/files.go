@@ -71,7 +71,7 @@ func (f *Fetcher) CopyFiles(ctx context.Context, environment *history.Environmen
 		return err
 	}
 	// The root at the end of the runs may have expired, so only the store that is still frozen is sure to have it.
-	err = builder.Advance(ctx, &Fetcher{Peers: []Source{offer.source}, SpanBytes: f.SpanBytes, Pace: f.Pace}, lastFlush[0].Root)
+	err = builder.Advance(ctx, &Fetcher{Peers: []Source{offer.source}, SpanBytes: f.SpanBytes, Pace: f.Pace, keepsExpiredRoots: true}, lastFlush[0].Root)
 	return errors.Join(err, builder.Close())
 }
 

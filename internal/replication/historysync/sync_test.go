@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -345,4 +346,17 @@ func TestHeldGapIsReplayedInBoundedSteps(t *testing.T) {
 	request.From = &wire.Root{Position: wire.Position{Epoch: held.Epoch, Generation: held.Generation + 1}}
 	_, err = repaired.ReadDiffPage(request)
 	require.ErrorIs(t, err, history.ErrRootNotRetained)
+}
+
+// A hold that widens later serves such roots again, and a copy must agree with its source on that.
+func TestCopyOfRunsKeepsTheExpiredRootsOfItsSource(t *testing.T) {
+	f := newShardFixture(t, 10, 300)
+	require.Eventually(t, func() bool { return f.stores[0].Stats().RunCount > 0 }, time.Minute, 10*time.Millisecond)
+	peer := &meteredSource{LocalSource: &LocalSource{Frozen: f.stores[0].Freeze()}, remainingQueries: math.MaxInt}
+	defer peer.LocalSource.Close()
+	require.NotEmpty(t, peer.ListRunFiles())
+	expected := f.readHistory(peer.LocalSource, f.roots[0])
+	f.stores[0].SetHorizon(10*300 + 1)
+	require.NoError(t, (&Fetcher{Peers: []Source{peer}}).CopyFiles(t.Context(), f.environment, "/copy"))
+	require.True(t, expected == f.readHistory(f.openSource("/copy"), f.roots[0]))
 }
