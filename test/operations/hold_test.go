@@ -46,7 +46,7 @@ func (a *archive) followArchive(options client.FollowOptions) archiveVersion {
 		}
 	})
 	stop()
-	return archiveVersion{maps.Clone(a.contents), slices.Collect(maps.Values(roots))}
+	return archiveVersion{contents: maps.Clone(a.contents), roots: slices.Collect(maps.Values(roots))}
 }
 
 // dropExpiredRoots returns version with only the roots that are still served.
@@ -141,8 +141,8 @@ func TestHeldCursorsOutliveRetentionRestartsAndRebuilds(t *testing.T) {
 	})
 	time.Sleep(4 * time.Second)
 	data.addVersion(1000)
-	data.versions = []archiveVersion{data.dropExpiredRoots(expiredVersion)}
-	t.Logf("%d expired roots are served again", len(data.versions[0].roots))
+	expiredVersion.mayBeRefused = true
+	data.versions = []archiveVersion{expiredVersion}
 	data.verifyDiffs()
 	close(resume)
 	c.waitUntil(func(collect *assert.CollectT) {

@@ -4,6 +4,7 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -57,6 +58,8 @@ type archive struct {
 type archiveVersion struct {
 	contents map[string]string
 	roots    []client.ShardRoot
+	// mayBeRefused marks expired roots. Each replica has dropped different ones, so any page of their diffs may be refused.
+	mayBeRefused bool
 }
 
 const archivePrefix = "archive/"
@@ -80,7 +83,7 @@ func (a *archive) addVersion(writeCount int) {
 	require.NoError(a.t, a.store.Flush(ctx))
 	roots, err := a.store.ListShards(ctx)
 	require.NoError(a.t, err)
-	a.versions = append(a.versions, archiveVersion{maps.Clone(a.contents), roots[checkedShardCount:]})
+	a.versions = append(a.versions, archiveVersion{contents: maps.Clone(a.contents), roots: roots[checkedShardCount:]})
 }
 
 // verifyDiffs requires that a snapshot, and the diff from each recorded version, has exactly the changed keys.
@@ -90,10 +93,10 @@ func (a *archive) verifyDiffs() {
 		snapshot.roots = append(snapshot.roots, client.ShardRoot{Shard: uint32(shard)})
 	}
 	for index, version := range append([]archiveVersion{snapshot}, a.versions...) {
-		contents := maps.Clone(version.contents)
+		contents, isRead := maps.Clone(version.contents), map[uint32]bool{}
 		for _, root := range version.roots {
 			options := client.DiffOptions{Shard: root.Shard, From: root.Cursor, Prefixes: [][]byte{[]byte(archivePrefix)}, OldValues: true}
-			require.NoError(a.t, a.store.Diff(a.newContext(), options, func(page client.Page) error {
+			err := a.store.Diff(a.newContext(), options, func(page client.Page) error {
 				for _, change := range page.Changes {
 					key := string(change.Key)
 					oldValue, existed := contents[key]
@@ -106,11 +109,13 @@ func (a *archive) verifyDiffs() {
 					}
 				}
 				return nil
-			}))
+			})
+			isRead[root.Shard] = err == nil
+			if !version.mayBeRefused || !errors.Is(err, client.ErrResnapshotRequired) {
+				require.NoError(a.t, err)
+			}
 		}
-		isUnread := func(key, _ string) bool {
-			return !slices.ContainsFunc(version.roots, func(root client.ShardRoot) bool { return root.Shard == keyspace.LocateKey([]byte(key), shardCount) })
-		}
+		isUnread := func(key, _ string) bool { return !isRead[keyspace.LocateKey([]byte(key), shardCount)] }
 		expected := maps.Clone(a.contents)
 		maps.DeleteFunc(expected, isUnread)
 		maps.DeleteFunc(contents, isUnread)
