@@ -57,6 +57,23 @@ The count is of tuning values in the code that decides when work runs or is refu
 | Signals | 5 | 1, and the client's window |
 | Rules that depend on the number of nodes or relays | 4 | 0 |
 
+With the 6 values of the pushes that was a net gain of 5, from 58 to 63. A second pass made it a net loss of 5:
+
+| Change | Values |
+|---|--:|
+| The pool of live pages is deleted, with its reference counts: pushes carry nine tenths of the live diffs | -2 |
+| The page service has no defaults of its own, and one threshold instead of two. Its limit and the gateway's read-ahead are fractions of the client budget | -4 |
+| Values that repeated another now refer to it: two sizes of a page, the size of a long diff, a consumer's two limits, the overheads of a request and of a stream, and the longest sample | -7 |
+| The write window keeps no mean latency. A write waits for a third of its timeout | -1 |
+| [The window for bulk pages](bulk-window.md) | +4 |
+
+| Mechanisms | |
+|---|---|
+| Removed: 10 | Governor, catch-up throttle, proposal budget, flush pacer, the dispatcher's budget, gateway pause, client pacing, scan slots, the node's read-ahead, the pool of live pages |
+| Added: 8 | Controller, scheduler, write window, bulk window, send slots, pushes, the guard of uploads, and reservations in the budget that replaced the limit on stalled readers |
+
+Two further removals were undone. Without the bound of two thirds in the eviction, a test of stalled readers failed. The gateway's 256 MiB of unanswered writes is a released limit.
+
 ## Measurements
 
 Each figure is one run. "Before" is 8618c2c with the new workloads. "After" includes the other changes to the write path and the pushes, so no gain of this mechanism alone is known,
@@ -72,6 +89,7 @@ and the change to the flushes was not measured by itself.
 | 10 ms, after | 20 | 4.4 | 84 | 215 | 5.7 |
 
 The signal no longer follows the distance. The price is in the doorbells: at this small delay, 200 subscribers of a relay get a tick of 110 ms instead of 50.
+A repeat on the later code, with machines of 2 cores and 8,000 writes/s, had a mean commit of 9 ms at a round trip of 2 ms and of 18 at 10 ms. The median queueing delay was 6 to 10 ms at both.
 
 **Overload.** Three nodes of one core each, which complete 75,000 to 90,000 writes/s when saturated. 180,000/s were offered for 7 s, with a deadline of 900 ms.
 
@@ -83,7 +101,17 @@ The signal no longer follows the distance. The price is in the doorbells: at thi
 The unknown 4% were sent, and took more than three times the mean latency. At full scale on 32 cores, 1,500,000/s could not be offered: the load generator was 870 ms late, so the
 run says nothing about the nodes.
 
-The window has a price. Above 150 ms of latency, whatever the cause, it shrinks to 64 KiB plus one turn of a shard, at most 1 MiB. One client then writes about 1 MiB per round trip to a node, where it wrote 8 MiB per shard.
+That guess, a longer tail, was half of the cause. The other half was the window's additive term: 64 clients of 64 KiB keep 4 MiB queued on a node, which took 400 ms. It is now 16 KiB, and a write is
+refused 650 ms before its deadline instead of three mean latencies. Three machines of 2 cores, with 160,000/s offered for 6 s:
+
+| | Completed per second | Unknown | Refusal p99, ms | Write p99 before; from 2 s after, ms |
+|---|--:|--:|--:|--:|
+| Three mean latencies, 64 KiB | 70,042 | 8,302 | 967 | 172; 184 |
+| **650 ms, 16 KiB** | 78,509 | 183 | 623 | 205; 203 |
+
+On a busy machine with nodes of one core, the new rule alone left 4,739 unknown, and none with 16 KiB. A write that is sent and then outlasts its deadline can only be unknown.
+
+The window has a price. Above 150 ms of latency, whatever the cause, it shrinks to 16 KiB plus one turn of a shard, at most 1 MiB. One client then writes about 1 MiB per round trip to a node, where it wrote 8 MiB per shard.
 
 **A live HTTP follower beside 1,000 HTTP snapshots**, with 90 writes a second for 10 s:
 
@@ -91,6 +119,8 @@ The window has a price. Above 150 ms of latency, whatever the cause, it shrinks 
 |---|---|---|
 | One node on 6 cores, loopback | 960; 4,169 ms; 656 of 889 | 73; 149 ms; all |
 | Three machines; the snapshots saturate the node's link | 1,541; 2,509 ms; 382 of 916 | 287; 1,447 ms; all |
+
+On the later code the first set-up gave 77; 161 ms, and delivered all.
 
 Two earlier runs of the second set-up had a p50 of 0.6 and 5.6 s, before a gateway's catch-up pages had a stream of their own. In the slower one the follower was being pushed to, so
 the congested link is the likelier cause, and that change has no gain that is established. No rule here shares a link.
