@@ -120,14 +120,18 @@ func (q *bulkQueue) finishCall(call *readCall, latency, delay time.Duration) {
 	}
 }
 
-// recordTransit takes the response to an attempt of r. The time that was not spent inside the node is transit, and
+// recordTransit ends an attempt of r, whose response is page or nil. The time that was not spent inside the node is transit, and
 // its excess over the shortest transit to that node is queueing.
 func (r *readCall) recordTransit(page *rootdiffv1.PageReadResult) {
 	var latency, delay time.Duration
 	// A probe does not pass through sendAttempt, and has no node.
-	if page.GetBulkServiceUs() > 0 && r.node != nil {
-		latency = getMonotonicTime() - r.sentAt
-		delay = r.node.observeTransit(latency - time.Duration(page.BulkServiceUs)*time.Microsecond)
+	if attempted := r.node; attempted != nil {
+		r.node = nil
+		attempted.pageCount.Add(-1)
+		if page.GetBulkServiceUs() > 0 {
+			latency = getMonotonicTime() - r.sentAt
+			delay = attempted.observeTransit(latency - time.Duration(page.BulkServiceUs)*time.Microsecond)
+		}
 	}
 	if r.windowBytes > 0 {
 		r.cluster.bulkQueue.finishCall(r, latency, delay)

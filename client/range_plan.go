@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -149,6 +150,7 @@ func (r *diffReader) startPlannedPage(call *readCall) *readCall {
 	request, first := r.newPageRequest(call, plan.ranges[0].KeyRange, r.cluster.bulkQueue.copyWindow().getRangePageBytes(), 0), plan.ranges[0].prefetch
 	if first == nil {
 		// This takes pageLane, where it does not queue behind the prefetches of later pages.
+		call.rangeStart = request.AfterKey
 		call.start(request)
 	} else {
 		plan.adjustWindow()
@@ -184,35 +186,41 @@ func (r *diffReader) startPrefetch(ctx context.Context, index int) bool {
 		return false
 	}
 	call := r.cluster.newRead(ctx, r.shard, pagesField)
-	nodeID := r.plan.selectReplica(r.cluster.routing.Load().getReplicas(r.shard), planned.AfterKey)
+	nodeID := r.plan.selectReplica(r.cluster, r.shard, planned.AfterKey)
 	planned.prefetch = &prefetch{call: call, nodeID: nodeID, releaseBytes: releaseBytes}
 	call.prefetchNodeID, call.isSinglePass, call.onDone = nodeID, true, planned.prefetch.handleCallDone
 	call.start(r.newPageRequest(call, planned.KeyRange, wire.MaxPageBytes, 0))
 	return true
 }
 
-// selectReplica returns the replica with the fewest unanswered prefetches, so that a slow one gets fewer ranges.
-// Ties depend on afterKey alone, so that the consumers of one diff tend to share a replica's cached page.
-func (p *rangePlan) selectReplica(replicas []uint32, afterKey []byte) (nodeID uint32) {
-	pendingCounts := make([]int, len(replicas))
+// selectReplica is selectIdlestReplica for a prefetch. It avoids the last replica that failed one.
+func (p *rangePlan) selectReplica(cluster *cluster, shard uint32, afterKey []byte) (nodeID uint32) {
 	for _, planned := range p.ranges[:min(len(p.ranges), 1+maxRangeWindow)] {
-		switch started := planned.prefetch; {
-		case started == nil:
-		case !started.isDone():
-			if index := slices.Index(replicas, started.nodeID); index >= 0 {
-				pendingCounts[index]++
-			}
-		case started.call.nodeID != started.nodeID:
+		if started := planned.prefetch; started != nil && started.isDone() && started.call.nodeID != started.nodeID {
 			p.avoidedNodeID = started.nodeID
 		}
 	}
-	if index := slices.Index(replicas, p.avoidedNodeID); index >= 0 {
-		pendingCounts[index] += maxRangeWindow
-	}
-	lowestCount, startIndex := slices.Min(pendingCounts), int(xxhash.Sum64(afterKey)%uint64(len(replicas)))
-	for index := startIndex; ; index = (index + 1) % len(replicas) {
-		if pendingCounts[index] == lowestCount {
-			return replicas[index]
+	return cluster.selectIdlestReplica(shard, afterKey, p.avoidedNodeID)
+}
+
+// selectIdlestReplica returns the replica of shard whose node has the fewest unanswered pages of this client, of any
+// shard. The bulk window would otherwise fill with the requests that wait at the slowest node. Ties depend on
+// afterKey alone, so that the consumers of one diff tend to share a replica's cached page.
+func (c *cluster) selectIdlestReplica(shard uint32, afterKey []byte, avoidedNodeID uint32) (nodeID uint32) {
+	replicas := c.routing.Load().getReplicas(shard)
+	lowestCount, startIndex := int32(math.MaxInt32), uint64(uint32(xxhash.Sum64(afterKey)))
+	for offset := range uint64(len(replicas)) {
+		candidate := c.getNode(replicas[(startIndex+offset)%uint64(len(replicas))])
+		if candidate == nil {
+			continue
+		}
+		count := candidate.pageCount.Load()
+		if candidate.id == avoidedNodeID || candidate.isDown() {
+			count += maxRangeWindow
+		}
+		if count < lowestCount {
+			nodeID, lowestCount = candidate.id, count
 		}
 	}
+	return nodeID
 }

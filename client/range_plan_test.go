@@ -102,6 +102,28 @@ func TestSplitDiffIsExactWhateverTheReplicasDo(t *testing.T) {
 	}
 	waitUntil(t, "the read-ahead memory is released", func() bool { return client.readAheadBytes.Load() == 0 })
 	waitUntil(t, "the bulk window is empty", func() bool { return client.cluster.Load().bulkQueue.copyWindow().inFlightBytes == 0 })
+	for nodeID := range uint32(fakeNodeCount) {
+		waitUntil(t, "no page counts as unanswered", func() bool { return client.cluster.Load().getNode(nodeID+1).pageCount.Load() == 0 })
+	}
+}
+
+func TestRangesAvoidANodeThatOwesPagesOfOtherShards(t *testing.T) {
+	t.Parallel()
+	for index := range 2 * fakeNodeCount {
+		// Without read-ahead memory, every range is requested only when it is needed.
+		fake, client, expected := startSplittingCluster(t, Config{ReadAheadBytes: int64(index % 2)})
+		busyNodeID := uint32(1 + index/2)
+		client.cluster.Load().getNode(busyNodeID).pageCount.Add(2 * maxRangeWindow)
+		fake.runLocked(func() {
+			fake.pageFault = func(node *fakeNode, request *rootdiffv1.PageRead) *Error {
+				assert.True(t, len(request.AfterKey) == 0 || node.id != busyNodeID, "node %d, after key %q", node.id, request.AfterKey)
+				return nil
+			}
+		})
+		actual, _, err := readDiff(t, client, DiffOptions{}, 0)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
+	}
 }
 
 func TestSplitDiffReadsEachRangeOnceFromAllReplicas(t *testing.T) {

@@ -60,6 +60,8 @@ type readCall struct {
 	isBulk bool
 	// prefetchNodeID, unless 0, sends a page request on rangeLane, to this replica first.
 	prefetchNodeID uint32
+	// rangeStart, unless nil, sends a page request of a planned range to the idlest replica first.
+	rangeStart []byte
 	// encoder, if set, turns the changes of a page into encoded.
 	encoder *pageEncoder
 	// pooledPush, if set, contains the call, which was never sent.
@@ -70,7 +72,7 @@ type readCall struct {
 	done   chan struct{}
 
 	bulkState
-	// node is that of the latest attempt, and has the ID nodeID.
+	// node is not nil while an attempt of a page counts in its pageCount.
 	node   *node
 	nodeID uint32
 	// isFallback is true if the attempt avoids a replica that failed.
@@ -136,6 +138,9 @@ func (r *readCall) sendAttempt() {
 			preferredID = fallback.nodeID
 		}
 		cluster.mutex.RUnlock()
+		if preferredID == 0 && r.rangeStart != nil {
+			preferredID = cluster.selectIdlestReplica(r.shard, r.rangeStart, 0)
+		}
 	}
 	if r.isBulk {
 		lane = rangeLane
@@ -143,7 +148,10 @@ func (r *readCall) sendAttempt() {
 	stream, err := cluster.selectExchange(r.shard, preferredID, startIndex, lane)
 	if err == nil {
 		r.nodeID, r.isFallback = stream.node.id, r.failureCount > 0 || preferredID != 0
-		r.node, r.sentAt = stream.node, getMonotonicTime()
+		if r.field == pagesField {
+			r.node, r.sentAt = stream.node, getMonotonicTime()
+			r.node.pageCount.Add(1)
+		}
 		err = stream.enqueue(nil, r)
 	}
 	if err != nil {

@@ -72,7 +72,7 @@ With the 6 values of the pushes that was a net gain of 5, from 58 to 63. A secon
 | Removed: 10 | Governor, catch-up throttle, proposal budget, flush pacer, the dispatcher's budget, gateway pause, client pacing, scan slots, the node's read-ahead, the pool of live pages |
 | Added: 8 | Controller, scheduler, write window, bulk window, send slots, pushes, the guard of uploads, and reservations in the budget that replaced the limit on stalled readers |
 
-Two further removals were undone. Without the bound of two thirds in the eviction, a test of stalled readers failed. The gateway's 256 MiB of unanswered writes is a released limit.
+Two further removals were undone. Without the bound of two thirds in the eviction, the tests of stalled readers failed, in one run. The gateway's 256 MiB of unanswered writes is a released limit.
 
 ## Measurements
 
@@ -101,7 +101,7 @@ A repeat on the later code, with machines of 2 cores and 8,000 writes/s, had a m
 The unknown 4% were sent, and took more than three times the mean latency. At full scale on 32 cores, 1,500,000/s could not be offered: the load generator was 870 ms late, so the
 run says nothing about the nodes.
 
-That guess, a longer tail, was half of the cause. The other half was the window's additive term: 64 clients of 64 KiB keep 4 MiB queued on a node, which took 400 ms. It is now 16 KiB, and a write is
+That guess, a longer tail, was half of the cause. The other half was the window's additive term: 64 clients of 64 KiB keep 4 MiB queued on a node, about 500 ms of its work. It is now 16 KiB, and a write is
 refused 650 ms before its deadline instead of three mean latencies. Three machines of 2 cores, with 160,000/s offered for 6 s:
 
 | | Completed per second | Unknown | Refusal p99, ms | Write p99 before; from 2 s after, ms |

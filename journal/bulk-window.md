@@ -52,6 +52,12 @@ load machine's 8 cores during the rows that are marked.
 The queue bought no throughput. A target near the jitter of the path costs much: at 5 ms the link carried 50 to 110 MB/s, and stolen CPU time had the same effect at 20 ms.
 The tail that remains in series 2 comes in steps, when the tunnel, one thread at 85 to 90% of a core, drops packets and TCP waits 200 ms to retransmit.
 
+**A sixteenth with whole shards**, 15 ms and 64 KiB: 12 nodes of 3 cores, and two load machines of 4. The storm took 152 s at a write p99 of 164 ms, against 97 ms in the steady state, and no request failed. The nodes
+were its limit: each gave bulk work 0.5 to 1 core and sent 16 MB/s, with a quarter of its CPU idle.
+
+A fleet's hour took 57 s there, and showed a fault of the window. About 40 pages were in flight, and 23 of them waited at the two slowest nodes. A full window stops the prefetches, and a page that was not prefetched
+always went to its shard's first follower. Every page of a range now goes to the replica whose node owes the client the fewest pages, of all shards.
+
 ## Limits
 
 - A consumer on a machine whose CPU is saturated reads its pages late, takes that for congestion, and slows down.
