@@ -107,7 +107,7 @@ func TestSplitDiffIsExactWhateverTheReplicasDo(t *testing.T) {
 	}
 }
 
-func TestRangesAvoidANodeThatOwesPagesOfOtherShards(t *testing.T) {
+func TestRangesAvoidANodeWithUnansweredPagesOfOtherShards(t *testing.T) {
 	t.Parallel()
 	for index := range 2 * fakeNodeCount {
 		// Without read-ahead memory, every range is requested only when it is needed.

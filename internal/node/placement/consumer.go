@@ -24,7 +24,7 @@ const (
 	// consumerSaveInterval is how old a replicated report may get while a newer one exists. A metadata
 	// failover can overstate an offline consumer's lag by this much.
 	consumerSaveInterval = 10 * time.Second
-	// maxHeartbeatReportBytes lets a delegate forward its block's heartbeats in one message. Other reports wait for the next.
+	// maxHeartbeatReportBytes lets a forwarder pass on its block's heartbeats in one message. Other reports wait for the next.
 	maxHeartbeatReportBytes = 400 << 10
 	// maxConsumerEntryBytes is exceeded by at most one record.
 	maxConsumerEntryBytes = 2 << 20

@@ -189,7 +189,7 @@ func (e *Environment) RebuildTree(ctx context.Context, directory string, state [
 	if err == nil {
 		err = w.commitCheckpoint(end, state)
 	}
-	if err = errors.Join(err, w.discard()); err != nil {
+	if err := errors.Join(err, w.discard()); err != nil {
 		return fmt.Errorf("rebuild the tree of %s: %w", directory, err)
 	}
 	return nil
