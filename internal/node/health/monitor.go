@@ -12,6 +12,8 @@ const (
 	// Period is the time over which the longest delay is taken. The verdict changes only between periods.
 	Period      = time.Second
 	periodCount = 5
+	// minUncomparedLimit applies while no peer has a figure for a resource, as after their restart.
+	minUncomparedLimit = 250 * time.Millisecond
 
 	// A node that has lost its work may look fast for that reason alone. So it stays unhealthy for a hold after
 	// it was last slow, which grows by holdFactor with each relapse.
@@ -101,6 +103,9 @@ func (m *Monitor) Update(wallTime time.Time) {
 	for resource := range ResourceCount {
 		delay, reference := m.endResourcePeriod(resource, now), m.getPeerDelay(resource)
 		limit := resources[resource].floor + resources[resource].factor*reference
+		if reference == 0 {
+			limit = max(limit, minUncomparedLimit)
+		}
 		m.limits[resource].Store(int64(limit))
 		if problem == "" && canJudge && delay > limit {
 			problem = fmt.Sprintf("%s %s, against %s on its peers", resources[resource].description, delay.Round(time.Millisecond), reference.Round(time.Millisecond))

@@ -126,3 +126,11 @@ func TestLongPauseEndsNoVerdict(t *testing.T) {
 	}
 	require.Empty(t, monitor.GetProblem(), "a node without peers recovers")
 }
+
+func TestPeersWithoutFiguresCauseNoVerdictOnABusyDisk(t *testing.T) {
+	c := newTestCluster(3)
+	for range 2 * periodCount {
+		c.monitors[0].Observe(Log, 80*time.Millisecond)
+		require.Empty(t, c.runPeriod())
+	}
+}
