@@ -66,6 +66,10 @@ A client leaves a former relay within a second, and only once the next one deliv
 | 3035 | After a long pause the node ended its period before it had read any report. Without peers it was not slow, and the pause had used up its hold | Without peers, a verdict stands while a delay exceeds its floor |
 
 The convergence of 2.08 s in seed 3027 is not explained. Its logs show all links open 0.15 s after the healing. In the simulation that fault heals within 0.47 s in 360 runs, and within 0.93 s with syncs of 100 ms.
+On a host with six times more runnable threads than cores, one of 8 such faults took 2.40 s. That run showed false verdicts beside restarted peers, which had no figures yet, so a floor of 250 ms now applies then.
+The verdict had ended before that healing, so it is probably not the cause. A second run's slowest was 1.05 s.
+
+On that host a stuttering node lost its relay role up to 9.1 s after the fault began, so a reported verdict now starts the controller's round at once.
 
 ## Yielding before the verdict
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -93,9 +92,19 @@ func (l *leader) getReports(now time.Time) nodeReports {
 	return reports
 }
 
+// waitForRound returns false once the term has ended.
+func (l *leader) waitForRound() bool {
+	select {
+	case <-time.After(l.getInterval(l.agent.getState())):
+	case <-l.roundDue:
+	case <-l.ctx.Done():
+	}
+	return l.ctx.Err() == nil
+}
+
 func (l *leader) runController() {
 	l.agent.config.Logger.Info("leading the metadata group")
-	for lastRound := time.Now(); wait.Sleep(l.ctx, l.getInterval(l.agent.getState())); lastRound = time.Now() {
+	for lastRound := time.Now(); l.waitForRound(); lastRound = time.Now() {
 		if time.Since(lastRound) > livenessTimeout/2 {
 			// This process was paused, so the silence says nothing about the other nodes.
 			l.mutex.Lock()

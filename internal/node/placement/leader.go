@@ -44,6 +44,8 @@ type leader struct {
 	startedAt time.Time
 
 	mutations chan mutation
+	// roundDue starts the controller's next round early.
+	roundDue chan struct{}
 	// proposalMutex allows one entry in flight, so that each is computed from the state that it applies to.
 	proposalMutex sync.Mutex
 	// holdsChangedAt, which proposalMutex guards, is when refreshHolds last changed the holds.
@@ -75,7 +77,7 @@ type leader struct {
 func startLeader(m *machine) *leader {
 	l := &leader{
 		agent: m.agent, machine: m, mutations: make(chan mutation, maxBatchedMutations), proposals: make(chan multiraft.Proposal, 1),
-		startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
+		roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
 		groups: group.NewCoordinator(m.takeSnapshot().Consumers, time.Now()),
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
