@@ -23,10 +23,6 @@ const (
 	pollInterval = 100 * time.Millisecond
 )
 
-// tickCadence does not grow under overload, unlike admission.FrameCadence. A doorbell has waited for its root before,
-// and the tick is most of its latency. At 230 ms, 3,000 subscribers would save their relays only half a core.
-var tickCadence = admission.Cadence{Busy: admission.FrameCadence.Busy, Overloaded: admission.FrameCadence.Busy}
-
 type cohort struct {
 	subscribers []*subscriber
 	visitedAt   time.Time
@@ -34,7 +30,7 @@ type cohort struct {
 
 // getTickInterval returns the tick when every subscriber gets a frame. The caller holds r.mutex.
 func (r *Relay) getTickInterval() time.Duration {
-	return r.config.Admission.GetInterval(time.Now(), tickCadence, r.stats.SubscriberCount)
+	return r.config.Admission.GetInterval(time.Now(), admission.FrameCadence, r.stats.SubscriberCount)
 }
 
 // schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.

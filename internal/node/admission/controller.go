@@ -11,6 +11,9 @@ const (
 	// Below targetDelay a node counts as idle, and from fullDelay on as fully loaded.
 	targetDelay = 3 * time.Millisecond
 	fullDelay   = 28 * time.Millisecond
+	// From stretchDelay on, a Cadence grows in proportion to the delay. Below it a node has CPU to spare, and
+	// longer intervals would only add latency.
+	stretchDelay = 20 * time.Millisecond
 	// MaxWriteDelay is the age of a shard's oldest pending write from which it refuses further ones.
 	MaxWriteDelay = 500 * time.Millisecond
 
@@ -102,7 +105,7 @@ func (c *Controller) getPressure(now time.Time) float64 {
 
 // Cadence bounds the interval of something that has a high fixed cost, such as a log entry or a frame.
 type Cadence struct {
-	// Busy is the longest interval on a node without queueing delay, and Overloaded that at full load.
+	// Busy is the longest interval up to a queueing delay of stretchDelay, and Overloaded that at any delay.
 	Busy, Overloaded time.Duration
 }
 
@@ -115,9 +118,9 @@ const ManyMessages = math.MaxInt32
 // GetInterval returns the time between two rounds of messageCount messages: what the budget requires, within
 // cadence. Longer intervals free CPU and disk, so the feedback is negative.
 func (c *Controller) GetInterval(now time.Time, cadence Cadence, messageCount int) time.Duration {
-	pressure := c.getPressure(now)
-	cost := float64(messageCount) * float64(messageCost) * (1 + pressure*(maxCostFactor-1))
-	return time.Duration(min(cost, float64(cadence.Busy)+pressure*float64(cadence.Overloaded-cadence.Busy)))
+	cost := float64(messageCount) * float64(messageCost) * (1 + c.getPressure(now)*(maxCostFactor-1))
+	stretch := max(float64(c.GetQueueingDelay(now))/float64(stretchDelay), 1)
+	return min(time.Duration(min(cost, float64(cadence.Busy)*stretch)), cadence.Overloaded)
 }
 
 // getBulkShare returns the share of its idle-time cores that bulk work may use. It halves with each further

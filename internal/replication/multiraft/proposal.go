@@ -14,7 +14,7 @@ import (
 // A round that takes k proposals delays the worker's next by the admission interval of k messages and the
 // round itself. Short delays go through a token bucket, so a quiet node adds none. Longer ones end on a grid, so
 // that workers and nodes share fsyncs and packets, and each busy group then proposes once per window.
-var proposalCadence = admission.Cadence{Busy: 20 * time.Millisecond, Overloaded: 40 * time.Millisecond}
+var proposalCadence = admission.Cadence{Busy: 20 * time.Millisecond, Overloaded: 80 * time.Millisecond}
 
 const (
 	// roundMessageCount stands for a round's packets, fsyncs and thread wake-ups,
