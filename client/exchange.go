@@ -36,10 +36,10 @@ var (
 
 // pendingRequest is a read, or an attempt of a write batch, that was sent and is not answered.
 type pendingRequest struct {
-	read      *readCall
-	writer    *shardWriter
-	byteCount int
-	sentAt    time.Duration
+	read            *readCall
+	writer          *shardWriter
+	byteCount       int
+	sentAt, timeout time.Duration
 }
 
 // exchange is one Exchange stream with a sending and a receiving goroutine. Whatever it accepts is
@@ -101,6 +101,7 @@ func (e *exchange) register(id uint64, request pendingRequest) *Error {
 	if e.err == nil {
 		e.pending[id] = request
 		if request.writer != nil {
+			e.window.timeout = request.timeout
 			e.window.recordSend(request.sentAt, request.byteCount)
 		}
 	}

@@ -189,7 +189,8 @@ func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *roo
 	w.refuseLateWrites(now, earliestDeadline)
 	for batch := w.getNextBatch(); batch != nil && len(buffer) < messageBytes; batch = w.getNextBatch() {
 		id := w.cluster.lastRequestID.Add(1)
-		if err := stream.register(id, pendingRequest{writer: w, byteCount: len(batch.data), sentAt: now}); err != nil {
+		attempt := pendingRequest{writer: w, byteCount: len(batch.data), sentAt: now, timeout: batch.earliestDeadline - batch.createdAt}
+		if err := stream.register(id, attempt); err != nil {
 			w.startDrain(err)
 			break
 		}

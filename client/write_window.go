@@ -10,6 +10,10 @@ const (
 	// latency, because a client that starts during an overload would take the standing queue for distance, and
 	// would displace the others.
 	targetWriteDelay = 150 * time.Millisecond
+	// A node that is short of CPU answers later than that without a standing queue. Holding writes back would then
+	// leave it idle, and delay the busiest client by seconds. So the target is a sixth of the writes' timeout, up to
+	// maxTargetWriteDelay, except for a stream with over messageBytes in flight, which is itself the cause of a queue.
+	maxTargetWriteDelay = 400 * time.Millisecond
 	// minWriteWindowBytes is the additive term, through which competing clients converge on equal shares. Each
 	// client adds that much to the node's queue, whatever the latency.
 	minWriteWindowBytes = 16 << 10
@@ -19,12 +23,14 @@ const (
 )
 
 // writeWindow is the flow control of one stream's writes. It keeps as many bytes in flight as the node has
-// answered within the network round trip plus targetWriteDelay, so it doubles with each round trip until writes queue.
+// answered within the network round trip plus a target delay, so it doubles with each round trip until writes queue.
 //
 // Under overload the excess therefore waits in the client. There it costs the node nothing, forms larger batches,
 // and can fail with a certain ErrOverloaded instead of ErrOutcomeUnknown. Times are those of getMonotonicTime.
 type writeWindow struct {
 	roundTripTime time.Duration
+	// timeout is that of the last batch that was sent.
+	timeout time.Duration
 	// answeredBytes is decayed exponentially until answeredAt.
 	answeredBytes float64
 	answeredAt    time.Duration
@@ -60,7 +66,12 @@ func (w *writeWindow) recordAnswer(now, sentAt time.Duration, byteCount int, isR
 	}
 }
 
-func (w *writeWindow) getTargetLatency() time.Duration { return w.roundTripTime + targetWriteDelay }
+func (w *writeWindow) getTargetLatency() time.Duration {
+	if w.answeredBytes > messageBytes {
+		return w.roundTripTime + targetWriteDelay
+	}
+	return w.roundTripTime + min(max(w.timeout/6, targetWriteDelay), maxTargetWriteDelay)
+}
 
 func (w *writeWindow) getAnsweredBytes(now time.Duration) float64 {
 	if now <= w.answeredAt {

@@ -55,6 +55,33 @@ func TestManyClientsLeaveANodeTimeToAnswerWhatTheySend(t *testing.T) {
 	require.Less(t, maxLatency, 2*targetWriteDelay)
 }
 
+func TestSlowAnswersHoldBackOnlyWritesWithAShortTimeout(t *testing.T) {
+	// The node answers after 300 ms, whatever its load, and the client offers 1 MB/s.
+	countHeldWrites := func(timeout time.Duration) (heldCount int) {
+		const latency, byteCount = 300 * time.Millisecond, 1000
+		window := writeWindow{timeout: timeout}
+		var sendTimes []time.Duration
+		for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
+			for ; len(sendTimes) > 0 && sendTimes[0]+latency <= now; sendTimes = sendTimes[1:] {
+				window.recordAnswer(now, sendTimes[0], byteCount, false)
+			}
+			for heldCount++; heldCount > 0 && window.admitSend(now); heldCount-- {
+				window.recordSend(now, byteCount)
+				sendTimes = append(sendTimes, now)
+			}
+		}
+		return heldCount
+	}
+	require.Zero(t, countHeldWrites(5*time.Second))
+	require.Greater(t, countHeldWrites(900*time.Millisecond), 5000)
+}
+
+func TestBulkWriterKeepsTheQueueShortWithAnyTimeout(t *testing.T) {
+	// The node takes 40 MB/s.
+	_, maxLatency := simulateSharedNode([]writeWindow{{timeout: time.Minute}}, 100*time.Microsecond, 0)
+	require.Less(t, maxLatency, 2*targetWriteDelay)
+}
+
 func TestCongestionRefusesAWriteAfterAThirdOfItsTimeoutAndBeforeItsAnswerWouldBeLate(t *testing.T) {
 	for timeout, expectedWait := range map[time.Duration]time.Duration{
 		90 * time.Millisecond: 30 * time.Millisecond, 900 * time.Millisecond: 300 * time.Millisecond, 5 * time.Second: 4350 * time.Millisecond,

@@ -62,8 +62,8 @@ The first changes to reconsider on a quiet 32-core machine are therefore the bat
 - **Each node's rounds at its own offset.** The same CPU, and a p99 of 33–38 ms against 36–59 at 80,000/s, but no better at 300,000/s. Not kept, as in [garbage-collection.md](garbage-collection.md).
 - **A margin of 40% of the window**, and **a window of 15 ms** at 300,000/s: no better, and worse.
 - **`PREFETCHT0` of a leaf as soon as its address is known**, instead of reading its header first: lookups took 1.6–1.8 s against 1.4–1.6 in `BenchmarkBusyNode`.
-- **Gets in the writes' message** while the window is 40 ms (`experiments/latency-patches/gets-in-send-slots.patch`). It would remove a get's last two messages, but makes it as slow as a write. At 60,000 writes/s on
-  8 cores it gained nothing, so it was not kept.
+- **Gets in the writes' message** while the window is 40 ms. It would remove a get's last two messages, but makes it as slow as a write. At 60,000 writes/s on
+  8 cores it gained nothing, so it was not kept at first; see [below](#at-saturation).
 
 ## Roofline
 
@@ -86,3 +86,40 @@ second 1.5, and the consumers' 30,000 frames and their pushes 2.5.
 
 A write waits up to one window for its slot, a quarter for the round, and 8–10 ms for the commit. One that follows a conditional write of its key waits a second window, and more than 1% do. The p99 therefore
 cannot be below about 55 ms at a window of 20 ms. A window of 10 ms allows 30 ms, but takes about three more cores, which at 300,000/s this machine does not have.
+
+## At saturation
+
+The figures below are from half of `peak` on 16 of 32 shared cores (`--shards 256 --writers 32 --consumers 1500`, 4–10 million records), with `perf record` over all processes.
+The host's speed changed by a factor of 2 within minutes, so only alternating runs compare. Page faults on fresh memory took 3.6 s of CPU per GB there.
+
+At 300,000 writes/s on a quiet host, which is that half's capacity:
+
+| Part | Cores | µs per write |
+|---|--:|--:|
+| Applying on three replicas: lookups, tree, hashes, change sets | 3.2 | 11 |
+| Flushes | 0.8 | 2.7 |
+| Diffs for pushes, of which 0.8 reads old values: a `pread` and a 4 KiB block for each | 1.2 | 3.8 |
+| Raft, its log and its links | 1.3 | 4.2 |
+| gRPC, sockets and the scheduler in the nodes | 2.3 | 7.7 |
+| Validating writes; gets | 0.7 | 2.3 |
+| The writers' process, about half of it the Go client | 3.6 | 12 |
+| The consumers' process | 2.2 | 7.4 |
+| **All** | **15.3** | **51** |
+
+No function has 5%. A cache miss costs about 130 ns, and a write has about 20 of them in the client alone. So 32 such cores allow about 620,000 writes/s while the trees are small and no merge runs, and
+750,000 needs 43 µs. The fixed costs that remain at the longest intervals are about a quarter.
+
+| Change | Alone |
+|---|---|
+| **The write window's target follows the timeout.** At saturation a node answers in 200–500 ms without a standing queue. A window for 150 ms then left cores idle, and gave the writer of the most popular key the same share as any other | At 240,000/s, write p99 was 2,523 and 1,720 ms with gets at 688 and 598. With a floor of 64 KiB instead of 16: 2,163 and 623. With the longer target: 582 and 483, the same as the gets. Without any window: 248–934 |
+| **Intervals grow in proportion to the delay, from 20 ms on**, the window to 80 ms. Before, they grew from 3 ms and ended at 28, the window at 40 ms | Offered 260,000/s on a contended host, it completed 237,000, 249,000 and 229,000/s against 208,000, 180,000 and 157,000. On a quiet host at 240,000/s the median write took 42 ms against 60, and at 300,000/s 67 against 42 |
+| **Gets travel with the writes** from a window of 40 ms on. They were two thirds of the writers' messages | Not measured alone. At saturation the nodes' gRPC readers fell from 0.30 cores at 135,000/s to 0.22 at 236,000/s |
+| **A heap headroom of 1.5 GiB or a fifth**, instead of up to 3.25 GiB with a minimum of 3.75 | The largest RSS of the default `peak` fell from 5.5 to 4.0 GiB. Its cost in collections was not measured alone |
+
+The longer target costs latency under a lasting overload: up to 400 ms for every client of that node, unless its writes have short timeouts. A bulk writer keeps the target of 150 ms.
+
+Not built, with the gain that the profile allows:
+
+- **Pushing each root at once** instead of on a tick would cut apply p99 by about 65 ms, but the fleets' messages would triple: 4% more CPU.
+- **Inline storage for a client's batches** would save about 1%, and would pin the buffers of a bulk load.
+- **Larger gRPC write buffers** gain nothing with TLS, which writes each record of 16 KiB by itself.
