@@ -112,7 +112,7 @@ No function has 5%. A cache miss costs about 130 ns, and a write has about 20 of
 | Change | Alone |
 |---|---|
 | **The write window's target follows the timeout.** At saturation a node answers in 200–500 ms without a standing queue. A window for 150 ms then left cores idle, and gave the writer of the most popular key the same share as any other | At 240,000/s, write p99 was 2,523 and 1,720 ms with gets at 688 and 598. With a floor of 64 KiB instead of 16: 2,163 and 623. With the longer target: 582 and 483, the same as the gets. Without any window: 248–934 |
-| **Intervals grow in proportion to the delay, from 20 ms on**, the window to 80 ms. Before, they grew from 3 ms and ended at 28, the window at 40 ms | Offered 260,000/s on a contended host, it completed 237,000, 249,000 and 229,000/s against 208,000, 180,000 and 157,000. On a quiet host at 240,000/s the median write took 42 ms against 60, and at 300,000/s 67 against 42 |
+| **Intervals grow in proportion to the delay, from 20 ms on**, the window to 80 ms. Before, they grew from 3 ms and ended at 28, the window at 40 ms | Offered 260,000/s on a contended host, it completed 237,000, 249,000 and 229,000/s against 208,000, 180,000 and 157,000. On a quiet host at 240,000/s the median write took 42 ms against 60, and at 300,000/s 67 against 42. In the whole `peak` on 32 cores, the worst apply p99 was 1.2 s against 26 at 300,000/s, and 1.7 s against 14 at 450,000/s; growing from 12 ms on gave 2.8 s. The earlier rule there also kept the doorbell tick at 100 ms |
 | **Gets travel with the writes** from a window of 40 ms on. They were two thirds of the writers' messages | Not measured alone. At saturation the nodes' gRPC readers fell from 0.30 cores at 135,000/s to 0.22 at 236,000/s |
 | **A heap headroom of 1.5 GiB or a fifth**, instead of up to 3.25 GiB with a minimum of 3.75 | The largest RSS of the default `peak` fell from 5.5 to 4.0 GiB. Its cost in collections was not measured alone |
 

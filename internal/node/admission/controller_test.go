@@ -79,13 +79,24 @@ func TestEachStageRaisesTheSignalAndReleasesIt(t *testing.T) {
 			n.observeFor(time.Second, stage, newConstantDelay(0), 20*time.Millisecond)
 			n.observeFor(500*time.Millisecond, stage, newConstantDelay(50*time.Millisecond), 20*time.Millisecond)
 			require.Equal(t, minBulkCores, n.scheduler.GetCoreLimit(Bulk))
-			require.Equal(t, testCadence.Overloaded, n.controller.GetInterval(time.Now(), testCadence, ManyMessages))
+			require.Greater(t, n.controller.GetInterval(time.Now(), testCadence, ManyMessages), 2*testCadence.Busy)
 			n.observeFor(time.Second, stage, newConstantDelay(0), 20*time.Millisecond)
 			n.requireIdle(t)
 			n.observeFor(time.Second, stage, newConstantDelay(50*time.Millisecond), 20*time.Millisecond)
 			time.Sleep(signalLifetime + time.Millisecond)
 			n.requireIdle(t)
 		})
+	}
+}
+
+func TestIntervalGrowsInProportionToALongDelay(t *testing.T) {
+	const ms = time.Millisecond
+	now := time.Unix(1000, 0)
+	for delay, expected := range map[time.Duration]time.Duration{10 * ms: 10 * ms, 20 * ms: 10 * ms, 50 * ms: 25 * ms, 80 * ms: 40 * ms, 200 * ms: 40 * ms} {
+		var controller Controller
+		controller.delay.Store(int64(delay))
+		controller.updatedAtUnixMs.Store(now.UnixMilli())
+		require.Equal(t, expected, controller.GetInterval(now, Cadence{Busy: 10 * ms, Overloaded: 40 * ms}, ManyMessages), "delay %s", delay)
 	}
 }
 
