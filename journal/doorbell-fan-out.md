@@ -74,8 +74,10 @@ Each cell is the mean and p99.9 in ms, counted from the acknowledgement.
 
 The feed's share of the mean fell from 12–16 ms to 4–5, and the tick's from 65–82 to 45–52. The client adds 3–6. The second build also receives frames into pooled memory, which was not measured alone, and its last two runs had a quieter host.
 
-**Chosen: a tick of at most 100 ms at any load.** It equals the measured one at 300,000/s, and keeps the frame budget that `TestScenarioHotFanOut` asserts, which 80 ms broke. That exact setting was not measured.
-It costs about 1.5 of 25 cores at 300,000/s, two thirds of them in the consumers, so latency fell and CPU time did not. What remains above 200 ms is the root interval of 120 ms on an overloaded node.
+The shorter tick cost about 1.5 of 25 cores at 300,000/s, two thirds of them in the consumers, so latency fell and CPU time did not. A tick of 80 ms also exceeds the frame budget that `TestScenarioHotFanOut` asserts.
+
+**Wrong guess: a tick of 100 ms at any load.** These runs had 2 million records and CPU to spare. With the default 20 million the machine is saturated, and that build had an apply p99 of 26 s against 1.2 s.
+**Chosen:** every cadence stays at its busy value up to 20 ms of queueing delay, and then grows in proportion. The median delay above was 6–13 ms. The feed interval stays at a tenth of the tick. The trace was not repeated with that rule.
 
 In a profile with a tick of about 230 ms, the doorbell code took 0.2 cores in the nodes before gRPC's writes, and 0.2 in 3,000 clients after gRPC's reads. The rest is per message, as above.
 Not built: feeds that are timed to arrive just before a cohort's visit, which would save the last 5 ms.
