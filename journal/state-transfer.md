@@ -57,6 +57,9 @@ That probably also explains the 49 and 117 s above. The 25 s were on other machi
 In that run each source's link carried 65–75 MB/s, and a plain TCP stream no more. The state, 2.9 GB, and the history, 8.5 GB, arrived at 128 MB/s throughout, except for twice 9 s in which all four running copies computed their trees.
 All history was there after 107 s. At 250 MB/s the floor is 12 s for the voters and 46 s for the history.
 
+On 6 machines the voters took 25 s again, and the history 125 s. Those links carried 50–55 MB/s each and 160 together. A shard's runs come from one peer, so the last copies each ran on a single link, for 35 s.
+Spreading them is not possible, since replicas' files differ.
+
 | Rejected | Why |
 |---|---|
 | Vote on the log alone, before the state | Safe, and it restores a quorum's slack at once, but it is no third copy |
