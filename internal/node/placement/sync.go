@@ -149,7 +149,7 @@ func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, forwarderID uint32
 	previous = l.heartbeats[request.Node.Id]
 	l.heartbeats[request.Node.Id] = heartbeat{report: request.Report, receivedAt: now, knownVersion: request.KnownVersion, forwarderID: forwarderID}
 	l.mutex.Unlock()
-	if request.Report.HealthProblem != "" && previous.report.GetHealthProblem() == "" {
+	if request.Report.GetHealthProblem() != "" && previous.report.GetHealthProblem() == "" {
 		wait.Notify(l.roundDue) // The node may be a relay.
 	}
 	l.recordConsumers(request.Consumers, now)
