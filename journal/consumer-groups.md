@@ -93,20 +93,36 @@ from confirmed cursors, dated against the generations in the nodes' heartbeats. 
 Dropping an offline instance once newer ones cover its shards would clean up after a change of the partition count. It would also hide a dead consumer that merely shares a name,
 which was the reported fault. `consumer remove --offline` does it on request.
 
-## Figures
+## Rejoining and taking over
 
 `go test -tags cluster -run '^$' -bench Groups ./test/operations`: 5 nodes, 512 idle shards and 3,000 members with a client each, on one 32-core machine. A group has settled
-when every member has its share and has caught up on it. The first two runs were on a machine of their own, whose host was contended; a third there ran out of time before
-this step. The last is the worse of two iterations on a shared machine.
+when every member has its share and has caught up on it. Two seconds of each rejoin are the old members' leases.
 
-| Groups | All killed and restarted at once | One member of each killed |
+| Groups | All killed and restarted at once | One member of each killed | Machine |
+|---|---|---|---|
+| 1 of 3,000, first version | 2.5, 2.5, 2.6 s | 2.1, 1.9, 2.1 s | Two runs on a contended host, one on a shared machine |
+| 100 of 30, first version | 10.2, 5.5, 6.4 s | 2.6, 2.6, 2.6 s | The same |
+| **100 of 30** | 3.4, 3.2, 3.3 s | 2.1, 2.1, 2.2 s | Its own, with a quiet host |
+
+The hosts differ, so the last two rows do not isolate the changes. A profile of the rejoin has no hot spot: most of it is gRPC setting up and using 15,000 connections. What groups added:
+
+| Cause | Change | Its own effect |
 |---|---|---|
-| 1 of 3,000 | 2.5, 2.5, 2.6 s | 2.1, 1.9, 2.1 s |
-| 100 of 30 | 10.2, 5.5, 6.4 s | 2.6, 2.6, 2.6 s |
+| Members arrived over seconds, and each arrival divided the shards again | A group in which nobody reads waits until the joins pause | 3.2 reads per shard on a shared machine before, 1.3 to 1.4 on the quiet one after. In the simulation, 512 grants instead of at least 848 |
+| The survivors learnt of an expiry at their next heartbeat | An answer names the time at which an overdue lease ends | In the simulation a takeover needs the lease, not up to 0.5 s more |
+| With receipts, each grant first replicated its group's whole record, and a timed-out answer caused a new grant | Only changed shards are replicated, all groups share a commit, and a repeated request ID gets the same leases | 100 groups did not settle in 2 minutes on a shared machine, and then in 13 s |
 
-Two seconds of each rejoin are the old members' leases. With 100 groups the rest includes 15,000 connections and 51,200 first reads; it was not profiled.
+On 16 cores with a load average of 80, 100 groups still did not finish within about 150 s; that run was not profiled. Heartbeats that are 2 s late end leases, and no lease can tell that from death.
 
-Whether groups cost capacity in `peak` is not settled. At 300,000 writes/s, 2 million records and 12 s, alternating three times, the nodes spent 48, 51 and 50 µs per write with
-groups and 55, 49 and 48 with partitions. Apply p99 was 39, 3.5 and 3.4 s against 1.3, 0.8 and 1.8 s, and only one of the six runs passed. The host withheld several times more CPU
-during the runs with groups, and each of them directly followed another `peak`. Four runs at 200,000 writes/s on a shared machine gave the opposite order, 0.4 and 0.8 s against
-1.9 and 4.6 s for the indexers. The suspicion was that late heartbeats end leases and the reassignments add load. In three runs that counted them, there were 0, 2 and 0 after the start.
+## What groups cost in `peak`
+
+`bench peak --rate 200000 --records 2000000 --duration 8s`, alternating with `--partitioned-fleets` on a quiet 32-core machine. All six runs passed.
+
+| Fleets | Nodes' CPU per write, µs | Load's CPU per write, µs | Write p99, ms | Apply p99, ms |
+|---|--:|--:|--:|--:|
+| Partitions | 71.9, 70.8, 72.4 | 49.9, 47.6, 50.6 | 147, 86, 81 | 549, 332, 303 |
+| Groups | 72.2, 72.2, 73.6 | 47.3, 50.2, 49.6 | 170, 98, 106 | 745, 381, 406 |
+
+Groups add about 1% to the nodes' CPU. The latencies' ranges overlap, but each run with groups was 15 to 35% slower than the one before it, and the cause is unknown. An earlier comparison at
+300,000 writes/s on a contended host gave apply p99 of 39, 3.5 and 3.4 s with groups against 1.3, 0.8 and 1.8 s, and four runs on a shared machine the opposite order. The suspicion was that late
+heartbeats end leases and the reassignments add load. In three runs that counted them, there were 0, 2 and 0 after the start.

@@ -64,7 +64,8 @@ Files with other spellings of dates, numbers and headers import with those spell
 
 With 2 million records, 5 nodes and 32 idle cores, in three alternating runs, an import took 3.0–3.5 s before and 4.9–5.3 s with probes and fingerprints.
 The guess that a probe is cheap because it changes nothing was wrong. For 1 million records on a shared machine, the nodes took 28.2 and 29.1 CPU-s with probes
-and 17.1 and 17.8 without. `del --prefix` of 2 million keys took 0.9–1.8 s, and its undo 2.6–3.9 s, when both read their diffs twice; with `--force` they now read them once.
+and 17.1 and 17.8 without. On 32 idle cores, 2 million records then took 2.6, 2.6 and 2.5 s, alternating with 3.9, 3.2 and 3.1 s for 0.1.0.
+`del --prefix` of 2 million keys took 0.9–1.8 s, and its undo 2.6–3.9 s, when both read their diffs twice; with `--force` they now read them once.
 
 The first `del --prefix` was unconditional. A model-labelled review found that its undo then lost a write made between the count and the delete.
 

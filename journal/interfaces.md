@@ -97,3 +97,21 @@ is memory: a diff of 1,000,000 records peaks at 53 MB instead of 37.
 
 IDs follow the order of joining, so `node2/` could hold node 3. `dev` now starts each new node once its predecessor has an ID. Benchmarks and tests
 still start all nodes at once, since they read the IDs from the cluster.
+
+## The gaps that remain
+
+`bench interfaces --duration 150ms` on an idle 32-core machine, one run each, median milliseconds. In brackets are the nodes and CLI of 0.1.0, with the current Go client.
+
+| Case | Go client | gRPC | gRPC with columns | HTTP | CLI |
+|---|--:|--:|--:|--:|--:|
+| Get 16 B | 0.7 (0.7) | 1.0 (1.1) | | 0.9 (1.0) | 19 (17) |
+| Put 16 B, 64 callers | 5.9 (5.3) | 6.9 (6.0) | | 7.2 (6.1) | 61 (52) |
+| Get 1 MiB, 64 callers | 30 (33) | 85 (178) | | 32 (38) | 84 (73) |
+| Scan 10 records, 64 callers | 164 (91) | 152 (67) | | 152 (91) | 287 (203) |
+| Diff of 10 records | 0.7 (0.7) | 1.1 (1.5) | 1.1 (1.4) | 1.0 (1.5) | 20 (17) |
+| Scan 1,000,000 records | 168 (165) | 346 (356) | | 289 (410) | 357 (458) |
+| Diff of 1,000,000 records | 85 (111) | 356 (317) | 182 (154) | 172 (176) | 246 (213) |
+
+The worst gap on large inputs is still plain gRPC, whose cause is the caller's decoder. The CLI spends 0.2 CPU-s per million records, and 17 ms on starting. Neither was changed.
+Two results are unexplained: concurrent small scans were slower than on 0.1.0, and the first case after the cluster's start, single puts, took 39 ms against 1.3. With 1 s per case on a
+shared machine that case had a median of 1.8 ms and a p99 of 40, so the delay passes within a second.
