@@ -8,8 +8,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// targetBulkDelay is the queueing delay that bulk pages may cause on their way from a node to this process.
-const targetBulkDelay = 15 * time.Millisecond
+const (
+	// targetBulkDelay is the queueing delay that bulk pages may cause on their way from a node to this process.
+	targetBulkDelay = 15 * time.Millisecond
+	// minTransitLifetime keeps a lasting rise of the round trip, as after a route change, from counting as queueing forever.
+	minTransitLifetime = time.Minute
+)
 
 // bulkWindow is the congestion control of a client's long diffs, snapshots and scans.
 //
@@ -130,7 +134,7 @@ func (r *readCall) recordTransit(page *rootdiffv1.PageReadResult) {
 		attempted.pageCount.Add(-1)
 		if page.GetBulkServiceUs() > 0 {
 			latency = getMonotonicTime() - r.sentAt
-			delay = attempted.observeTransit(latency - time.Duration(page.BulkServiceUs)*time.Microsecond)
+			delay = attempted.observeTransit(r.sentAt, latency, latency-time.Duration(page.BulkServiceUs)*time.Microsecond)
 		}
 	}
 	if r.windowBytes > 0 {
@@ -138,12 +142,14 @@ func (r *readCall) recordTransit(page *rootdiffv1.PageReadResult) {
 	}
 }
 
-// observeTransit returns the excess of transit over the shortest so far.
-func (n *node) observeTransit(transit time.Duration) time.Duration {
+// observeTransit returns the excess of transit over the shortest since the last pause of minTransitLifetime between
+// two pages. A minimum that expired during a catch-up would rise with the queue that the catch-up causes.
+func (n *node) observeTransit(sentAt, latency, transit time.Duration) time.Duration {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.minTransit == 0 || transit < n.minTransit {
+	if sentAt >= n.minTransitExpiresAt || transit < n.minTransit {
 		n.minTransit = transit
 	}
+	n.minTransitExpiresAt = sentAt + latency + minTransitLifetime
 	return transit - n.minTransit
 }

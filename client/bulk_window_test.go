@@ -113,3 +113,16 @@ func TestProbeFromAnOldRootIsNotTimed(t *testing.T) {
 	_, err := client.waitForPage(t.Context(), call)
 	require.NoError(t, err)
 }
+
+func TestShortestTransitExpiresOnlyDuringAPause(t *testing.T) {
+	const ms = time.Millisecond
+	n, sentAt := &node{}, time.Duration(0)
+	require.Zero(t, n.observeTransit(sentAt, ms, ms))
+	for range 10 {
+		sentAt += minTransitLifetime / 2
+		require.Equal(t, 50*ms, n.observeTransit(sentAt, 51*ms, 51*ms))
+	}
+	sentAt += 2 * minTransitLifetime
+	require.Zero(t, n.observeTransit(sentAt, 51*ms, 51*ms))
+	require.Equal(t, 9*ms, n.observeTransit(sentAt+time.Second, 60*ms, 60*ms))
+}

@@ -54,8 +54,8 @@ type node struct {
 	downError *Error // Not nil while the node is down.
 	isProbing bool
 	nextProbe time.Duration
-	// minTransit is the shortest time that a bulk page has spent outside the node, or 0.
-	minTransit time.Duration
+	// minTransit is the shortest time that a bulk page has spent outside the node. It applies to the pages that are sent before minTransitExpiresAt.
+	minTransit, minTransitExpiresAt time.Duration
 	// movedError is set once n has left cluster.nodes, after which no monitor would watch its streams.
 	movedError *Error
 }
