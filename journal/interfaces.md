@@ -113,5 +113,5 @@ still start all nodes at once, since they read the IDs from the cluster.
 | Diff of 1,000,000 records | 85 (111) | 356 (317) | 182 (154) | 172 (176) | 246 (213) |
 
 The worst gap on large inputs is still plain gRPC, whose cause is the caller's decoder. The CLI spends 0.2 CPU-s per million records, and 17 ms on starting. Neither was changed.
-Two results are unexplained: concurrent small scans were slower than on 0.1.0, and the first case after the cluster's start, single puts, took 39 ms against 1.3. With 1 s per case on a
-shared machine that case had a median of 1.8 ms and a p99 of 40, so the delay passes within a second.
+The slower concurrent scans did not repeat in two alternating runs on a shared machine: 125 and 118 ms against 105 and 162. The first case after a cluster's start, single
+puts, is slower every time: 15 to 40 ms against under 2. It passes within about 0.3 s, and its cause is unknown.

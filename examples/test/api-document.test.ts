@@ -26,10 +26,13 @@ test("the commands in docs/api.md work as written", async (context) => {
   const { cursor } = (await cluster.listShards())[5];
   await cluster.writeBatch([{ kind: "put", key: `{${tag}}a`, value: "delivered" }, { kind: "delete", key: `{${tag}}b` }]);
 
+  // A group confirms the cursors of its own batches.
+  let groupCursor = "";
   for (const [, command, documentedOutput] of commands) {
     await context.test(command.split("\n")[0], async (context) => {
       assert.match(command, /127\.0\.0\.1:740[01]\b/);
-      const script = command.replaceAll("127.0.0.1:7400", node.grpc_address).replaceAll("127.0.0.1:7401", node.http_address).replace("CURSOR", cursor);
+      const script = command.replaceAll("127.0.0.1:7400", node.grpc_address).replaceAll("127.0.0.1:7401", node.http_address)
+        .replace("CURSOR", command.includes("/v1/confirm") ? groupCursor : cursor);
       const { outputLines, errorLines, closed } = startProcess(context, "bash", ["-c", `exec ${script}`]);
       if (/watch|follow/i.test(command)) {
         await waitUntil(() => {
@@ -39,6 +42,7 @@ test("the commands in docs/api.md work as written", async (context) => {
         assert.deepEqual(await closed, [0, null], errorLines.join("\n"));
       }
       const output = outputLines.join("\n");
+      if (command.includes("follow?group=")) groupCursor = output.match(/"cursor":"([^"]+)"/)![1];
       assert.match(output, /\{/);
       assert.doesNotMatch(output, /"code"/);
       for (const fields of listFields(documentedOutput)) assert.ok(listFields(output).has(fields), `expected fields ${fields}, actual output ${output}`);
