@@ -167,12 +167,14 @@ func (r *diffReader) newMalformedPageError(reason any) *Error {
 func (r *diffReader) consumePage(page *rootdiffv1.PageReadResult) (target wire.Root, err error) {
 	from, to := r.from, r.to
 	if r.fromKind == rootBare {
-		if from, err = wire.ParseRoot(page.From); err != nil {
+		from, err = wire.ParseRoot(page.From)
+		if err != nil {
 			return target, r.newMalformedPageError(err)
 		}
 	}
 	if r.toKind != rootExact {
-		if to, err = wire.ParseRoot(page.To); err != nil {
+		to, err = wire.ParseRoot(page.To)
+		if err != nil {
 			return target, r.newMalformedPageError(err)
 		}
 	}

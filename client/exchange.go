@@ -157,7 +157,10 @@ func (e *exchange) runSender(ctx context.Context) {
 		for _, read := range reads {
 			if err := e.register(read.id, pendingRequest{read: read}); err != nil {
 				read.handleFailure(err)
-			} else if buffer = rpc.AppendField(buffer, read.field, read.request); len(buffer) >= messageBytes {
+				continue
+			}
+			buffer = rpc.AppendField(buffer, read.field, read.request)
+			if len(buffer) >= messageBytes {
 				send()
 			}
 		}

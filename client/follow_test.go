@@ -100,7 +100,8 @@ func (c *testConsumer) applyBatches(t *testing.T, client *Client, options Follow
 	options.LoadCursors = c.loadCursors
 	require.NoError(t, client.Follow(t.Context(), options, func(ctx context.Context, batch *Batch) error {
 		err := c.applyBatch(ctx, batch)
-		if batchCount--; batchCount == 0 {
+		batchCount--
+		if batchCount == 0 {
 			return StopFollow(err)
 		}
 		return err

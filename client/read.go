@@ -327,7 +327,8 @@ func (c *Client) ListShards(ctx context.Context, shards ...uint32) ([]ShardRoot,
 	if err != nil {
 		return nil, err
 	}
-	if shards, err = wire.SelectShards(shards, cluster.shardCount); err != nil {
+	shards, err = wire.SelectShards(shards, cluster.shardCount)
+	if err != nil {
 		return nil, err
 	}
 	calls := make([]*readCall, len(shards))
@@ -336,7 +337,8 @@ func (c *Client) ListShards(ctx context.Context, shards ...uint32) ([]ShardRoot,
 	}
 	roots := make([]ShardRoot, len(shards))
 	for index, call := range calls {
-		if roots[index], err = waitForRoot(ctx, call); err != nil {
+		roots[index], err = waitForRoot(ctx, call)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -176,7 +176,8 @@ func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath
 			if depth > 0 && level == 0 && depth == pathLength-1 {
 				// A previous edit may have loaded the same pending delta, which recycles node.
 				parent := e.paths[index*pathLength+depth-1]
-				if current.node, err = e.tree.loadChild(parent.node, parent.index); err != nil {
+				current.node, err = e.tree.loadChild(parent.node, parent.index)
+				if err != nil {
 					return err
 				}
 			}
@@ -193,7 +194,8 @@ func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath
 			if nodes[index] != nil {
 				continue
 			}
-			if nodes[index], err = e.tree.loadChild(node, current.index); err != nil {
+			nodes[index], err = e.tree.loadChild(node, current.index)
+			if err != nil {
 				return err
 			}
 		}

@@ -38,7 +38,8 @@ func (s *memoryStore) WriteNode(encoded []byte) (Locator, error) {
 }
 
 func (s *memoryStore) ReadRecord(locator Locator) ([]byte, error) {
-	if s.readCount++; s.readCount == s.failingRead {
+	s.readCount++
+	if s.readCount == s.failingRead {
 		return nil, errInjected
 	}
 	return recordList(s.encoded).ReadRecord(locator)
@@ -65,12 +66,14 @@ func (l recordList) ReadRecord(locator Locator) ([]byte, error) {
 }
 
 func (s *memoryStore) ReadNode(ref Ref) (node *Node, err error) {
-	if s.readCount++; s.readCount == s.failingRead {
+	s.readCount++
+	if s.readCount == s.failingRead {
 		return nil, errInjected
 	}
 	node = s.decoded[ref.Locator]
 	if node == nil {
-		if node, err = DecodeNode(recordList(s.encoded), ref.Locator); err != nil {
+		node, err = DecodeNode(recordList(s.encoded), ref.Locator)
+		if err != nil {
 			return nil, err
 		}
 		if s.decoded != nil {

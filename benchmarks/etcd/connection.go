@@ -104,7 +104,8 @@ func (c *connection) Follow(ctx context.Context, options client.FollowOptions, h
 		}
 		followers.Go(func() (err error) {
 			// The client balances over the members, which spreads the watchers, and fails over between them.
-			if f.etcd, err = newClient(listEndpoints(c.store.clusters[shard]), c.options.Dial); err != nil {
+			f.etcd, err = newClient(listEndpoints(c.store.clusters[shard]), c.options.Dial)
+			if err != nil {
 				return err
 			}
 			defer f.etcd.Close()
@@ -128,7 +129,8 @@ type shardFollower struct {
 
 func (f *shardFollower) followShard(ctx context.Context, catchesUpByRange bool) (err error) {
 	if f.batch.Cursor != "" {
-		if f.revision, err = strconv.ParseInt(string(f.batch.Cursor), 10, 64); err != nil {
+		f.revision, err = strconv.ParseInt(string(f.batch.Cursor), 10, 64)
+		if err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,8 @@ func (c *config) startStore(ctx context.Context, spec bench.ClusterSpec) (_ benc
 	if len(spec.Endpoints) > 0 {
 		return s, s.attachClusters(spec.Endpoints)
 	}
-	if s.directory, err = os.MkdirTemp(c.WorkDirectory, "etcd-clusters-"); err != nil {
+	s.directory, err = os.MkdirTemp(c.WorkDirectory, "etcd-clusters-")
+	if err != nil {
 		return nil, err
 	}
 	if err := s.startClusters(ctx, min(c.clusterCount, spec.ShardCount)); err != nil {
@@ -97,7 +98,8 @@ func (s *store) attachClusters(endpoints []string) error {
 
 // addMember adds m to the last cluster, or to a new one if that is complete.
 func (s *store) addMember(m *member) (err error) {
-	if m.statusClient, err = newClient([]string{m.endpoint}, nil); err != nil {
+	m.statusClient, err = newClient([]string{m.endpoint}, nil)
+	if err != nil {
 		return err
 	}
 	s.closers, s.members = append(s.closers, m.statusClient), append(s.members, m)

@@ -67,7 +67,8 @@ func callAdmin[Request, Response any](ctx context.Context, global *globalFlags,
 	defer closeAdmin()
 	ctx, cancel := context.WithTimeout(ctx, global.timeout)
 	defer cancel()
-	if response, err = method(admin, ctx, request); err != nil {
+	response, err = method(admin, ctx, request)
+	if err != nil {
 		return response, apierror.Convert(err)
 	}
 	return response, nil

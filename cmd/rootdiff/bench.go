@@ -35,7 +35,8 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 			config.Local.Directory, config.Local.Retention = options.WorkDirectory, options.Retention
 			config.Local.MaxRSSBytes, config.Local.Environment = int64(options.MaxNodeMemory), options.NodeEnvironment
 			if command.Flags().Changed("endpoints") {
-				if config.Client, err = global.loadClientConfig(); err != nil {
+				config.Client, err = global.loadClientConfig()
+				if err != nil {
 					return err
 				}
 				switch {

@@ -62,7 +62,8 @@ func newWatchCommand(global *globalFlags) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, _ []string) (err error) {
 			options := client.WatchOptions{OnHeartbeat: command.newStalenessReporter()}
-			if options.Shards, err = parseShards(shardTexts...); err != nil {
+			options.Shards, err = parseShards(shardTexts...)
+			if err != nil {
 				return err
 			}
 			for _, cursor := range cursors {
@@ -100,7 +101,8 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) (err error) {
 			options := client.DiffOptions{From: client.Cursor(from), To: client.Cursor(to), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues}
-			if options.Prefixes, err = command.parseArguments(filter.prefixes...); err != nil {
+			options.Prefixes, err = command.parseArguments(filter.prefixes...)
+			if err != nil {
 				return err
 			}
 			shardText, err := chooseArgument(command.Command, arguments, "shard")

@@ -45,7 +45,8 @@ func newCheckCommand(global *globalFlags) *cobra.Command {
 				options.Progress = command.ErrOrStderr()
 			}
 			if command.Flags().Changed("endpoints") {
-				if options.Client, err = global.loadClientConfig(); err != nil {
+				options.Client, err = global.loadClientConfig()
+				if err != nil {
 					return err
 				}
 			}

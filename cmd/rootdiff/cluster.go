@@ -57,7 +57,8 @@ func newClusterInitCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff cluster init --endpoints 10.0.0.1:7400 --nodes 6\n  rootdiff cluster init --replicas 1 --shards 8",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if config.RetentionMs, config.RepairGraceMs, err = readSettingFlags(command); err != nil {
+			config.RetentionMs, config.RepairGraceMs, err = readSettingFlags(command)
+			if err != nil {
 				return err
 			}
 			if config.ShardCount == 0 || config.ReplicaCount == 0 {
@@ -117,7 +118,8 @@ func newClusterSetCommand(global *globalFlags) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			request := &rootdiffv1.SetConfigRequest{}
-			if request.RetentionMs, request.RepairGraceMs, err = readSettingFlags(command); err != nil {
+			request.RetentionMs, request.RepairGraceMs, err = readSettingFlags(command)
+			if err != nil {
 				return err
 			}
 			if request.RetentionMs == 0 && request.RepairGraceMs == 0 {

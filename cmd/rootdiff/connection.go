@@ -30,7 +30,8 @@ func (g *globalFlags) loadClientConfig() (config client.Config, err error) {
 	config.Token = strings.TrimSpace(config.Token)
 	if !g.tlsFiles.IsEmpty() {
 		var tlsConfig *tls.Config
-		if tlsConfig, err = g.tlsFiles.Load(); err != nil {
+		tlsConfig, err = g.tlsFiles.Load()
+		if err != nil {
 			return config, newUsageError("%v", err)
 		}
 		config.TLS = tlsConfig

@@ -35,7 +35,8 @@ func newExportCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff export all.jsonl -o json > roots.json\n  rootdiff export parcels.csv --prefix parcels/ --resume\n  rootdiff export | gzip > all.jsonl.gz",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) (err error) {
-			if options.Prefixes, err = command.parseArguments(options.prefixes...); err != nil {
+			options.Prefixes, err = command.parseArguments(options.prefixes...)
+			if err != nil {
 				return err
 			}
 			if err := command.useBulkTimeout(ctx); err != nil {

@@ -32,10 +32,12 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, _ []string) (err error) {
 			options.KeysOnly, options.OldValues, options.OnHeartbeat = filter.KeysOnly, filter.OldValues, command.newStalenessReporter()
-			if options.Shards, err = parseShards(shardTexts...); err != nil {
+			options.Shards, err = parseShards(shardTexts...)
+			if err != nil {
 				return err
 			}
-			if options.Prefixes, err = command.parseArguments(filter.prefixes...); err != nil {
+			options.Prefixes, err = command.parseArguments(filter.prefixes...)
+			if err != nil {
 				return err
 			}
 			if command.Flags().Changed("partition") {

@@ -110,7 +110,8 @@ func newNodeDrainCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff node drain 4 --wait 1h\n  rootdiff node drain 4 --cancel",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if request.NodeId, err = resolveNodeID(command.Context(), global, arguments[0]); err != nil {
+			request.NodeId, err = resolveNodeID(command.Context(), global, arguments[0])
+			if err != nil {
 				return err
 			}
 			var response *rootdiffv1.DrainResponse

@@ -80,7 +80,8 @@ func (c *dataCommand) parseArguments(arguments ...string) ([][]byte, error) {
 		parsed[index] = []byte(argument)
 		if c.isHex {
 			var err error
-			if parsed[index], err = hex.DecodeString(argument); err != nil {
+			parsed[index], err = hex.DecodeString(argument)
+			if err != nil {
 				return nil, newUsageError("%q is not hexadecimal, which --hex requires", argument)
 			}
 		}

@@ -94,7 +94,8 @@ func parseRoot(text string) (tree.Hash, error) {
 
 func loadExpectedRoots(ctx context.Context, command *dataCommand, options *verifyFlags) (expected expectedRoots, err error) {
 	expected.roots = map[uint32]tree.Hash{}
-	if expected.shards, err = parseShards(options.shardTexts...); err != nil {
+	expected.shards, err = parseShards(options.shardTexts...)
+	if err != nil {
 		return expected, err
 	}
 	expected.shards = slices.Compact(slices.Sorted(slices.Values(expected.shards)))
@@ -128,7 +129,8 @@ func loadExpectedRoots(ctx context.Context, command *dataCommand, options *verif
 }
 
 func (e *expectedRoots) readCluster(ctx context.Context, store *client.Client) (err error) {
-	if e.shardCount, err = store.GetShardCount(ctx); err != nil {
+	e.shardCount, err = store.GetShardCount(ctx)
+	if err != nil {
 		return err
 	}
 	roots, err := store.ListShards(ctx, e.shards...)

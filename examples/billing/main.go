@@ -93,7 +93,8 @@ func newStoreClient() (*client.Client, error) {
 	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("ROOTDIFF_TOKEN")}
 	if *caPath != "" {
 		var err error
-		if config.TLS, err = client.LoadTLSConfig(*caPath); err != nil {
+		config.TLS, err = client.LoadTLSConfig(*caPath)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -47,7 +47,8 @@ func (c *counter) WriteNode(record []byte) (tree.Locator, error) {
 }
 
 func (c *counter) allocateLocator(size int) tree.Locator {
-	if c.offset += uint64(size); c.offset > 18<<20 {
+	c.offset += uint64(size)
+	if c.offset > 18<<20 {
 		c.segment, c.offset = c.segment+1, uint64(size)
 	}
 	return tree.Locator((c.segment+1)<<32 | (c.offset - uint64(size)))

@@ -29,7 +29,8 @@ func TestMain(m *testing.M) {
 	if parent := os.Getenv(parentNamespaceVariable); err == nil && (parent == "" || parent == namespace) {
 		err = runInNewNamespaces(namespace)
 	} else if err == nil {
-		if err = exec.Command("ip", "link", "set", "lo", "up").Run(); err == nil {
+		err = exec.Command("ip", "link", "set", "lo", "up").Run()
+		if err == nil {
 			clustertest.Main(m)
 			return
 		}

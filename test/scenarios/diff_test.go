@@ -163,7 +163,8 @@ func TestScenarioInterruptedDiff(t *testing.T) {
 			c.PutKeys("parcel/", 50, 16)
 			c.PutKeys("parcel/002", 50, 16)
 			cutter.cutConnections()
-			if pageCount++; pageCount == 3 {
+			pageCount++
+			if pageCount == 3 {
 				killed, _ = c.FindRoles(0)
 				c.Kill(killed)
 			} else if pageCount == 6 {

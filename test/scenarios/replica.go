@@ -115,7 +115,8 @@ func (c *Cluster) VerifyReplicas(indexes ...int) {
 		for _, index := range indexes {
 			var root wire.Root
 			WaitUntil(c.t, Timeout, func() (err error) {
-				if root, err = c.ReadReplicaRoot(index, uint32(shard)); err != nil {
+				root, err = c.ReadReplicaRoot(index, uint32(shard))
+				if err != nil {
 					return fmt.Errorf("node index %d: %w", index, err)
 				}
 				return nil

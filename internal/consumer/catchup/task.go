@@ -75,14 +75,16 @@ func (t *task) parseRequest() (err error) {
 		diff.From = &from
 	}
 	if request.To != nil {
-		if diff.To, err = wire.ParseRoot(request.To); err != nil {
+		diff.To, err = wire.ParseRoot(request.To)
+		if err != nil {
 			return err
 		}
 	}
 	if t.hasExactFrom() && t.hasExactTo() && diff.From.Compare(diff.To.Position) > 0 {
 		return t.newBackwardsError()
 	}
-	if t.shard, err = t.consumer.service.config.GetShard(request.Shard); err != nil {
+	t.shard, err = t.consumer.service.config.GetShard(request.Shard)
+	if err != nil {
 		return err
 	}
 	t.query.shard, t.query.store = request.Shard, t.shard.GetStore()

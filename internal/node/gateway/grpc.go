@@ -47,7 +47,8 @@ func (s storeServer) Batch(ctx context.Context, request *rootdiffv1.BatchRequest
 	operations := make([]client.Operation, len(request.Operations))
 	for index, message := range request.Operations {
 		var err error
-		if operations[index], err = parseOperation(index, message); err != nil {
+		operations[index], err = parseOperation(index, message)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -29,7 +29,8 @@ func requireCode(t *testing.T, expected apierror.Code, err error) {
 func receiveAll[Message any](stream grpc.ServerStreamingClient[Message], err error) (messages []*Message, _ error) {
 	for err == nil {
 		var message *Message
-		if message, err = stream.Recv(); err == nil {
+		message, err = stream.Recv()
+		if err == nil {
 			messages = append(messages, message)
 		}
 	}

@@ -92,7 +92,8 @@ func (g *Gateway) serveWrite(e *httpCall) error {
 	}
 	if e.request.Method == http.MethodPut {
 		operation.Kind = client.OperationPut
-		if operation.Value, err = e.readBody("value", wire.MaxValueBytes); err != nil {
+		operation.Value, err = e.readBody("value", wire.MaxValueBytes)
+		if err != nil {
 			return err
 		}
 	} else if e.hasBody() {
@@ -128,7 +129,8 @@ func (j *jsonOperation) parse() (operation client.Operation, err error) {
 	if err := j.parseCondition(&operation); err != nil {
 		return operation, err
 	}
-	if operation.Key, err = j.GetKey(); err != nil {
+	operation.Key, err = j.GetKey()
+	if err != nil {
 		return operation, err
 	}
 	if operation.Kind == client.OperationPut {

@@ -99,7 +99,8 @@ func (f *faultInjector) meterDialer(source string, dial rpc.Dialer) rpc.Dialer {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if f.counts != nil {
-			if f.counts.dials[source]++; err == nil {
+			f.counts.dials[source]++
+			if err == nil {
 				f.counts.acceptedConnections[target]++
 				connection.(*faultyConnection).acceptedAt = f.enqueueWork(target, connectionCostFactor)
 			}

@@ -160,7 +160,8 @@ func (n *node) start(ctx context.Context) (err error) {
 	config := &n.config
 	n.dialOptions = []grpc.DialOption{rpc.WithDialer(rpc.NewDialer(config.SourceAddress)), rpc.WithDialLimiter(&n.dialLimiter)}
 	if !config.TLS.IsEmpty() {
-		if n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost()); err != nil {
+		n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost())
+		if err != nil {
 			return newConfigError("%v", err)
 		}
 		n.dialOptions = append(n.dialOptions, grpc.WithTransportCredentials(n.certificates.NewPeerCredentials()))
@@ -179,7 +180,8 @@ func (n *node) start(ctx context.Context) (err error) {
 	n.gates.isMember.Store(hadIdentity)
 	// The agent and the listeners start first and stop first.
 	defer n.addCleanup(n.agent.Close)
-	if n.listeners, err = startListeners(n); err != nil {
+	n.listeners, err = startListeners(n)
+	if err != nil {
 		return err
 	}
 	defer n.addCleanup(n.listeners.stop)

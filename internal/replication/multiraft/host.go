@@ -141,7 +141,8 @@ func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, o
 func (h *Host) loadRecords() (map[GroupID]replicaRecord, error) {
 	log := h.config.Log
 	var err error
-	if h.record, err = decodeNodeRecord(log.GetNodeMetadata()); err != nil {
+	h.record, err = decodeNodeRecord(log.GetNodeMetadata())
+	if err != nil {
 		return nil, fmt.Errorf("node record: %w", err)
 	}
 	records := map[GroupID]replicaRecord{}

@@ -127,7 +127,7 @@ func (w *worker) collectProposals() {
 	for _, r := range proposers {
 		for r.takeProposal() > 0 {
 			proposalCount++
-			// One entry per window would cap a shard at 1 MiB in 40 ms.
+			// One entry per window would cap a shard at 1 MiB in up to 80 ms.
 			if l := r.leadership; l == nil || l.wakeAt != w.now+timestamp(WakeAtOnce) || !r.canPropose() {
 				break
 			}

@@ -37,7 +37,8 @@ func (b *entryBatch) decodeEntries(entries []multiraft.Entry, reader *wire.Trans
 		// Raft's own entries are publish points, so a new leader publishes what its predecessor did not.
 		decoded := decodedEntry{Entry: entry, header: entryHeader{publish: true}, firstCommand: len(b.commands)}
 		if len(entry.Data) > 0 {
-			if decoded.header, b.commands, err = decodeEntry(entry.Data, &b.buffer, b.commands); err != nil {
+			decoded.header, b.commands, err = decodeEntry(entry.Data, &b.buffer, b.commands)
+			if err != nil {
 				return err
 			}
 		}

@@ -50,7 +50,8 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 	}
 	ctx, cancel, err := a.authenticate(ctx, getAuthorization(ctx), connection)
 	if err == nil && strings.HasPrefix(method, PeerMethodPrefix) {
-		if err = GetPrincipal(ctx).CheckRight(Peer); err != nil {
+		err = GetPrincipal(ctx).CheckRight(Peer)
+		if err != nil {
 			cancel()
 		}
 	}

@@ -21,7 +21,8 @@ func (f Files) Load() (*tls.Config, error) {
 	config := &tls.Config{MinVersion: tls.VersionTLS12}
 	if f.Authority != "" {
 		var err error
-		if config, err = trust.LoadClientConfig(f.Authority); err != nil {
+		config, err = trust.LoadClientConfig(f.Authority)
+		if err != nil {
 			return nil, err
 		}
 	}

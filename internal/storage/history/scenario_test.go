@@ -267,7 +267,8 @@ func TestEveryFailedOperationIsReported(t *testing.T) {
 			operationCount := 0
 			hook.set(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpRename {
-					if operationCount++; operationCount == failedIndex+1 {
+					operationCount++
+					if operationCount == failedIndex+1 {
 						hasFailed = true
 						return syscall.ENOSPC
 					}

@@ -41,7 +41,8 @@ func (s *Store) Export(w io.Writer) (state []byte, err error) {
 		}
 	}()
 
-	if state, err = r.readState(); err != nil {
+	state, err = r.readState()
+	if err != nil {
 		return nil, err
 	}
 	files := r.view.listFiles()
@@ -146,7 +147,8 @@ func (e *Environment) ImportFile(directory string, fileBytes int64, write func(i
 	if err == nil {
 		err = handle.Sync()
 	}
-	if err = cmp.Or(err, handle.Close()); err != nil {
+	err = cmp.Or(err, handle.Close())
+	if err != nil {
 		return err
 	}
 	e.bytesWritten.Add(uint64(fileBytes))

@@ -68,7 +68,8 @@ func (r *runReader) fill() error {
 		if _, err := io.ReadFull(r.input, r.buffer); err != nil {
 			return classifyReadError(err)
 		}
-		if r.entries, err = r.run.verifySection(offset, r.buffer); err != nil {
+		r.entries, err = r.run.verifySection(offset, r.buffer)
+		if err != nil {
 			return err
 		}
 	}

@@ -117,7 +117,8 @@ func (t *Table) findInRun(candidate *run, key *Fingerprint) (record Record, foun
 			return record, false, err
 		}
 	}
-	if t.blockBuffer, err = candidate.readBlock(file, key, t.blockBuffer); err != nil {
+	t.blockBuffer, err = candidate.readBlock(file, key, t.blockBuffer)
+	if err != nil {
 		return record, false, err
 	}
 	record, found = findEntry(t.blockBuffer, key, t.expiredBeforeMs)

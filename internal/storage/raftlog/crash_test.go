@@ -38,7 +38,8 @@ func runCrashSchedule(t *testing.T, seed uint64, total *Stats) {
 		remainingOperations := random.IntN(1 << random.IntN(11))
 		injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				if remainingOperations--; remainingOperations < 0 {
+				remainingOperations--
+				if remainingOperations < 0 {
 					return errorfs.ErrInjected
 				}
 			}

@@ -32,7 +32,8 @@ func Open(config Config) (*Log, error) {
 		log.directoryLock, err = log.config.FS.Lock(log.config.FS.PathJoin(config.Directory, "LOCK"))
 	}
 	if err == nil {
-		if err = log.recoverState(); err != nil {
+		err = log.recoverState()
+		if err != nil {
 			err = errors.Join(err, log.closeFiles())
 		}
 	}

@@ -48,7 +48,8 @@ func (log *Log) syncPendingLocked() error {
 	log.mutex.Unlock()
 
 	if needsWrite {
-		if err = log.writeFrame(&frame, file, sealed); err != nil {
+		err = log.writeFrame(&frame, file, sealed)
+		if err != nil {
 			err = log.recordFailure(err)
 		}
 	}

@@ -157,7 +157,8 @@ func TestConsumerThatNeverConvergesFailsTheRun(t *testing.T) {
 func TestFailedWriteFailsTheRunWithoutAViolation(t *testing.T) {
 	writeCount := 0
 	store := &memoryStore{refuseWrite: func() error {
-		if writeCount++; writeCount == 1010 {
+		writeCount++
+		if writeCount == 1010 {
 			return errors.New("disk full")
 		}
 		return nil
@@ -188,7 +189,8 @@ func TestRefusedWritesOfAnOverloadAreCountedAndRepaired(t *testing.T) {
 func TestSaturatedGeneratorFailsTheRun(t *testing.T) {
 	writeCount := 0
 	store := &memoryStore{refuseWrite: func() error {
-		if writeCount++; writeCount > 1000 {
+		writeCount++
+		if writeCount > 1000 {
 			time.Sleep(3 * time.Millisecond)
 		}
 		return nil

@@ -74,7 +74,8 @@ func selectFaults(ctx context.Context, binary string, names []string) ([]faultKi
 
 func startCluster(ctx context.Context, r *run) (_ *faultyCluster, err error) {
 	c := &faultyCluster{run: r, random: r.newRandom("faults", 0), damagedNode: -1, retired: map[int]bool{}}
-	if c.kinds, err = selectFaults(ctx, r.Binary, r.Faults); err != nil {
+	c.kinds, err = selectFaults(ctx, r.Binary, r.Faults)
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
@@ -148,7 +149,8 @@ func (c *faultyCluster) callAdmin(ctx context.Context, call func(context.Context
 			return err
 		}
 		defer connection.Close()
-		if err = call(ctx, rootdiffv1.NewAdminClient(connection)); err != nil {
+		err = call(ctx, rootdiffv1.NewAdminClient(connection))
+		if err != nil {
 			wait.Sleep(ctx, 5*pollInterval)
 		}
 		return err
@@ -158,7 +160,8 @@ func (c *faultyCluster) callAdmin(ctx context.Context, call func(context.Context
 // awaitHealth returns the status once every replica is current and none is moving.
 func (c *faultyCluster) awaitHealth(ctx context.Context) (status *rootdiffv1.StatusResponse, err error) {
 	err = c.callAdmin(ctx, func(ctx context.Context, admin rootdiffv1.AdminClient) (err error) {
-		if status, err = admin.Status(ctx, &rootdiffv1.StatusRequest{AllShards: true}); err != nil {
+		status, err = admin.Status(ctx, &rootdiffv1.StatusRequest{AllShards: true})
+		if err != nil {
 			return err
 		}
 		if !status.IsHealthy || status.MovingShardCount > 0 {
@@ -201,7 +204,8 @@ func (c *faultyCluster) injectFaults(ctx context.Context) error {
 	status, err := c.awaitHealth(ctx)
 	for err == nil {
 		for _, index := range c.random.Perm(len(c.kinds)) {
-			if status, err = c.injectFault(ctx, c.kinds[index], status); err != nil {
+			status, err = c.injectFault(ctx, c.kinds[index], status)
+			if err != nil {
 				return fmt.Errorf("%s %v: %w", c.kinds[index].name, c.details, err)
 			}
 			if !wait.Sleep(ctx, drawDuration(c.random, 200*time.Millisecond, time.Second)) || c.run.getTime() >= c.run.Duration {

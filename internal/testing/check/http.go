@@ -177,7 +177,8 @@ func convertMessages(messages []httpMessage) (changes []client.Change) {
 
 // readLines returns the lines of a diff or a scan, and separately the last, which says that it is done.
 func (r *run) readLines(ctx context.Context, target url.URL) (lines []httpMessage, last httpMessage, err error) {
-	if lines, err = r.callHTTP(ctx, http.MethodGet, target, http.Header{}, nil); err != nil {
+	lines, err = r.callHTTP(ctx, http.MethodGet, target, http.Header{}, nil)
+	if err != nil {
 		return nil, last, err
 	}
 	last = lines[len(lines)-1]

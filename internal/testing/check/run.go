@@ -129,7 +129,8 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount, IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
 	r.logProgress("seed %d", r.Seed)
 	if !r.history.IsExternal {
-		if r.cluster, err = startCluster(ctx, r); err != nil {
+		r.cluster, err = startCluster(ctx, r)
+		if err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, r.cluster.Stop()) }()
@@ -435,7 +436,8 @@ func (r *run) saveFailure(report *Report) (err error) {
 	if err := os.MkdirAll(r.Directory, 0o750); err != nil {
 		return err
 	}
-	if report.FailureDirectory, err = os.MkdirTemp(r.Directory, fmt.Sprintf("rootdiff-check-seed-%d-", r.Seed)); err != nil {
+	report.FailureDirectory, err = os.MkdirTemp(r.Directory, fmt.Sprintf("rootdiff-check-seed-%d-", r.Seed))
+	if err != nil {
 		return err
 	}
 	var text strings.Builder

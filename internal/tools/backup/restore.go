@@ -73,13 +73,15 @@ func (m *Manifest) checkClusterIsSubset(ctx context.Context, store *client.Clien
 		shard := keyspace.LocateKey(record.Key, m.ShardCount)
 		reader := readers[shard]
 		if reader == nil {
-			if reader, err = m.openShardFile(directory, shard); err != nil {
+			reader, err = m.openShardFile(directory, shard)
+			if err != nil {
 				return err
 			}
 			readers[shard] = reader
 		}
 		for found := true; found && bytes.Compare(reader.key, record.Key) < 0; {
-			if found, err = reader.readRecord(); err != nil {
+			found, err = reader.readRecord()
+			if err != nil {
 				return err
 			}
 		}

@@ -98,7 +98,8 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context) (err error) {
 	var nodeCount int
-	if c.layout, nodeCount, err = loadLayout(c.config); err != nil {
+	c.layout, nodeCount, err = loadLayout(c.config)
+	if err != nil {
 		return err
 	}
 	firstOrderedIndex := nodeCount
@@ -112,7 +113,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		}
 	}
 	if c.config.Temporary {
-		if c.markerDirectory, err = os.MkdirTemp(markerParentDirectory, "rootdiff-markers-"); err != nil {
+		c.markerDirectory, err = os.MkdirTemp(markerParentDirectory, "rootdiff-markers-")
+		if err != nil {
 			return err
 		}
 	}
@@ -375,7 +377,8 @@ func (c *Cluster) Restart(index int) error {
 
 // AddNode starts a new node, which joins the cluster. WaitUntilReady waits for it and sets its ID.
 func (c *Cluster) AddNode() (index int, err error) {
-	if index, err = c.addMember(); err != nil {
+	index, err = c.addMember()
+	if err != nil {
 		return 0, err
 	}
 	if err := c.saveLayout(); err != nil {

@@ -68,7 +68,8 @@ type Config struct {
 // prepareDirectory resolves Binary and Directory to absolute paths and creates the directory.
 func (c *Config) prepareDirectory() (err error) {
 	if c.Binary == "" {
-		if c.Binary, err = os.Executable(); err != nil {
+		c.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -78,7 +79,8 @@ func (c *Config) prepareDirectory() (err error) {
 	if c.Directory == "" {
 		return fmt.Errorf("a cluster that is not temporary needs a directory")
 	}
-	if c.Directory, err = filepath.Abs(c.Directory); err != nil {
+	c.Directory, err = filepath.Abs(c.Directory)
+	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(c.Directory, 0o750); err != nil {

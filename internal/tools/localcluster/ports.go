@@ -48,7 +48,8 @@ func ReservePort() (port int, reservation io.Closer, err error) {
 func reservePortBlock() (ports []int, reservation io.Closer, err error) {
 	for range 1000 {
 		first := firstFreePort + rand.IntN(freePortCount/blockPortCount)*blockPortCount
-		if reservation, err = net.ListenPacket("udp", FormatAddress(first)); err != nil {
+		reservation, err = net.ListenPacket("udp", FormatAddress(first))
+		if err != nil {
 			continue
 		}
 		for port := first; port < first+blockPortCount; port++ {
@@ -80,7 +81,8 @@ func (c *Cluster) assignPorts(index int) (ports nodePorts, err error) {
 	for _, port := range unassigned {
 		if len(c.sparePorts) == 0 {
 			var reservation io.Closer
-			if c.sparePorts, reservation, err = reservePortBlock(); err != nil {
+			c.sparePorts, reservation, err = reservePortBlock()
+			if err != nil {
 				return nodePorts{}, err
 			}
 			c.reservations = append(c.reservations, reservation)

@@ -71,10 +71,12 @@ func (c *csvChunk) fillEntry(entry *Entry, row []string) (err error) {
 	if c.template != nil {
 		return c.fillTableEntry(entry, row)
 	}
-	if entry.Key, err = c.decodeColumn(row, keyColumn); err != nil {
+	entry.Key, err = c.decodeColumn(row, keyColumn)
+	if err != nil {
 		return err
 	}
-	if entry.Value, err = c.decodeColumn(row, valueColumn); err != nil {
+	entry.Value, err = c.decodeColumn(row, valueColumn)
+	if err != nil {
 		return err
 	}
 	return validateEntry(entry)

@@ -123,14 +123,16 @@ func (c *changeLine) fillEntry(entry *Entry) (err error) {
 		}
 		return nil
 	}
-	if entry.Key, err = c.GetKey(); err != nil {
+	entry.Key, err = c.GetKey()
+	if err != nil {
 		return err
 	}
 	switch c.Kind {
 	case "delete":
 		entry.Kind = Delete
 	case "", "add", "update":
-		if entry.Value, err = c.decodeValue(); err != nil {
+		entry.Value, err = c.decodeValue()
+		if err != nil {
 			return err
 		}
 	default:

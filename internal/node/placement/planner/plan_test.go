@@ -405,7 +405,8 @@ func TestHotShardsAreSpread(t *testing.T) {
 	s.converge()
 	var hotShards []int
 	for index := range s.Shards {
-		if s.Shards[index].WriteRate = 500; s.Shards[index].Nodes[0] == 1 && len(hotShards) < 3 {
+		s.Shards[index].WriteRate = 500
+		if s.Shards[index].Nodes[0] == 1 && len(hotShards) < 3 {
 			s.Shards[index].WriteRate = 40_000
 			hotShards = append(hotShards, index)
 		}

@@ -57,7 +57,8 @@ func prepareValueCases(ctx context.Context, store *client.Client, input string, 
 func prepareRangeCases(ctx context.Context, store *client.Client, name string, recordCount int, callerCounts []int) ([]testCase, error) {
 	scanPrefix, snapshot := name+"/", diffSelection{prefix: "{" + name + "}/"}
 	var err error
-	if snapshot.shard, err = store.Locate(ctx, []byte(snapshot.prefix)); err != nil {
+	snapshot.shard, err = store.Locate(ctx, []byte(snapshot.prefix))
+	if err != nil {
 		return nil, err
 	}
 	roots, err := store.ListShards(ctx, snapshot.shard)

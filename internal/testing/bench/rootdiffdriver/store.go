@@ -78,7 +78,8 @@ func (s *store) startLocalCluster(ctx context.Context, config localcluster.Confi
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if s.local, err = localcluster.Start(ctx, config); err != nil {
+	s.local, err = localcluster.Start(ctx, config)
+	if err != nil {
 		return err
 	}
 	s.clientConfig = client.Config{Endpoints: s.local.Endpoints()[:min(spec.NodeCount, maxEndpointCount)]}

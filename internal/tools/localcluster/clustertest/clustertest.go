@@ -50,7 +50,8 @@ var StartShared = sync.OnceValue(func() *localcluster.Cluster {
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
 	config := localcluster.Config{Binary: binary, Temporary: true, ShardCount: defaultShardCount, MaxRSSBytes: defaultRSSBytes}
-	if sharedCluster, err = localcluster.Start(ctx, config); err != nil {
+	sharedCluster, err = localcluster.Start(ctx, config)
+	if err != nil {
 		panic(err)
 	}
 	return sharedCluster
@@ -59,7 +60,8 @@ var StartShared = sync.OnceValue(func() *localcluster.Cluster {
 // Main runs the tests, and then stops the shared cluster and deletes the binary.
 func Main(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "rootdiff-test-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "rootdiff-test-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDirectory)
