@@ -124,6 +124,7 @@ func (r *run) readDiff(ctx context.Context, random *rand.Rand, diff *Diff, optio
 		if len(diff.Targets) > 0 {
 			diff.ResumeCount++
 		}
+		attemptCall := r.getTime()
 		callContext, cancel := context.WithTimeout(ctx, diffTimeout)
 		readPages := r.clients[random.IntN(clientCount)].Diff
 		if diff.UsesHTTP {
@@ -133,7 +134,7 @@ func (r *run) readDiff(ctx context.Context, random *rand.Rand, diff *Diff, optio
 		}
 		err := readPages(callContext, options, func(page client.Page) error {
 			if len(diff.Targets) == 0 {
-				firstPageAt = r.getTime()
+				diff.TargetCall, firstPageAt = attemptCall, r.getTime()
 			}
 			if target := convertRoot(page.Position, page.Root); !slices.Contains(diff.Targets, target) {
 				diff.Targets = append(diff.Targets, target)

@@ -226,6 +226,8 @@ type Diff struct {
 	IsFailed     bool   `json:",omitzero"`
 	Error        string `json:",omitzero"`
 	Call, Return time.Duration
+	// TargetCall is the start of the attempt that returned the first page.
+	TargetCall time.Duration `json:",omitzero"`
 }
 
 // Batch is a batch that a follower stored, atomically with its cursor.

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -48,12 +49,30 @@ func (r *run) runHeldConsumer(ctx context.Context) {
 	random := r.newRandom("held consumer", 0)
 	for wait.Sleep(ctx, heldDiffInterval) {
 		if shard := hold.Shards[random.IntN(len(hold.Shards))]; !r.isPaused.Load() {
-			diff := &Diff{Shard: shard, From: new(roots[shard].Root), Filter: r.drawFilter(random), IsHeld: true}
-			r.readDiff(ctx, random, diff, client.DiffOptions{
-				Shard: shard, From: roots[shard].cursor, Prefixes: convertPrefixes(diff.Filter.Prefixes), KeysOnly: diff.Filter.KeysOnly, OldValues: diff.Filter.OldValues,
-			})
+			r.readHeldDiff(ctx, random, shard, roots[shard])
 		}
 	}
+}
+
+// readHeldDiff reads a diff from a held root. If its target expires, it repeats the diff until one is done,
+// refused for another reason, or cancelled.
+func (r *run) readHeldDiff(ctx context.Context, random *rand.Rand, shard uint32, from deliveredRoot) {
+	filter := r.drawFilter(random)
+	options := client.DiffOptions{Shard: shard, From: from.cursor, Prefixes: convertPrefixes(filter.Prefixes), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues}
+	for isRepeat := false; ; isRepeat = true {
+		diff := &Diff{Shard: shard, From: &from.Root, Filter: filter, IsHeld: true}
+		r.readDiff(ctx, random, diff, options)
+		needsRepeat := diff.hasExpiredTarget(r.history.Retention) || isRepeat && diff.IsFailed
+		if !needsRepeat {
+			return
+		}
+		wait.Sleep(ctx, heldDiffInterval) // The next diff records a cancellation.
+	}
+}
+
+// hasExpiredTarget reports whether d was refused after its target's retention period. A hold keeps only the source.
+func (d *Diff) hasExpiredTarget(retention time.Duration) bool {
+	return d.IsRefused && len(d.Targets) > 0 && d.Return-max(d.Call, d.TargetCall) >= retention
 }
 
 // followBriefly returns the last complete root of each shard.
@@ -90,12 +109,11 @@ func validateHold(m *model, verdict *Verdict) {
 		return
 	}
 	var oldestAge time.Duration
-	for _, diff := range m.Diffs {
-		if !diff.IsHeld {
-			continue
-		}
+	heldDiffs := slices.DeleteFunc(slices.Clone(m.Diffs), func(diff *Diff) bool { return !diff.IsHeld })
+	for index, diff := range heldDiffs {
 		age := diff.Call - m.Hold.StoppedAt
-		if diff.IsRefused {
+		isRefusalValid := diff.hasExpiredTarget(m.Retention) && isRepeatedToLaterTarget(diff, heldDiffs[index+1:])
+		if diff.IsRefused && !isRefusalValid {
 			verdict.addViolation("%s was refused %s after its held consumer stopped: %s", diff, age, diff.Error)
 		} else if len(diff.Targets) > 0 {
 			expected, isKnown := m.shards[diff.Shard].computeDiff(diff.From, diff.Targets[0], diff.Filter)
@@ -109,4 +127,21 @@ func validateHold(m *model, verdict *Verdict) {
 		}
 	}
 	verdict.Summary = fmt.Sprintf("%d diffs from held roots past the retention of %s, up to %.1f s old", verdict.CheckedCount, m.Retention, oldestAge.Seconds())
+}
+
+// isRepeatedToLaterTarget reports whether refused was repeated at once, and its source was then served with a later
+// target. That excludes the refusal of a lost source and of the current root. The end of the run may cancel the repeat.
+func isRepeatedToLaterTarget(refused *Diff, laterDiffs []*Diff) bool {
+	for _, repeat := range laterDiffs {
+		switch {
+		case repeat.Shard != refused.Shard:
+			return false
+		case repeat.IsFailed:
+		case len(repeat.Targets) > 0:
+			return repeat.Targets[0].Position.compare(refused.Targets[0].Position) > 0
+		default:
+			return !repeat.IsRefused
+		}
+	}
+	return false
 }

@@ -317,6 +317,38 @@ var invalidHistories = map[string]map[string]func(*sample){
 	"holds_exact": {
 		"refused":       func(s *sample) { s.Diffs[len(s.Diffs)-1].IsRefused = true },
 		"a lost change": func(s *sample) { s.Diffs[len(s.Diffs)-1].Changes = nil },
+		"refused within the target's retention": func(s *sample) {
+			refused, _ := s.insertExpiredTarget()
+			refused.TargetCall += time.Millisecond
+		},
+		"refused without a page": func(s *sample) {
+			refused, _ := s.insertExpiredTarget()
+			refused.Targets = nil
+		},
+		"the current root is refused": func(s *sample) {
+			refused, repeat := s.insertExpiredTarget()
+			refused.Targets = repeat.Targets
+		},
+		"a wrong page before the target expired": func(s *sample) {
+			refused, _ := s.insertExpiredTarget()
+			refused.Changes = []Change{{Kind: "add", Key: "p/0"}}
+		},
+		"no repeat": func(s *sample) {
+			s.insertExpiredTarget()
+			s.Diffs = s.Diffs[:len(s.Diffs)-1]
+		},
+		"the last repeat failed": func(s *sample) {
+			_, repeat := s.insertExpiredTarget()
+			repeat.IsDone, repeat.IsFailed = false, true
+		},
+		"a refused repeat": func(s *sample) {
+			_, repeat := s.insertExpiredTarget()
+			repeat.IsDone, repeat.IsRefused, repeat.Targets = false, true, nil
+		},
+		"a wrong repeat": func(s *sample) {
+			_, repeat := s.insertExpiredTarget()
+			repeat.Changes = nil
+		},
 	},
 	"cluster_recovers": {"crash": func(s *sample) { s.Failures = []string{"node1 exited"} }},
 }
@@ -334,6 +366,21 @@ func TestInvalidHistoriesAreRejected(t *testing.T) {
 			})
 		}
 	}
+}
+
+// insertExpiredTarget makes the held diff the repeat of one that was refused at the end of its target's retention period.
+func (s *sample) insertExpiredTarget() (refused, repeat *Diff) {
+	repeat = s.Diffs[len(s.Diffs)-1]
+	refused = &Diff{From: repeat.From, Targets: s.roots[2:3], Filter: repeat.Filter, IsHeld: true, IsRefused: true,
+		Call: repeat.Call - s.Retention - time.Second, TargetCall: repeat.Call - s.Retention, Return: repeat.Call}
+	s.Diffs = slices.Insert(s.Diffs, len(s.Diffs)-1, refused)
+	return refused, repeat
+}
+
+func TestHeldDiffMayOutlastItsTarget(t *testing.T) {
+	s := newSample()
+	s.insertExpiredTarget()
+	require.Equal(t, StatusHolds, getStatus(Validate(s.History), "holds_exact"))
 }
 
 func TestFaultsDoNotCountTowardExpiry(t *testing.T) {
