@@ -179,3 +179,35 @@ Not fixed; read in the code and not reproduced:
 
 - After a relay replacement, an idle shard that was stale stays listed for up to 1.25 s more, because the trial consumed its doorbell. One that was current stays unlisted for the new relay's first 0.5 s.
 - Each loss of the control connection can also replace the bulk connection, and so restart a large message on a slow, lossy network.
+
+## Sixth pass: the library calls added after c3f1e78
+
+Model-labelled: Claude, a model that wrote none of this code, did this pass and its fix, and no person has checked them. It read the changes to `rpc`, `transport`,
+`admission`, `goheap`, `batchhash` and most of `multiraft`, the block cache, and the senders of `historysync`. The library source that it opened was grpc-go's `recv` and
+`mem`, raft's leadership transfer, otter's `Set`, and the runtime's pacer and weak pointers. No call of MinLZ has changed.
+
+**A fragmented heap was collected without pause.** The soft limit was the live heap plus a headroom. But the runtime subtracts the free slots of partly used spans from the limit
+before it computes the heap goal, and cannot release them. Once they fill the headroom, the goal equals the live heap, however much memory `--memory-limit` allows. A node
+would get there when shards move away, since the leaves of all its trees share spans. The limit now leaves half of the headroom beyond those slots.
+
+A program with `PaceCollections` allocated 4 GiB in objects of 4 KiB, freed every second one, and then allocated 2 GiB of garbage. One run each; it was not reproduced on a node:
+
+| Heap | Collections before | After |
+|---|--:|--:|
+| Dense | 2 | 2 |
+| Half freed | 177 | 4 |
+
+Adding the free slots to the whole headroom would have raised every node's memory. With half of it, the limit is unchanged until they exceed 768 MiB.
+
+| Read | No mismatch, because |
+|---|---|
+| `rpc.Borrowed` | `MaterializeToBuffer` takes its own reference before gRPC frees the message. One goroutine receives, uses and releases it, and pushes and doorbells are copied first |
+| The compression of history pages on a second goroutine | Each answer has its own buffer. File parts, which share one, bypass it |
+| The options of a `Pool` | They embed a `DialOption`, and the pool removes its own before it dials |
+| A conceded pre-vote | It only drops granted responses, which Raft takes for loss. Two candidates with different placements can both concede, until the next randomized campaign |
+| A transfer during a replay | The target must report itself current, so two replaying replicas do not pass the leadership back and forth. A transfer to the leader itself aborts the one in progress |
+| The loop around `FreeOSMemory` | It waits for a whole collection and its sweep, which clears the weak pointer. `Value` keeps the object only through a collection that is already running |
+| The block cache | `maphash.Comparable` hashes a file's address, and each entry keeps that file reachable, so the address is not reused. A shared block never returns to the pool |
+| Cached tree diffs | They hold the whole key range, are weighed, and have keys of their own. A failed load is not stored |
+| `monitoredFile` | It passes on the results of `Write`, `Sync` and `SyncData` unchanged, and retries none |
+| `PREFETCHT0` | It cannot fault, so rounding the address down to a cache line is safe, also for an empty slice |

@@ -26,10 +26,15 @@ func PaceCollections(maxLimitBytes int64) {
 // followLiveHeap updates the soft memory limit now, for a live heap of at least minLiveBytes, and after every collection.
 func followLiveHeap(minLiveBytes uint64, maxLimitBytes int64) {
 	liveBytes := max(readMetric(liveBytesMetric), minLiveBytes) + readMetric("/memory/classes/heap/stacks:bytes")
-	debug.SetMemoryLimit(computeLimit(int64(liveBytes), maxLimitBytes))
+	unusedBytes := readMetric("/memory/classes/heap/unused:bytes")
+	debug.SetMemoryLimit(computeLimit(int64(liveBytes), int64(unusedBytes), maxLimitBytes))
 	runAfterNextCollection(func() { followLiveHeap(0, maxLimitBytes) })
 }
 
-func computeLimit(liveBytes, maxLimitBytes int64) int64 {
-	return min(liveBytes+max(headroomBytes, liveBytes/100*headroomPercent), maxLimitBytes)
+// computeLimit leaves half of the headroom beyond unusedBytes, the free slots of partly used spans. The runtime counts
+// those against the limit and cannot release them, so it would collect without pause once they fill the headroom,
+// as when some of a node's shards have moved away.
+func computeLimit(liveBytes, unusedBytes, maxLimitBytes int64) int64 {
+	headroom := max(headroomBytes, liveBytes/100*headroomPercent)
+	return min(liveBytes+max(headroom, unusedBytes+headroom/2), maxLimitBytes)
 }
