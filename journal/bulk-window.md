@@ -58,6 +58,20 @@ were its limit: each gave bulk work 0.5 to 1 core and sent 16 MB/s, with a quart
 A fleet's hour took 57 s there, and showed a fault of the window. About 40 pages were in flight, and 23 of them waited at the two slowest nodes. A full window stops the prefetches, and a page that was not prefetched
 always went to its shard's first follower. Every page of a range now goes to the replica whose node owes the client the fewest pages, of all shards.
 
+With that change, nodes of 4 cores and half the records, the hour took 8.1 s and the storm 53 s, at a write p99 of 57 and 95 ms. The three differences were not timed apart.
+
+**Full size**, with 32 load machines of 4 cores instead of 16 of 8, so that the gain is not the window's alone:
+
+| | Before | After |
+|---|--:|--:|
+| A fleet's hour; write p99 | 37 s; 385 ms | 31 s; 117 ms |
+| Storm: write p99; failed requests | 26 s; 622,628 | 162 ms; 0 |
+| Load machines whose consumers were current | 7 of 16, after 152 to 238 s | 25 of 32, after 64 to 209 s; the run ended at 227 s |
+
+The time misses its target of 120 s. A machine must receive about 16 GB and 40 MB/s of live traffic, which takes 76 s at 250 MB/s. The fastest took 64 s, and was the one from which no CPU time was stolen. The 7 slowest
+used 3 of their 4 cores, lost 0.4 to other tenants, and received about 80 MB/s, while few pages waited at the nodes. That fits a window that takes the wait for a processor as congestion, but no window was recorded. A target that allows for the jitter
+of the path is the next thing to try.
+
 ## Limits
 
 - A consumer on a machine whose CPU is saturated reads its pages late, takes that for congestion, and slows down.
