@@ -76,3 +76,6 @@ and placement moved nine replicas to nodes with too little space for two copies.
 
 A replica that lacks old roots cannot tell them from expired ones, so it answers `unavailable`. That is done in the store, where no reader can forget it. The marker is an empty file
 in the directory, so it is installed and removed by the same renames as the data.
+
+That did not suffice. In the next full-size run 157 moves began exactly five minutes after the load had, and 49 copies failed for lack of disk. The mean was one of each shard's lowest rate in five minutes,
+and most shards had paused at some point. It is now the peak of the current mean. A simulated cluster of that shape made 144 moves before and none after; the full size was not repeated.

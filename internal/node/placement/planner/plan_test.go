@@ -400,6 +400,20 @@ func TestEndOfABulkLoadMovesNoReplica(t *testing.T) {
 	require.NotZero(t, s.moveCount, "shards that stay busy are hot")
 }
 
+func TestPauseOfMostShardsMovesNoReplica(t *testing.T) {
+	s := newSimulation(t, 48, 3, 128, 3)
+	s.converge()
+	for index := range s.Shards {
+		s.Shards[index].WriteRate = 12_000
+		if index < 8 {
+			s.Shards[index].SustainedWriteRate = 8_000
+		}
+	}
+	s.UpdatePeakRate(time.Second)
+	s.converge()
+	require.Zero(t, s.moveCount)
+}
+
 func TestHotShardsAreSpread(t *testing.T) {
 	s := newSimulation(t, 12, 3, 256, 3)
 	s.converge()
