@@ -16,7 +16,8 @@ const (
 	minUncomparedLimit = 250 * time.Millisecond
 
 	// A node that has lost its work may look fast for that reason alone. So it stays unhealthy for a hold after
-	// it was last slow, which grows by holdFactor with each relapse.
+	// it was last slow, which grows by holdFactor with each relapse. Only a verdict on the same resource is a relapse:
+	// one on another resource does not show that the earlier fault had merely been hidden.
 	minHold    = 2 * time.Second
 	holdFactor = 4
 	// maxHold is also the healthy time that resets the hold.
@@ -42,6 +43,8 @@ type Monitor struct {
 	summary Summary
 	// slowAt is when the node was last slow, and hold how long it stays unhealthy after that.
 	slowAt, hold time.Duration
+	// resourceHolds has the hold of the last verdict on each resource.
+	resourceHolds [ResourceCount]time.Duration
 }
 
 // history holds the delays of one resource in the last periods, the newest last. 0 means no sample.
@@ -100,6 +103,7 @@ func (m *Monitor) Update(wallTime time.Time) {
 	// resumes from a pause has not heard its peers yet.
 	canJudge := len(m.peers) > 0 || m.summary.IsUnhealthy
 	var problem string
+	var slowResource Resource
 	for resource := range ResourceCount {
 		delay, reference := m.endResourcePeriod(resource, now), m.getPeerDelay(resource)
 		limit := resources[resource].floor + resources[resource].factor*reference
@@ -108,10 +112,11 @@ func (m *Monitor) Update(wallTime time.Time) {
 		}
 		m.limits[resource].Store(int64(limit))
 		if problem == "" && canJudge && delay > limit {
+			slowResource = resource
 			problem = fmt.Sprintf("%s %s, against %s on its peers", resources[resource].description, delay.Round(time.Millisecond), reference.Round(time.Millisecond))
 		}
 	}
-	m.updateVerdict(problem, now)
+	m.updateVerdict(problem, slowResource, now)
 	m.summary.IsUnhealthy = m.problem.Load() != nil
 }
 
@@ -148,13 +153,14 @@ func (m *Monitor) getPeerDelay(resource Resource) time.Duration {
 	return delays[len(delays)/2]
 }
 
-func (m *Monitor) updateVerdict(problem string, now time.Duration) {
+func (m *Monitor) updateVerdict(problem string, slowResource Resource, now time.Duration) {
 	if problem != "" {
 		if now-m.slowAt > m.hold+maxHold {
-			m.hold = 0
+			clear(m.resourceHolds[:])
 		}
 		if m.problem.Swap(&problem) == nil {
-			m.hold = min(max(m.hold*holdFactor, minHold), maxHold)
+			m.hold = min(max(m.resourceHolds[slowResource]*holdFactor, minHold), maxHold)
+			m.resourceHolds[slowResource] = m.hold
 		}
 		m.slowAt = now
 		return

@@ -130,3 +130,18 @@ func TestHoldEndsWhenAPeerBecomesSlow(t *testing.T) {
 	}
 	require.Equal(t, []int{1}, c.runPeriod())
 }
+
+func TestVerdictOnAnotherResourceIsNoRelapse(t *testing.T) {
+	c := newTestCluster(3)
+	c.relapseNode(0)
+	for len(c.runPeriod()) > 0 {
+		continue
+	}
+	for len(c.runPeriod()) == 0 {
+		c.monitors[0].Observe(Process, time.Second)
+	}
+	for range periodCount + minHold/Period {
+		c.runPeriod()
+	}
+	require.Empty(t, c.runPeriod())
+}
