@@ -107,14 +107,14 @@ At 300,000 writes/s on a quiet host, which is that half's capacity:
 | **All** | **15.3** | **51** |
 
 No function has 5%. A cache miss costs about 130 ns, and a write has about 20 of them in the client alone. So 32 such cores allow about 620,000 writes/s while the trees are small and no merge runs, and
-750,000 needs 43 µs. The fixed costs that remain at the longest intervals are about a quarter.
+750,000 needs 43 µs. The whole `peak`, whose nodes hold four times as many keys and merge meanwhile, took 77 µs per write at 375,000/s: applying 17, diffs 8, flushes and merges 5.5, collections and page faults 7, and the load 26. The fixed costs that remain at the longest intervals are about a quarter.
 
 | Change | Alone |
 |---|---|
 | **The write window's target follows the timeout.** At saturation a node answers in 200–500 ms without a standing queue. A window for 150 ms then left cores idle, and gave the writer of the most popular key the same share as any other | At 240,000/s, write p99 was 2,523 and 1,720 ms with gets at 688 and 598. With a floor of 64 KiB instead of 16: 2,163 and 623. With the longer target: 582 and 483, the same as the gets. Without any window: 248–934 |
 | **Intervals grow in proportion to the delay, from 20 ms on**, the window to 80 ms. Before, they grew from 3 ms and ended at 28, the window at 40 ms | Offered 260,000/s on a contended host, it completed 237,000, 249,000 and 229,000/s against 208,000, 180,000 and 157,000. On a quiet host at 240,000/s the median write took 42 ms against 60, and at 300,000/s 67 against 42. In the whole `peak` on 32 cores, the worst apply p99 was 1.2 s against 26 at 300,000/s, and 1.7 s against 14 at 450,000/s; growing from 12 ms on gave 2.8 s. The earlier rule there also kept the doorbell tick at 100 ms |
 | **Gets travel with the writes** from a window of 40 ms on. They were two thirds of the writers' messages | Not measured alone. At saturation the nodes' gRPC readers fell from 0.30 cores at 135,000/s to 0.22 at 236,000/s |
-| **A heap headroom of 1.5 GiB or a fifth**, instead of up to 3.25 GiB with a minimum of 3.75 | The largest RSS of the default `peak` fell from 5.5 to 4.0 GiB. Its cost in collections was not measured alone |
+| **A heap headroom of 1.5 GiB or a fifth**, instead of up to 3.25 GiB with a minimum of 3.75 | The largest RSS of the default `peak` fell from 5.5 to 4.0 GiB. A node then collects every 3 s, which takes 2.1 of the nodes' 20 cores at saturation. At 350,000/s, alternating with up to 3.25 GiB: 19.2, 19.6 and 19.5 cores against 18.0, 17.1 and 18.3, but a worst apply p99 of 1.3, 1.8 and 1.3 s against 2.1, 2.3 and 0.7, probably since the larger heap touches fresh memory |
 
 The longer target costs latency under a lasting overload: up to 400 ms for every client of that node, unless its writes have short timeouts. A bulk writer keeps the target of 150 ms.
 
