@@ -17,7 +17,7 @@ while its disk was frozen for 1.2 s of every 1.4. Each existing rule was a thres
 
 These were decided by reasoning; only the choices were built.
 
-A node that has given its work away looks fast, if the resource is one that only leaders and readers use. Hence the growing hold. If that resource is slow on
+A node that has given its work away looks fast, if the resource is one that only leaders and readers use. Hence the growing hold, which is [kept for each resource](promise-check.md#failure-1). If that resource is slow on
 every node, the work would then go round: so a node keeps reporting what the work took, and its successor finds itself no slower.
 
 **Found by an existing test.** When all nodes pause for 2 s at a time, they rarely run together, and one compared its delay with a summary from before the pauses.

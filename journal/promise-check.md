@@ -487,6 +487,54 @@ Fifty passed. No verdict on a write, root, diff or scan failed. No seed was repe
 
 [separate-machines.md](separate-machines.md#with-sorted-runs-and-format-2) has the runs with real power losses.
 
+## Ninth check, after back-pressure, base-run transfers and the shared failure detector
+
+This check is model-labelled. Its author wrote none of the code under test, except the fix below, which nobody else has reviewed.
+
+### Promises
+
+| Promise | Covered by |
+|---|---|
+| The requirements: durability, order of doorbells, committed roots, 2 s after healing, exact diffs or a refusal, commits that never wait, stalled subscribers, write-back loops | `writes_durable`, `doorbell_order`, `roots_committed`, `convergence`, `diffs_exact`, `roots_retained`, `roots_expire`, `commits_unaffected`, `stalled_disconnected`, `write_loops_end` |
+| The requirements: every change within 1 s at 3,000 consumers; an offline hour; the reconnect storm | The benchmarks |
+| The other rows of the guarantees | The verdict that each names |
+| A copy with stored cursors ends equal to the root | `stored_cursors_converge`, new since the last check |
+| Stop witnesses; stalled flushes; a blocked query for disk space | The new faults `planned_reboot`, `restored_stop`, `stalled_flushes` and `stalled_statfs` |
+| A new replica gets its history as runs; a repair passes damaged trailers | `empty_disk`, the moves and `bit_rot`, with `holds_exact` and `diffs_exact`; the aged runs |
+| Released data opens whole, and released clients keep working | The upgrades below |
+| The 2 s for **every** shard | **Missed by the checker:** beside `peak` it watches the first shards, which are opened first. A separate watcher of all 512 now ran beside it |
+| Expiry of a stop's token; consumer names bound to tokens; back-pressure; `ReportReplacement` | Only their own tests |
+
+`holds_exact` now accepts the refusal of a diff that has outlasted its target's retention, if the repeat is served with a later target and is exact. That is the refusal which the guarantees allow, and a lost source still fails, so it is as strict as the promise.
+
+### Runs
+
+All ran on `9d767cd` and one 32-core machine, six at a time, with 15% of the CPU idle on average and 8% in the worst 5 s. Load averages were 100 to 145. None lost a write or returned a wrong root, diff or scan.
+
+| Seeds | Run | Result |
+|---|---|---|
+| 2110, 3026, 3027, 3035, 3039, 3137, 3138 | The seeds that missed a bound in the eighth check. With four more kinds of fault their order differs, so these are new runs in all but name | Passed |
+| 4101–4104, 4111–4114, 4121–4125, 4131 | All kinds of fault. 4122 and 4124 had only hooks, and 4123 was a release | Passed |
+| 4141–4144 | Only stalling nodes; old disks and witnesses; damage and full disks; moves and power losses | Passed |
+| 4145 | Only stalling nodes | **Failed** `cluster_recovers` |
+| 4151–4153 | Five nodes of `8618c2c`, upgraded in random order under `--endpoints`. Meanwhile a kill, a pause, an emptied new node and a rebooted old one; after the format's switch a kill, and a reboot of all. 4152 used the released checker | Passed, with recomputed roots |
+| 4154 | Two shards of 150,000 records aged 28 hours, with nothing expired; `--shared` beside `real-size`'s steady step. A kill, a pause, an emptied disk, a reboot of all | Passed |
+| 4155 | Two shards of 750,000 records that `8618c2c` had aged 3 hours, with the faults of 4151 | Passed |
+| 4001–4005 | Trials of the scripts on slightly earlier commits, beside other work | Passed |
+
+In 4154 and 4155 the benchmark found no violation and no failed write, and failed its limits on latency and disconnections, which assume no faults. Six diffs with old values between fixed cursors of the old history, of 4,300 to 650,000 changes, were identical before and after each run.
+In 4004 that comparison failed, because it included the cursor line after each page, and the two releases divide pages differently. The output was not kept; in 4005 it was, and was identical without those lines.
+
+No local run was beside `peak`; [separate-machines.md](separate-machines.md#with-leaders-replayed-first) has two on eight machines.
+
+### Failure
+
+**Seed 4145.** One node drew four of the five faults within 80 s. Each verdict counted as a relapse, so its hold grew from 2 to 128 s, and it was still unhealthy 60 s after its stutter had ended. Clients saw nothing.
+The verdicts were on reads, reads, writes and the process. The hold grows because a node without work may hide its fault, and a verdict on another resource is no evidence of that. It now grows for each resource separately (`TestVerdictOnAnotherResourceIsNoRelapse`).
+On `a0405a8` the seed then passed, with the same first five faults and two more; its slowest recovery was 33.9 s, which fits a third verdict on reads. The new seed 4161 passed too.
+
+Four verdicts on one resource still give 128 s, which the manual documents and the checker's 60 s reject. A limit of 32 s would end that conflict, but would give a node that is slow only with work its leaderships back every 36 s instead of every 5 minutes. Neither was changed.
+
 ## Not covered
 
 Independent faults that overlap on one machine, failed syncs, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.

@@ -147,3 +147,47 @@ The last roots came 1.6 and 3.1 s after the slowest node, against 1.0 s in the o
 
 **Whether this is a regression is not known.** The earlier code was not run on these machines, and its own runs took 1.55 to 4.43 s. `peak` now has ordinary traffic, which is heavier than theirs.
 Neither start was profiled, and the miss is not fixed. The partition of 1,000 nodes was not repeated.
+
+## With leaders replayed first
+
+`9d767cd` ran the same schedules, on machines of 8 cores. The analyses are model-labelled.
+
+| Seeds | Schedule | Result |
+|---|---|---|
+| 4210–4215 | That of 2210–2215. The processes started 0.1–0.3 s after the window's end, which the times include | Passed: 0.66–0.79 s, and 1.41 s in one cluster with 5 replicas |
+| 2200 | Under `peak`, with TLS and tokens | Passed, 1.59 s |
+| 2220 | The same on the same machines, without TLS | Passed, 1.42 s |
+
+Every node had started after 0.2–0.6 s, so the slow start of the earlier runs did not recur. Its cause is still unknown. **The checker's 8 shards are opened first, and understate the time.** `rootdiff watch` on all shards gave, for the first doorbell after the start:
+
+| Seed | First shard | Median | Last | Shards after 2 s |
+|---|--:|--:|--:|--:|
+| 2200 | 0.99 s | 1.27 s | **2.58 s** | 11 of 512 |
+| 2220 | 0.81 s | 1.03 s | **2.47 s** | 51 of 512 |
+
+So the promise is still missed for those shards. The benchmark averaged 297,000 and 296,000 writes/s, with no violation and no failed write. One of its four load machines was saturated, and its apply p99 exceeded a minute.
+The others finished first, so 1,024 and 856 of the 10,960 copies ended before that machine's last write, and could not be verified. The benchmark failed its limits on latency and disconnections (320 and 286).
+
+## A partition of 1,000 nodes
+
+25 machines of 8 cores ran 40 nodes each, without TLS, under `large-cluster` at 300,000 writes/s with 3,000 consumers, from 8 load machines. Five machines were cut off for 10 s. UDP echoes gave the time of healing.
+Each run had other machines. The first two ran `9d767cd`, and the third `a0405a8`.
+
+| Measure | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Load processes that finished, of 8 | 4 | 6 | 8 |
+| Relays cut off, of 8 | 3 | 1 | 1 |
+| Highest steal time of a server, steady | 9% | 17% | 36% |
+| Steady: write p99; doorbell p99.9, ms | 99; 229 | 182; 369 | 283; 786 |
+| Steady: worst apply p99, ms | 369 | 819 | **1,982** |
+| Latest root after healing | 0.93 s | 1.07 s | 0.80 s |
+| Worst apply p99 in the next 5 s, ms | 811 | **1,114** | **1,475** |
+| A separate watcher had a doorbell of every cut-off shard after | 1.74 s | 1.04 s | 2.09 s |
+| Copies verified, of 10,960 | 4,234 | 6,664 | 10,960 |
+
+No copy was wrong and no write failed. The watcher's figure is not the promise's: a shard that committed nothing during the partition rings only after its writers have reconnected.
+
+**Only run 3 is complete.** The load processes scrape the nodes' metrics at the end of a phase. In some that took longer than the 2 and 6 s left before the partition, then hung in it, and those processes gave up at the healing.
+The load after the healing was therefore a half and three quarters. In run 3 the nodes served HTTP only on loopback, so it has no CPU figures. In run 1 the nodes used 88 cores, or 296 µs per write, against 77 and 257 for `71d3873` on other machines.
+
+In run 3's steady phase one node reported slow syncs, and one shard had a write gap of 1.6 s and changed its leader. The machine with 36% of steal time is the likely cause; it was not traced.
