@@ -181,6 +181,8 @@ One run each, with all changes.
 | 16 real-size shards on 6 machines at 150,000 writes/s, all processes killed | **2.73 s**; writes after 2.86 s. Fourteen shards had a current leader within 1.9 s, and two after 2.0 and 2.5 s | Probably the replicas whose checkpoint was oldest. A replica's replay is serial apart from its reads |
 | `peak` on 8 machines at 300,000 writes/s, power loss of all | 1.89 s for the checker's 16 shards, which open first. Of all 512, half had a current leader after 1.54 s, 21 after more than 2 s, and the last after **2.55 s** | The logs were read after 0.5–0.8 s, and most leaders elected after 1.1–1.5 s, beside the TLS handshakes of 3,000 clients. The late shards were on the two nodes with 256 replicas, where an open took 190 ms |
 
+A later run of 32 shards on 9 machines at 300,000 writes/s took 5.4 s, with writes after 5.9 s. Its nodes had a third more replicas and writes, and were already behind before the kill; it has no timeline.
+
 So the bound is still missed by the last shards. Not tried: a checkpoint period of 6 s, more than 10 concurrent steps on a cold disk, and refusing clients' handshakes until the leaders are elected.
 
 ### Why roots are not logged

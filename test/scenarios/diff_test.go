@@ -164,10 +164,11 @@ func TestScenarioInterruptedDiff(t *testing.T) {
 			c.PutKeys("parcel/002", 50, 16)
 			cutter.cutConnections()
 			pageCount++
-			if pageCount == 3 {
+			switch pageCount {
+			case 3:
 				killed, _ = c.FindRoles(0)
 				c.Kill(killed)
-			} else if pageCount == 6 {
+			case 6:
 				c.StartNodes(killed)
 				c.WaitUntilHealthy()
 				c.Kill(c.FindNodeIndex(c.GetStatus(killed).Shards[0].NodeIds[1])) // It serves the pages.
