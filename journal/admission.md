@@ -74,6 +74,9 @@ With the 6 values of the pushes that was a net gain of 5, from 58 to 63. A secon
 
 Two further removals were undone. Without the bound of two thirds in the eviction, the tests of stalled readers failed, in one run. The gateway's 256 MiB of unanswered writes is a released limit.
 
+Later changes have undone that loss. [The rules for saturation](write-rounds.md#at-saturation) add 4 values. [The store](storage-costs.md) paces its flushes by itself again, and slows writes
+by its backlog, with 6 more. That makes 63 values against 58, and 9 mechanisms removed against 9 added.
+
 ## Measurements
 
 Each figure is one run. "Before" is 8618c2c with the new workloads. "After" includes the other changes to the write path and the pushes, so no gain of this mechanism alone is known,
@@ -140,5 +143,5 @@ which even a few writes get a batch window.
 ## Open
 
 - A replica sees all streams of a gateway as one consumer. They share their gateway equally, but together get the share of one Go client.
-- With all displays on HTTP at 300,000 writes/s, one run failed with an apply p99 of 2.4 s. Its processors waited 236 s for the host in 35 s, so it must be repeated.
+- With all displays on HTTP at 300,000 writes/s, one run failed with an apply p99 of 2.4 s. Its processors waited 236 s for the host in 35 s. A later run at 200,000/s passed.
   At a fifth of the scale, HTTP displays were as late as Go consumers (573 and 549 ms on a busy machine), and the gateway took about 3% of a node's CPU.
