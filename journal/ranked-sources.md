@@ -91,3 +91,9 @@ With ranked parents and the shared limiter, one run on a quiet host had outages 
 - A page that a lagging replica refuses is asked there once more before another is dialled, at every size: 200 ms later in a small cluster, and two retries fewer in a large one.
 - A killed relay stays in the list for 5 s in small clusters too. Clients skip it at once.
 - The founder of a large cluster keeps leading the metadata group. The handover had [saved it about 6 MB](scale.md#the-metadata-leaders-memory).
+
+## A search that passes hung parents
+
+With the forwarders, the leader and another voter hung, a node of a 1,000-node cluster missed the new leader for over 20 s in 18 simulations of 192. Its attempts went round all late parents, up to 4 s apart,
+and the new leader had already had its turn before the election. Asking an answering forwarder with every attempt changed nothing: 18 of 192 again. Now any answering parent is asked with every attempt,
+and a newly named leader is the next one. No simulation of 400 missed.

@@ -89,6 +89,12 @@ func (p *parentPlanner) planCalls(now time.Time, ranking parentRanking, maxRetry
 		p.attemptCount++
 		p.attemptedAt, p.nextAttemptAt = now, now.Add(wait.GetBackoff(p.attemptCount, minRetryInterval, maxRetryInterval))
 		calls = append(calls, candidate)
+		// A parent that answers may have found the leader meanwhile, and asking it needs no dial. If it
+		// only took turns with the hung ones, this node would learn that several backoffs later.
+		index := slices.IndexFunc(asked, func(p *parent) bool { return p.hasAnswered })
+		if index >= 0 && !asked[index].isCalling && !slices.Contains(calls, asked[index]) {
+			calls = append(calls, asked[index])
+		}
 	}
 	for _, parent := range calls {
 		parent.beginCall(now)
@@ -101,6 +107,13 @@ func (p *parentPlanner) planCalls(now time.Time, ranking parentRanking, maxRetry
 		nextPlanAt = p.nextAttemptAt
 	}
 	return calls, nextPlanAt
+}
+
+// preferParent makes address the next attempt. It leaves the backoff alone, since parents can disagree for long.
+func (p *parentPlanner) preferParent(address string) {
+	if preferred := p.parents[address]; preferred != nil {
+		preferred.calledAt = time.Time{}
+	}
 }
 
 // selectParents returns the ranks up to the first that is not late.

@@ -92,8 +92,12 @@ func (s *syncLoop) recordResult(result syncResult) {
 	if result.err != nil && (!errors.Is(result.err, errSyncTimeout) || now.Sub(parent.activeAt) > livenessTimeout) {
 		s.closeConnection(parent)
 	}
-	if id := result.response.GetLeader(); id != 0 {
+	if id := result.response.GetLeader(); id != 0 && id != s.namedLeaderID {
 		s.namedLeaderID = id
+		// The new leader has probably refused a call before its election, and would be the last to get another.
+		if address, found := s.ResolveAddress(id); found && !result.response.IsRecorded {
+			s.planner.preferParent(address)
+		}
 	}
 	if result.response.GetIsRecorded() {
 		s.leaderID.Store(result.response.Leader)
