@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
@@ -55,10 +56,12 @@ type uploadKey struct{}
 // NewUploadHandle makes each call of methods reserve memory for its request message, or fail with overloaded, before
 // gRPC reads that. gRPC buffers a message before it reveals its size, so the reservation is that of the largest value.
 // Only a connection's first unfinished call reserves so much: a client may send the headers of a thousand
-// small calls before their messages.
+// small calls before their messages. Up to a sixteenth of the budget is granted even if it is full, because the
+// charges of stalled readers can exceed their ceiling, and must not refuse a write.
 func (b *Budget) NewUploadHandle(methods ...string) tap.ServerInHandle {
 	const laterCallBytes = 4 << 10
 	var busyConnections sync.Map
+	var totalBytes atomic.Int64
 	return func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		client, found := peer.FromContext(ctx)
 		if !found || !slices.Contains(methods, call.FullMethodName) {
@@ -72,12 +75,15 @@ func (b *Budget) NewUploadHandle(methods ...string) tap.ServerInHandle {
 		u.account = b.OpenAccount(ctx, func() int { return wire.MaxBatchBytes - u.reservedBytes })
 		u.end = sync.OnceFunc(func() {
 			u.account.Close()
+			totalBytes.Add(-int64(u.reservedBytes))
 			if !isBusy {
 				busyConnections.Delete(client.Addr)
 			}
 		})
 		// This runs on the connection's reader, which must not wait.
-		if err := u.account.Reserve(ctx, Interactive, u.reservedBytes, 0); err != nil {
+		if totalBytes.Add(int64(u.reservedBytes)) <= b.config.LimitBytes/16 {
+			u.account.Charge(u.reservedBytes)
+		} else if err := u.account.Reserve(ctx, Interactive, u.reservedBytes, 0); err != nil {
 			u.end()
 			return ctx, err
 		}
