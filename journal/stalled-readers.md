@@ -83,3 +83,9 @@ The guard covers every stream on which a client sends several messages. gRPC doc
 If gRPC removes a method, every such stream fails with an error that names it, and so does the test.
 
 Not charged: such a message of up to 32 KiB, and a leader's pending writes, which have their own limit of 256 MiB.
+
+## A small write beside stalled followers
+
+`TestSlowClientsKeepTheNodeWithinItsMemoryLimit` failed once: with stalled HTTP followers, the node held 66.65 of 67.11 MB, and refused a small gRPC `Put`, which reserves 1 MiB before its size is known and cannot wait.
+Readers' reservations stop at seven eighths, but charges for bytes that are already allocated do not. Such writes now get a sixteenth of the budget even when it is full. The test is unchanged, and a unit test covers the rule.
+Keeping the readers' charges below their ceiling would be the more general fix, and was not tried.
