@@ -255,12 +255,12 @@ func testFormatSwitch(t *testing.T, built programs) {
 	node := f.Nodes()[0]
 	output, err := f.runReleased(node.Argv[1:]...)
 	require.Error(t, err)
-	assert.Contains(t, output, "expected format version 1, actual 2")
+	assert.Contains(t, output, "expected format version 1, actual 3")
 	arguments := slices.Clone(node.Argv[1:])
 	arguments[slices.Index(arguments, node.DataDirectory)] = t.TempDir()
 	output, err = f.runReleased(arguments...)
 	require.Error(t, err)
-	assert.Contains(t, output, "the cluster uses format version 2")
+	assert.Contains(t, output, "the cluster uses format version 3")
 	f.restartWith(0, f.current)
 	require.NoError(t, f.WaitUntilReplicated(f.newContext()))
 }

@@ -11,8 +11,8 @@ import (
 
 func TestFormatVersionRisesOnlyAfterEveryMemberHasStoredIt(t *testing.T) {
 	released := &peerpb.NodeReport{}
-	upgraded := &peerpb.NodeReport{SupportedFormatVersion: wire.FormatVersion2, StoredFormatVersion: wire.FormatVersion1}
-	stored := &peerpb.NodeReport{SupportedFormatVersion: wire.FormatVersion2, StoredFormatVersion: wire.FormatVersion2}
+	upgraded := &peerpb.NodeReport{SupportedFormatVersion: wire.LatestFormatVersion, StoredFormatVersion: wire.FormatVersion1}
+	stored := &peerpb.NodeReport{SupportedFormatVersion: wire.LatestFormatVersion, StoredFormatVersion: wire.LatestFormatVersion}
 	d := newDraft(newTestState(4, 4))
 	d.editNode(4).State = nodeRemoved
 	for _, step := range []struct {
@@ -22,11 +22,11 @@ func TestFormatVersionRisesOnlyAfterEveryMemberHasStoredIt(t *testing.T) {
 	}{
 		{"one node is not upgraded", nodeReports{1: upgraded, 2: upgraded, 3: released}, 1, 1},
 		{"one node is down", nodeReports{1: upgraded, 2: upgraded}, 1, 1},
-		{"all are upgraded", nodeReports{1: upgraded, 2: upgraded, 3: upgraded}, 2, 1},
-		{"one has not stored the version", nodeReports{1: stored, 2: stored, 3: upgraded}, 2, 1},
-		{"that one was rolled back", nodeReports{1: stored, 2: stored, 3: released}, 2, 1},
-		{"all have stored it", nodeReports{1: stored, 2: stored, 3: stored}, 2, 2},
-		{"an old report arrives", nodeReports{1: stored, 2: stored, 3: released}, 2, 2},
+		{"all are upgraded", nodeReports{1: upgraded, 2: upgraded, 3: upgraded}, 3, 1},
+		{"one has not stored the version", nodeReports{1: stored, 2: stored, 3: upgraded}, 3, 1},
+		{"that one was rolled back", nodeReports{1: stored, 2: stored, 3: released}, 3, 1},
+		{"all have stored it", nodeReports{1: stored, 2: stored, 3: stored}, 3, 3},
+		{"an old report arrives", nodeReports{1: stored, 2: stored, 3: released}, 3, 3},
 	} {
 		d.advanceFormatVersion(step.reports)
 		received := mergeDelta(nil, computeDelta(d.ClusterState, 0))

@@ -8,6 +8,8 @@ const (
 	FormatVersion1 = 1
 	// FormatVersion2 adds history in key order, and the log entries and peer messages that version 1 lacks.
 	FormatVersion2 = 2
+	// FormatVersion3 enables the log entries, metadata and peer messages that a version 2 program would misapply.
+	FormatVersion3 = 3
 	// LatestFormatVersion is the highest version that this build supports. A new cluster starts with it.
-	LatestFormatVersion = FormatVersion2
+	LatestFormatVersion = FormatVersion3
 )
