@@ -1315,6 +1315,8 @@ type PageReadResult struct {
 	// Set if the node counts the diff as bulk work: the time from reading the request until the page was ready.
 	// The rest of the page's latency is transit, and a client should request less while that rises.
 	BulkServiceUs uint64 `protobuf:"varint,22,opt,name=bulk_service_us,json=bulkServiceUs,proto3" json:"bulk_service_us,omitempty"`
+	// On an empty page whose request left to unset: the minimum write-back depth of the writes since from.
+	Depth         uint32 `protobuf:"varint,11,opt,name=depth,proto3" json:"depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1442,13 @@ func (x *PageReadResult) GetBulkServiceUs() uint64 {
 	return 0
 }
 
+func (x *PageReadResult) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 // WatchFramesRequest starts at the current roots. A subscriber that resumes drops those that it has.
 type WatchFramesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1494,9 +1503,14 @@ type Frame struct {
 	// All subscribed shards that have no recent quorum confirmation.
 	StaleShards []uint32 `protobuf:"varint,2,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
 	// The cluster's present relays, over which subscribers should spread.
-	RelayNodeIds  []uint32 `protobuf:"varint,3,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
+	// The relay's monotonic clock when it built the frame. Its differences show how long frames were queued.
+	RelayClockUs uint64 `protobuf:"varint,4,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
+	// Packed depth histories, in the order of doorbells. They give the minimum depth since any cursor, whereas
+	// the depth in a doorbell covers the changes since the stream's previous one.
+	DepthHistories []byte `protobuf:"bytes,5,opt,name=depth_histories,json=depthHistories,proto3" json:"depth_histories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -1546,6 +1560,20 @@ func (x *Frame) GetStaleShards() []uint32 {
 func (x *Frame) GetRelayNodeIds() []uint32 {
 	if x != nil {
 		return x.RelayNodeIds
+	}
+	return nil
+}
+
+func (x *Frame) GetRelayClockUs() uint64 {
+	if x != nil {
+		return x.RelayClockUs
+	}
+	return 0
+}
+
+func (x *Frame) GetDepthHistories() []byte {
+	if x != nil {
+		return x.DepthHistories
 	}
 	return nil
 }
@@ -1823,7 +1851,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\frange_bounds\x18\x17 \x03(\fR\vrangeBounds\x12\x1d\n" +
 	"\n" +
 	"hash_ratio\x18\x18 \x01(\rR\thashRatio\x124\n" +
-	"\x16includes_reverted_keys\x18\x19 \x01(\bR\x14includesRevertedKeys\"\xb0\x03\n" +
+	"\x16includes_reverted_keys\x18\x19 \x01(\bR\x14includesRevertedKeys\"\xc6\x03\n" +
 	"\x0ePageReadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
@@ -1839,13 +1867,16 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"split_keys\x18\x14 \x03(\fR\tsplitKeys\x12#\n" +
 	"\ris_compressed\x18\x15 \x01(\bR\fisCompressed\x12&\n" +
-	"\x0fbulk_service_us\x18\x16 \x01(\x04R\rbulkServiceUs\",\n" +
+	"\x0fbulk_service_us\x18\x16 \x01(\x04R\rbulkServiceUs\x12\x14\n" +
+	"\x05depth\x18\v \x01(\rR\x05depth\",\n" +
 	"\x12WatchFramesRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"n\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xbd\x01\n" +
 	"\x05Frame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x12!\n" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
-	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\"\xa2\x02\n" +
+	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\x12$\n" +
+	"\x0erelay_clock_us\x18\x04 \x01(\x04R\frelayClockUs\x12'\n" +
+	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\xa2\x02\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +

@@ -1260,6 +1260,11 @@ func (m *PageReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsToEarlier {
 		i--
 		if m.IsToEarlier {
@@ -1424,6 +1429,18 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DepthHistories) > 0 {
+		i -= len(m.DepthHistories)
+		copy(dAtA[i:], m.DepthHistories)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepthHistories)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.RelayClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayClockUs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.RelayNodeIds) > 0 {
 		var pksize2 int
@@ -2148,6 +2165,9 @@ func (m *PageReadResult) SizeVT() (n int) {
 	if m.IsToEarlier {
 		n += 2
 	}
+	if m.Depth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
+	}
 	if len(m.SplitKeys) > 0 {
 		for _, b := range m.SplitKeys {
 			l = len(b)
@@ -2204,6 +2224,13 @@ func (m *Frame) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RelayClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayClockUs))
+	}
+	l = len(m.DepthHistories)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5666,6 +5693,25 @@ func (m *PageReadResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsToEarlier = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
+			}
+			m.Depth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Depth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SplitKeys", wireType)
@@ -6097,6 +6143,56 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayNodeIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayClockUs", wireType)
+			}
+			m.RelayClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayClockUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepthHistories", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DepthHistories = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1560,8 +1560,11 @@ func (x *Doorbell) GetDepth() uint32 {
 // Heartbeat tells an idle shard from one that is cut off.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shards whose leader has not confirmed a quorum lately.
-	StaleShards   []uint32 `protobuf:"varint,1,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
+	// The shards whose leader has not confirmed a quorum lately, or in which the stream has fallen behind.
+	StaleShards []uint32 `protobuf:"varint,1,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
+	// The time from the start of the stream until stale_shards was determined. A heartbeat that arrives much
+	// later was queued on the way, and says nothing about the present.
+	ElapsedMs     uint64 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1601,6 +1604,13 @@ func (x *Heartbeat) GetStaleShards() []uint32 {
 		return x.StaleShards
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetElapsedMs() uint64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
 }
 
 type WatchResponse struct {
@@ -2510,9 +2520,11 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"prior_root\x18\x04 \x01(\fR\tpriorRoot\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x16\n" +
 	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05depth\x18\a \x01(\rR\x05depth\".\n" +
+	"\x05depth\x18\a \x01(\rR\x05depth\"M\n" +
 	"\tHeartbeat\x12!\n" +
-	"\fstale_shards\x18\x01 \x03(\rR\vstaleShards\"z\n" +
+	"\fstale_shards\x18\x01 \x03(\rR\vstaleShards\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"z\n" +
 	"\rWatchResponse\x123\n" +
 	"\tdoorbells\x18\x01 \x03(\v2\x15.rootdiff.v1.DoorbellR\tdoorbells\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\"\xdf\x01\n" +

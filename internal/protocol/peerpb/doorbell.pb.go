@@ -109,9 +109,11 @@ type FeedFrame struct {
 	States []*ReplicaState `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
 	// The relay_clock_us of the latest request plus the time since that request arrived. This is a lower
 	// bound of the relay's clock when the states were read, however long the frame is delayed.
-	RelayClockUs  int64 `protobuf:"varint,3,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayClockUs int64 `protobuf:"varint,3,opt,name=relay_clock_us,json=relayClockUs,proto3" json:"relay_clock_us,omitempty"`
+	// As in rootdiff.v1.Frame.
+	DepthHistories []byte `protobuf:"bytes,4,opt,name=depth_histories,json=depthHistories,proto3" json:"depth_histories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedFrame) Reset() {
@@ -163,6 +165,13 @@ func (x *FeedFrame) GetRelayClockUs() int64 {
 		return x.RelayClockUs
 	}
 	return 0
+}
+
+func (x *FeedFrame) GetDepthHistories() []byte {
+	if x != nil {
+		return x.DepthHistories
+	}
+	return nil
 }
 
 type ReplicaState struct {
@@ -244,11 +253,12 @@ const file_internal_protocol_peerpb_doorbell_proto_rawDesc = "" +
 	"\x11frame_interval_us\x18\x02 \x01(\rR\x0fframeIntervalUs\x122\n" +
 	"\x15heartbeat_interval_us\x18\x03 \x01(\rR\x13heartbeatIntervalUs\x12$\n" +
 	"\x0erelay_clock_us\x18\x04 \x01(\x03R\frelayClockUs\x12!\n" +
-	"\fis_collected\x18\x05 \x01(\bR\visCollected\"\x87\x01\n" +
+	"\fis_collected\x18\x05 \x01(\bR\visCollected\"\xb0\x01\n" +
 	"\tFeedFrame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x126\n" +
 	"\x06states\x18\x02 \x03(\v2\x1e.rootdiff.peer.v1.ReplicaStateR\x06states\x12$\n" +
-	"\x0erelay_clock_us\x18\x03 \x01(\x03R\frelayClockUs\"\x8f\x01\n" +
+	"\x0erelay_clock_us\x18\x03 \x01(\x03R\frelayClockUs\x12'\n" +
+	"\x0fdepth_histories\x18\x04 \x01(\fR\x0edepthHistories\"\x8f\x01\n" +
 	"\fReplicaState\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12\x1b\n" +

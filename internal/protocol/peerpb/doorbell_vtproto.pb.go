@@ -126,6 +126,13 @@ func (m *FeedFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DepthHistories) > 0 {
+		i -= len(m.DepthHistories)
+		copy(dAtA[i:], m.DepthHistories)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepthHistories)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.RelayClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayClockUs))
 		i--
@@ -263,6 +270,10 @@ func (m *FeedFrame) SizeVT() (n int) {
 	}
 	if m.RelayClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayClockUs))
+	}
+	l = len(m.DepthHistories)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -607,6 +618,37 @@ func (m *FeedFrame) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepthHistories", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DepthHistories = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
