@@ -16,5 +16,6 @@ var bootIDPath = "/proc/sys/kernel/random/boot_id"
 // marker that is restored together with the disk does not prove it current, even outside a tmpfs.
 func getMarkerPath(directory string, identity placement.Identity) string {
 	bootID, _ := os.ReadFile(bootIDPath)
+	directory, _ = filepath.Abs(directory) // The log stores the path for a run with another working directory.
 	return filepath.Join(directory, fmt.Sprintf("%x-%d-%x-%s", identity.ClusterID, identity.NodeID, identity.DiskID, strings.TrimSpace(string(bootID))))
 }

@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -223,6 +224,7 @@ func (n *node) start(ctx context.Context) (err error) {
 func (n *node) openLog(hadIdentity bool) (err error) {
 	n.log, err = raftlog.Open(raftlog.Config{
 		FS: n.fs, Directory: n.getPath(logDirectory), MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity), Logger: n.logger,
+		AttachmentID: cmp.Or(getAttachmentID(n.getPath(logDirectory)), getAttachmentID(n.config.DataDirectory)), IsSoleCopy: n.agent.GetReplicaCount() == 1,
 	})
 	if errors.Is(err, raftlog.ErrDamaged) {
 		return n.newLostLogError(err)

@@ -70,14 +70,21 @@ func (n *node) handleLogFailure(err error) {
 	n.fail(err)
 }
 
-// runLogScrub verifies the log twice per scrub period. An idle node keeps the same file for months.
+// runLogScrub verifies the log twice per scrub period, since an idle node keeps the same file for months. The first
+// pass follows the start, which has read only the indexes of the older files.
 func (n *node) runLogScrub(ctx context.Context) {
-	const fileInterval = 100 * time.Millisecond
-	for number := uint64(0); wait.Sleep(ctx, fileInterval) && (number > 0 || wait.Sleep(ctx, n.config.ScrubPeriod/2)); {
+	const fileInterval, maxStartDelay = 100 * time.Millisecond, time.Minute
+	for number, delay := uint64(0), min(n.config.ScrubPeriod/2, maxStartDelay); wait.Sleep(ctx, delay); {
 		var err error
 		number, err = n.log.VerifyFile(number + 1)
-		if errors.Is(err, raftlog.ErrDamaged) {
+		if err != nil && n.log.GetFailure() != nil {
 			n.handleLogFailure(err)
+		} else if err != nil {
+			n.logger.Warn("could not verify a log file", "file", number, "error", err)
+		}
+		delay = fileInterval
+		if number == 0 {
+			delay = max(n.config.ScrubPeriod/2, fileInterval)
 		}
 	}
 }

@@ -19,6 +19,8 @@ var (
 	// ErrUnsupportedVersion is wrapped when a file has an unknown format version.
 	// The directory is intact and must not be discarded.
 	ErrUnsupportedVersion = errors.New("unsupported write-ahead log version")
+	// ErrRolledBack is wrapped when Config.IsSoleCopy is set and the log lacks a frame that was durable.
+	ErrRolledBack = errors.New("the data directory was replaced by an older copy")
 	// ErrClosed is the result of operations after Close.
 	ErrClosed = errors.New("write-ahead log is closed")
 )
@@ -49,6 +51,12 @@ type Config struct {
 	// MarkerPath names the sync marker: a file outside the data directory, on
 	// tmpfs, that is never copied or restored. Open creates its parent directory.
 	MarkerPath string
+	// AttachmentID changes whenever the volume of Directory is attached to this machine, and is empty if unknown.
+	// A marker of another attachment proves nothing, since the volume may have run elsewhere meanwhile.
+	AttachmentID string
+	// IsSoleCopy means that no other node can replace lost entries. Open then fails with ErrRolledBack, and keeps the
+	// marker, if that names a frame which the log lacks.
+	IsSoleCopy bool
 	Logger     *slog.Logger
 
 	// CacheBytes is the length of the log suffix whose entries stay in memory.

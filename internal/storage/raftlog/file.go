@@ -29,7 +29,8 @@ const (
 	maxPrewriteBytes = 4 << 20
 )
 
-// logFile is an open file of the log. It is immutable once it is in Log.files.
+// logFile is an open file of the log. It is immutable once it is in Log.files, except that replaceFile changes
+// handle while it holds maintenanceMutex, syncMutex and readMutex.
 type logFile struct {
 	handle  vfs.File
 	lineage uint64 // random; chosen when the log is created

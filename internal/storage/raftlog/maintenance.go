@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -194,12 +195,14 @@ func (log *Log) releaseFile(file *logFile) error {
 		return err
 	}
 	if len(log.freeFiles) < maxFreeFileCount {
-		log.freeFiles = append(log.freeFiles, freeFile{file.number, info.Size()})
 		err = fs.Rename(path, log.getPath(file.number, freeSuffix))
+		if err == nil {
+			log.freeFiles = append(log.freeFiles, freeFile{file.number, info.Size()})
+		}
 	} else {
 		err = fs.Remove(path)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return fsync.SyncDirectory(fs, log.config.Directory)

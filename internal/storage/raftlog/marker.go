@@ -1,10 +1,7 @@
 package raftlog
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,14 +22,7 @@ type frameIdentity struct {
 
 // readMarker returns the zero identity if the marker is absent or invalid.
 func (log *Log) readMarker() (frameIdentity, error) {
-	handle, err := log.config.MarkerFS.Open(log.config.MarkerPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return frameIdentity{}, nil
-	} else if err != nil {
-		return frameIdentity{}, err
-	}
-	defer handle.Close()
-	data, err := io.ReadAll(handle)
+	data, err := readOptionalFile(log.config.MarkerFS, log.config.MarkerPath)
 	if err != nil || len(data) != markerBytes || !hasTrailingChecksum(data) || getField(data, 0) != formatVersion {
 		return frameIdentity{}, err
 	}

@@ -58,13 +58,20 @@ type recovery struct {
 }
 
 func (log *Log) recoverState() error {
+	if err := log.eraseFormerMarker(); err != nil {
+		return err
+	}
 	marker, err := log.readMarker()
 	if err != nil {
 		return fmt.Errorf("read sync marker: %w", err)
 	}
-	numbers, err := log.listFiles()
+	wasReattached, err := log.wasReattached()
 	if err != nil {
 		return err
+	}
+	numbers, err := log.listFiles()
+	if err != nil {
+		return classifyReadError(err)
 	}
 	prefetcher := filePrefetcher{log: log}
 	defer prefetcher.readers.Wait()
@@ -90,8 +97,11 @@ func (log *Log) recoverState() error {
 	switch {
 	case log.lastFrame.header.sequence == 0:
 		log.diskState = Empty
-	case marker.header.sequence != 0 && (marker == log.lastFrame || marker == replay.previousFrame):
+	case marker.header.sequence != 0 && (marker == log.lastFrame || marker == replay.previousFrame) && !wasReattached:
 		log.diskState = Current
+	case log.config.IsSoleCopy && marker != log.lastFrame && marker.lineage == log.lastFrame.lineage && marker.header.sequence >= log.lastFrame.header.sequence:
+		return fmt.Errorf("%w: the log ends at frame %d, and lacks frame %d of the sync marker. No other replica has the later writes. "+
+			"Attach the current data directory, or accept their loss by deleting %s", ErrRolledBack, log.lastFrame.header.sequence, marker.header.sequence, log.config.MarkerPath)
 	default:
 		log.diskState = PossiblyOld
 	}
@@ -101,7 +111,7 @@ func (log *Log) recoverState() error {
 	if err := log.openMarker(); err != nil {
 		return fmt.Errorf("open sync marker: %w", err)
 	}
-	return nil
+	return log.recordAttachment()
 }
 
 // listFiles returns the sorted numbers of the log files, and collects the free files.
@@ -150,7 +160,7 @@ func (replay *recovery) replayFile(number uint64) error {
 	log := replay.log
 	handle, err := log.config.FS.OpenReadWrite(log.getPath(number, logSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return classifyReadError(err)
 	}
 	// A file can hold frames only if it is the first or its predecessor is sealed.
 	reachable := len(log.files) == 0 || (log.lastFrame.header.sealed && log.lastFrame.fileNumber == number-1)
