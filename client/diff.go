@@ -250,7 +250,7 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 	if err := wire.ValidateShard(options.Shard, cluster.shardCount); err != nil {
 		return err
 	}
-	reader := diffReader{cluster: cluster, selection: selection, shard: options.Shard}
+	reader := diffReader{cluster: cluster, selection: selection, shard: options.Shard, includesRevertedKeys: options.RevertedKeys}
 	if _, err := reader.seek(options.From); err != nil {
 		return err
 	}

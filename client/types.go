@@ -162,6 +162,8 @@ type DiffOptions struct {
 	Prefixes  [][]byte
 	KeysOnly  bool
 	OldValues bool
+	// RevertedKeys also returns the keys that changed and changed back: as an update, or as a delete if the key is absent.
+	RevertedKeys bool
 	// ReuseBytes makes a page's Changes, keys and values valid only until the handler returns, so that a long diff
 	// allocates almost nothing. It is off by default because a retained slice would be overwritten. Turn it
 	// on if the handler copies or encodes what it keeps. See journal/interfaces.md.

@@ -21,8 +21,8 @@ func init() { addCommand(newExportCommand) }
 
 type exportFlags struct {
 	transfer.ExportOptions
-	prefixes        []string
-	resume, isForce bool
+	prefixes []string
+	resume   bool
 }
 
 func newExportCommand(global *globalFlags) *cobra.Command {
@@ -50,7 +50,7 @@ func newExportCommand(global *globalFlags) *cobra.Command {
 	flags.StringArrayVar(&options.prefixes, "prefix", nil, "only keys with this prefix; may be repeated")
 	flags.UintVar(&options.RecordsPerSecond, "rate", 0, "maximum records per second; 0 means no limit")
 	flags.BoolVar(&options.resume, "resume", false, "continue an interrupted export to FILE, if there is one")
-	flags.BoolVar(&options.isForce, "force", false, "replace FILE if it exists")
+	flags.BoolVar(&options.Overwrite, "force", false, "replace FILE if it exists")
 	addHexFlag(command)
 	return command
 }
@@ -86,7 +86,7 @@ func runExport(ctx context.Context, command *dataCommand, path string, options e
 	}
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return newUsageError("%s is not a regular file; leave out FILE to write to standard output", path)
-	} else if err == nil && !options.isForce {
+	} else if err == nil && !options.Overwrite {
 		return newUsageError("%s exists; pass --force to replace it", path)
 	}
 	result, err := transfer.ExportFile(ctx, command.client, path, options.resume, options.ExportOptions)

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -70,6 +74,49 @@ func formatElapsed(startedAt time.Time) string {
 	return formatMilliseconds(time.Since(startedAt).Milliseconds())
 }
 
+// unmodifiedFileReader fails instead of returning bytes that may differ from those that file had at initialInfo.
+type unmodifiedFileReader struct {
+	file        *os.File
+	initialInfo os.FileInfo
+}
+
+func (r unmodifiedFileReader) Read(buffer []byte) (int, error) {
+	byteCount, readErr := r.file.Read(buffer)
+	info, err := r.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	if info.Size() != r.initialInfo.Size() || !info.ModTime().Equal(r.initialInfo.ModTime()) {
+		return 0, fmt.Errorf("%s: %w (%d bytes at the start, %d now)", r.file.Name(), errInputModified, r.initialInfo.Size(), info.Size())
+	}
+	return byteCount, readErr
+}
+
+var errInputModified = errors.New("the file was modified during the import")
+
+// startImportUndo sets options.Undo and options.undoPath, unless the import has no undo file.
+func startImportUndo(ctx context.Context, command *dataCommand, path string, options *importFlags) error {
+	if options.undoPath == os.DevNull {
+		return nil
+	}
+	roots, err := command.listCurrentRoots(ctx)
+	if errors.Is(err, client.ErrPermissionDenied) && options.undoPath == "" {
+		fmt.Fprintln(command.ErrOrStderr(), "rootdiff: the credential lacks the read right, so the starting roots are unknown and this import cannot be undone")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	run := transfer.UndoRun{Command: fmt.Sprintf("import %q", path), IfAbsent: options.IfAbsent, Shards: roots}
+	if options.resume {
+		run.ResumedPath, err = filepath.Abs(path)
+		if err != nil {
+			return err
+		}
+	}
+	options.undoPath, options.Undo, err = command.createUndoFile(options.undoPath, run)
+	return err
+}
+
 func runImport(ctx context.Context, command *dataCommand, path string, options *importFlags) (result transfer.ImportResult, err error) {
 	if options.StartLine < 1 {
 		return result, newUsageError("--start-line is %d, expected at least 1", options.StartLine)
@@ -95,9 +142,14 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	progress := newProgressBar(command.ErrOrStderr())
 	defer progress.clear()
 	var lastLine int64
+	var input io.Reader = file
+	if isSeekable {
+		input = unmodifiedFileReader{file, info}
+	}
+	checksum := xxhash.New()
 	if isSeekable || options.isDryRun {
 		start, _ := file.Seek(0, io.SeekCurrent) // Standard input may be a file that is partly read.
-		err := recordfile.Read(ctx, file, options.Options, func(entries []recordfile.Entry) error {
+		err := recordfile.Read(ctx, io.TeeReader(input, checksum), options.Options, func(entries []recordfile.Entry) error {
 			result.RecordCount += int64(len(entries))
 			if len(entries) > 0 {
 				lastLine = entries[len(entries)-1].Line
@@ -118,18 +170,8 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		}
 	}
 	progress.clear()
-	roots, err := command.listCurrentRoots(ctx)
-	if errors.Is(err, client.ErrPermissionDenied) && options.undoPath == "" {
-		fmt.Fprintln(command.ErrOrStderr(), "rootdiff: the credential lacks the read right, so the starting roots are unknown and this import cannot be undone")
-	} else if err != nil {
+	if err := startImportUndo(ctx, command, path, options); err != nil {
 		return result, err
-	} else {
-		undoFile, undoWriter, err := command.createUndoFile(options.undoPath, roots)
-		if err != nil {
-			return result, err
-		}
-		defer undoFile.Close()
-		options.Undo, options.undoPath = undoWriter, undoFile.Name()
 	}
 	var reportedCount int64
 	options.OnProgress = func(result transfer.ImportResult) error {
@@ -138,13 +180,19 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		return nil
 	}
 	if options.resume {
-		result, err = transfer.ResumeImport(ctx, command.client, file, path, options.ImportOptions)
+		result, err = transfer.ResumeImport(ctx, command.client, input, path, checksum.Sum64(), options.ImportOptions)
 	} else {
-		result, err = transfer.Import(ctx, command.client, file, options.ImportOptions)
+		result, err = transfer.Import(ctx, command.client, input, options.ImportOptions)
 	}
+	if err == nil && isSeekable && path != "-" {
+		err = transfer.RemoveImportState(path)
+	}
+	err = cmp.Or(err, options.Undo.Close(err == nil))
 	switch {
 	case err == nil || result.NextLine == 0:
 		return result, err
+	case errors.Is(err, errInputModified):
+		return result, fmt.Errorf("%w; %d records of its earlier content are imported", err, result.RecordCount)
 	case options.resume:
 		return result, fmt.Errorf("%w; the lines before %d are imported, run the command again to continue", err, result.NextLine)
 	}

@@ -1,16 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
@@ -40,33 +44,44 @@ func (c *dataCommand) listCurrentRoots(ctx context.Context) ([]transfer.ShardCur
 	return transfer.NewShardCursors(roots), err
 }
 
-// createUndoFile starts the undo file of a bulk write and names it on standard error. It replaces no regular file.
-func (c *dataCommand) createUndoFile(path string, roots []transfer.ShardCursor) (file *os.File, writer *transfer.UndoWriter, err error) {
+// createUndoFile starts a run in the undo file of a bulk write, names that file on standard error and returns its path.
+// The writer is nil for os.DevNull.
+func (c *dataCommand) createUndoFile(path string, run transfer.UndoRun) (_ string, _ *transfer.UndoWriter, err error) {
+	var file *os.File
 	switch path {
 	case "":
 		file, err = os.CreateTemp("", "rootdiff-*.undo")
 	case os.DevNull:
-		file, err = os.OpenFile(path, os.O_WRONLY, 0)
+		return path, nil, nil
 	default:
-		file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	}
 	if err != nil {
-		return nil, nil, newUsageError("--undo-file: %v", err)
+		return "", nil, newUsageError("--undo-file: %v", err)
 	}
-	writer, err = transfer.NewUndoWriter(file, roots)
+	writer, err := transfer.NewUndoWriter(file, run)
 	if err != nil {
-		return nil, nil, errors.Join(err, file.Close())
+		return "", nil, errors.Join(fmt.Errorf("--undo-file %s: %w", file.Name(), err), file.Close())
 	}
-	if path != os.DevNull {
-		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: the starting roots are in %[1]s; to revert, run: rootdiff undo %[1]s\n", file.Name())
-	}
-	return file, writer, nil
+	fmt.Fprintf(c.ErrOrStderr(), "rootdiff: the starting roots are in %[1]s; to revert, run: rootdiff undo %[1]s\n", file.Name())
+	return file.Name(), writer, nil
+}
+
+// rewriteJob is a rewrite with what its own undo file needs.
+type rewriteJob struct {
+	*transfer.Rewrite
+	// run holds the roots at the start of the command.
+	run transfer.UndoRun
+	// revertedRuns holds the runs that an undo reverts.
+	revertedRuns []*transfer.UndoRun
 }
 
 // rewriteSummary is the output of a rewrite.
 type rewriteSummary struct {
 	transfer.RewriteResult
 	UndoPath string `json:"undo_file,omitempty"`
+
+	unrestorableCount int64
 }
 
 func (c *dataCommand) countWrites(ctx context.Context, rewrite *transfer.Rewrite) (int64, error) {
@@ -82,34 +97,42 @@ func (c *dataCommand) countWrites(ctx context.Context, rewrite *transfer.Rewrite
 }
 
 // applyRewrite takes a totalCount of 0 if that is unknown.
-func (c *dataCommand) applyRewrite(ctx context.Context, rewrite *transfer.Rewrite, flags *rewriteFlags, totalCount int64) (summary rewriteSummary, _ error) {
-	roots, err := c.listCurrentRoots(ctx)
+func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flags *rewriteFlags, totalCount int64) (summary rewriteSummary, _ error) {
+	for _, run := range rewrite.revertedRuns {
+		if run.ResumedPath == "" {
+			continue
+		}
+		if err := transfer.RemoveImportState(run.ResumedPath); err != nil {
+			return summary, fmt.Errorf("remove the progress of the reverted import: %w", err)
+		}
+	}
+	undoPath, undoWriter, err := c.createUndoFile(flags.undoPath, rewrite.run)
 	if err != nil {
 		return summary, err
 	}
-	undoFile, undoWriter, err := c.createUndoFile(flags.undoPath, roots)
-	if err != nil {
-		return summary, err
-	}
-	defer undoFile.Close()
 	progress := newProgressBar(c.ErrOrStderr())
 	defer progress.clear()
 	var sentCount atomic.Int64
-	summary.UndoPath = undoFile.Name()
-	summary.RewriteResult, err = rewrite.Apply(ctx, transfer.RewriteOptions{RecordsPerSecond: flags.recordsPerSecond, Undo: undoWriter, OnProgress: func(writeCount int) {
+	var unrestorableCount atomic.Int64
+	summary.UndoPath = undoPath
+	summary.RewriteResult, err = rewrite.Apply(ctx, transfer.RewriteOptions{RecordsPerSecond: flags.recordsPerSecond, Undo: undoWriter, StartRoots: rewrite.run.Shards, OnProgress: func(writeCount int) {
 		progress.addRecords("writing", int64(writeCount), computeFraction(sentCount.Add(int64(writeCount)), totalCount))
+	}, OnUnrestorable: func(key []byte) {
+		unrestorableCount.Add(1)
+		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: not reverted: %s\n", c.appendText(nil, key))
 	}})
-	return summary, err
+	summary.unrestorableCount = unrestorableCount.Load()
+	return summary, cmp.Or(err, undoWriter.Close(err == nil))
 }
 
 // runRewrite applies rewrite. Without --force it first reads the diffs to count the writes, and asks for confirmation. warningFormat takes the count.
-func (c *dataCommand) runRewrite(ctx context.Context, rewrite *transfer.Rewrite, flags *rewriteFlags, warningFormat, pastVerb string) (err error) {
+func (c *dataCommand) runRewrite(ctx context.Context, rewrite rewriteJob, flags *rewriteFlags, warningFormat, pastVerb string) (err error) {
 	if flags.isDryRun {
-		return c.printRewrite(ctx, rewrite)
+		return c.printRewrite(ctx, rewrite.Rewrite)
 	}
 	var totalCount int64
 	if !flags.isForced {
-		totalCount, err = c.countWrites(ctx, rewrite)
+		totalCount, err = c.countWrites(ctx, rewrite.Rewrite)
 		if err == nil && totalCount > 0 {
 			err = confirmAction(c.Command, warningFormat, totalCount)
 		}
@@ -117,14 +140,23 @@ func (c *dataCommand) runRewrite(ctx context.Context, rewrite *transfer.Rewrite,
 			return err
 		}
 	}
-	var summary rewriteSummary
-	if flags.isForced || totalCount > 0 {
-		summary, err = c.applyRewrite(ctx, rewrite, flags, totalCount)
-		if err != nil && summary.UndoPath != "" {
-			return fmt.Errorf("%w; %s at least %d keys, run the command again to continue", err, pastVerb, summary.ChangedCount)
-		} else if err != nil {
-			return err
-		}
+	isEmpty := !flags.isForced && totalCount == 0
+	if isEmpty {
+		flags.undoPath = os.DevNull
+	}
+	summary, err := c.applyRewrite(ctx, rewrite, flags, totalCount)
+	switch {
+	case err != nil && summary.UndoPath == "":
+		return err
+	case errors.Is(err, client.ErrResnapshotRequired) || errors.Is(err, client.ErrPermissionDenied):
+		return fmt.Errorf("%w; %s at least %d keys", err, pastVerb, summary.ChangedCount)
+	case err != nil:
+		return fmt.Errorf("%w; %s at least %d keys, run the command again to continue", err, pastVerb, summary.ChangedCount)
+	case summary.unrestorableCount > 0:
+		return apierror.New(apierror.ConditionFailed, "%s %d keys; %d others keep the imported value, because another writer created them during the import and the starting roots lack that value",
+			pastVerb, summary.ChangedCount, summary.unrestorableCount)
+	case isEmpty:
+		summary.UndoPath = ""
 	}
 	if c.isJSON() {
 		return writeJSON(c.stdout, summary)
@@ -165,7 +197,8 @@ func deletePrefix(ctx context.Context, command *dataCommand, prefixText string, 
 	if err != nil {
 		return err
 	}
-	return command.runRewrite(ctx, transfer.NewPrefixDeletion(command.client, roots, parsed[0]), flags, "This deletes %d keys.", "deleted")
+	job := rewriteJob{Rewrite: transfer.NewPrefixDeletion(command.client, roots, parsed[0]), run: transfer.UndoRun{Command: fmt.Sprintf("del --prefix %q", parsed[0]), Shards: roots}}
+	return command.runRewrite(ctx, job, flags, "This deletes %d keys.", "deleted")
 }
 
 func readUndoFile(path string) (*transfer.UndoFile, error) {
@@ -194,6 +227,12 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff undo parcels.undo\n  rootdiff undo before.json --until after.json --prefix parcels/ --dry-run",
 		Args:    cobra.ExactArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
+			if slices.Contains(prefixTexts, "") {
+				return newUsageError("--prefix is empty, which would select every key")
+			}
+			if command.Flags().Changed("until") && untilPath == "" {
+				return newUsageError("--until is empty, expected a file")
+			}
 			prefixes, err := command.parseArguments(prefixTexts...)
 			if err != nil {
 				return err
@@ -208,7 +247,11 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 			if err := command.useBulkTimeout(ctx); err != nil {
 				return err
 			}
-			endRoots, err := command.readEndRoots(ctx, untilPath)
+			currentRoots, err := command.listCurrentRoots(ctx)
+			if err != nil {
+				return err
+			}
+			endRoots, err := readEndRoots(untilPath, currentRoots)
 			if err != nil {
 				return err
 			}
@@ -216,7 +259,8 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return command.runRewrite(ctx, rewrite, &flags, "This reverts %d keys.", "reverted")
+			job := rewriteJob{rewrite, transfer.UndoRun{Command: fmt.Sprintf("undo %q", arguments[0]), Shards: currentRoots}, file.Runs}
+			return command.runRewrite(ctx, job, &flags, "This reverts %d keys.", "reverted")
 		}),
 	}
 	command.Flags().StringArrayVar(&prefixTexts, "prefix", nil, "only keys with this prefix; repeatable")
@@ -227,13 +271,13 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 }
 
 // readEndRoots returns the roots in path, or the current ones if path is empty.
-func (c *dataCommand) readEndRoots(ctx context.Context, path string) ([]transfer.ShardCursor, error) {
+func readEndRoots(path string, currentRoots []transfer.ShardCursor) ([]transfer.ShardCursor, error) {
 	if path == "" {
-		return c.listCurrentRoots(ctx)
+		return currentRoots, nil
 	}
 	file, err := readUndoFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return file.Shards, nil
+	return file.Runs[0].Shards, nil
 }

@@ -60,6 +60,8 @@ func newDeleteCommand(global *globalFlags) *cobra.Command {
 		switch {
 		case len(arguments) == 1 && flags.isDryRun:
 			return newUsageError("--dry-run needs --prefix, not a KEY")
+		case len(arguments) == 1 && flags.undoPath != "" && flags.undoPath != os.DevNull:
+			return newUsageError("--undo-file needs --prefix, not a KEY")
 		case len(arguments) == 1 && !command.Flags().Changed("prefix"):
 			return deleteKey(command, arguments)
 		case len(arguments) == 1 || !command.Flags().Changed("prefix"):

@@ -4,6 +4,7 @@ package atomicfile
 import (
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -38,8 +39,36 @@ func Commit(file *os.File, path string) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// CommitNew is Commit, but fails with fs.ErrExist if path exists.
+func CommitNew(file *os.File, path string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if os.Link(file.Name(), path) == nil {
+		return Remove(file.Name())
+	}
+	// On a file system without hard links, such as FAT, the check and the rename are separate steps.
+	if _, err := os.Lstat(path); err == nil {
+		return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	}
+	return Commit(file, path)
+}
+
+// Remove durably removes path.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(path string) error {
 	// Package fsync is not used, because it would add Pebble to the modules that import this package.
-	directory, err := os.Open(filepath.Dir(path))
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +35,8 @@ type ExportOptions struct {
 	Format           recordfile.Format
 	Prefixes         [][]byte
 	RecordsPerSecond uint
+	// Overwrite lets ExportFile replace an existing file.
+	Overwrite bool
 	// OnProgress, if set, is called after each page.
 	OnProgress func(*ExportProgress)
 }
@@ -122,6 +126,8 @@ func continueExport(ctx context.Context, store *client.Client, output io.Writer,
 		rpc.RecycleBuffer(page.data)
 		progress.Cursor = page.cursor
 		if page.isLast {
+			// The last page's cursor has the export's filter, so it refuses a wider one.
+			progress.Shards[progress.NextShard].Cursor = page.cursor
 			progress.NextShard, progress.Cursor, queues = progress.NextShard+1, "", queues[1:]
 		}
 		if options.OnProgress != nil {
@@ -217,7 +223,9 @@ func ExportFile(ctx context.Context, store *client.Client, path string, resume b
 			lastSave <- err
 			return err
 		}
-		go func(current state[exportJob, ExportProgress]) { lastSave <- saveState(current) }(saved)
+		current := saved
+		current.Progress.Shards = slices.Clone(progress.Shards)
+		go func() { lastSave <- saveState(current) }()
 		return nil
 	})
 	// A failed sync may have dropped written data, which a later sync would not report.
@@ -227,8 +235,14 @@ func ExportFile(ctx context.Context, store *client.Client, path string, resume b
 	if err != nil {
 		return progress, errors.Join(err, saveState(saved))
 	}
-	if err := atomicfile.Commit(file, path); err != nil {
+	commit := atomicfile.CommitNew
+	if options.Overwrite {
+		commit = atomicfile.Commit
+	}
+	if err := commit(file, path); errors.Is(err, fs.ErrExist) {
+		return progress, apierror.New(apierror.InvalidArgument, "%s was created during the export; move it, or pass --force to replace it", path)
+	} else if err != nil {
 		return progress, err
 	}
-	return progress, os.Remove(statePath)
+	return progress, atomicfile.Remove(statePath)
 }

@@ -5,17 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
@@ -59,7 +56,7 @@ type ImportResult struct {
 	NextLine int64 `json:"next_line"`
 }
 
-// writeGroup tracks consecutive records, whose writes share one callback.
+// writeGroup tracks consecutive records.
 type writeGroup struct {
 	recordCount, lastLine int64
 	byteCount             int
@@ -70,14 +67,18 @@ type writeGroup struct {
 	isIncomplete                atomic.Bool
 }
 
-// importer collects records into groups and issues them. One goroutine uses it.
+// importer collects records into groups and issues them.
 type importer struct {
-	store   *client.Client
-	option  client.WriteOption
-	undo    *UndoWriter
-	limiter *rate.Limiter
-	fail    func(error)
-	issued  chan<- *writeGroup
+	store      *client.Client
+	option     client.WriteOption
+	ifAbsent   bool
+	undo       *UndoWriter
+	limiter    *rate.Limiter
+	fail       func(error)
+	issued     chan<- *writeGroup
+	hasWritten atomic.Bool
+
+	mutex sync.Mutex // Guards the fields below.
 	// group is not issued yet. entriesByShard holds its records, in file order.
 	group          *writeGroup
 	entriesByShard [][]*recordfile.Entry
@@ -108,6 +109,9 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 		isComplete := true
 		for group := range issued {
 			group.pending.Wait()
+			if err := options.Undo.syncRecords(); err != nil {
+				cancel(err)
+			}
 			isComplete = isComplete && !group.isIncomplete.Load()
 			if !isComplete {
 				continue
@@ -122,25 +126,44 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 		}
 	})
 
-	writer := importer{store: store, option: option, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
+	writer := importer{store: store, option: option, ifAbsent: options.IfAbsent, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
 		entriesByShard: make([][]*recordfile.Entry, topology.ShardCount)}
+	readDone := make(chan struct{})
+	go func() {
+		defer close(issued)
+		writer.issueAgedGroups(ctx, readDone)
+	}()
 	err = recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
 		for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
 			if entries[index].Line >= options.StartLine {
 				writer.addEntry(ctx, &entries[index])
 			}
 		}
-		if writer.group != nil && time.Since(writer.group.startedAt) >= maxGroupAge {
-			writer.issueGroup(ctx)
-		}
 		return nil
 	})
-	if writer.group != nil {
-		writer.issueGroup(ctx)
-	}
-	close(issued)
+	close(readDone)
 	collector.Wait()
-	return result, cmp.Or(context.Cause(ctx), err)
+	return result, markPartialFailure(cmp.Or(context.Cause(ctx), err), writer.hasWritten.Load())
+}
+
+// issueAgedGroups enforces maxGroupAge, also while the input is idle. It issues the last group when readDone is closed.
+func (i *importer) issueAgedGroups(ctx context.Context, readDone <-chan struct{}) {
+	ticker := time.NewTicker(maxGroupAge / 4)
+	defer ticker.Stop()
+	for isLast := false; !isLast; {
+		select {
+		case <-ticker.C:
+		case <-readDone:
+			isLast = true
+		}
+		i.mutex.Lock()
+		if i.group != nil && (isLast || time.Since(i.group.startedAt) >= maxGroupAge) {
+			i.issueGroup(ctx)
+		}
+		i.mutex.Unlock()
+	}
 }
 
 func (i *importer) addEntry(ctx context.Context, entry *recordfile.Entry) {
@@ -172,97 +195,79 @@ func (i *importer) issueGroup(ctx context.Context) {
 	}
 	i.group = nil
 	i.issued <- group
-}
-
-// issueShards works in parallel, because one goroutine that hashes and issues every record limits the import.
-func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
-	var issuers errgroup.Group
-	for shards := range slices.Chunk(i.entriesByShard, len(i.entriesByShard)/issuerCount+1) {
-		issuers.Go(func() error {
-			for _, entries := range shards {
-				if err := i.issueEntries(ctx, group, entries); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	// If a write failed and a later one to its key applied, a resumed import could not make the first line win.
+	// So at most one write per key is in flight: a group has distinct keys, and ends before the next one starts.
+	if i.ifAbsent {
+		group.pending.Wait()
 	}
-	return issuers.Wait()
 }
 
-// issueEntries starts the writes of one shard.
-func (i *importer) issueEntries(ctx context.Context, group *writeGroup, entries []*recordfile.Entry) error {
-	err := i.undo.recordWrites(len(entries), func(index int) fingerprint {
-		return computeFingerprint(entries[index].Key, entries[index].Value, false)
-	})
-	if err != nil {
+func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
+	if i.ifAbsent {
+		i.skipRepeatedKeys(group)
+	}
+	i.visitEntries(func(entry *recordfile.Entry) { i.undo.addRecord(recordIntent, entry.Key, entry.Value, false) })
+	if err := i.undo.syncRecords(); err != nil {
 		return err
 	}
-	onWritten := func(result client.WriteResult, err error) {
-		switch {
-		case errors.Is(err, client.ErrConditionFailed):
-			group.skippedCount.Add(1)
-		case err != nil:
-			group.isIncomplete.Store(true)
-			i.fail(err)
-		case result.Replaced:
-			group.replacedCount.Add(1)
-		}
-		group.pending.Done()
-	}
-	for _, entry := range entries {
+	i.visitEntries(func(entry *recordfile.Entry) {
+		onWritten := func(result client.WriteResult, err error) { i.finishWrite(group, entry, result, err) }
 		group.pending.Add(1)
 		if err := i.store.PutAsync(ctx, entry.Key, entry.Value, onWritten, i.option); err != nil {
-			group.pending.Done()
-			return err
+			onWritten(client.WriteResult{}, err)
 		}
-	}
+	})
 	return nil
 }
 
-type importJob struct {
-	ClusterID      string `json:"cluster_id"`
-	FileBytes      int64  `json:"file_bytes"`
-	ModifiedUnixNs int64  `json:"modified_unix_ns"`
+// skipRepeatedKeys keeps only the first record of each key in the current group.
+func (i *importer) skipRepeatedKeys(group *writeGroup) {
+	isSeen := make(map[string]bool, group.recordCount)
+	for shard, entries := range i.entriesByShard {
+		i.entriesByShard[shard] = slices.DeleteFunc(entries, func(entry *recordfile.Entry) bool {
+			isRepeated := isSeen[string(entry.Key)]
+			isSeen[string(entry.Key)] = true
+			return isRepeated
+		})
+	}
+	group.skippedCount.Add(group.recordCount - int64(len(isSeen)))
 }
 
-// ResumeImport is Import for input that comes from the file at path. It records its progress next to
-// that file, continues where an earlier call stopped, and removes the record when it succeeds.
-func ResumeImport(ctx context.Context, store *client.Client, input io.Reader, path string, options ImportOptions) (ImportResult, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return ImportResult{}, err
-	}
-	topology, err := store.GetTopology(ctx)
-	if err != nil {
-		return ImportResult{}, err
-	}
-	statePath := path + stateSuffix
-	saved := state[importJob, int64]{stateVersion, importJob{client.ClusterID(topology.ClusterId).String(), info.Size(), info.ModTime().UnixNano()}, options.StartLine}
-	if _, err := saved.load(statePath); err != nil {
-		return ImportResult{}, err
-	}
-	if err := atomicfile.WriteJSON(statePath, saved); err != nil {
-		return ImportResult{}, err
-	}
-	savedAt, onProgress := time.Now(), options.OnProgress
-	options.StartLine = saved.Progress
-	options.OnProgress = func(result ImportResult) error {
-		if time.Since(savedAt) >= saveInterval {
-			savedAt, saved.Progress = time.Now(), result.NextLine
-			if err := atomicfile.WriteJSON(statePath, saved); err != nil {
-				return err
+// visitEntries visits each shard's records in file order. It works in parallel, because one goroutine that hashes
+// and issues every record limits the import.
+func (i *importer) visitEntries(visit func(*recordfile.Entry)) {
+	var issuers sync.WaitGroup
+	for shards := range slices.Chunk(i.entriesByShard, len(i.entriesByShard)/issuerCount+1) {
+		issuers.Go(func() {
+			for _, entries := range shards {
+				for _, entry := range entries {
+					visit(entry)
+				}
 			}
-		}
-		if onProgress == nil {
-			return nil
-		}
-		return onProgress(result)
+		})
 	}
-	result, err := Import(ctx, store, input, options)
-	if err != nil {
-		saved.Progress = result.NextLine
-		return result, errors.Join(err, atomicfile.WriteJSON(statePath, saved))
+	issuers.Wait()
+}
+
+func (i *importer) finishWrite(group *writeGroup, entry *recordfile.Entry, result client.WriteResult, err error) {
+	defer group.pending.Done()
+	outcome := recordUnknown
+	switch {
+	case errors.Is(err, client.ErrConditionFailed):
+		group.skippedCount.Add(1)
+	case err != nil:
+		group.isIncomplete.Store(true)
+		i.fail(err)
+	case result.Replaced:
+		group.replacedCount.Add(1)
+		outcome = recordReplaced
+	case i.option != client.WriteOption{}: // Without an option, a replacement is not reported.
+		outcome = recordCreated
 	}
-	return result, os.Remove(statePath)
+	if mayHaveChanged(result, err) {
+		i.hasWritten.Store(true)
+		i.undo.addRecord(outcome, entry.Key, nil, false)
+	} else {
+		i.undo.addRecord(recordNotApplied, entry.Key, entry.Value, false)
+	}
 }

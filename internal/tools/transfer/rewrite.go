@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -20,63 +20,67 @@ const rewriteShardConcurrency = 16
 // and Apply see the same changes.
 type Rewrite struct {
 	store *client.Client
-	diffs []client.DiffOptions
-	// isSelected is nil for all changes.
-	isSelected   func(*client.Change) bool
-	getOperation func(*client.Change) client.Operation
+	// stages apply in order, since several may write one key.
+	stages []rewriteStage
 }
+
+type rewriteStage struct {
+	diffs        []client.DiffOptions
+	getOperation func(*client.Change) (client.Operation, selection)
+}
+
+// selection says whether a change leads to a write.
+type selection uint8
+
+const (
+	changeSelected selection = iota
+	changeIgnored
+	// changeUnrestorable overwrote a value that no saved root holds.
+	changeUnrestorable
+)
 
 // NewPrefixDeletion deletes the keys that have prefix at roots, unless they have changed since: an undo could not restore such a change.
 func NewPrefixDeletion(store *client.Client, roots []ShardCursor, prefix []byte) *Rewrite {
-	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) client.Operation {
-		return client.Operation{Kind: client.OperationDelete, Key: change.Key, Condition: client.ConditionValueHash, ValueHash: tree.HashValue(change.Value)}
+	stage := rewriteStage{getOperation: func(change *client.Change) (client.Operation, selection) {
+		return client.Operation{Kind: client.OperationDelete, Key: change.Key, Condition: client.ConditionValueHash, ValueHash: tree.HashValue(change.Value)}, changeSelected
 	}}
 	for _, root := range roots {
-		rewrite.diffs = append(rewrite.diffs, client.DiffOptions{Shard: root.Shard, To: root.Cursor, Prefixes: [][]byte{prefix}})
+		stage.diffs = append(stage.diffs, client.DiffOptions{Shard: root.Shard, To: root.Cursor, Prefixes: [][]byte{prefix}})
 	}
-	return rewrite
+	return &Rewrite{store, []rewriteStage{stage}}
 }
 
-// NewUndo reverts the changes under prefixes from the roots of file to endRoots; if file has fingerprints,
-// only those among them. Each write is conditional on the key's state at endRoots.
-func NewUndo(store *client.Client, file *UndoFile, endRoots []ShardCursor, prefixes [][]byte) (*Rewrite, error) {
-	if !slices.EqualFunc(file.Shards, endRoots, func(start, end ShardCursor) bool { return start.Shard == end.Shard }) {
-		return nil, apierror.New(apierror.InvalidArgument, "the earlier roots list %d shards and the later ones %d, expected the same shards in the same order", len(file.Shards), len(endRoots))
-	}
-	rewrite := &Rewrite{store: store, getOperation: invertChange}
-	if file.HasFingerprints() {
-		rewrite.isSelected = file.containsWrite
-	}
-	for index, start := range file.Shards {
-		rewrite.diffs = append(rewrite.diffs, client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: endRoots[index].Cursor, Prefixes: prefixes, OldValues: true})
-	}
-	return rewrite, nil
-}
-
-func invertChange(change *client.Change) client.Operation {
-	operation := client.Operation{Kind: client.OperationPut, Key: change.Key, Value: change.OldValue, Condition: client.ConditionAbsent}
-	if change.Kind != client.ChangeDelete {
-		operation.Condition, operation.ValueHash = client.ConditionValueHash, tree.HashValue(change.Value)
-	}
-	if change.Kind == client.ChangeAdd {
-		operation.Kind, operation.Value = client.OperationDelete, nil
-	}
-	return operation
-}
+// operationVisitor receives the writes of one page. Their bytes are valid until it returns.
+type operationVisitor = func(context.Context, []client.Operation) error
 
 // Visit calls visit, concurrently, with the writes that Apply would make. Their bytes are valid until it returns.
-func (r *Rewrite) Visit(ctx context.Context, visit func(context.Context, []client.Operation) error) error {
+func (r *Rewrite) Visit(ctx context.Context, visit operationVisitor) error {
+	for _, stage := range r.stages {
+		if err := r.visitStage(ctx, stage, func(client.DiffOptions) operationVisitor { return visit }, func([]byte) {}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Rewrite) visitStage(ctx context.Context, stage rewriteStage, newVisitor func(client.DiffOptions) operationVisitor, onUnrestorable func(key []byte)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rewriteShardConcurrency)
-	for _, options := range r.diffs {
+	for _, options := range stage.diffs {
 		options.ReuseBytes = true
 		group.Go(func() error {
 			var operations []client.Operation
+			visit := newVisitor(options)
 			return r.store.Diff(ctx, options, func(page client.Page) error {
 				operations = operations[:0]
 				for index := range page.Changes {
-					if change := &page.Changes[index]; r.isSelected == nil || r.isSelected(change) {
-						operations = append(operations, r.getOperation(change))
+					operation, selected := stage.getOperation(&page.Changes[index])
+					switch selected {
+					case changeSelected:
+						operations = append(operations, operation)
+					case changeUnrestorable:
+						onUnrestorable(operation.Key)
+					case changeIgnored:
 					}
 				}
 				return visit(ctx, operations)
@@ -90,8 +94,13 @@ func (r *Rewrite) Visit(ctx context.Context, visit func(context.Context, []clien
 type RewriteOptions struct {
 	RecordsPerSecond uint
 	Undo             *UndoWriter
-	// OnProgress is called concurrently with the number of writes that were just sent.
+	// StartRoots holds the roots at the start of the command. A key that has changed since is skipped.
+	StartRoots []ShardCursor
+	// OnProgress is called concurrently with the number of writes that have just ended.
 	OnProgress func(writeCount int)
+	// OnUnrestorable is called concurrently with each key that an undo leaves alone because the import overwrote
+	// a value that another writer had created after the starting roots.
+	OnUnrestorable func(key []byte)
 }
 
 // RewriteResult counts acknowledged writes.
@@ -103,40 +112,83 @@ type RewriteResult struct {
 
 // Apply makes the writes. After an error, those that the result does not count may or may not have applied.
 func (r *Rewrite) Apply(ctx context.Context, options RewriteOptions) (RewriteResult, error) {
-	writeContext, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	var changedCount, skippedCount atomic.Int64
-	done := func(result client.WriteResult, err error) {
-		switch {
-		case err != nil && !errors.Is(err, client.ErrConditionFailed):
-			fail(err)
-		case err == nil && result.Changed:
-			changedCount.Add(1)
-		default:
-			skippedCount.Add(1)
+	writer := rewriteWriter{store: r.store, undo: options.Undo}
+	limiter := newLimiter(options.RecordsPerSecond)
+	var err error
+	for stageIndex := 0; stageIndex < len(r.stages) && err == nil; stageIndex++ {
+		err = r.visitStage(ctx, r.stages[stageIndex], func(diff client.DiffOptions) operationVisitor {
+			tracker := newChangeTracker(r.store, diff, options.StartRoots)
+			return func(ctx context.Context, operations []client.Operation) error {
+				for chunk := range slices.Chunk(operations, limiter.Burst()) {
+					unchanged, err := chunk, limiter.WaitN(ctx, len(chunk))
+					// A later stage must accept the keys that an earlier one has changed back.
+					if err == nil && stageIndex == 0 {
+						unchanged, err = tracker.removeChanged(ctx, chunk)
+					}
+					if err != nil {
+						return err
+					}
+					writer.skippedCount.Add(int64(len(chunk) - len(unchanged)))
+					if err := writer.writeChunk(ctx, unchanged); err != nil {
+						return err
+					}
+					options.OnProgress(len(chunk))
+				}
+				return nil
+			}
+		}, options.OnUnrestorable)
+	}
+	if err != nil {
+		err = markPartialFailure(cmp.Or(context.Cause(ctx), err), writer.hasWritten.Load())
+	}
+	return RewriteResult{writer.changedCount.Load(), writer.skippedCount.Load()}, err
+}
+
+// rewriteWriter sends and counts the writes of Apply. It is safe for concurrent use.
+type rewriteWriter struct {
+	store                      *client.Client
+	undo                       *UndoWriter
+	changedCount, skippedCount atomic.Int64
+	hasWritten                 atomic.Bool
+}
+
+// writeChunk returns once each of operations has ended and its outcome is recorded.
+func (w *rewriteWriter) writeChunk(ctx context.Context, operations []client.Operation) error {
+	for index := range operations {
+		w.undo.addOperationRecord(recordIntent, &operations[index])
+	}
+	var pending sync.WaitGroup
+	failures := make(chan error, 1)
+	err := w.undo.syncRecords()
+	for index := range operations {
+		onWritten := func(result client.WriteResult, err error) {
+			defer pending.Done()
+			if mayHaveChanged(result, err) {
+				w.hasWritten.Store(true)
+			} else {
+				w.undo.addOperationRecord(recordNotApplied, &operations[index])
+			}
+			switch {
+			case err != nil && !errors.Is(err, client.ErrConditionFailed):
+				select {
+				case failures <- err:
+				default:
+				}
+			case result.Changed:
+				w.changedCount.Add(1)
+			default:
+				w.skippedCount.Add(1)
+			}
+		}
+		pending.Add(1)
+		if err == nil {
+			err = w.store.BatchAsync(ctx, operations[index:index+1], onWritten)
+		}
+		if err != nil {
+			onWritten(client.WriteResult{}, err)
 		}
 	}
-	limiter := newLimiter(options.RecordsPerSecond)
-	err := r.Visit(writeContext, func(ctx context.Context, operations []client.Operation) error {
-		err := options.Undo.recordWrites(len(operations), func(index int) fingerprint {
-			return computeFingerprint(operations[index].Key, operations[index].Value, operations[index].Kind == client.OperationDelete)
-		})
-		if err != nil {
-			return err
-		}
-		for chunk := range slices.Chunk(operations, limiter.Burst()) {
-			if err := limiter.WaitN(ctx, len(chunk)); err != nil {
-				return err
-			}
-			for index := range chunk {
-				if err := r.store.BatchAsync(ctx, chunk[index:index+1], done); err != nil {
-					return err
-				}
-			}
-			options.OnProgress(len(chunk))
-		}
-		return nil
-	})
-	flushErr := r.store.Flush(context.WithoutCancel(ctx))
-	return RewriteResult{changedCount.Load(), skippedCount.Load()}, cmp.Or(context.Cause(writeContext), err, flushErr)
+	pending.Wait()
+	close(failures)
+	return cmp.Or(<-failures, w.undo.syncRecords())
 }

@@ -30,6 +30,15 @@ func newLimiter(recordsPerSecond uint) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(recordsPerSecond), int(max(recordsPerSecond/20, 1)))
 }
 
+// markPartialFailure turns a transient failure of a bulk write into outcome_unknown if hasWritten, since the
+// transient codes promise that nothing was applied.
+func markPartialFailure(err error, hasWritten bool) error {
+	if hasWritten && (errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.Overloaded) || errors.Is(err, apierror.DiskFull)) {
+		return apierror.New(apierror.OutcomeUnknown, "the command may be partly applied: %v", err)
+	}
+	return err
+}
+
 // state is the content of a state file. Job identifies the transfer that Progress belongs to.
 type state[Job comparable, Progress any] struct {
 	Version  int      `json:"version"`

@@ -15,7 +15,24 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 )
 
-const undoFileVersion = 1
+const undoFileVersion = 2
+
+// recordKind is the byte that precedes a fingerprint. A file of version 1 has none, and holds only intents.
+type recordKind byte
+
+const (
+	// recordIntent precedes a write, and recordNotApplied cancels one intent. Both identify the key with its new state.
+	recordIntent     recordKind = 'i'
+	recordNotApplied recordKind = 'n'
+	// The other outcomes of an import's write identify the key with an empty value.
+	recordCreated  recordKind = 'c'
+	recordReplaced recordKind = 'r'
+	recordUnknown  recordKind = 'u'
+	// recordFinished ends the file of a command that succeeded.
+	recordFinished recordKind = 'f'
+	// recordHeader is the first byte of the JSON line that starts a run.
+	recordHeader recordKind = '{'
+)
 
 // ShardCursor names one shard's root. The response of /v1/shards and the summary of an export have the same fields.
 type ShardCursor struct {
@@ -48,73 +65,148 @@ func computeFingerprint(key, value []byte, isDeleted bool) fingerprint {
 
 func compareFingerprints(left, right fingerprint) int { return bytes.Compare(left[:], right[:]) }
 
-// UndoFile holds the roots before a bulk write, as one line of JSON, and then the fingerprint of each of its
-// writes. The fingerprints tell those writes from the ones that others made meanwhile or later. A plain
-// list of roots is an UndoFile of version 0, without fingerprints.
-type UndoFile struct {
-	Version int           `json:"undo_version"`
-	Shards  []ShardCursor `json:"shards"`
+func countFingerprints(sorted []fingerprint, target fingerprint) (count int) {
+	start, _ := slices.BinarySearchFunc(sorted, target, compareFingerprints)
+	for start+count < len(sorted) && sorted[start+count] == target {
+		count++
+	}
+	return count
+}
 
-	sortedFingerprints []fingerprint
+// UndoRun describes one run of a bulk write.
+type UndoRun struct {
+	// Command identifies the bulk write. Only the same command may continue an interrupted one.
+	Command string `json:"command"`
+	// ResumedPath is the absolute path of the input of ResumeImport, whose progress an undo invalidates.
+	ResumedPath string `json:"resumed_path,omitempty"`
+	// IfAbsent is true if the run can only create keys.
+	IfAbsent bool `json:"if_absent,omitempty"`
+	// Shards holds the roots before the run's first write.
+	Shards []ShardCursor `json:"shards"`
+
+	sortedOutcomes map[recordKind][]fingerprint
+}
+
+func (r *UndoRun) hasOutcome(kind recordKind, key []byte) bool {
+	sorted := r.sortedOutcomes[kind]
+	return len(sorted) > 0 && countFingerprints(sorted, computeFingerprint(key, nil, false)) > 0
+}
+
+// UndoFile holds the runs of a bulk write: for each, one line of JSON and then records of its writes. Their
+// fingerprints tell those writes from the ones that others made meanwhile or later. A plain list of roots is an
+// UndoFile of version 0, with one run and no fingerprints.
+type UndoFile struct {
+	Runs []*UndoRun
+
+	version                         int
+	sortedIntents, sortedNotApplied []fingerprint
+	isFinished                      bool
+	// validBytes is the offset after the last complete record.
+	validBytes int64
 }
 
 // HasFingerprints is false for a plain list of roots.
-func (f *UndoFile) HasFingerprints() bool { return f.Version != 0 }
+func (f *UndoFile) HasFingerprints() bool { return f.version != 0 }
 
+// containsWrite covers all runs, since a write of an interrupted run can apply after the next one has started.
 func (f *UndoFile) containsWrite(change *client.Change) bool {
-	_, found := slices.BinarySearchFunc(f.sortedFingerprints, computeFingerprint(change.Key, change.Value, change.Kind == client.ChangeDelete), compareFingerprints)
-	return found
+	target := computeFingerprint(change.Key, change.Value, change.Kind == client.ChangeDelete)
+	return countFingerprints(f.sortedIntents, target) > countFingerprints(f.sortedNotApplied, target)
 }
 
-// ReadUndoFile ignores an incomplete last fingerprint, whose write was never sent.
+var errInvalidRecord = errors.New("invalid record")
+
+// ReadUndoFile refuses a file that lacks synced records. It ignores a torn end behind them, whose writes were never sent.
 func ReadUndoFile(input io.ReadSeeker) (*UndoFile, error) {
-	file, decoder := &UndoFile{}, json.NewDecoder(recordfile.DecodeText(input))
-	if err := decoder.Decode(file); err != nil {
+	var header struct {
+		UndoRun
+		Version     int   `json:"undo_version"`
+		SyncedBytes int64 `json:"synced_bytes"`
+	}
+	decoder := json.NewDecoder(recordfile.DecodeText(input))
+	if err := decoder.Decode(&header); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "expected an undo file or a JSON list of roots: %v", err)
 	}
-	if len(file.Shards) == 0 || slices.ContainsFunc(file.Shards, func(shard ShardCursor) bool { return shard.Cursor == "" }) {
+	file := &UndoFile{version: header.Version, validBytes: decoder.InputOffset() + int64(len("\n"))}
+	switch {
+	case file.addRun(&header.UndoRun) != nil:
 		return nil, apierror.New(apierror.InvalidArgument, `expected a list "shards" with a "cursor" in each entry`)
-	}
-	if !file.HasFingerprints() {
+	case !file.HasFingerprints():
 		return file, nil
+	case file.version != 1 && file.version != undoFileVersion:
+		return nil, apierror.New(apierror.InvalidArgument, "undo file version is %d, expected 1 or %d", file.version, undoFileVersion)
 	}
-	if file.Version != undoFileVersion {
-		return nil, apierror.New(apierror.InvalidArgument, "undo file version is %d, expected %d", file.Version, undoFileVersion)
+	_, err := input.Seek(file.validBytes, io.SeekStart)
+	for reader := bufio.NewReader(input); err == nil; {
+		err = file.readRecord(reader)
 	}
-	if _, err := input.Seek(decoder.InputOffset()+int64(len("\n")), io.SeekStart); err != nil {
+	if !errors.Is(err, io.EOF) && !errors.Is(err, errInvalidRecord) {
 		return nil, err
 	}
-	for reader, next := bufio.NewReader(input), new(fingerprint); ; {
-		_, err := io.ReadFull(reader, next[:])
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			slices.SortFunc(file.sortedFingerprints, compareFingerprints)
-			return file, nil
-		} else if err != nil {
-			return nil, err
+	if file.validBytes < header.SyncedBytes {
+		return nil, apierror.New(apierror.InvalidArgument, "the undo file is truncated or damaged: %d bytes are valid, expected %d", file.validBytes, header.SyncedBytes)
+	}
+	slices.SortFunc(file.sortedIntents, compareFingerprints)
+	slices.SortFunc(file.sortedNotApplied, compareFingerprints)
+	for _, run := range file.Runs {
+		for _, outcomes := range run.sortedOutcomes {
+			slices.SortFunc(outcomes, compareFingerprints)
 		}
-		file.sortedFingerprints = append(file.sortedFingerprints, *next)
 	}
+	return file, nil
 }
 
-// UndoWriter writes an UndoFile. A fingerprint reaches the output before its write is sent, so the file is
-// complete after a kill. A nil UndoWriter records nothing.
-type UndoWriter struct{ output io.Writer }
-
-// NewUndoWriter writes the header. Each Write of output must be atomic, as those of an os.File are.
-func NewUndoWriter(output io.Writer, shards []ShardCursor) (*UndoWriter, error) {
-	return &UndoWriter{output}, json.NewEncoder(output).Encode(UndoFile{Version: undoFileVersion, Shards: shards})
+func (f *UndoFile) addRun(run *UndoRun) error {
+	if len(run.Shards) == 0 || slices.ContainsFunc(run.Shards, func(shard ShardCursor) bool { return shard.Cursor == "" }) {
+		return errInvalidRecord
+	}
+	run.sortedOutcomes = map[recordKind][]fingerprint{}
+	f.Runs = append(f.Runs, run)
+	return nil
 }
 
-// recordWrites appends the fingerprints with the indexes from 0 to count-1.
-func (w *UndoWriter) recordWrites(count int, getFingerprint func(index int) fingerprint) error {
-	if w == nil || count == 0 {
-		return nil
+func (f *UndoFile) readRecord(reader *bufio.Reader) error {
+	kind, kindBytes := recordIntent, 1
+	if f.version == 1 {
+		kindBytes = 0
 	}
-	buffer := make([]byte, 0, count*len(fingerprint{}))
-	for index := range count {
-		next := getFingerprint(index)
-		buffer = append(buffer, next[:]...)
+	data, err := reader.Peek(kindBytes + len(fingerprint{}))
+	if err != nil {
+		return err
 	}
-	_, err := w.output.Write(buffer)
+	if kindBytes > 0 {
+		kind = recordKind(data[0])
+	}
+	digest := fingerprint(data[kindBytes:])
+	switch kind {
+	case recordHeader:
+		return f.readRunHeader(reader)
+	case recordIntent:
+		f.sortedIntents = append(f.sortedIntents, digest)
+	case recordNotApplied:
+		f.sortedNotApplied = append(f.sortedNotApplied, digest)
+	case recordCreated, recordReplaced, recordUnknown:
+		outcomes := f.Runs[len(f.Runs)-1].sortedOutcomes
+		outcomes[kind] = append(outcomes[kind], digest)
+	case recordFinished:
+		f.isFinished = true
+	default:
+		return errInvalidRecord
+	}
+	f.validBytes += int64(len(data))
+	_, err = reader.Discard(len(data))
 	return err
+}
+
+func (f *UndoFile) readRunHeader(reader *bufio.Reader) error {
+	line, err := reader.ReadBytes('\n')
+	if err != nil {
+		return err
+	}
+	var run UndoRun
+	if json.Unmarshal(line, &run) != nil || f.addRun(&run) != nil {
+		return errInvalidRecord
+	}
+	f.validBytes += int64(len(line))
+	return nil
 }

@@ -1,0 +1,134 @@
+package transfer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+// headerPrefixFormat has a fixed width, so that synced_bytes of the first header can be updated in place.
+const headerPrefixFormat = `{"undo_version":%d,"synced_bytes":%20d,`
+
+// UndoWriter appends one run to an UndoFile. The intent of a write is durable before the write is sent, so the
+// file covers every write after a kill or a power loss. It is safe for concurrent use. A nil UndoWriter records nothing.
+type UndoWriter struct {
+	bufferMutex sync.Mutex
+	buffer      []byte
+
+	fileMutex   sync.Mutex // Guards the fields below.
+	file        *os.File
+	syncedBytes int64
+	// err is permanent: a failed write leaves a partial record, and a failed sync may have dropped data.
+	err error
+}
+
+// NewUndoWriter starts run in file, which must be empty or hold an unfinished run of the same command and cluster.
+func NewUndoWriter(file *os.File, run UndoRun) (*UndoWriter, error) {
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "the file cannot be locked, as if another command is writing it: %v", err)
+	}
+	validBytes, err := findAppendOffset(file, &run)
+	if err != nil {
+		return nil, err
+	}
+	fields, err := json.Marshal(run)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Truncate(validBytes), file.Sync()); err != nil {
+		return nil, err
+	}
+	w := &UndoWriter{file: file, syncedBytes: validBytes}
+	w.buffer = fmt.Appendf(nil, headerPrefixFormat+"%s\n", undoFileVersion, 0, fields[len("{"):])
+	return w, errors.Join(w.syncRecords(), atomicfile.SyncDirectory(filepath.Dir(file.Name())))
+}
+
+// findAppendOffset returns the offset in file at which run starts.
+func findAppendOffset(file *os.File, run *UndoRun) (int64, error) {
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return 0, err
+	}
+	existing, err := ReadUndoFile(file)
+	if err != nil {
+		return 0, fmt.Errorf("the file exists and cannot be continued: %w", err)
+	}
+	previous := existing.Runs[len(existing.Runs)-1]
+	previousRoot, _ := client.ParseCursor(previous.Shards[0].Cursor) // A malformed cursor has no cluster ID.
+	currentRoot, err := client.ParseCursor(run.Shards[0].Cursor)
+	if err != nil {
+		return 0, err
+	}
+	if existing.isFinished || previous.Command != run.Command || previousRoot.ClusterID != currentRoot.ClusterID {
+		return 0, apierror.New(apierror.InvalidArgument, "the file exists, and is not from an interrupted run of this command on this cluster")
+	}
+	return existing.validBytes, nil
+}
+
+func (w *UndoWriter) addRecord(kind recordKind, key, value []byte, isDeleted bool) {
+	if w == nil {
+		return
+	}
+	digest := computeFingerprint(key, value, isDeleted)
+	w.bufferMutex.Lock()
+	defer w.bufferMutex.Unlock()
+	w.buffer = append(append(w.buffer, byte(kind)), digest[:]...)
+}
+
+func (w *UndoWriter) addOperationRecord(kind recordKind, operation *client.Operation) {
+	w.addRecord(kind, operation.Key, operation.Value, operation.Kind == client.OperationDelete)
+}
+
+// syncRecords returns once every record that was added before the call is durable.
+func (w *UndoWriter) syncRecords() error {
+	if w == nil {
+		return nil
+	}
+	w.fileMutex.Lock()
+	defer w.fileMutex.Unlock()
+	w.bufferMutex.Lock()
+	data := w.buffer
+	w.buffer = nil
+	w.bufferMutex.Unlock()
+	if w.err == nil && len(data) > 0 {
+		w.err = w.appendDurably(data)
+	}
+	return w.err
+}
+
+func (w *UndoWriter) appendDurably(data []byte) error {
+	if _, err := w.file.WriteAt(data, w.syncedBytes); err != nil {
+		return err
+	}
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	w.syncedBytes += int64(len(data))
+	// The header is a lower bound of the durable size, so it needs no sync of its own.
+	_, err := w.file.WriteAt(fmt.Appendf(nil, headerPrefixFormat, undoFileVersion, w.syncedBytes), 0)
+	return err
+}
+
+// Close syncs and closes the file. After isFinished, no further run can be appended.
+func (w *UndoWriter) Close(isFinished bool) error {
+	if w == nil {
+		return nil
+	}
+	if isFinished {
+		w.addRecord(recordFinished, nil, nil, false)
+	}
+	return errors.Join(w.syncRecords(), w.file.Close())
+}
+
+// mayHaveChanged reports whether a write with this result changed its key, or still can.
+func mayHaveChanged(result client.WriteResult, err error) bool {
+	return err == nil && result.Changed || errors.Is(err, client.ErrOutcomeUnknown)
+}
