@@ -71,6 +71,9 @@ func newWatchCommand(global *globalFlags) *cobra.Command {
 			}
 			// Watch retries indefinitely, which would hide a wrong --endpoints.
 			if _, err := command.client.GetShardCount(ctx); err != nil {
+				return ignoreInterrupt(ctx, err)
+			}
+			if err := command.prepareLineOutput(); err != nil {
 				return err
 			}
 			return ignoreInterrupt(ctx, command.client.Watch(ctx, options, func(_ context.Context, doorbells []client.Doorbell) error {
@@ -124,6 +127,9 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 				return bulkencode.EncodeChanges(changes, func(buffer []byte, change *client.Change) []byte {
 					return append(command.appendChange(buffer, change, filter.Fields), '\n')
 				})
+			}
+			if err := command.prepareLineOutput(); err != nil {
+				return err
 			}
 			return command.client.Diff(ctx, options, command.printPage)
 		}),

@@ -81,7 +81,7 @@ func runExport(ctx context.Context, command *dataCommand, path string, options e
 		if options.resume {
 			return newUsageError("--resume needs a FILE argument")
 		}
-		_, err := transfer.Export(ctx, command.client, command.OutOrStdout(), options.ExportOptions)
+		_, err := transfer.Export(ctx, command.client, command.unbuffered, options.ExportOptions)
 		return err
 	}
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {

@@ -27,7 +27,7 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 		Long: "Print a snapshot and then changes, as JSON Lines. A line with a \"cursor\" ends each batch of a shard.\n" +
 			"To resume, pass the last cursor of each shard.\n\n" +
 			"With --group, the processes that have the same name and prefixes share the shards, and the cluster stores the\n" +
-			"cursors of what they have written. After a crash, the last few seconds are printed again.",
+			"cursors of what is synced to the output file or read from the pipe. After a crash, the last few seconds are printed again.",
 		Example: "  rootdiff follow --prefix parcels/ --old-values\n  rootdiff follow --group archive --prefix deliveries/\n  rootdiff follow --partition 0/4 --name search --cursor \"$CURSOR\"",
 		Args:    cobra.NoArgs,
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, _ []string) (err error) {
@@ -69,16 +69,31 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 			}
 			// Follow retries indefinitely, which would hide a wrong --endpoints.
 			if _, err := command.client.GetShardCount(ctx); err != nil {
+				return ignoreInterrupt(ctx, err)
+			}
+			if err := command.prepareLineOutput(); err != nil {
 				return err
 			}
 			var outputMutex sync.Mutex
+			var delivery deliveryTracker
+			delivery.file, delivery.mode = getOutputFile(command.OutOrStdout())
 			return ignoreInterrupt(ctx, command.client.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
 				lines := bulkencode.AppendInParallel(nil, batch.Changes, func(buffer []byte, change *client.Change) []byte {
 					return append(jsonform.AppendShardChange(buffer, batch.Shard, change, filter.Fields), '\n')
 				})
+				lines = append(jsonform.AppendBatchEnd(lines, batch), '\n')
 				outputMutex.Lock()
-				defer outputMutex.Unlock()
-				if err := command.writeChunk(append(jsonform.AppendBatchEnd(lines, batch), '\n')); err != nil {
+				var endOffset int64
+				err := command.writeChunk(lines)
+				if err == nil {
+					endOffset = delivery.writtenBytes.Add(int64(len(lines)))
+				}
+				outputMutex.Unlock()
+				// The cluster stores the batch's cursor once this handler returns.
+				if err == nil && options.StoreCursors {
+					err = delivery.waitForDelivery(command.unbuffered.ctx, endOffset)
+				}
+				if err != nil {
 					return client.StopFollow(err)
 				}
 				return nil

@@ -131,6 +131,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		return result, err
 	}
 	isSeekable := info.Mode().IsRegular()
+	options.IsStream = !isSeekable
 	if options.resume && (path == "-" || !isSeekable) {
 		return result, newUsageError("--resume needs a regular FILE; for a pipe, use --start-line")
 	}

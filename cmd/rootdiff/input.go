@@ -43,6 +43,7 @@ func addInputFlags(command *cobra.Command, options *recordfile.Options) {
 	}
 	command.Flags().StringVar(&options.Encoding, "encoding", "utf-8", "encoding of a file without a byte-order mark, such as windows-1252")
 	command.Flags().StringVar(&options.KeyTemplate, "key-template", "", "store each row as a JSON object under this key, such as 'parcels/${tracking_number}'")
+	command.Flags().UintVar(&options.HeaderLine, "header-line", 0, "line of the CSV header (default: the first that has the required columns)")
 	addChoiceFlag(command, &options.Format, "format", "jsonl or csv (default: by the first character)", "jsonl", "csv")
 	addChoiceFlag(command, &options.Spaces, "spaces", "spaces around an unquoted CSV field: keep, trim, or auto (trim if the header has them, else refuse)", "auto", "keep", "trim")
 }

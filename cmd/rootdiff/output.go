@@ -28,7 +28,9 @@ type dataCommand struct {
 	*globalFlags
 	client *client.Client
 	stdout *bufio.Writer
-	isHex  bool
+	// unbuffered is the destination of stdout.
+	unbuffered *interruptibleWriter
+	isHex      bool
 	// isOutputLong is true once a chunk has been large.
 	isOutputLong bool
 }
@@ -43,7 +45,10 @@ func newDataRunner(global *globalFlags, run func(ctx context.Context, command *d
 		if err != nil {
 			return err
 		}
-		data := &dataCommand{Command: command, globalFlags: global, client: store, stdout: bufio.NewWriterSize(command.OutOrStdout(), 256<<10)}
+		outputContext, cancel := newOutputContext(command.Context())
+		defer cancel()
+		unbuffered := &interruptibleWriter{outputContext, command.OutOrStdout()}
+		data := &dataCommand{Command: command, globalFlags: global, client: store, unbuffered: unbuffered, stdout: bufio.NewWriterSize(unbuffered, 256<<10)}
 		defer func() { _ = data.client.Close() }()
 		data.isHex, _ = command.Flags().GetBool("hex")
 		err = run(command.Context(), data, arguments)
@@ -120,7 +125,6 @@ func (c *dataCommand) writeLine(line []byte) { _, _ = c.stdout.Write(append(line
 
 // writeChunk writes and recycles a chunk of a long output without copying it.
 func (c *dataCommand) writeChunk(chunk []byte) error {
-	defer rpc.RecycleBuffer(chunk)
 	if err := c.stdout.Flush(); err != nil {
 		return err
 	}
@@ -128,7 +132,10 @@ func (c *dataCommand) writeChunk(chunk []byte) error {
 		c.isOutputLong = true
 		enlargePipe(c.OutOrStdout())
 	}
-	_, err := c.OutOrStdout().Write(chunk)
+	_, err := c.unbuffered.Write(chunk)
+	if err == nil {
+		rpc.RecycleBuffer(chunk)
+	}
 	return err
 }
 

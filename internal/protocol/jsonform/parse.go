@@ -61,6 +61,15 @@ func selectForm(name string, text *Text, binary *[]byte) ([]byte, error) {
 // CheckUniqueFields refuses a valid JSON object that has a field twice, of which encoding/json would
 // silently take the last. Like that package, it ignores the case of names.
 func CheckUniqueFields(object []byte) error {
+	return checkUniqueNames(object, func(name string) string { return strings.ToLower(strings.ToUpper(name)) })
+}
+
+// CheckUniqueKeys is CheckUniqueFields for an object that is decoded into a map, whose keys are case-sensitive.
+func CheckUniqueKeys(object []byte) error {
+	return checkUniqueNames(object, func(name string) string { return name })
+}
+
+func checkUniqueNames(object []byte, foldName func(string) string) error {
 	decoder := json.NewDecoder(bytes.NewReader(object))
 	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
 		return err
@@ -72,7 +81,7 @@ func CheckUniqueFields(object []byte) error {
 			return err
 		}
 		name, _ := token.(string)
-		foldedName := strings.ToLower(strings.ToUpper(name))
+		foldedName := foldName(name)
 		if isSeen[foldedName] {
 			return apierror.New(apierror.InvalidArgument, "field %q appears twice", name)
 		}

@@ -37,7 +37,8 @@ type Copy struct {
 	edits      map[uint32][]edit
 	batch      int
 	// snapshotBatches holds the batch that began the last snapshot, by "shard" field.
-	snapshotBatches map[uint32]int
+	snapshotBatches   map[uint32]int
+	lastSnapshotBatch int
 }
 
 // ShardState is what a Copy holds of one shard.
@@ -62,7 +63,7 @@ func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Opt
 	return recordfile.Read(ctx, input, options, func(entries []recordfile.Entry) error {
 		for _, entry := range entries {
 			if entry.Kind == recordfile.SnapshotBatchEnd && entry.Shard != nil {
-				c.snapshotBatches[*entry.Shard] = c.batch
+				c.snapshotBatches[*entry.Shard], c.lastSnapshotBatch = c.batch, c.batch
 			}
 			if entry.Kind == recordfile.BatchEnd || entry.Kind == recordfile.SnapshotBatchEnd {
 				c.batch++
@@ -94,12 +95,15 @@ func (c *Copy) ComputeStates(shards []uint32, prefixes [][]byte) ([]ShardState, 
 // isInEffect reports whether the copy holds the record of an edit. The shard's edits must be sorted.
 func (c *Copy) isInEffect(shard uint32, index int) bool {
 	edits := c.edits[shard]
-	current, streamShard := &edits[index], shard
+	current, snapshotBatch := &edits[index], c.snapshotBatches[shard]
 	if current.streamShard != nil {
-		streamShard = *current.streamShard
+		snapshotBatch = c.snapshotBatches[*current.streamShard]
+	} else if c.shardCount == 1 {
+		// The copy is checked as one shard, whatever number that shard has in the stream.
+		snapshotBatch = c.lastSnapshotBatch
 	}
 	isReplaced := index+1 < len(edits) && bytes.Equal(current.key, edits[index+1].key)
-	return !isReplaced && !current.isDelete && current.batch >= c.snapshotBatches[streamShard]
+	return !isReplaced && !current.isDelete && current.batch >= snapshotBatch
 }
 
 func (c *Copy) computeState(shard uint32, prefixes [][]byte) (state ShardState, err error) {

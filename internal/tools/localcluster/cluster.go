@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,6 +80,9 @@ type Cluster struct {
 	reservations []io.Closer
 	sparePorts   []int // Reserved, and not yet assigned.
 	exitErrors   []error
+	isStarted    bool
+	// removedAddresses lists the nodes that exited during the start because the cluster had removed them.
+	removedAddresses []string
 }
 
 // Start starts the nodes, initializes a new cluster, waits until every shard has a leader, and
@@ -93,6 +97,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(cmp.Or(c.findCrashedNode(), err), c.Stop())
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isStarted = true
 	return c, nil
 }
 
@@ -270,14 +277,24 @@ func (c *Cluster) startProcess(index int, hasSeeds bool) error {
 func (c *Cluster) recordExit(index int, cause error) {
 	c.mutex.Lock()
 	node := c.members[index]
-	err := fmt.Errorf("the node at %s exited (%w); %s ends with:\n%s", node.GRPCAddress, cause, node.LogPath, node.ReadLogTail())
-	node.exitError = err
-	c.exitErrors = append(c.exitErrors, err)
+	logTail := node.ReadLogTail()
+	if !c.isStarted && strings.Contains(logTail[strings.LastIndexByte(logTail, '\n')+1:], "was removed from the cluster") {
+		c.removedAddresses = append(c.removedAddresses, node.GRPCAddress)
+	} else {
+		node.exitError = fmt.Errorf("the node at %s exited (%w); %s ends with:\n%s", node.GRPCAddress, cause, node.LogPath, logTail)
+		c.exitErrors = append(c.exitErrors, node.exitError)
+		c.abortStart()
+	}
 	c.mutex.Unlock()
-	c.abortStart()
 	if c.config.OnExit != nil {
 		c.config.OnExit(index, cause)
 	}
+}
+
+func (c *Cluster) isRemoved(node Node) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Contains(c.removedAddresses, node.GRPCAddress)
 }
 
 func (c *Cluster) saveLayout() error {
@@ -312,7 +329,9 @@ func (c *Cluster) Nodes() []Node {
 func (c *Cluster) Endpoints() []string {
 	var endpoints []string
 	for _, node := range c.Nodes() {
-		endpoints = append(endpoints, node.GRPCAddress)
+		if !c.isRemoved(node) {
+			endpoints = append(endpoints, node.GRPCAddress)
+		}
 	}
 	return endpoints
 }

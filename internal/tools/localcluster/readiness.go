@@ -84,6 +84,9 @@ func (c *Cluster) pollUntilSuccess(ctx context.Context, goal string, probe func(
 
 func (c *Cluster) waitForPath(ctx context.Context, node Node, path string) error {
 	return c.pollUntilSuccess(ctx, "the node at "+node.GRPCAddress, func(ctx context.Context) error {
+		if c.isRemoved(node) {
+			return nil
+		}
 		_, err := node.Fetch(ctx, path)
 		return err
 	})
@@ -162,13 +165,23 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		}
 	}
 	if err := c.pollUntilSuccess(ctx, "every shard to have a leader", func(ctx context.Context) error {
+		active, err := c.listActiveNodes() // A removed node may have exited meanwhile.
+		if err != nil {
+			return err
+		}
 		// The node that is asked dials every leader, and the first one has served the joins already.
-		_, err := fetchLeaders(ctx, active[len(active)-1])
+		_, err = fetchLeaders(ctx, active[len(active)-1])
 		return err
 	}); err != nil {
 		return err
 	}
-	if err := c.pollUntilSuccess(ctx, "every node to join", func(ctx context.Context) error { return c.loadNodeIDs(ctx, active[0]) }); err != nil {
+	if err := c.pollUntilSuccess(ctx, "every node to join", func(ctx context.Context) error {
+		active, err := c.listActiveNodes()
+		if err != nil {
+			return err
+		}
+		return c.loadNodeIDs(ctx, active[0])
+	}); err != nil {
 		return err
 	}
 	return c.saveClusterFile()

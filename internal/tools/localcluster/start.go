@@ -49,6 +49,9 @@ func (c *Cluster) startNodes(ctx context.Context, firstOrderedIndex int) error {
 
 func (c *Cluster) waitForIdentity(ctx context.Context, node Node) error {
 	return c.pollUntilSuccess(ctx, "the node at "+node.GRPCAddress+" to join", func(ctx context.Context) error {
+		if c.isRemoved(node) {
+			return nil
+		}
 		connection, err := node.DialListener()
 		if err != nil {
 			return err
@@ -80,7 +83,10 @@ func (c *Cluster) initializeCluster(ctx context.Context, startedNodes []Node) er
 	}
 	command := exec.CommandContext(ctx, c.config.Binary, append(arguments, c.formatTLSFlags(administratorName)...)...)
 	command.Env = GetEnvironment()
-	if output, err := command.CombinedOutput(); err != nil {
+	output, err := command.CombinedOutput()
+	// An interrupted start can initialize the cluster without saving that in the layout.
+	isInitialized := strings.Contains(string(output), fmt.Sprintf("is already initialized, with %d shards and %d replicas", c.layout.ShardCount, c.layout.ReplicaCount))
+	if err != nil && !isInitialized {
 		return errors.Join(fmt.Errorf("cluster init: %w: %s", err, strings.TrimSpace(string(output))), ctx.Err())
 	}
 	c.layout.Initialized = true

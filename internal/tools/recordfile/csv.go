@@ -23,22 +23,36 @@ type csvChunk struct {
 	lines [][]byte
 }
 
-func (l *csvLayout) parseChunk(data []byte, firstLine int64) ([]Entry, error) {
-	var quoteError error
-	if length, state := l.scanRecords(data); state != quotesClosed {
-		data = data[:length]
-		quoteError = newLineError(firstLine+countLines(data),
-			errors.New(`extraneous or missing " in a quoted field; put no text or space after its closing quote, and write each " in it as ""`))
-	}
-	reader := csv.NewReader(bytes.NewReader(data))
+var errMalformedQuote = errors.New(`extraneous or missing " in a quoted field; put no text or space after its closing quote, and write each " in it as ""`)
+
+// openChunk starts a parse of records, whose quoted fields must be well-formed.
+func (l *csvLayout) openChunk(records []byte) *csvChunk {
+	records = l.normalizeLineBreaks(records)
+	reader := csv.NewReader(bytes.NewReader(records))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.LazyQuotes = rune(l.delimiter), -1, true, true
 	reader.TrimLeadingSpace = l.trimsLeadingSpace()
-	chunk := csvChunk{csvLayout: l, reader: reader, data: data}
+	return &csvChunk{csvLayout: l, reader: reader, data: records}
+}
+
+func (l *csvLayout) parseChunk(data []byte, firstLine int64) ([]Entry, error) {
+	var restError error
+	length, state := l.scanRecords(data, nil)
+	if state != quotesClosed {
+		restError = errMalformedQuote
+	} else if l.isStream && len(bytes.TrimSpace(data[length:])) > 0 {
+		restError = errors.New("the pipe ends without a line break, so this row may be truncated; end it with one, or import a file")
+	}
+	if restError != nil {
+		data = data[:length]
+		restError = newLineError(firstLine+countLines(data), restError)
+	}
+	chunk := l.openChunk(data)
+	reader := chunk.reader
 	entries := make([]Entry, 0, countLines(data)+1)
 	for {
 		row, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return entries, quoteError
+			return entries, restError
 		} else if err != nil {
 			return entries, err
 		}
@@ -57,16 +71,19 @@ func (l *csvLayout) parseChunk(data []byte, firstLine int64) ([]Entry, error) {
 func isFilled(field string) bool { return strings.TrimLeft(field, padding) != "" }
 
 func (c *csvChunk) fillEntry(entry *Entry, row []string) (err error) {
+	if err := c.checkNotHeader(row, entry.Line); err != nil {
+		return err
+	}
 	if len(row) < len(c.names) && slices.ContainsFunc(c.names[len(row):], isFilled) {
 		return fmt.Errorf("the row has %d fields separated by %q, expected %d", len(row), c.delimiter, len(c.names))
+	}
+	if err := c.checkLineBreaks(row); err != nil {
+		return err
 	}
 	for index, field := range row {
 		if (index >= len(c.names) || c.names[index] == "") && isFilled(field) {
 			return fmt.Errorf("field %d (%.40q) has no column in the header; enclose a field that contains %q in quotes", index+1, field, c.delimiter)
 		}
-	}
-	if slices.EqualFunc(row, c.names, func(field, name string) bool { return strings.EqualFold(trimName(field), name) }) {
-		return errors.New("the row repeats the header; remove it, or import the files one by one")
 	}
 	if c.template != nil {
 		return c.fillTableEntry(entry, row)
@@ -80,6 +97,25 @@ func (c *csvChunk) fillEntry(entry *Entry, row []string) (err error) {
 		return err
 	}
 	return validateEntry(entry)
+}
+
+// checkLineBreaks refuses a line ending of another kind than the file's outside quotes.
+func (c *csvChunk) checkLineBreaks(row []string) error {
+	for index, field := range row {
+		if strings.Contains(field, "\r") && !c.isQuoted(index) {
+			return fmt.Errorf("field %d contains a line break outside quotes; use one kind of line ending in the file", index+1)
+		}
+	}
+	return nil
+}
+
+// readField returns the field at index of the current row, with the line breaks that the file has.
+func (c *csvChunk) readField(row []string, index int) string {
+	text := c.restoreLineBreaks(row[index], index)
+	if c.hasSwappedLineBreaks {
+		return string(swapLineBreaks([]byte(text)))
+	}
+	return text
 }
 
 // fillTableEntry stores a row as a JSON object of strings, in the order of the columns.
@@ -106,10 +142,7 @@ func (c *csvChunk) fillTableEntry(entry *Entry, row []string) (err error) {
 
 // readText returns the field at index of the current row.
 func (c *csvChunk) readText(row []string, index int) (string, error) {
-	text := c.restoreLineBreaks(row[index], index)
-	if c.hasSwappedLineBreaks {
-		text = string(swapLineBreaks([]byte(text)))
-	}
+	text := c.readField(row, index)
 	if !utf8.ValidString(text) {
 		return "", newEncodingError([]byte(text))
 	}

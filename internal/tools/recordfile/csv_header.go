@@ -3,7 +3,6 @@ package recordfile
 import (
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,6 +29,12 @@ const (
 type csvLayout struct {
 	delimiter byte
 	spaces    Spaces
+	isStream  bool
+	// headerLine is the line on which the header starts, below titleCount records with text.
+	headerLine int64
+	titleCount int
+	// isHeaderExplicit is true if Options.HeaderLine is set.
+	isHeaderExplicit bool
 	// hasSwappedLineBreaks is true if the input has passed through swapLineBreaks.
 	hasSwappedLineBreaks bool
 	// names holds the header's fields without padding. An empty one is a column that must be empty.
@@ -40,67 +45,157 @@ type csvLayout struct {
 	fieldIndexes []int
 }
 
-func trimName(name string) string { return strings.Trim(name, padding+"\ufeff") }
+func trimName(name string) string { return strings.Trim(name, padding+byteOrderMark) }
 
-// findCSVHeader returns the layout of the first line that has the required columns, and the length up to its end.
-func findCSVHeader(start []byte, options *Options) (_ *csvLayout, headerBytes int, _ error) {
-	var titleCount, bestFieldCount int
+// findCSVHeader returns the layout of the first record that has the required columns, and the length up to its end.
+func findCSVHeader(start []byte, hasSwappedLineBreaks bool, options *Options) (_ *csvLayout, headerBytes int, _ error) {
+	var titleCount, bestFieldCount, titleEnd int
 	var bestError error
 	var line int64
 	for text := range bytes.Lines(start) {
-		line++
-		headerBytes += len(text)
+		offset := headerBytes
+		line, headerBytes = line+1, headerBytes+len(text)
 		content := string(bytes.Trim(text, delimiters+padding+"\"\r\n"))
-		if content == "" || strings.EqualFold(content, "sep=") {
+		if content == "" || strings.EqualFold(content, "sep=") || offset < titleEnd || line < int64(options.HeaderLine) {
 			continue
 		}
 		if err := checkLine(text); err != nil {
 			return nil, 0, cmp.Or(bestError, newLineError(line, err))
 		}
+		titleFieldCount, titleError := bestFieldCount, bestError
 		for _, delimiter := range []byte(delimiters) {
-			layout := &csvLayout{delimiter: delimiter, spaces: options.Spaces, template: options.template}
-			err := layout.parseHeader(text)
+			layout := &csvLayout{delimiter: delimiter, spaces: options.Spaces, isStream: options.IsStream, template: options.template,
+				headerLine: line, titleCount: titleCount, isHeaderExplicit: options.HeaderLine != 0, hasSwappedLineBreaks: hasSwappedLineBreaks}
+			length, err := layout.readNames(start[offset:])
 			if err == nil {
-				layout.reportIgnored(titleCount, options.OnNotice)
-				return layout, headerBytes, nil
+				titleEnd, err = max(titleEnd, offset+length), layout.locateColumns()
 			}
-			// The first of the widest lines is most likely the header.
-			if fieldCount := len(layout.names); fieldCount > bestFieldCount {
+			fieldCount := max(layout.countNames(), 1)
+			switch {
+			case err == nil && fieldCount <= titleFieldCount && !layout.hasExactNames():
+				return nil, 0, fmt.Errorf("%w; if the header is on line %d, pass --header-line %[2]d", titleError, line)
+			case err == nil:
+				return layout, offset + length, layout.checkUniqueNames()
+			case fieldCount > bestFieldCount:
+				// The first of the widest lines is most likely the header.
 				bestFieldCount, bestError = fieldCount, newLineError(line, err)
 			}
 		}
 		titleCount++
-		if titleCount > maxTitleLines {
+		if titleCount > maxTitleLines || options.HeaderLine != 0 {
 			break
 		}
 	}
 	return nil, 0, cmp.Or(bestError, newLineError(line+1, errors.New("expected a CSV header")))
 }
 
-func (l *csvLayout) parseHeader(text []byte) error {
-	reader := csv.NewReader(bytes.NewReader(text))
-	reader.Comma, reader.LazyQuotes = rune(l.delimiter), true
-	fields, _ := reader.Read() // With LazyQuotes, any line that is not empty is a record.
-	for _, field := range fields {
-		if l.spaces != SpacesKeep && strings.Trim(field, padding) != field {
+// readNames sets names from the first record of data, which it reads like any row, and returns that record's length.
+func (l *csvLayout) readNames(data []byte) (length int, err error) {
+	state := quotesOpen
+	for text := range bytes.Lines(data) {
+		length += len(text)
+		if length == len(text) || bytes.Contains(text, []byte(`"`)) {
+			_, state = l.scanRecords(data[:length], nil)
+		}
+		if state != quotesOpen {
+			break
+		}
+	}
+	if state != quotesClosed {
+		return 0, errMalformedQuote
+	}
+	chunk := l.openChunk(data[:length])
+	row, err := chunk.reader.Read()
+	if err != nil {
+		return 0, err
+	}
+	l.names = make([]string, len(row))
+	for index, field := range row {
+		if l.spaces != SpacesKeep && l.spaces != SpacesTrim && strings.Trim(field, padding) != field && !chunk.isQuoted(index) {
 			l.spaces = SpacesTrim
+			return l.readNames(data)
 		}
-		l.names = append(l.names, strings.Trim(trimName(field), `"`))
+		l.names[index] = trimName(chunk.readField(row, index))
 	}
-	indexesByName := map[string]int{}
-	for index, name := range l.names {
-		name = strings.ToLower(name)
-		if indexesByName[name] != 0 && name != "" {
-			return fmt.Errorf("the CSV header has the column %q twice", name)
+	return length, cmp.Or(checkLine(data[:length]), chunk.checkLineBreaks(row))
+}
+
+func (l *csvLayout) countNames() (nameCount int) {
+	for _, name := range l.names {
+		if name != "" {
+			nameCount++
 		}
-		indexesByName[name] = index + 1
 	}
+	return nameCount
+}
+
+// hasExactNames is false if a column of the template matches only in another case, as a cell of a row may by chance.
+func (l *csvLayout) hasExactNames() bool {
+	return l.template == nil || !slices.ContainsFunc(l.template.columns, func(name string) bool { return !slices.Contains(l.names, name) })
+}
+
+// checkUniqueNames accepts names that differ only in case in a table, unless the template matches none of them exactly.
+func (l *csvLayout) checkUniqueNames() error {
+	isSeen, isCaseSensitive := map[string]bool{}, l.template != nil && l.hasExactNames()
+	for _, name := range l.names {
+		if !isCaseSensitive {
+			name = strings.ToLower(name)
+		}
+		if isSeen[name] && name != "" {
+			return newLineError(l.headerLine, fmt.Errorf("the CSV header has the column %q twice", name))
+		}
+		isSeen[name] = true
+	}
+	return nil
+}
+
+// findName returns the index of the first of fields that is name apart from case and padding, or -1.
+func findName(fields []string, name string) int {
+	return slices.IndexFunc(fields, func(field string) bool { return strings.EqualFold(trimName(field), name) })
+}
+
+// checkNotHeader refuses a row that has the names of the required columns, if it may be the header of a concatenated
+// file, or the real header below a title.
+func (l *csvLayout) checkNotHeader(row []string, line int64) error {
+	// Blank lines may separate the titles.
+	mayFollowTitle := l.template != nil && !l.isHeaderExplicit && line <= l.headerLine+2*maxTitleLines
+	if mayFollowTitle && len(row) == 1 {
+		// A title with one field does not show the file's delimiter.
+		row = strings.FieldsFunc(row[0], func(character rune) bool { return strings.ContainsRune(delimiters+`"`, character) })
+	}
+	for _, index := range l.fieldIndexes {
+		if index >= 0 && findName(row, l.names[index]) < 0 {
+			return nil
+		}
+	}
+	matchedIndexes := map[int]bool{}
+	for _, name := range l.names {
+		index := findName(row, name)
+		if name != "" && index >= 0 {
+			matchedIndexes[index] = true
+		}
+	}
+	switch {
+	case len(matchedIndexes) > 1 || slices.Equal(row, l.names):
+		return errors.New("the row repeats the header; remove it, or import the files one by one")
+	case mayFollowTitle:
+		return fmt.Errorf("both this line and line %d could be the CSV header; choose one with --header-line", l.headerLine)
+	}
+	return nil
+}
+
+// locateColumns sets fieldIndexes. A name in the same case takes precedence.
+func (l *csvLayout) locateColumns() error {
 	requiredNames := columnNames
 	if l.template != nil {
 		requiredNames = l.template.columns
 	}
 	for _, name := range requiredNames {
-		l.fieldIndexes = append(l.fieldIndexes, indexesByName[strings.ToLower(name)]-1)
+		index := slices.Index(l.names, name)
+		if index < 0 {
+			index = findName(l.names, name)
+		}
+		l.fieldIndexes = append(l.fieldIndexes, index)
 	}
 	for column, index := range l.fieldIndexes {
 		switch {
@@ -115,12 +210,12 @@ func (l *csvLayout) parseHeader(text []byte) error {
 	return nil
 }
 
-func (l *csvLayout) reportIgnored(titleCount int, onNotice func(string)) {
+func (l *csvLayout) reportIgnored(onNotice func(string)) {
 	if onNotice == nil {
 		return
 	}
-	if titleCount > 0 {
-		onNotice(fmt.Sprintf("ignoring %d lines above the CSV header", titleCount))
+	if l.titleCount > 0 {
+		onNotice(fmt.Sprintf("ignoring %d lines above the CSV header", l.titleCount))
 	}
 	for index, name := range l.names {
 		if l.template == nil && name != "" && !slices.Contains(l.fieldIndexes, index) {

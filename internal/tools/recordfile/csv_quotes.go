@@ -2,6 +2,7 @@ package recordfile
 
 import (
 	"bytes"
+	"regexp"
 	"unicode"
 )
 
@@ -20,7 +21,8 @@ const (
 //
 // A quote opens a quoted field only at the field's start, so 24" monitor is text. encoding/csv reads that
 // only with LazyQuotes, which would also let an unclosed quote silently consume the following rows.
-func (l *csvLayout) scanRecords(data []byte) (length int, state quoteState) {
+// onQuoted, unless nil, receives the offsets of each quoted field.
+func (l *csvLayout) scanRecords(data []byte, onQuoted func(start, end int)) (length int, state quoteState) {
 	for offset := 0; ; {
 		unquoted, _, hasQuote := bytes.Cut(data[offset:], []byte(`"`))
 		if index := bytes.LastIndexByte(unquoted, '\n'); index >= 0 {
@@ -29,8 +31,9 @@ func (l *csvLayout) scanRecords(data []byte) (length int, state quoteState) {
 		if !hasQuote {
 			return length, quotesClosed
 		}
-		before := data[length : offset+len(unquoted)]
-		offset += len(unquoted) + 1
+		start := offset + len(unquoted)
+		before := bytes.TrimPrefix(bytes.TrimLeft(data[length:start], "\r"), []byte(byteOrderMark))
+		offset = start + 1
 		if l.trimsLeadingSpace() {
 			before = bytes.TrimRightFunc(before, unicode.IsSpace)
 		}
@@ -48,18 +51,40 @@ func (l *csvLayout) scanRecords(data []byte) (length int, state quoteState) {
 				offset++
 			}
 		}
-		rest := data[offset:]
-		if len(rest) > 0 && rest[0] != l.delimiter && rest[0] != '\n' && !bytes.HasPrefix(rest, []byte("\r\n")) && string(rest) != "\r" {
+		rest := bytes.TrimLeft(data[offset:], "\r")
+		if len(rest) > 0 && data[offset] != l.delimiter && rest[0] != '\n' {
 			return length, quotesMalformed
 		}
+		if onQuoted != nil {
+			onQuoted(start, offset)
+		}
 	}
+}
+
+// lineBreakPattern matches a line break with the carriage returns around it, and the byte-order mark of a concatenated file.
+var lineBreakPattern = regexp.MustCompile("\r*\n\r*" + byteOrderMark + "?")
+
+// normalizeLineBreaks returns records with only LF or CRLF between them. It leaves quoted fields as they are.
+func (l *csvLayout) normalizeLineBreaks(records []byte) []byte {
+	records = bytes.TrimPrefix(bytes.Trim(records, "\r"), []byte(byteOrderMark))
+	if !bytes.Contains(records, []byte("\r\r")) && !bytes.Contains(records, []byte("\n\r")) && !bytes.Contains(records, []byte(byteOrderMark)) {
+		return records
+	}
+	normalized, offset := make([]byte, 0, len(records)), 0
+	appendThroughField := func(start, end int) {
+		normalized = append(normalized, lineBreakPattern.ReplaceAllLiteral(records[offset:start], []byte("\n"))...)
+		normalized, offset = append(normalized, records[start:end]...), end
+	}
+	l.scanRecords(records, appendThroughField)
+	appendThroughField(len(records), len(records))
+	return normalized
 }
 
 func (l *csvLayout) trimsLeadingSpace() bool { return l.spaces == SpacesTrim && l.delimiter != '\t' }
 
 // findBoundary returns the length of the next chunk of data. A malformed record is part of it, so that its parse reports it.
 func (l *csvLayout) findBoundary(data []byte) int {
-	length, state := l.scanRecords(data)
+	length, state := l.scanRecords(data, nil)
 	if state == quotesMalformed {
 		return len(data)
 	}

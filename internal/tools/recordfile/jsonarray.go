@@ -11,25 +11,30 @@ import (
 
 // splitJSONArray is splitInput for one JSON array. Elements can share a line, so an entry's Line is its element's number.
 func splitJSONArray(input io.Reader, options *Options, submit func(func() ([]Entry, error)) bool) error {
-	limited := &io.LimitedReader{R: input, N: maxRecordBytes}
+	var elements []json.RawMessage
+	number, elementBytes, isAccepted := int64(1), 0, true
+	submitElements := func() {
+		submitted, firstNumber := elements, number
+		elements, elementBytes, number = nil, 0, number+int64(len(elements))
+		isAccepted = isAccepted && submit(func() ([]Entry, error) { return parseElements(submitted, firstNumber, options) })
+	}
+	limited := &io.LimitedReader{R: idleNotifier{input, submitElements}, N: maxRecordBytes}
 	decoder := json.NewDecoder(limited)
 	_, err := decoder.Token()
-	number := int64(1)
-	for err == nil && decoder.More() {
-		var elements []json.RawMessage
-		for start := decoder.InputOffset(); err == nil && decoder.InputOffset()-start < chunkBytes && decoder.More(); {
-			var element json.RawMessage
-			limited.N = maxRecordBytes
-			err = decoder.Decode(&element)
-			if err == nil {
-				elements = append(elements, element)
-			}
+	for err == nil && isAccepted && decoder.More() {
+		var element json.RawMessage
+		limited.N = maxRecordBytes
+		err = decoder.Decode(&element)
+		if err == nil {
+			elements, elementBytes = append(elements, element), elementBytes+len(element)
 		}
-		firstNumber := number
-		number += int64(len(elements))
-		if !submit(func() ([]Entry, error) { return parseElements(elements, firstNumber, options) }) {
-			return nil
+		if elementBytes >= chunkBytes {
+			submitElements()
 		}
+	}
+	submitElements()
+	if !isAccepted {
+		return nil
 	}
 	if err == nil {
 		_, err = decoder.Token()

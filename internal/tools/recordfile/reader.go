@@ -50,6 +50,11 @@ type Options struct {
 	Encoding string
 	// KeyTemplate, unless empty, makes each row or object a JSON value. Each ${COLUMN} in it is replaced to give the key.
 	KeyTemplate string
+	// HeaderLine is the number of the line on which the CSV header starts, or 0 to search for it.
+	HeaderLine uint
+	// IsStream says that the input's producer may pause or die. Complete records are then delivered during a
+	// pause, and a last CSV row without a line break is refused.
+	IsStream bool
 	// OnNotice, if set, is told which parts of the file are ignored.
 	OnNotice func(message string)
 
@@ -113,7 +118,7 @@ func Read(ctx context.Context, input io.Reader, options Options, handle func([]E
 	}
 	go func() {
 		defer close(results)
-		if err := splitInput(input, options, submit); err != nil {
+		if err := splitInput(ctx, input, options, submit); err != nil {
 			submit(func() ([]Entry, error) { return nil, err })
 		}
 	}()
@@ -137,16 +142,22 @@ func Read(ctx context.Context, input io.Reader, options Options, handle func([]E
 }
 
 // splitInput submits a parse of each chunk, until submit returns false.
-func splitInput(source io.Reader, options Options, submit func(func() ([]Entry, error)) bool) error {
-	textDecoder, err := newTextDecoder(options.Encoding)
+func splitInput(ctx context.Context, source io.Reader, options Options, submit func(func() ([]Entry, error)) bool) error {
+	textEncoding, err := findEncoding(options.Encoding)
 	if err == nil && options.KeyTemplate != "" {
 		options.template, err = parseKeyTemplate(options.KeyTemplate)
 	}
 	if err != nil {
 		return err
 	}
-	input := decodeText(source, textDecoder)
+	input := decodeText(source, textEncoding)
+	if options.IsStream {
+		input = newIdleReader(ctx, input)
+	}
 	start, isAtEnd, err := readChunk(input, nil)
+	for err == nil && !isAtEnd && len(start) < chunkBytes && !isLayoutDecided(start, &options) {
+		start, isAtEnd, err = readChunk(input, start)
+	}
 	if err != nil {
 		return err
 	}
@@ -166,20 +177,43 @@ func splitInput(source io.Reader, options Options, submit func(func() ([]Entry, 
 	case options.Format == JSONLines || options.Format == "" && content[0] == '{':
 		return splitRecords(input, start, isAtEnd, 1, jsonLinesSyntax{&options}, submit)
 	}
-	layout, headerBytes, err := findCSVHeader(start, &options)
+	layout, headerBytes, err := findCSVHeader(start, hasSwappedLineBreaks, &options)
 	if err != nil {
 		return err
 	}
-	layout.hasSwappedLineBreaks = hasSwappedLineBreaks
+	layout.reportIgnored(options.OnNotice)
 	return splitRecords(input, start[headerBytes:], isAtEnd, 1+countLines(start[:headerBytes]), layout, submit)
 }
 
-// readChunk returns a copy of pending, followed by up to chunkBytes of input.
+// isLayoutDecided reports whether start shows the format, the line ending and the CSV header, whatever follows it.
+func isLayoutDecided(start []byte, options *Options) bool {
+	content := bytes.TrimSpace(start)
+	switch {
+	case len(content) == 0:
+		return false
+	case options.Format != CSV && content[0] == '[':
+		return true
+	case !bytes.ContainsAny(bytes.TrimRight(start, "\r"), "\r\n"):
+		return false
+	case options.Format == JSONLines || options.Format == "" && content[0] == '{':
+		return true
+	}
+	hasSwappedLineBreaks := hasCarriageReturnLines(start)
+	if hasSwappedLineBreaks {
+		start = swapLineBreaks(bytes.Clone(start))
+	}
+	_, _, err := findCSVHeader(start[:bytes.LastIndexByte(start, '\n')+1], hasSwappedLineBreaks, options)
+	return err == nil
+}
+
+// readChunk returns a copy of pending, followed by up to chunkBytes of input, or less if input is idle.
 func readChunk(input io.Reader, pending []byte) (_ []byte, isAtEnd bool, _ error) {
 	buffer := bytes.NewBuffer(append(make([]byte, 0, len(pending)+chunkBytes+bytes.MinRead), pending...))
 	_, err := io.CopyN(buffer, input, chunkBytes)
 	if errors.Is(err, io.EOF) {
 		return buffer.Bytes(), true, nil
+	} else if errors.Is(err, errIdle) {
+		err = nil
 	}
 	return buffer.Bytes(), false, err
 }

@@ -51,7 +51,7 @@ func (t *keyTemplate) decodeObject(text []byte, entry *Entry) (err error) {
 	if err := json.Unmarshal(text, &fields); err != nil || fields == nil || !utf8.Valid(text) {
 		return explainJSONError(text, err)
 	}
-	if err := jsonform.CheckUniqueFields(text); err != nil {
+	if err := jsonform.CheckUniqueKeys(text); err != nil {
 		return err
 	}
 	entry.Key, err = t.buildKey(func(index int) (string, error) {

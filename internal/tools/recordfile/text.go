@@ -8,6 +8,7 @@ import (
 	"io"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -16,21 +17,72 @@ import (
 )
 
 // DecodeText returns input without a byte-order mark, and as UTF-8 if that mark says UTF-16.
-func DecodeText(input io.Reader) io.Reader { return decodeText(input, transform.Nop) }
+func DecodeText(input io.Reader) io.Reader { return decodeText(input, unicode.UTF8) }
 
-func decodeText(input io.Reader, withoutMark transform.Transformer) io.Reader {
-	return transform.NewReader(bufio.NewReaderSize(input, chunkBytes), unicode.BOMOverride(withoutMark))
+// decodeText returns invalid UTF-8, which the parsers refuse with its line, for bytes that are invalid in the encoding.
+func decodeText(input io.Reader, withoutMark encoding.Encoding) io.Reader {
+	return transform.NewReader(bufio.NewReaderSize(input, chunkBytes), &strictDecoder{encoding: withoutMark})
 }
 
-// newTextDecoder leaves UTF-8 as it is, since its decoder would replace invalid bytes silently.
-func newTextDecoder(encodingName string) (transform.Transformer, error) {
-	encoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
+func findEncoding(encodingName string) (encoding.Encoding, error) {
+	found, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "--encoding is %q, expected a name such as utf-8, windows-1252 or utf-16le", encodingName)
-	} else if encoding == unicode.UTF8 {
-		return transform.Nop, nil
 	}
-	return encoding.NewDecoder(), nil
+	return found, nil
+}
+
+const (
+	byteOrderMark        = "\ufeff"
+	replacementCharacter = "\ufffd"
+)
+
+var encodingsByMark = map[string]encoding.Encoding{
+	byteOrderMark: unicode.UTF8,
+	"\xff\xfe":    unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
+	"\xfe\xff":    unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM),
+}
+
+// strictDecoder exists because the decoders of x/text cannot fail: they turn invalid bytes into U+FFFD. It tells
+// those from a U+FFFD in the source by that character's form in the encoding.
+type strictDecoder struct {
+	transform.NopResetter
+	encoding encoding.Encoding
+	// decoder is nil until the byte-order mark is read.
+	decoder transform.Transformer
+}
+
+func (d *strictDecoder) Transform(destination, source []byte, isAtEnd bool) (writtenBytes, readBytes int, err error) {
+	var markBytes int
+	if d.decoder == nil {
+		if len(source) < len(byteOrderMark) && !isAtEnd {
+			return 0, 0, transform.ErrShortSrc
+		}
+		for mark, markedEncoding := range encodingsByMark {
+			if bytes.HasPrefix(source, []byte(mark)) {
+				d.encoding, markBytes = markedEncoding, len(mark)
+			}
+		}
+		d.decoder, source = d.encoding.NewDecoder(), source[markBytes:]
+	}
+	if d.encoding == unicode.UTF8 {
+		writtenBytes, readBytes, err = transform.Nop.Transform(destination, source, isAtEnd)
+	} else {
+		writtenBytes, readBytes, err = d.decoder.Transform(destination, source, isAtEnd)
+		d.invalidateReplacements(destination[:writtenBytes], source[:readBytes])
+	}
+	return writtenBytes, markBytes + readBytes, err
+}
+
+// invalidateReplacements overwrites each U+FFFD of decoded with invalid bytes, unless decoded encodes to source.
+func (d *strictDecoder) invalidateReplacements(decoded, source []byte) {
+	if !bytes.Contains(decoded, []byte(replacementCharacter)) {
+		return
+	}
+	encoded, err := d.encoding.NewEncoder().Bytes(decoded)
+	if err != nil || !bytes.Equal(encoded, source) {
+		copy(decoded, bytes.ReplaceAll(decoded, []byte(replacementCharacter), []byte("\xff\xff\xff")))
+	}
 }
 
 // hasCarriageReturnLines reports whether the first line of start ends with a carriage return alone.
@@ -66,5 +118,5 @@ func checkLine(line []byte) error {
 }
 
 func newEncodingError(text []byte) error {
-	return fmt.Errorf("%.40q is not UTF-8 text; uncompress the file, or name its encoding, such as --encoding windows-1252 for Excel's CSV", text)
+	return fmt.Errorf("%.40q is not UTF-8 text, or is invalid in the file's encoding; uncompress the file, or name its encoding, such as --encoding windows-1252 for Excel's CSV", text)
 }

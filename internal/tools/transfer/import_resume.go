@@ -29,8 +29,8 @@ func ResumeImport(ctx context.Context, store *client.Client, input io.Reader, pa
 		return ImportResult{}, err
 	}
 	job := importJob{client.ClusterID(topology.ClusterId).String(), fmt.Sprintf("%016x", checksum),
-		fmt.Sprintf("--key-template=%q --format=%s --encoding=%s --spaces=%s --if-absent=%t --start-line=%d",
-			options.KeyTemplate, options.Format, options.Encoding, options.Spaces, options.IfAbsent, options.StartLine)}
+		fmt.Sprintf("--key-template=%q --format=%s --encoding=%s --spaces=%s --header-line=%d --if-absent=%t --start-line=%d",
+			options.KeyTemplate, options.Format, options.Encoding, options.Spaces, options.HeaderLine, options.IfAbsent, options.StartLine)}
 	statePath, saved := path+stateSuffix, state[importJob, int64]{stateVersion, job, options.StartLine}
 	isResumed, err := saved.load(statePath)
 	if err != nil {
