@@ -39,8 +39,10 @@ metadata:
 spec:
   serviceName: rootdiff
   replicas: 3
-  # No node is ready without a quorum, so all must start together. Updates still replace one at a time.
+  # No node is ready without a quorum, so all must start together.
   podManagementPolicy: Parallel
+  # With that policy, a rolling update would stop a pod while another is down. docs/containers.md has the procedure.
+  updateStrategy: {type: OnDelete}
   minReadySeconds: 60
   selector:
     matchLabels: {app: rootdiff}
