@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -44,7 +45,7 @@ type Agent struct {
 	identityMutex sync.Mutex
 	identity      atomic.Pointer[Identity]
 	isFounding    atomic.Bool
-	// firstSavedState is the state that this process stored with a new identity.
+	// firstSavedState is the state that Start stores with a new identity, or nil after a restart.
 	firstSavedState *peerpb.ClusterState
 
 	view   atomic.Pointer[stateView]
@@ -85,8 +86,10 @@ func NewAgent(config Config) (*Agent, error) {
 		return nil, err
 	}
 	membership, err := a.directory.readMembership()
-	if err != nil {
-		return nil, fmt.Errorf("the node's identity is unreadable; empty the data directory to rejoin and rebuild: %w", err)
+	if errors.Is(err, multiraft.ErrDamaged) {
+		return nil, fmt.Errorf("the node's identity is damaged; if other nodes have its shards, empty the data directory to rejoin and rebuild: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read the node's identity: %w", err)
 	}
 	a.pool = rpc.NewPool(config.DialOptions...)
 	a.ctx, a.cancel = context.WithCancel(context.Background())
@@ -110,6 +113,11 @@ func (a *Agent) Register(server grpc.ServiceRegistrar) {
 
 // Start hands placements to host, now and whenever they change, and starts the heartbeat.
 func (a *Agent) Start(host *multiraft.Host) error {
+	if a.firstSavedState != nil {
+		if err := a.storeNewIdentity(host); err != nil {
+			return fmt.Errorf("save the node's identity: %w", err)
+		}
+	}
 	state := a.getState()
 	if state.Version == foundingVersion {
 		if err := host.BootstrapGroups(map[multiraft.GroupID][]multiraft.NodeID{multiraft.MetadataGroup: state.Metadata.Placement.NodeIds}); err != nil {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"net"
 	"slices"
 	"time"
@@ -104,6 +105,8 @@ func (l *leader) waitForRound() bool {
 
 func (l *leader) runController() {
 	l.agent.config.Logger.Info("leading the metadata group")
+	moves := &moveMonitor{}
+	l.agent.startWorker(func() { l.runProbes(moves) })
 	for lastRound := time.Now(); l.waitForRound(); lastRound = time.Now() {
 		if time.Since(lastRound) > livenessTimeout/2 {
 			// This process was paused, so the silence says nothing about the other nodes.
@@ -113,7 +116,7 @@ func (l *leader) runController() {
 		}
 		// A round that fails is superseded by the next one.
 		_ = l.submitMutation(l.ctx, mutation{edit: func(d *draft) error {
-			l.planRound(d, time.Now())
+			l.planRound(d, moves, time.Now())
 			l.refreshHolds(d, time.Now())
 			return nil
 		}})
@@ -179,14 +182,14 @@ func describeGroup(record *peerpb.PlacementRecord, observed groupObservation) pl
 	if leader := observed.leader; leader != nil {
 		group.Report = &planner.Report{
 			Leader: observed.leaderID, Voters: leader.Voters, Learners: leader.Learners, CaughtUp: leader.CaughtUp,
-			IsCurrent: observed.leaderStateVersion >= record.Version,
+			Incomplete: slices.Collect(maps.Keys(observed.historyProblems)), IsCurrent: observed.leaderStateVersion >= record.Version,
 		}
 	}
 	return group
 }
 
 // planRound is one round of the controller.
-func (l *leader) planRound(d *draft, now time.Time) {
+func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
 	cluster := &planner.Cluster{Nodes: l.describeNodes(d.ClusterState, now), Relays: d.RelayNodeIds}
 	if len(d.Shards) == 0 {
 		d.placeShards(slices.Clone(cluster.Nodes))
@@ -216,6 +219,8 @@ func (l *leader) planRound(d *draft, now time.Time) {
 	cluster.PeakMeanWriteRate = l.peakMeanWriteRate
 	cluster.UpdatePeakRate(now.Sub(l.plannedAt))
 	l.peakMeanWriteRate, l.plannedAt = cluster.PeakMeanWriteRate, now
+	moves.markUnreachableNodes(cluster, time.Duration(d.Config.RepairGraceMs)*time.Millisecond)
+	moves.markStalledMoves(cluster, reports, now)
 	planner.Plan(cluster)
 
 	hasMoves := l.adoptGroup(d, d.Metadata, cluster.Metadata)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -101,16 +102,21 @@ func (d directory) removeFile(name string) error {
 	return fsync.SyncDirectory(d.fs, d.path)
 }
 
-// readMembership returns the first intact copy, or nil if the node has no identity.
+// readMembership returns the first intact copy, or nil if the node has no identity. It returns multiraft.ErrDamaged
+// only if no copy may be intact.
 func (d directory) readMembership() (*peerpb.MembershipFile, error) {
-	var failures error
+	var damage, otherFailures error
 	for _, name := range membershipFileNames {
 		membership := &peerpb.MembershipFile{}
 		found, err := d.readFile(name, membership)
 		if found {
 			return membership, nil
 		}
-		failures = errors.Join(failures, err)
+		if errors.Is(err, multiraft.ErrDamaged) {
+			damage = errors.Join(damage, err)
+		} else {
+			otherFailures = errors.Join(otherFailures, err)
+		}
 	}
-	return nil, failures
+	return nil, cmp.Or(otherFailures, damage)
 }

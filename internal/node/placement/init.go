@@ -5,10 +5,13 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -31,7 +34,12 @@ const (
 	minimumDuration    = time.Second
 	maximumDuration    = 10 * 365 * 24 * time.Hour
 	foundingRetryDelay = 20 * time.Millisecond
+	// delegatedInitHeader marks an Init request that a node passed to one of its --join nodes, which passes it to no other.
+	delegatedInitHeader = "rootdiff-delegated-init"
 )
+
+// errNotSeed means that the node is not in its own --join list, so the others would never find a cluster that it founded.
+var errNotSeed = errors.New("the node is not a --join node")
 
 func checkDurations(config *rootdiffv1.ClusterConfig) error {
 	for name, milliseconds := range map[string]uint64{"retention": config.RetentionMs, "repair grace": config.RepairGraceMs} {
@@ -73,7 +81,11 @@ func (s adminService) Init(ctx context.Context, request *rootdiffv1.InitRequest)
 	ctx, cancel := shortenDeadline(ctx, forwardTimeout)
 	defer cancel()
 	if !isForwarded(ctx) {
-		if err := s.agent.foundCluster(ctx, request); err != nil {
+		err := s.agent.foundCluster(ctx, request)
+		if errors.Is(err, errNotSeed) {
+			ctx = metadata.NewOutgoingContext(ctx, metadata.Pairs(delegatedInitHeader, "true"))
+			return callOnce[rootdiffv1.InitResponse](ctx, s.agent, s.agent.config.JoinAddresses[0], forwardTimeout, rootdiffv1.Admin_Init_FullMethodName, request)
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +126,9 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	defer a.isFounding.Store(false)
 	seeds := a.listOtherSeeds()
 	responses := a.identifyNodes(ctx, seeds, identifyTimeout)
+	isSeed := len(seeds) == 0 || len(seeds) < len(a.config.JoinAddresses) || len(metadata.ValueFromIncomingContext(ctx, delegatedInitHeader)) > 0
 	for _, address := range seeds {
+		isSeed = isSeed || responses[address].GetProcessId() == a.processID
 		switch response := responses[address]; {
 		case response == nil:
 			err = apierror.New(apierror.Unavailable, "--join node %s does not answer; each must confirm that it belongs to no cluster", address)
@@ -127,6 +141,9 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	if err != nil {
 		return false, err
 	}
+	if !isSeed {
+		return true, errNotSeed
+	}
 	const nodeID = 1
 	diskID := rand.Uint64()
 	state := &draft{ClusterState: &peerpb.ClusterState{
@@ -136,7 +153,8 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	}}
 	_, _ = cryptorand.Read(state.ClusterId) // It never fails.
 	state.setPlacement(multiraft.MetadataGroup, []uint32{nodeID}, nil)
-	return true, a.createIdentity(&peerpb.MembershipFile{NodeId: nodeID, DiskId: diskID, State: state.ClusterState})
+	a.createIdentity(&peerpb.MembershipFile{NodeId: nodeID, DiskId: diskID, State: state.ClusterState})
+	return true, nil
 }
 
 // completeInit adopts the request's settings if the shards are not placed yet, and waits until the cluster is ready.

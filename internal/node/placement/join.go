@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -51,15 +50,21 @@ func (a *Agent) adoptMembership(membership *peerpb.MembershipFile) {
 	a.publishState(membership.State)
 }
 
-// createIdentity stores and adopts a membership. The caller holds identityMutex.
-func (a *Agent) createIdentity(membership *peerpb.MembershipFile) error {
-	if err := a.saveMembership(membership); err != nil {
-		return fmt.Errorf("save the node's identity: %w", err)
+// storeNewIdentity writes to the log before it saves the identity, so a stored identity with an empty log always
+// means that the log is lost. A node that stops earlier has sent no heartbeat, and joins again.
+func (a *Agent) storeNewIdentity(host *multiraft.Host) error {
+	if err := host.InitializeLog(); err != nil {
+		return err
 	}
+	identity := a.identity.Load()
+	return a.saveMembership(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: a.firstSavedState})
+}
+
+// createIdentity adopts a new membership, which Start stores. The caller holds identityMutex.
+func (a *Agent) createIdentity(membership *peerpb.MembershipFile) {
 	a.firstSavedState = membership.State
 	a.adoptMembership(membership)
 	a.config.Logger.Info("became a cluster member", "cluster_id", fmt.Sprintf("%x", membership.State.ClusterId), "node_id", membership.NodeId)
-	return nil
 }
 
 // joinCluster asks the --join nodes in turn until one admits this node, or Init gives it an identity.
@@ -73,14 +78,15 @@ func (a *Agent) joinCluster(ctx context.Context) error {
 		if len(seeds) > 0 {
 			// 1,000 waiting nodes that kept their connections would treble a seed's memory.
 			address := seeds[attempt%len(seeds)]
-			response, err := callOnce[peerpb.JoinResponse](ctx, a, address, joinTimeout, peerpb.Placement_Join_FullMethodName, request)
+			response, err := a.joinThroughSeed(ctx, address, request)
 			if err == nil {
 				a.identityMutex.Lock()
 				defer a.identityMutex.Unlock()
 				if a.getState() != nil {
 					return nil // The seed had joined the cluster that this node founded meanwhile.
 				}
-				return a.createIdentity(&peerpb.MembershipFile{NodeId: response.NodeId, DiskId: request.DiskId, State: response.State})
+				a.createIdentity(&peerpb.MembershipFile{NodeId: response.NodeId, DiskId: request.DiskId, State: response.State})
+				return nil
 			}
 			if errors.Is(err, apierror.ConditionFailed) && a.getState() == nil {
 				return fmt.Errorf("join through %s: %w", address, err)
@@ -101,13 +107,34 @@ func (a *Agent) joinCluster(ctx context.Context) error {
 	return nil
 }
 
+// joinThroughSeed sends request to address, unless the other --join nodes speak for another cluster as strongly.
+func (a *Agent) joinThroughSeed(ctx context.Context, address string, request *peerpb.JoinRequest) (*peerpb.JoinResponse, error) {
+	seed, err := callOnce[peerpb.IdentifyResponse](ctx, a, address, joinTimeout, peerpb.Placement_Identify_FullMethodName,
+		&peerpb.IdentifyRequest{GrpcAddress: a.config.GRPCAddress})
+	if err != nil {
+		return nil, err
+	}
+	if len(seed.ClusterId) == 0 {
+		return nil, apierror.New(apierror.Unavailable, "the node belongs to no cluster yet")
+	}
+	responses := a.identifyNodes(ctx, slices.DeleteFunc(a.listOtherSeeds(), func(other string) bool { return other == address }), identifyTimeout)
+	responses[address] = seed
+	votes := countClusterVotes(responses)
+	for clusterID, count := range votes {
+		if clusterID != string(seed.ClusterId) && count >= votes[string(seed.ClusterId)] {
+			return nil, apierror.New(apierror.Unavailable, "the node belongs to cluster %x, but other --join nodes belong to cluster %x", seed.ClusterId, clusterID)
+		}
+	}
+	return callOnce[peerpb.JoinResponse](ctx, a, address, joinTimeout, peerpb.Placement_Join_FullMethodName, request)
+}
+
 func (a *Agent) listOtherSeeds() []string {
 	return slices.DeleteFunc(slices.Clone(a.config.JoinAddresses), func(address string) bool { return address == a.config.GRPCAddress })
 }
 
 // identifyNodes asks each address who it is. The result lacks those that did not answer.
 func (a *Agent) identifyNodes(ctx context.Context, addresses []string, timeout time.Duration) map[string]*peerpb.IdentifyResponse {
-	request := &peerpb.IdentifyRequest{}
+	request := &peerpb.IdentifyRequest{GrpcAddress: a.config.GRPCAddress}
 	if identity := a.identity.Load(); identity != nil {
 		request.NodeId = identity.NodeID
 	}
@@ -125,47 +152,6 @@ func (a *Agent) identifyNodes(ctx context.Context, addresses []string, timeout t
 	}
 	callers.Wait()
 	return responses
-}
-
-// checkSoleClaimant fails if a process other than processID answers at one of addresses as node nodeID.
-func (a *Agent) checkSoleClaimant(ctx context.Context, nodeID uint32, processID uint64, timeout time.Duration, addresses ...string) error {
-	clusterID := a.getState().ClusterId
-	for address, response := range a.identifyNodes(ctx, addresses, timeout) {
-		if bytes.Equal(response.ClusterId, clusterID) && response.NodeId == nodeID && response.ProcessId != processID {
-			return apierror.New(apierror.ConditionFailed,
-				"node %d is already running at %s: two processes cannot share an advertised address or a copy of one data directory", nodeID, address)
-		}
-	}
-	return nil
-}
-
-// checkStoredIdentity runs before the node takes part in any Raft group. Peers that do not answer do not block a restart.
-func (a *Agent) checkStoredIdentity(ctx context.Context) error {
-	state, nodeID := a.getState(), a.identity.Load().NodeID
-	record := getNode(state, nodeID)
-	if record.State == nodeRemoved {
-		return newRemovedError(nodeID)
-	}
-	addresses := []string{record.Node.GrpcAddress}
-	var foreignError error
-	hasOwnCluster := false
-	for address, response := range a.identifyNodes(ctx, a.listOtherSeeds(), startupIdentifyTimeout) {
-		switch {
-		case len(response.ClusterId) == 0 || response.ProcessId == a.processID:
-		case !bytes.Equal(response.ClusterId, state.ClusterId):
-			foreignError = apierror.New(apierror.ConditionFailed, "the data directory belongs to cluster %x, but --join node %s belongs to cluster %x",
-				state.ClusterId, address, response.ClusterId)
-		default:
-			hasOwnCluster = true
-			if response.RegisteredAddress != "" && !slices.Contains(addresses, response.RegisteredAddress) {
-				addresses = append(addresses, response.RegisteredAddress)
-			}
-		}
-	}
-	if foreignError != nil && !hasOwnCluster {
-		return foreignError
-	}
-	return a.checkSoleClaimant(ctx, nodeID, a.processID, startupIdentifyTimeout, addresses...)
 }
 
 func newRemovedError(nodeID uint32) error {

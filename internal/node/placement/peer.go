@@ -21,6 +21,7 @@ func (s peerService) Identify(_ context.Context, request *peerpb.IdentifyRequest
 	if state := s.agent.getState(); state != nil {
 		response.ClusterId, response.NodeId = state.ClusterId, s.agent.identity.Load().NodeID
 		response.RegisteredAddress, _ = s.agent.ResolveAddress(request.NodeId)
+		response.IsMemberAddress = findNodeByAddress(state, request.GrpcAddress) != 0
 	}
 	return response, nil
 }
@@ -63,11 +64,14 @@ func (s peerService) CoordinateGroups(ctx context.Context, request *peerpb.Group
 	return nil, errNotLeader
 }
 
-func (s peerService) GetReport(_ context.Context, target *peerpb.NodeTarget) (*peerpb.NodeReport, error) {
+func (s peerService) GetReport(ctx context.Context, target *peerpb.NodeTarget) (*peerpb.NodeReport, error) {
 	if err := s.checkTarget(target); err != nil {
 		return nil, err
 	}
-	return s.agent.buildReport(), nil
+	unreachableIDs := s.agent.listUnreachableNodes(ctx, target.ProbedNodeIds)
+	report := s.agent.buildReport()
+	report.UnreachableNodeIds = unreachableIDs
+	return report, nil
 }
 
 func (s peerService) ConfirmDisk(_ context.Context, target *peerpb.NodeTarget) (*rootdiffv1.ConfirmDiskResponse, error) {

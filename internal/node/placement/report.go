@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -24,6 +25,8 @@ const (
 
 	maxConcurrentPolls = 128
 	pollTimeout        = time.Second
+	// commitTimeout is how long a leader may go without confirmed progress before it reports a problem.
+	commitTimeout = 3 * time.Second
 )
 
 type shardRate struct {
@@ -89,7 +92,10 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 			WriteRate: float32(rate.rate), SustainedWriteRate: float32(rate.getSustainedRate()),
 		}
 		replica.HistoryProblem = status.HistoryProblem
+		// A learner never campaigns, so it remembers a leader that has fallen silent.
+		replica.IsLeaderless = status.Leader == 0 || status.Leader != a.identity.Load().NodeID && a.host.Load().GetPeerSilence(status.Leader) > livenessTimeout
 		if status.IsLeader {
+			replica.CommitProblem = describeCommitProblem(status)
 			members := group.GetMembers()
 			replica.Voters, replica.Learners, replica.CaughtUp = members.Voters, members.Learners, members.CaughtUp
 			contents := load.Contents[group.GetID()]
@@ -101,11 +107,46 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 	return report
 }
 
+// describeCommitProblem returns why the group that the replica leads makes no progress, or "".
+func describeCommitProblem(status multiraft.Status) string {
+	if !status.ConfirmedAt.IsZero() && time.Since(status.ConfirmedAt) > commitTimeout {
+		return fmt.Sprintf("the leader has not been current for over %s", commitTimeout)
+	}
+	return ""
+}
+
+// findReplica returns nil if report is nil or lists no replica of group.
+func findReplica(report *peerpb.NodeReport, group multiraft.GroupID) *peerpb.ReplicaReport {
+	for _, replica := range report.GetReplicas() {
+		if replica.Group == group {
+			return replica
+		}
+	}
+	return nil
+}
+
+// listUnreachableNodes returns those of ids that do not answer this node on a new connection.
+func (a *Agent) listUnreachableNodes(ctx context.Context, ids []uint32) (unreachableIDs []uint32) {
+	addresses := make([]string, len(ids))
+	for index, id := range ids {
+		addresses[index], _ = a.ResolveAddress(id)
+	}
+	responses := a.identifyNodes(ctx, addresses, identifyTimeout)
+	for index, id := range ids {
+		response := responses[addresses[index]]
+		if response.GetNodeId() != id || !bytes.Equal(response.GetClusterId(), a.getState().ClusterId) {
+			unreachableIDs = append(unreachableIDs, id)
+		}
+	}
+	return unreachableIDs
+}
+
 // nodeReports holds the reports of the live nodes, by node ID.
 type nodeReports map[uint32]*peerpb.NodeReport
 
-// pollReports asks each of ids that reports lacks for its report, and adds those that answer.
-func (a *Agent) pollReports(ctx context.Context, reports nodeReports, ids []uint32) {
+// pollReports asks each of ids that reports lacks for its report, and adds those that answer. Each also
+// tries to reach the nodes that probedIDs lists for it.
+func (a *Agent) pollReports(ctx context.Context, reports nodeReports, ids []uint32, probedIDs map[uint32][]uint32) {
 	ctx, cancel := shortenDeadline(ctx, forwardTimeout)
 	defer cancel()
 	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id uint32) bool { return reports[id] != nil })
@@ -115,9 +156,13 @@ func (a *Agent) pollReports(ctx context.Context, reports nodeReports, ids []uint
 	for index, id := range ids {
 		pollers.Go(func() error {
 			if address, found := a.ResolveAddress(id); found {
-				target := &peerpb.NodeTarget{ClusterId: a.getState().ClusterId, NodeId: id}
+				target := &peerpb.NodeTarget{ClusterId: a.getState().ClusterId, NodeId: id, ProbedNodeIds: slices.Compact(slices.Sorted(slices.Values(probedIDs[id])))}
+				timeout := pollTimeout
+				if len(target.ProbedNodeIds) > 0 {
+					timeout += identifyTimeout
+				}
 				// A node that does not answer is reported as down.
-				polled[index], _ = callOnce[peerpb.NodeReport](ctx, a, address, pollTimeout, peerpb.Placement_GetReport_FullMethodName, target)
+				polled[index], _ = callOnce[peerpb.NodeReport](ctx, a, address, timeout, peerpb.Placement_GetReport_FullMethodName, target)
 			}
 			return nil
 		})
@@ -139,6 +184,14 @@ type groupObservation struct {
 	writeRate, sustainedWriteRate float64
 	stalledReasons                map[uint32]string // By node ID.
 	historyProblems               map[uint32]string // By node ID.
+	// servingIDs lists the nodes that reported a replica that serves and knows a leader.
+	servingIDs []uint32
+}
+
+// isCurrent reports whether both the leader and the node itself describe the node's replica as a current voter.
+// The leader's view alone outlasts the node's process.
+func (o groupObservation) isCurrent(id uint32) bool {
+	return slices.Contains(o.leader.GetCaughtUp(), id) && slices.Contains(o.servingIDs, id)
 }
 
 func indexReports(reports nodeReports) map[multiraft.GroupID]groupObservation {
@@ -157,6 +210,8 @@ func indexReports(reports nodeReports) map[multiraft.GroupID]groupObservation {
 					observed.stalledReasons = map[uint32]string{}
 				}
 				observed.stalledReasons[id] = replica.StalledReason
+			} else if !replica.IsLeaderless {
+				observed.servingIDs = append(observed.servingIDs, id)
 			}
 			if replica.HistoryProblem != "" {
 				if observed.historyProblems == nil {

@@ -154,7 +154,8 @@ func TestSustainedRateIgnoresBurst(t *testing.T) {
 func TestStopReasonsCoverBothSidesOfMove(t *testing.T) {
 	record := &peerpb.PlacementRecord{Group: 4, Placement: &rootdiffv1.ShardPlacement{NodeIds: []uint32{1, 2, 4}, LeavingNodeIds: []uint32{3}}}
 	leader := &peerpb.ReplicaReport{Group: 4, Term: 2, IsLeader: true, Voters: []uint32{1, 2, 3}, CaughtUp: []uint32{1, 2, 3}}
-	reports := nodeReports{1: {Replicas: []*peerpb.ReplicaReport{leader}}, 2: {}, 3: {}, 4: {}}
+	follower := &peerpb.NodeReport{Replicas: []*peerpb.ReplicaReport{{Group: 4, Term: 2}}}
+	reports := nodeReports{1: {Replicas: []*peerpb.ReplicaReport{leader}}, 2: follower, 3: follower, 4: {}}
 	groups := []*peerpb.PlacementRecord{record}
 	require.Empty(t, findStopReasons(groups, reports, []uint32{2}))
 	require.Equal(t, []string{"shard 4 needs 2 current voters of nodes [1 2 4] and would have 1"}, findStopReasons(groups, reports, []uint32{2, 4}))

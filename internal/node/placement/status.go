@@ -9,7 +9,7 @@ import (
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -20,7 +20,6 @@ const (
 	maxPolledNodes = 16
 	// statusForwardTimeout leaves time to answer without the leader if that is silent.
 	statusForwardTimeout = 2 * time.Second
-	maxStopReasons       = 20
 )
 
 // getStatus asks the metadata leader, or else polls the nodes in this node's copy of the state.
@@ -55,7 +54,7 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 	if l != nil && len(ids) > maxPolledNodes {
 		reports = l.getReports(time.Now())
 	}
-	a.pollReports(ctx, reports, ids)
+	a.pollReports(ctx, reports, ids, nil)
 	return buildStatus(state, reports, request.AllShards)
 }
 
@@ -65,12 +64,16 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 		NodeIds: record.Placement.NodeIds, LeavingNodeIds: record.Placement.LeavingNodeIds,
 	}
 	for _, id := range observed.leader.GetCaughtUp() {
-		if reports[id] != nil {
+		if observed.isCurrent(id) {
 			status.CaughtUpNodeIds = append(status.CaughtUpNodeIds, id)
 		}
 	}
 	if observed.leader == nil {
 		status.Problems = []string{"no leader"}
+	} else if observed.leader.CommitProblem != "" {
+		status.Problems = []string{observed.leader.CommitProblem}
+	} else if len(status.CaughtUpNodeIds) <= len(observed.leader.Voters)/2 {
+		status.Problems = []string{"no quorum of current voters"}
 	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) && len(observed.historyProblems) == 0 {
 		return status
 	}
@@ -87,6 +90,17 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 	return status
 }
 
+// countRequiredVoters returns how many voters the metadata group needs if every node without a report has failed.
+func countRequiredVoters(state *peerpb.ClusterState, reports nodeReports) int {
+	downCount := 0
+	for _, record := range state.Nodes {
+		if record.State == nodeActive && reports[record.Node.Id] == nil {
+			downCount++
+		}
+	}
+	return planner.CountRequiredVoters(countActiveNodes(state), downCount)
+}
+
 // buildStatus treats every node without a report as down.
 func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool) *rootdiffv1.StatusResponse {
 	observations := indexReports(reports)
@@ -95,6 +109,10 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		Metadata: buildGroupStatus(state.Metadata, observations[multiraft.MetadataGroup], reports),
 	}
 	response.Metadata.Shard = 0
+	voterCount, requiredCount := len(observations[multiraft.MetadataGroup].leader.GetVoters()), countRequiredVoters(state, reports)
+	if response.Metadata.Leader != 0 && voterCount < requiredCount {
+		response.Metadata.Problems = append(response.Metadata.Problems, fmt.Sprintf("only %d of %d voters", voterCount, requiredCount))
+	}
 	addProblem := func(format string, arguments ...any) {
 		response.Problems = append(response.Problems, fmt.Sprintf(format, arguments...))
 	}
@@ -193,70 +211,4 @@ func (l *leader) addStats(stats *Stats) {
 			stats.UnknownLagConsumerCount++
 		}
 	}
-}
-
-// checkSafeToStop asks the affected nodes directly, so the answer is fresh and needs no metadata group.
-func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdiffv1.SafeToStopResponse, error) {
-	state, err := a.getMemberState()
-	if err != nil {
-		return nil, err
-	}
-	if len(stopping) == 0 {
-		return nil, apierror.New(apierror.InvalidArgument, "node_ids is empty")
-	}
-	for _, id := range stopping {
-		if _, err := findMember(state, id); err != nil {
-			return nil, err
-		}
-	}
-	affected := slices.DeleteFunc(listGroups(state), func(record *peerpb.PlacementRecord) bool {
-		return !slices.ContainsFunc(stopping, func(id uint32) bool { return isHostedOn(record, id) })
-	})
-	ids := slices.Clone(stopping)
-	for _, record := range affected {
-		ids = append(ids, listHosts(record)...)
-	}
-	reports := nodeReports{}
-	a.pollReports(ctx, reports, ids)
-	reasons := findStopReasons(affected, reports, stopping)
-	for _, id := range stopping {
-		for _, replica := range reports[id].GetReplicas() {
-			if reports[id].StateVersion > state.Version && !slices.ContainsFunc(affected, func(r *peerpb.PlacementRecord) bool { return r.Group == replica.Group }) {
-				reasons = append(reasons, fmt.Sprintf("%s is moving to node %d", nameGroup(replica.Group), id))
-			}
-		}
-	}
-	if len(reasons) > maxStopReasons {
-		reasons = append(reasons[:maxStopReasons], fmt.Sprintf("and %d more", len(reasons)-maxStopReasons))
-	}
-	return &rootdiffv1.SafeToStopResponse{IsSafe: len(reasons) == 0, Reasons: reasons}, nil
-}
-
-// findStopReasons returns a reason for each group that would lack a quorum of current, intact voters without
-// stopping, in its present configuration or in the one that it is moving to.
-func findStopReasons(groups []*peerpb.PlacementRecord, reports nodeReports, stopping []uint32) (reasons []string) {
-	observations := indexReports(reports)
-	for _, record := range groups {
-		leader := observations[record.Group].leader
-		if leader == nil {
-			reasons = append(reasons, nameGroup(record.Group)+" has no leader")
-			continue
-		}
-		for _, voters := range [][]uint32{leader.Voters, record.Placement.NodeIds} {
-			// A desired node that is not a voter yet becomes one only when it is current.
-			remaining := slices.DeleteFunc(slices.Clone(voters), func(id uint32) bool {
-				return slices.Contains(stopping, id) || reports[id] == nil || slices.Contains(leader.Voters, id) && !slices.Contains(leader.CaughtUp, id)
-			})
-			if quorum := len(voters)/2 + 1; len(remaining) < quorum {
-				reasons = append(reasons, fmt.Sprintf("%s needs %d current voters of nodes %v and would have %d", nameGroup(record.Group), quorum, voters, len(remaining)))
-				break
-			}
-			incomplete := slices.DeleteFunc(slices.Clone(remaining), func(id uint32) bool { return observations[record.Group].historyProblems[id] == "" })
-			if len(remaining)-len(incomplete) < len(voters)/2+1 {
-				reasons = append(reasons, fmt.Sprintf("%s has damaged or incomplete history on nodes %v", nameGroup(record.Group), incomplete))
-				break
-			}
-		}
-	}
-	return reasons
 }

@@ -90,7 +90,8 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		return nil, err
 	}
 	if registered := record.GetNode().GetGrpcAddress(); record != nil && registered != node.GrpcAddress {
-		if err := a.checkSoleClaimant(ctx, node.Id, request.ProcessId, identifyTimeout, registered); err != nil {
+		responses := a.identifyNodes(ctx, []string{registered, node.GrpcAddress}, identifyTimeout)
+		if err := a.checkClaimants(responses, node.Id, request.ProcessId, node.GrpcAddress); err != nil {
 			return nil, err
 		}
 		a.addAddressHint(&peerpb.AddressHint{NodeId: node.Id, GrpcAddress: node.GrpcAddress, RecordVersion: record.Version})

@@ -1263,9 +1263,11 @@ func (x *MembershipFile) GetState() *ClusterState {
 }
 
 type NodeTarget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId    uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// For GetReport: the members that the node must try to reach.
+	ProbedNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=probed_node_ids,json=probedNodeIds,proto3" json:"probed_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1314,10 +1316,19 @@ func (x *NodeTarget) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *NodeTarget) GetProbedNodeIds() []uint32 {
+	if x != nil {
+		return x.ProbedNodeIds
+	}
+	return nil
+}
+
 type IdentifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's node ID, if it has one.
-	NodeId        uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The caller's advertised address.
+	GrpcAddress   string `protobuf:"bytes,2,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1370,13 @@ func (x *IdentifyRequest) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *IdentifyRequest) GetGrpcAddress() string {
+	if x != nil {
+		return x.GrpcAddress
+	}
+	return ""
+}
+
 type IdentifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the node belongs to no cluster.
@@ -1370,8 +1388,10 @@ type IdentifyResponse struct {
 	IsFounding bool `protobuf:"varint,4,opt,name=is_founding,json=isFounding,proto3" json:"is_founding,omitempty"`
 	// The address that is registered for the node ID in the request.
 	RegisteredAddress string `protobuf:"bytes,5,opt,name=registered_address,json=registeredAddress,proto3" json:"registered_address,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// True if the address in the request is that of a member.
+	IsMemberAddress bool `protobuf:"varint,6,opt,name=is_member_address,json=isMemberAddress,proto3" json:"is_member_address,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -1437,6 +1457,13 @@ func (x *IdentifyResponse) GetRegisteredAddress() string {
 		return x.RegisteredAddress
 	}
 	return ""
+}
+
+func (x *IdentifyResponse) GetIsMemberAddress() bool {
+	if x != nil {
+		return x.IsMemberAddress
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -2148,8 +2175,10 @@ type NodeReport struct {
 	HeldBytes map[string]uint64 `protobuf:"bytes,20,rep,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Why the node is unhealthy, or empty.
 	HealthProblem string `protobuf:"bytes,21,opt,name=health_problem,json=healthProblem,proto3" json:"health_problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of NodeTarget.probed_node_ids that did not answer.
+	UnreachableNodeIds []uint32 `protobuf:"varint,25,rep,packed,name=unreachable_node_ids,json=unreachableNodeIds,proto3" json:"unreachable_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2266,6 +2295,13 @@ func (x *NodeReport) GetHealthProblem() string {
 	return ""
 }
 
+func (x *NodeReport) GetUnreachableNodeIds() []uint32 {
+	if x != nil {
+		return x.UnreachableNodeIds
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2285,8 +2321,12 @@ type ReplicaReport struct {
 	Generation uint64 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Why a replica that may be serving lacks a readable copy of all retained history.
 	HistoryProblem string `protobuf:"bytes,15,opt,name=history_problem,json=historyProblem,proto3" json:"history_problem,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True if the replica knows no leader.
+	IsLeaderless bool `protobuf:"varint,18,opt,name=is_leaderless,json=isLeaderless,proto3" json:"is_leaderless,omitempty"`
+	// From the leader only: why the group commits nothing.
+	CommitProblem string `protobuf:"bytes,19,opt,name=commit_problem,json=commitProblem,proto3" json:"commit_problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2410,6 +2450,20 @@ func (x *ReplicaReport) GetHistoryProblem() string {
 	return ""
 }
 
+func (x *ReplicaReport) GetIsLeaderless() bool {
+	if x != nil {
+		return x.IsLeaderless
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetCommitProblem() string {
+	if x != nil {
+		return x.CommitProblem
+	}
+	return ""
+}
+
 var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
@@ -2520,14 +2574,16 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0eMembershipFile\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x124\n" +
-	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"D\n" +
+	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"l\n" +
 	"\n" +
 	"NodeTarget\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"*\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12&\n" +
+	"\x0fprobed_node_ids\x18\x03 \x03(\rR\rprobedNodeIds\"M\n" +
 	"\x0fIdentifyRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xb9\x01\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
+	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xe5\x01\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -2536,7 +2592,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\x04R\tprocessId\x12\x1f\n" +
 	"\vis_founding\x18\x04 \x01(\bR\n" +
 	"isFounding\x12-\n" +
-	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\"\xa6\x01\n" +
+	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\x12*\n" +
+	"\x11is_member_address\x18\x06 \x01(\bR\x0fisMemberAddress\"\xa6\x01\n" +
 	"\vJoinRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x1d\n" +
@@ -2599,7 +2656,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xf1\x04\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xa3\x05\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -2616,10 +2673,11 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	" \x01(\rR\x13storedFormatVersion\x12J\n" +
 	"\n" +
 	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v1.NodeReport.HeldBytesEntryR\theldBytes\x12%\n" +
-	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x1a<\n" +
+	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x120\n" +
+	"\x14unreachable_node_ids\x18\x19 \x03(\rR\x12unreachableNodeIds\x1a<\n" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2638,7 +2696,9 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\f \x01(\x04R\n" +
 	"generation\x12'\n" +
-	"\x0fhistory_problem\x18\x0f \x01(\tR\x0ehistoryProblem2\xa6\x05\n" +
+	"\x0fhistory_problem\x18\x0f \x01(\tR\x0ehistoryProblem\x12#\n" +
+	"\ris_leaderless\x18\x12 \x01(\bR\fisLeaderless\x12%\n" +
+	"\x0ecommit_problem\x18\x13 \x01(\tR\rcommitProblem2\xa6\x05\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +

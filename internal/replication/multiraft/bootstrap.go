@@ -28,6 +28,22 @@ func (h *Host) BootstrapGroups(groups map[GroupID][]NodeID) error {
 	return h.waitFor(finished)
 }
 
+// InitializeLog returns once the log holds a durable batch, so that it never opens as raftlog.Empty again.
+func (h *Host) InitializeLog() error {
+	finished := make(chan struct{})
+	h.mutex.Lock()
+	h.appendNodeRecord(func() { close(finished) })
+	h.mutex.Unlock()
+	return h.waitFor(finished)
+}
+
+// appendNodeRecord requires h.mutex.
+func (h *Host) appendNodeRecord(onDurable func()) {
+	var batch raftlog.Batch
+	batch.SetNodeMetadata(h.record.encode())
+	h.appendToLog(&batch, onDurable)
+}
+
 func (h *Host) bootstrapGroups(groups map[GroupID][]NodeID, onFinished func()) {
 	_, hasMetadata := groups[MetadataGroup]
 	hasShards := !hasMetadata || len(groups) > 1
@@ -37,9 +53,7 @@ func (h *Host) bootstrapGroups(groups map[GroupID][]NodeID, onFinished func()) {
 		defer h.mutex.Unlock()
 		h.record.hasBootstrappedMetadata = h.record.hasBootstrappedMetadata || hasMetadata
 		h.record.hasBootstrappedShards = h.record.hasBootstrappedShards || hasShards
-		var batch raftlog.Batch
-		batch.SetNodeMetadata(h.record.encode())
-		h.appendToLog(&batch, onFinished)
+		h.appendNodeRecord(onFinished)
 	})
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
 		if nodes := slices.Clone(groups[id]); !record.hasBootstrapped(id) && slices.Contains(nodes, h.config.NodeID) {

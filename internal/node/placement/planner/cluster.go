@@ -37,18 +37,24 @@ type Node struct {
 	// IsUnhealthy takes the relay role away, and keeps new roles away. The node hands its leaderships over by itself,
 	// and stays their preferred leader.
 	IsUnhealthy bool
+	// HasFailedMove keeps new replicas away from a node at which a move has recently stalled.
+	HasFailedMove bool
 }
 
 func (n *Node) canLead() bool {
 	return n.Health == Live && !n.IsDraining && !n.IsDiskFull && !n.IsUnhealthy
 }
 
-func (n *Node) canReceive() bool { return n.canLead() && !n.IsDiskLow }
+func (n *Node) canReceive() bool { return n.canLead() && !n.IsDiskLow && !n.HasFailedMove }
+
+func (n *Node) isDown() bool { return n.Health == Down || n.Health == Dead }
 
 // Report is a group's configuration according to its leader.
 type Report struct {
 	Leader                     uint32
 	Voters, Learners, CaughtUp []uint32
+	// Incomplete lists the members that lack some of the history.
+	Incomplete []uint32
 	// IsCurrent is true if the leader knew the group's present desired nodes when it reported.
 	IsCurrent bool
 }
@@ -59,6 +65,8 @@ type Group struct {
 	Nodes []uint32
 	// Leaving may still host it. It is empty unless a move is in progress.
 	Leaving []uint32
+	// StalledTargets lists the desired nodes that the group's leader has failed to reach for too long.
+	StalledTargets []uint32
 	// Report is nil if the group has no known leader.
 	Report *Report
 	// Writes per second. Leaders follow the recent rate; replicas, which are costly to move, the sustained one.
@@ -72,8 +80,11 @@ func (g *Group) canChange() bool {
 
 // isSettled reports whether the group's members are exactly the desired nodes.
 func (g *Group) isSettled() bool {
-	return g.canChange() && len(g.Leaving) == 0 && len(g.Report.Learners) == 0 &&
-		len(g.Report.Voters) == len(g.Nodes) && len(subtractIDs(g.Nodes, g.Report.Voters)) == 0
+	return g.canChange() && len(g.Leaving) == 0 && len(g.Report.Learners) == 0 && g.hasDesiredVoters()
+}
+
+func (g *Group) hasDesiredVoters() bool {
+	return len(g.Report.Voters) == len(g.Nodes) && len(subtractIDs(g.Nodes, g.Report.Voters)) == 0
 }
 
 // setNodes changes the desired nodes. The group takes no further change until its leader has reported again.

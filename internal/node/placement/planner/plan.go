@@ -28,24 +28,31 @@ type plan struct {
 
 func newPlan(cluster *Cluster) *plan {
 	p := &plan{Cluster: cluster, nodesByID: make(map[uint32]*nodeLoad, len(cluster.Nodes))}
-	zones, hosts := map[string]bool{}, map[string]bool{}
 	loads := make([]nodeLoad, len(cluster.Nodes))
 	for index, node := range cluster.Nodes {
 		loads[index].Node = node
 		p.nodesByID[node.ID] = &loads[index]
-		if node.canReceive() {
-			p.receivers = append(p.receivers, &loads[index])
-			zones[node.Zone], hosts[node.Host] = true, true
-		}
 	}
-	p.receiverZoneCount, p.receiverHostCount = len(zones), len(hosts)
 	p.replicaWeights = computeWeights(cluster.Shards, cluster.PeakMeanWriteRate, func(g *Group) float64 { return g.SustainedWriteRate })
 	p.leaderWeights = computeWeights(cluster.Shards, 0, func(g *Group) float64 { return g.WriteRate })
 	for shard := range cluster.Shards {
 		p.addLoad(shard, 1)
 	}
-	p.sortReceivers()
+	p.selectReceivers((*Node).canReceive)
 	return p
+}
+
+func (p *plan) selectReceivers(isEligible func(*Node) bool) {
+	zones, hosts := map[string]bool{}, map[string]bool{}
+	p.receivers = nil
+	for index := range p.Nodes {
+		if node := &p.Nodes[index]; isEligible(node) {
+			p.receivers = append(p.receivers, p.nodesByID[node.ID])
+			zones[node.Zone], hosts[node.Host] = true, true
+		}
+	}
+	p.receiverZoneCount, p.receiverHostCount = len(zones), len(hosts)
+	p.sortReceivers()
 }
 
 // Plan makes one round of changes to cluster, the most urgent first.
@@ -59,6 +66,7 @@ func Plan(cluster *Cluster) {
 	p.countMoves()
 	p.evictReplicas(func(n *nodeLoad) bool { return n.Health == Dead })
 	p.evictReplicas(func(n *nodeLoad) bool { return n.IsDraining })
+	p.revertBlockedMoves()
 	p.spreadReplicas()
 	p.balanceReplicas()
 	p.evictLeaders()

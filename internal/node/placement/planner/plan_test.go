@@ -84,7 +84,8 @@ func (s *simulation) runRound(isFinished func() bool) (isChanged bool) {
 		require.Empty(s.t, subtractIDs(s.voters[index], slices.Concat(group.Nodes, group.Leaving)), "group %d has unlisted members", index)
 		added := subtractIDs(group.Nodes, old.Nodes)
 		for _, id := range added {
-			require.True(s.t, s.getNode(id).canReceive() || index == len(s.Shards) && slices.Contains(s.voters[index], id), "group %d moves to unfit node %d", index, id)
+			require.True(s.t, s.getNode(id).canReceive() || index == len(s.Shards) && s.getNode(id).canLead() ||
+				(index == len(s.Shards) || len(subtractIDs(s.voters[index], old.Nodes)) > 0) && slices.Contains(s.voters[index], id), "group %d moves to unfit node %d", index, id)
 		}
 		if index < len(s.Shards) {
 			require.Len(s.t, group.Nodes, len(old.Nodes))

@@ -6,19 +6,23 @@ import (
 )
 
 const (
-	// maxMoves bounds the moves in progress in the cluster. Moves that only improve balance get half,
-	// here and per node, so that they never hold up a repair.
+	// maxMoves bounds the moves in progress in the cluster.
 	maxMoves           = 64
 	maxIncomingPerNode = 8
+	// Each kind of move may fill this share of both limits, so that no other kind holds up a repair.
+	repairShare  = 1.0
+	drainShare   = 0.75
+	balanceShare = 0.5
 	// replicaHysteresis is the fraction of a node's load by which it must exceed another's, beyond the
 	// shard's own weight, before a replica moves between them.
 	replicaHysteresis = 0.05
 )
 
-// countMoves counts the moves in progress. One without a leader transfers nothing and is left out.
+// countMoves counts the moves in progress. It leaves out one without a leader, which transfers nothing, and one
+// that has only a learner left to remove.
 func (p *plan) countMoves() {
 	for _, group := range p.Shards {
-		if len(group.Leaving) > 0 && group.Report != nil {
+		if len(group.Leaving) > 0 && group.Report != nil && !group.hasDesiredVoters() {
 			p.moveCount++
 			for _, id := range subtractIDs(group.Nodes, group.Report.Voters) {
 				p.nodesByID[id].incomingMoveCount++
@@ -27,9 +31,11 @@ func (p *plan) countMoves() {
 	}
 }
 
-// canMoveTo reports whether a move to target stays within the limits divided by divisor.
-func (p *plan) canMoveTo(target *nodeLoad, divisor int) bool {
-	return target != nil && p.moveCount < maxMoves/divisor && target.incomingMoveCount < maxIncomingPerNode/divisor
+// canMoveTo reports whether a move of group to target stays within share of the limits. A group that is
+// moving is counted already, and a target that is a voter needs no copy.
+func (p *plan) canMoveTo(group *Group, target *nodeLoad, share float64) bool {
+	return target != nil && (len(group.Leaving) > 0 || float64(p.moveCount) < share*maxMoves) &&
+		(slices.Contains(group.Report.Voters, target.ID) || float64(target.incomingMoveCount) < share*maxIncomingPerNode)
 }
 
 // moveReplica puts target last, so that leadership goes to a replica that already has the data.
@@ -42,24 +48,35 @@ func (p *plan) moveReplica(shard int, source uint32, target *nodeLoad) {
 			remaining = moveToFront(remaining, group.Report.Leader)
 		}
 	}
+	if len(group.Leaving) == 0 {
+		p.moveCount++
+	}
 	p.setShardNodes(shard, append(remaining, target.ID))
-	p.moveCount++
 	target.incomingMoveCount++
 	p.sortReceivers()
 }
 
-// findEviction returns a desired node of group that mustEvict selects, and its replacement or nil. During a
-// move that node must be down or dead, in which case it blocks the move. A target that is down is always
-// selected: it holds no vote yet, so the repair grace would save no replica and only delay the move.
+// blocksMove reports whether the move of group waits for the desired node, and cannot expect it to catch up. A
+// target that is down holds no vote yet, so the repair grace would save no replica and only delay the move.
+func blocksMove(group *Group, node *nodeLoad) bool {
+	if !slices.Contains(group.Report.Voters, node.ID) && (node.isDown() && !node.IsReconnecting || slices.Contains(group.StalledTargets, node.ID)) {
+		return true
+	}
+	isComplete := slices.Contains(group.Report.CaughtUp, node.ID) && !slices.Contains(group.Report.Incomplete, node.ID)
+	return !isComplete && (node.IsDraining || node.IsDiskFull)
+}
+
+// findEviction returns a desired node of group that blocks its move or that mustEvict selects, and a replacement or
+// nil. A move ends only when every desired node is current, so a running node stays while another is down.
 func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (source uint32, target *nodeLoad) {
 	if !group.canChange() {
 		return 0, nil
 	}
 	isMoving := len(group.Leaving) > 0
+	isDown := func(id uint32) bool { return p.nodesByID[id].isDown() }
 	for _, id := range group.Nodes {
 		node := p.nodesByID[id]
-		isFailedTarget := isMoving && node.Health == Down && !node.IsReconnecting && !slices.Contains(group.Report.Voters, id)
-		if isFailedTarget || mustEvict(node) && (node.Health == Down || node.Health == Dead || !isMoving) {
+		if isMoving && blocksMove(group, node) || mustEvict(node) && (node.isDown() || !isMoving && !slices.ContainsFunc(group.Nodes, isDown)) {
 			return id, p.findReceiver(removeID(group.Nodes, id))
 		}
 	}
@@ -68,8 +85,38 @@ func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (sourc
 
 func (p *plan) evictReplicas(mustEvict func(*nodeLoad) bool) {
 	for shard := range p.Shards {
-		if source, target := p.findEviction(&p.Shards[shard], mustEvict); p.canMoveTo(target, 1) {
+		group := &p.Shards[shard]
+		source, target := p.findEviction(group, mustEvict)
+		if target == nil {
+			continue
+		}
+		share := drainShare
+		if len(group.Leaving) > 0 || p.nodesByID[source].isDown() {
+			share = repairShare
+		}
+		if p.canMoveTo(group, target, share) {
 			p.moveReplica(shard, source, target)
+		}
+	}
+}
+
+// revertBlockedMoves returns a replica to the voter that it is leaving if the move is blocked and has no other
+// target. A voter that is down or draining takes it back only from a target that must leave and has no vote.
+func (p *plan) revertBlockedMoves() {
+	for shard := range p.Shards {
+		group := &p.Shards[shard]
+		for _, leavingID := range group.Leaving {
+			for _, id := range group.Nodes {
+				source, target := p.nodesByID[leavingID], p.nodesByID[id]
+				if !group.canChange() || !slices.Contains(group.Report.Voters, leavingID) || !blocksMove(group, target) {
+					continue
+				}
+				canReturn := source.Health == Live && !source.IsDraining && !blocksMove(group, source) ||
+					target.IsDraining && !slices.Contains(group.Report.Voters, id)
+				if canReturn && p.findReceiver(removeID(group.Nodes, id)) == nil {
+					p.moveReplica(shard, id, source)
+				}
+			}
 		}
 	}
 }
@@ -82,7 +129,7 @@ func (p *plan) spreadReplicas() {
 			if target == nil {
 				source, target = p.findHostImprovement(group.Nodes)
 			}
-			if p.canMoveTo(target, 2) {
+			if p.canMoveTo(group, target, balanceShare) {
 				p.moveReplica(shard, source, target)
 			}
 		}
@@ -113,7 +160,7 @@ func (p *plan) balanceReplicas() {
 	}
 	compareLoad := func(a, b *nodeLoad) int { return cmp.Compare(b.replicaLoad, a.replicaLoad) }
 	slices.SortStableFunc(sources, compareLoad)
-	for len(sources) > 0 && p.moveCount < maxMoves/2 {
+	for len(sources) > 0 && p.moveCount < balanceShare*maxMoves {
 		if p.moveReplicaOff(sources[0], shardsByNode[sources[0]]) {
 			slices.SortStableFunc(sources, compareLoad)
 		} else {
@@ -144,7 +191,7 @@ func (p *plan) moveReplicaOff(source *nodeLoad, shards []int) bool {
 			if !improvesBalance(source.replicaLoad, target.replicaLoad, p.replicaWeights[shard], replicaHysteresis) {
 				break
 			}
-			if p.canMoveTo(target, 2) && !slices.Contains(group.Nodes, target.ID) &&
+			if p.canMoveTo(group, target, balanceShare) && !slices.Contains(group.Nodes, target.ID) &&
 				!p.measureOverlap(remaining, source).isLess(p.measureOverlap(remaining, target)) {
 				p.moveReplica(shard, source.ID, target)
 				return true

@@ -16,6 +16,12 @@ func CountMetadataVoters(activeNodeCount int) int {
 	return 1
 }
 
+// CountRequiredVoters is CountMetadataVoters for a cluster with failed nodes. They can shrink the group to three
+// voters, but never to one, which would be a single copy.
+func CountRequiredVoters(activeNodeCount, failedNodeCount int) int {
+	return CountMetadataVoters(max(activeNodeCount-failedNodeCount, min(activeNodeCount, 3)))
+}
+
 // planMetadata makes at most one change to the metadata group. Its present leader stays the preferred
 // one, because a new leader must first learn the state of every node.
 func (p *plan) planMetadata() {
@@ -38,17 +44,23 @@ func (p *plan) planMetadata() {
 
 func (p *plan) chooseMetadataVoters() []uint32 {
 	group := &p.Metadata
-	activeNodeCount, deadNodeCount := 0, 0
+	activeNodeCount, deadNodeCount, eligibleNodeCount := 0, 0, 0
 	for _, node := range p.Nodes {
 		if !node.IsDraining {
 			activeNodeCount++
 			if node.Health == Dead {
 				deadNodeCount++
+			} else if node.canReceive() || slices.Contains(group.Report.Voters, node.ID) {
+				eligibleNodeCount++
 			}
 		}
 	}
-	// Dead nodes can shrink the group to three voters, but never to one, which would be a single copy.
-	voterCount := CountMetadataVoters(max(activeNodeCount-deadNodeCount, min(activeNodeCount, 3)))
+	voterCount := CountRequiredVoters(activeNodeCount, deadNodeCount)
+	if eligibleNodeCount < voterCount {
+		// The metadata is small, so a voter with a low disk is better than a missing one.
+		p.selectReceivers(func(n *Node) bool { return n.canLead() && !slices.Contains(group.StalledTargets, n.ID) })
+		defer p.selectReceivers((*Node).canReceive)
+	}
 	if len(group.Nodes) > voterCount && group.isSettled() {
 		return p.dropMetadataVoter()
 	}
@@ -59,7 +71,7 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 		return append(remaining, p.listVoterCandidates(remaining)[0].ID)
 	}
 	// A change that waits for such a node may never finish. Returning to the present voters keeps the quorum.
-	if slices.ContainsFunc(subtractIDs(group.Nodes, group.Report.Voters), func(id uint32) bool { return mustEvict(p.nodesByID[id]) }) {
+	if slices.ContainsFunc(subtractIDs(group.Nodes, group.Report.Voters), func(id uint32) bool { return blocksMove(group, p.nodesByID[id]) }) {
 		return slices.DeleteFunc(slices.Clone(group.Report.Voters), func(id uint32) bool { return p.nodesByID[id] == nil })
 	}
 	if !group.isSettled() {
@@ -146,6 +158,9 @@ const (
 // last step of a plan, and may shorten p.receivers.
 func (p *plan) planRelays() {
 	relayCount := max(minimumRelayCount, (p.SubscriberCount+subscribersPerRelay-1)/subscribersPerRelay)
+	if len(p.receivers) == 0 {
+		p.selectReceivers((*Node).canLead) // A relay needs no disk space.
+	}
 	var relays []uint32
 	hasUnknown := slices.ContainsFunc(p.Nodes, func(n Node) bool { return n.Health == Unknown })
 	// Relaying and leading the metadata group each cost in proportion to the cluster, so they stay apart where they can.

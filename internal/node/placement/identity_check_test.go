@@ -1,0 +1,174 @@
+package placement
+
+import (
+	"context"
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
+)
+
+// startForeignNode starts a cluster of one node at address, which c can dial but does not list.
+func (c *testCluster) startForeignNode(address string) *testNode {
+	node := (&testNode{cluster: c, address: address, fs: vfs.NewCrashableMem()}).start()
+	c.t.Cleanup(node.stop)
+	_, err := node.getAdmin().Init(c.newContext(testTimeout), &rootdiffv1.InitRequest{Config: &rootdiffv1.ClusterConfig{ShardCount: 1, ReplicaCount: 1}})
+	require.NoError(c.t, err)
+	return node
+}
+
+func TestForeignDirectoryIsRefusedOnceTheNetworkIsUp(t *testing.T) {
+	// The other cluster had the same address in the second case, so nothing speaks against it at the start.
+	for foreignAddress, mayStart := range map[string]bool{"foreign": false, "node3": true} {
+		t.Run(foreignAddress, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 3, newSmallConfig())
+				foreign := c.startForeignNode(foreignAddress)
+				foreign.stop()
+				node := c.newNode()
+				node.fs = foreign.fs
+				c.faults.setFaults(faults{isInMinority: map[string]bool{node.address: true}})
+				node.start()
+				time.Sleep(5 * time.Second)
+				require.Equal(t, mayStart, node.host.Load() != nil)
+				c.faults.setFaults(faults{})
+				require.ErrorContains(t, node.waitForFailure(), "the data directory belongs to cluster")
+			})
+		})
+	}
+}
+
+func TestReusedJoinAddressStopsNoNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		for _, node := range c.nodes {
+			node.stop()
+		}
+		c.startForeignNode(c.nodes[0].address)
+		for _, node := range c.nodes[1:] {
+			node.start().waitUntilRunning()
+			time.Sleep(5 * time.Second)
+			require.Empty(t, node.failures)
+		}
+		added := c.addNode().waitUntilRunning()
+		require.Equal(t, c.nodes[1].agent.GetIdentity().ClusterID, added.agent.GetIdentity().ClusterID)
+	})
+}
+
+func TestMemberCannotTakeRunningMembersAddress(t *testing.T) {
+	for name, reachableAddresses := range map[string][]string{"found_by_the_node": nil, "found_by_the_leader": {"node0"}} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 3, newSmallConfig())
+				node := c.nodes[2]
+				node.stop()
+				node.address, node.listenAddress, node.reachableAddresses = "node1", "node2", reachableAddresses
+				require.ErrorContains(t, node.start().waitForFailure(), "is already running at node1")
+				require.Equal(t, "node2", c.getStatus().Nodes[node.getID()-1].GrpcAddress)
+			})
+		})
+	}
+}
+
+func TestStoredIdentityImpliesNonEmptyLog(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		founder, member, _ := c.addNode(), c.addNode(), c.addNode()
+		_, err := founder.getAdmin().Init(c.newContext(10*time.Second), &rootdiffv1.InitRequest{NodeCount: 9})
+		require.ErrorContains(t, err, "3 of 9 have joined")
+
+		// This process ends between joining and opening its log.
+		config := member.agent.config
+		config.FS, config.GRPCAddress = vfs.NewMem(), "interrupted"
+		interrupted, err := NewAgent(config)
+		require.NoError(t, err)
+		_, err = interrupted.AwaitIdentity(c.newContext(testTimeout))
+		interrupted.Close()
+		require.NoError(t, err)
+		membership, err := interrupted.directory.readMembership()
+		require.NoError(t, err)
+
+		member.stop()
+		log, err := raftlog.Open(raftlog.Config{FS: member.fs, Directory: "/log", MarkerPath: "/marker/sync", Logger: config.Logger})
+		require.NoError(t, err)
+		defer log.Close()
+		require.NotEqual(t, raftlog.Empty, log.GetDiskState())
+		require.Nil(t, membership)
+	})
+}
+
+func TestInitOutsideJoinListFoundsOneCluster(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for range 5 {
+			c.addNode()
+		}
+		response, err := c.nodes[3].getAdmin().Init(c.newContext(time.Minute), &rootdiffv1.InitRequest{Config: newSmallConfig(), NodeCount: 5})
+		require.NoError(t, err)
+		require.EqualValues(t, 5, response.NodeCount)
+	})
+}
+
+// unreadableFS refuses to open one file.
+type unreadableFS struct {
+	vfs.FS
+	path string
+}
+
+func (f unreadableFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if path == f.path {
+		return nil, fs.ErrPermission
+	}
+	return f.FS.Open(path, options...)
+}
+
+func TestOnlyDamageAdvisesEmptyingTheDirectory(t *testing.T) {
+	disk := directory{vfs.NewMem(), "/placement"}
+	require.NoError(t, disk.create())
+	getStartError := func(fileSystem vfs.FS) string {
+		_, err := NewAgent(Config{FS: fileSystem, Directory: disk.path})
+		require.Error(t, err)
+		return err.Error()
+	}
+	const advice = "empty the data directory"
+	require.NoError(t, disk.writeFiles(wire.LatestFormatVersion+1, &peerpb.MembershipFile{}, membershipFileNames...))
+	require.NotContains(t, getStartError(disk.fs), advice)
+	for _, name := range membershipFileNames {
+		file, err := disk.fs.Create("/placement/"+name, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	require.NotContains(t, getStartError(unreadableFS{disk.fs, "/placement/membership"}), advice)
+	require.Contains(t, getStartError(disk.fs), advice)
+}
+
+func TestNewCommandsAreUnavailableBesideAnEarlierRelease(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		// The leader accepts the request, as one of format version 1 does.
+		follower := c.getFollower()
+		view := *follower.agent.view.Load()
+		view.state = copyState(view.state)
+		view.state.FormatVersion = wire.FormatVersion1
+		follower.agent.view.Store(&view)
+		_, err := follower.getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}, Consumers: []string{"invoices"}})
+		require.ErrorIs(t, err, apierror.Unavailable)
+
+		err = ReportUnknownOutcome(t.Context(), rootdiffv1.Admin_HoldConsumer_FullMethodName, nil, nil, nil,
+			func(context.Context, string, any, any, *grpc.ClientConn, ...grpc.CallOption) error {
+				return status.Error(codes.Unimplemented, "unknown method")
+			})
+		require.ErrorIs(t, err, apierror.Unavailable)
+	})
+}

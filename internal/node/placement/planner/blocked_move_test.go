@@ -1,0 +1,86 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runBlockingRounds finishes a move only if every desired node runs and has space, as a group's leader does.
+func (s *simulation) runBlockingRounds(roundCount int) {
+	for range roundCount {
+		for index := range s.voters {
+			nodes := s.getGroup(index).Nodes
+			if !slices.ContainsFunc(nodes, func(id uint32) bool { return s.getNode(id).Health >= Down || s.getNode(id).IsDiskFull }) {
+				s.voters[index] = nodes
+			}
+		}
+		s.runRound(func() bool { return false })
+	}
+}
+
+func TestDeathDuringDrainIsRepaired(t *testing.T) {
+	// The controller takes a killed node for Unknown or Live at first.
+	for _, healthAfterKill := range []Health{Down, Unknown} {
+		s := newSimulation(t, 6, 3, 512, 3)
+		s.converge()
+		s.getNode(1).IsDraining, s.getNode(2).Health = true, healthAfterKill
+		for range 100 {
+			// Each target is promoted, and only the moves that do not wait for node 2 finish.
+			for index, shard := range s.Shards {
+				s.voters[index] = subtractIDs(slices.Concat(s.voters[index], shard.Nodes), nil)
+				if !slices.Contains(shard.Nodes, 2) {
+					s.voters[index] = shard.Nodes
+				}
+			}
+			s.runRound(func() bool { return false })
+		}
+		s.getNode(2).Health = Dead
+		s.runBlockingRounds(200)
+		replicaCounts, _ := s.countLoads()
+		require.Equal(t, []int{0, 0}, replicaCounts[:2])
+	}
+}
+
+func TestStalledDrainLeavesRoomForRepairs(t *testing.T) {
+	s := newSimulation(t, 30, 3, 2048, 3)
+	s.converge()
+	s.getNode(1).IsDraining = true
+	s.runRound(func() bool { return false })
+	drainMoveCount := s.moveCount
+	s.getNode(2).Health = Dead
+	s.runRound(func() bool { return false })
+	require.GreaterOrEqual(t, s.moveCount-drainMoveCount, maxMoves/4)
+}
+
+func TestMoveToFullOrDrainingTargetIsAbandoned(t *testing.T) {
+	for _, target := range []Node{{IsDiskFull: true}, {IsDraining: true}} {
+		for _, areSourcesLow := range []bool{false, true} {
+			s := newSimulation(t, 3, 1, 8, 3)
+			s.converge()
+			s.addNodes(1, 1)
+			s.runRound(func() bool { return false })
+			require.NotZero(t, s.moveCount)
+			s.getNode(4).IsDiskFull, s.getNode(4).IsDraining = target.IsDiskFull, target.IsDraining
+			for index := range 3 {
+				s.Nodes[index].IsDiskLow = areSourcesLow
+			}
+			s.runRound(func() bool { return false })
+			replicaCounts, _ := s.countLoads()
+			require.Equal(t, []int{8, 8, 8, 0}, replicaCounts, "target %+v, areSourcesLow %t", target, areSourcesLow)
+		}
+	}
+}
+
+func TestLowDisksStillGetMetadataVotersAndRelays(t *testing.T) {
+	for _, c := range []struct{ nodeCount, lowCount int }{{3, 1}, {3, 3}, {5, 2}} {
+		s := newSimulation(t, c.nodeCount, 3, 8, 3)
+		for index := range c.lowCount {
+			s.Nodes[c.nodeCount-1-index].IsDiskLow = true
+		}
+		s.converge()
+		require.Len(t, s.Metadata.Nodes, c.nodeCount, "%+v", c)
+		require.NotEmpty(t, s.Relays, "%+v", c)
+	}
+}
