@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
 	"google.golang.org/protobuf/proto"
@@ -57,21 +59,33 @@ func (g *globalFlags) dialAdmin() (rootdiffv1.AdminClient, func(), error) {
 	return rootdiffv1.NewAdminClient(connection), func() { _ = connection.Close() }, nil
 }
 
-// callAdmin makes one Admin call within --timeout. method is a method expression of rootdiffv1.AdminClient.
+// callAdmin makes an Admin call within --timeout. method is a method expression of rootdiffv1.AdminClient. A node
+// that answers unavailable has changed nothing, so the call is repeated with the endpoints after the first.
 func callAdmin[Request, Response any](ctx context.Context, global *globalFlags,
-	method func(rootdiffv1.AdminClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (response Response, err error) {
-	admin, closeAdmin, err := global.dialAdmin()
-	if err != nil {
-		return response, err
-	}
-	defer closeAdmin()
+	method func(rootdiffv1.AdminClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (response Response, firstError error) {
 	ctx, cancel := context.WithTimeout(ctx, global.timeout)
 	defer cancel()
-	response, err = method(admin, ctx, request)
-	if err != nil {
-		return response, apierror.Convert(err)
+	for remaining := *global; ; remaining.endpoints = remaining.endpoints[1:] {
+		admin, closeAdmin, err := remaining.dialAdmin()
+		if err != nil {
+			return response, err
+		}
+		var server peer.Peer
+		response, err = method(admin, ctx, request, grpc.Peer(&server))
+		closeAdmin()
+		if err == nil {
+			return response, nil
+		}
+		failure := apierror.Convert(err)
+		if failure.Code != apierror.Unavailable {
+			return response, failure
+		}
+		firstError = cmp.Or[error](firstError, failure)
+		// Without server.Addr, none of the remaining endpoints has accepted a connection.
+		if server.Addr == nil || len(remaining.endpoints) <= 1 || ctx.Err() != nil {
+			return response, firstError
+		}
 	}
-	return response, nil
 }
 
 func addForceFlag(command *cobra.Command) {
@@ -104,12 +118,12 @@ func confirmAction(command *cobra.Command, format string, arguments ...any) erro
 }
 
 // pollUntil calls check every 250 ms until it is done or fails, for at most timeout. Once a check has
-// succeeded, it rides out unavailability, which moving the metadata leader causes.
-func pollUntil(ctx context.Context, timeout time.Duration, check func() (isDone bool, err error)) error {
+// succeeded, or at once with hasContact, it rides out unavailability, which moving the metadata leader causes.
+func pollUntil(ctx context.Context, timeout time.Duration, hasContact bool, check func() (isDone bool, err error)) error {
 	deadline := time.Now().Add(timeout)
-	for isFirst := true; ; isFirst = false {
+	for ; ; hasContact = true {
 		isDone, err := check()
-		if isDone || !time.Now().Before(deadline) || err != nil && (isFirst || !isTransient(err)) {
+		if isDone || !time.Now().Before(deadline) || err != nil && (!hasContact || !isTransient(err)) {
 			return err
 		}
 		if !wait.Sleep(ctx, 250*time.Millisecond) {

@@ -94,13 +94,6 @@ func newNodeListCommand(global *globalFlags) *cobra.Command {
 	}
 }
 
-func checkDrained(id, remainingGroupCount uint32, wait time.Duration) error {
-	if wait > 0 && remainingGroupCount > 0 {
-		return apierror.New(apierror.Unavailable, "node %d still hosts %d groups after %s; the moves continue", id, remainingGroupCount, wait)
-	}
-	return nil
-}
-
 func newNodeDrainCommand(global *globalFlags) *cobra.Command {
 	request := &rootdiffv1.DrainRequest{}
 	var wait time.Duration
@@ -114,14 +107,14 @@ func newNodeDrainCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var response *rootdiffv1.DrainResponse
-			err = pollUntil(command.Context(), wait, func() (isDone bool, err error) {
-				response, err = callAdmin(command.Context(), global, rootdiffv1.AdminClient.Drain, request)
-				return err == nil && response.RemainingGroupCount == 0, err
+			response := &rootdiffv1.DrainResponse{}
+			err = runDrain(command.Context(), global, request.NodeId, wait, false, func() (isDone bool, err error) {
+				started, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Drain, request)
+				if wait <= 0 {
+					response = started
+				}
+				return started.GetRemainingGroupCount() == 0, err
 			})
-			if err == nil {
-				err = checkDrained(request.NodeId, response.RemainingGroupCount, wait)
-			}
 			if err != nil {
 				return err
 			}
@@ -160,14 +153,14 @@ func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
 			if err := confirmAction(command, "Node %d will be drained and removed; its data directory cannot be used again.", id); err != nil {
 				return err
 			}
-			var response *rootdiffv1.RemoveResponse
-			err = pollUntil(command.Context(), wait, func() (isDone bool, err error) {
-				response, err = callAdmin(command.Context(), global, rootdiffv1.AdminClient.Remove, &rootdiffv1.RemoveRequest{NodeId: id})
-				return response.GetIsRemoved(), err
+			response := &rootdiffv1.RemoveResponse{IsRemoved: true}
+			err = runDrain(command.Context(), global, id, wait, true, func() (isDone bool, err error) {
+				started, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Remove, &rootdiffv1.RemoveRequest{NodeId: id})
+				if wait <= 0 {
+					response = started
+				}
+				return started.GetIsRemoved(), err
 			})
-			if err == nil {
-				err = checkDrained(id, response.RemainingGroupCount, wait)
-			}
 			if err != nil {
 				return err
 			}
@@ -202,7 +195,7 @@ func newNodeSafeToStopCommand(global *globalFlags) *cobra.Command {
 				request.NodeIds = append(request.NodeIds, id)
 			}
 			var response *rootdiffv1.SafeToStopResponse
-			err := pollUntil(command.Context(), wait, func() (isDone bool, err error) {
+			err := pollUntil(command.Context(), wait, false, func() (isDone bool, err error) {
 				response, err = callAdmin(command.Context(), global, rootdiffv1.AdminClient.SafeToStop, request)
 				return response.GetIsSafe(), err
 			})
