@@ -149,7 +149,14 @@ type GroupHeartbeat struct {
 	// Asks for the leases of all shards. Set it every 2 s.
 	NeedsLeases bool `protobuf:"varint,10,opt,name=needs_leases,json=needsLeases,proto3" json:"needs_leases,omitempty"`
 	// A random number that changes after each answer. A heartbeat that repeats it gets the leases of a lost answer again.
-	RequestId     uint64 `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// With stores_cursors: for each lease under which the member starts no further batch, a receipt that counts all of
+	// its batches. It confirms none of them.
+	FinalReceipts []string `protobuf:"bytes,12,rep,name=final_receipts,json=finalReceipts,proto3" json:"final_receipts,omitempty"`
+	// The consumer has disconnected, and may have died between applying and confirming a batch of final_receipts.
+	IsDisconnected bool `protobuf:"varint,13,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
+	// Set between nodes: the name of the sender's credential, or empty if that has the admin right.
+	Credential    string `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +268,27 @@ func (x *GroupHeartbeat) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *GroupHeartbeat) GetFinalReceipts() []string {
+	if x != nil {
+		return x.FinalReceipts
+	}
+	return nil
+}
+
+func (x *GroupHeartbeat) GetIsDisconnected() bool {
+	if x != nil {
+		return x.IsDisconnected
+	}
+	return false
+}
+
+func (x *GroupHeartbeat) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
 type GroupAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that the member should read, sorted.
@@ -269,8 +297,10 @@ type GroupAssignment struct {
 	Leases []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	// Unless 0, another member's lease is about to end, and the next heartbeat should follow after this time.
 	NextHeartbeatMs uint32 `protobuf:"varint,3,opt,name=next_heartbeat_ms,json=nextHeartbeatMs,proto3" json:"next_heartbeat_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The elements of final_receipts whose batches are all confirmed.
+	ConfirmedReceipts []string `protobuf:"bytes,4,rep,name=confirmed_receipts,json=confirmedReceipts,proto3" json:"confirmed_receipts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupAssignment) Reset() {
@@ -322,6 +352,13 @@ func (x *GroupAssignment) GetNextHeartbeatMs() uint32 {
 		return x.NextHeartbeatMs
 	}
 	return 0
+}
+
+func (x *GroupAssignment) GetConfirmedReceipts() []string {
+	if x != nil {
+		return x.ConfirmedReceipts
+	}
+	return nil
 }
 
 // When id or rewind_count changes, finish the shard's batches and continue from cursor, with reverted keys.
@@ -404,7 +441,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x18\n" +
 	"\acursors\x18\x03 \x03(\tR\acursors\x12\x16\n" +
 	"\x06member\x18\x04 \x01(\tR\x06member\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xe7\x02\n" +
+	"\x16ConfirmCursorsResponse\"\xd7\x03\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -419,11 +456,17 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\fneeds_leases\x18\n" +
 	" \x01(\bR\vneedsLeases\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\v \x01(\x06R\trequestId\"\x86\x01\n" +
+	"request_id\x18\v \x01(\x06R\trequestId\x12%\n" +
+	"\x0efinal_receipts\x18\f \x03(\tR\rfinalReceipts\x12'\n" +
+	"\x0fis_disconnected\x18\r \x01(\bR\x0eisDisconnected\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x0e \x01(\tR\n" +
+	"credential\"\xb5\x01\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +
-	"\x11next_heartbeat_ms\x18\x03 \x01(\rR\x0fnextHeartbeatMs\"m\n" +
+	"\x11next_heartbeat_ms\x18\x03 \x01(\rR\x0fnextHeartbeatMs\x12-\n" +
+	"\x12confirmed_receipts\x18\x04 \x03(\tR\x11confirmedReceipts\"m\n" +
 	"\n" +
 	"ShardLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +

@@ -31,8 +31,9 @@ const (
 // with a set of prefixes, and every call needs the read right for those prefixes. A token must also have
 // the group's name, or list it among its consumers.
 type GroupsClient interface {
-	// ConfirmCursors records that the batches up to these cursors are applied. The group's lag follows from
-	// them, and a member whose cursors the cluster stores resumes from them.
+	// ConfirmCursors durably records that the batches up to these cursors are applied: each cursor covers the earlier
+	// batches of its shard in its stream. The group's lag follows from them, and a member whose cursors the cluster
+	// stores resumes from them.
 	ConfirmCursors(ctx context.Context, in *ConfirmCursorsRequest, opts ...grpc.CallOption) (*ConfirmCursorsResponse, error)
 	// RenewMembership joins a group or extends a membership by 2 s. Call it every 500 ms, and keep the
 	// present shards while it fails. Store.Follow with a group does that for as long as its stream is open.
@@ -75,8 +76,9 @@ func (c *groupsClient) RenewMembership(ctx context.Context, in *GroupHeartbeat, 
 // with a set of prefixes, and every call needs the read right for those prefixes. A token must also have
 // the group's name, or list it among its consumers.
 type GroupsServer interface {
-	// ConfirmCursors records that the batches up to these cursors are applied. The group's lag follows from
-	// them, and a member whose cursors the cluster stores resumes from them.
+	// ConfirmCursors durably records that the batches up to these cursors are applied: each cursor covers the earlier
+	// batches of its shard in its stream. The group's lag follows from them, and a member whose cursors the cluster
+	// stores resumes from them.
 	ConfirmCursors(context.Context, *ConfirmCursorsRequest) (*ConfirmCursorsResponse, error)
 	// RenewMembership joins a group or extends a membership by 2 s. Call it every 500 ms, and keep the
 	// present shards while it fails. Store.Follow with a group does that for as long as its stream is open.

@@ -1592,8 +1592,12 @@ type ConsumerReport struct {
 	// The consumer's filter. Consumers with different filters are distinct.
 	Prefixes [][]byte `protobuf:"bytes,7,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// For each of shards, the generation of the oldest root that the consumer needs. A hold starts there.
-	Shards        []uint32 `protobuf:"varint,8,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Generations   []uint64 `protobuf:"varint,9,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	Shards      []uint32 `protobuf:"varint,8,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Generations []uint64 `protobuf:"varint,9,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	// A random number that tells apart reporters with the same name, instance and prefixes. A hold covers each.
+	ReporterId uint64 `protobuf:"fixed64,10,opt,name=reporter_id,json=reporterId,proto3" json:"reporter_id,omitempty"`
+	// True in a reporter's first report, whose generations show which stopped reporter it continues.
+	IsFirst       bool `protobuf:"varint,11,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1693,20 @@ func (x *ConsumerReport) GetGenerations() []uint64 {
 		return x.Generations
 	}
 	return nil
+}
+
+func (x *ConsumerReport) GetReporterId() uint64 {
+	if x != nil {
+		return x.ReporterId
+	}
+	return 0
+}
+
+func (x *ConsumerReport) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
 }
 
 type ReportConsumerResponse struct {
@@ -1876,7 +1894,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
 	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\x12$\n" +
 	"\x0erelay_clock_us\x18\x04 \x01(\x04R\frelayClockUs\x12'\n" +
-	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\xa2\x02\n" +
+	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\xde\x02\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +
@@ -1887,7 +1905,11 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x0eis_lag_unknown\x18\x06 \x01(\bR\fisLagUnknown\x12\x1a\n" +
 	"\bprefixes\x18\a \x03(\fR\bprefixes\x12\x16\n" +
 	"\x06shards\x18\b \x03(\rR\x06shards\x12 \n" +
-	"\vgenerations\x18\t \x03(\x04R\vgenerations\"\x18\n" +
+	"\vgenerations\x18\t \x03(\x04R\vgenerations\x12\x1f\n" +
+	"\vreporter_id\x18\n" +
+	" \x01(\x06R\n" +
+	"reporterId\x12\x19\n" +
+	"\bis_first\x18\v \x01(\bR\aisFirst\"\x18\n" +
 	"\x16ReportConsumerResponse2\xa9\x02\n" +
 	"\aReplica\x12E\n" +
 	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +

@@ -601,6 +601,10 @@ type ConsumerRecord struct {
 	Progress    []*GroupProgress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
 	// For each of the consumer's shards, a generation that it cannot have passed before it stopped, or 0.
 	EndGenerations []uint64 `protobuf:"varint,5,rep,packed,name=end_generations,json=endGenerations,proto3" json:"end_generations,omitempty"`
+	// The credential whose share of the limits the record uses, or empty.
+	Credential string `protobuf:"bytes,6,opt,name=credential,proto3" json:"credential,omitempty"`
+	// The last records of the instance's other reporters, oldest first.
+	OtherReporters []*ConsumerRecord `protobuf:"bytes,7,rep,name=other_reporters,json=otherReporters,proto3" json:"other_reporters,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -670,6 +674,20 @@ func (x *ConsumerRecord) GetEndGenerations() []uint64 {
 	return nil
 }
 
+func (x *ConsumerRecord) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
+func (x *ConsumerRecord) GetOtherReporters() []*ConsumerRecord {
+	if x != nil {
+		return x.OtherReporters
+	}
+	return nil
+}
+
 // GroupProgress is a group's confirmed cursor for one shard.
 type GroupProgress struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -682,10 +700,14 @@ type GroupProgress struct {
 	LeaseId     uint64 `protobuf:"varint,5,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	RewindCount uint64 `protobuf:"varint,6,opt,name=rewind_count,json=rewindCount,proto3" json:"rewind_count,omitempty"`
 	// The highest confirmed wire.Receipt.BatchCount of this lease, and of the latest earlier ones.
-	BatchCount    uint64         `protobuf:"varint,7,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
-	FormerLeases  []*FormerLease `protobuf:"bytes,8,rep,name=former_leases,json=formerLeases,proto3" json:"former_leases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BatchCount   uint64         `protobuf:"varint,7,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	FormerLeases []*FormerLease `protobuf:"bytes,8,rep,name=former_leases,json=formerLeases,proto3" json:"former_leases,omitempty"`
+	// The number of batches in this lease, once its holder starts no further one.
+	FinalBatchCount *uint64 `protobuf:"varint,9,opt,name=final_batch_count,json=finalBatchCount,proto3,oneof" json:"final_batch_count,omitempty"`
+	// Unless 0, every earlier lease from this ID on has confirmed all of its batches, or is in former_leases.
+	FirstTrackedLeaseId uint64 `protobuf:"varint,10,opt,name=first_tracked_lease_id,json=firstTrackedLeaseId,proto3" json:"first_tracked_lease_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupProgress) Reset() {
@@ -774,6 +796,20 @@ func (x *GroupProgress) GetFormerLeases() []*FormerLease {
 	return nil
 }
 
+func (x *GroupProgress) GetFinalBatchCount() uint64 {
+	if x != nil && x.FinalBatchCount != nil {
+		return *x.FinalBatchCount
+	}
+	return 0
+}
+
+func (x *GroupProgress) GetFirstTrackedLeaseId() uint64 {
+	if x != nil {
+		return x.FirstTrackedLeaseId
+	}
+	return 0
+}
+
 // GroupUpdate replaces the progress of some shards in the record of a group.
 type GroupUpdate struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -845,9 +881,15 @@ func (x *GroupUpdate) GetProgress() map[uint32]*GroupProgress {
 }
 
 type FormerLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	BatchCount    uint64                 `protobuf:"varint,2,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	BatchCount      uint64                 `protobuf:"varint,2,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	FinalBatchCount *uint64                `protobuf:"varint,3,opt,name=final_batch_count,json=finalBatchCount,proto3,oneof" json:"final_batch_count,omitempty"`
+	// When the next lease began. If it is 0, the fields below are unknown.
+	EndedUnixMs int64 `protobuf:"varint,4,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	// The root of the stored cursor at that time, and a generation that the lease cannot have passed, or 0.
+	SafeCursor    string `protobuf:"bytes,5,opt,name=safe_cursor,json=safeCursor,proto3" json:"safe_cursor,omitempty"`
+	EndGeneration uint64 `protobuf:"varint,6,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +934,34 @@ func (x *FormerLease) GetId() uint64 {
 func (x *FormerLease) GetBatchCount() uint64 {
 	if x != nil {
 		return x.BatchCount
+	}
+	return 0
+}
+
+func (x *FormerLease) GetFinalBatchCount() uint64 {
+	if x != nil && x.FinalBatchCount != nil {
+		return *x.FinalBatchCount
+	}
+	return 0
+}
+
+func (x *FormerLease) GetEndedUnixMs() int64 {
+	if x != nil {
+		return x.EndedUnixMs
+	}
+	return 0
+}
+
+func (x *FormerLease) GetSafeCursor() string {
+	if x != nil {
+		return x.SafeCursor
+	}
+	return ""
+}
+
+func (x *FormerLease) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
 	}
 	return 0
 }
@@ -1691,7 +1761,9 @@ type AgedConsumerReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *v1.ConsumerReport     `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	// How long the report waited in the sending node.
-	AgeMs         int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// See ConsumerRecord.credential.
+	Credential    string `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1738,6 +1810,13 @@ func (x *AgedConsumerReport) GetAgeMs() int64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *AgedConsumerReport) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
 }
 
 type SyncResponse struct {
@@ -2515,13 +2594,17 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\tHeldRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
-	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\xf8\x01\n" +
+	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\xe3\x02\n" +
 	"\x0eConsumerRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12(\n" +
 	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12;\n" +
 	"\bprogress\x18\x04 \x03(\v2\x1f.rootdiff.peer.v1.GroupProgressR\bprogress\x12'\n" +
-	"\x0fend_generations\x18\x05 \x03(\x04R\x0eendGenerations\"\xb0\x02\n" +
+	"\x0fend_generations\x18\x05 \x03(\x04R\x0eendGenerations\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x06 \x01(\tR\n" +
+	"credential\x12I\n" +
+	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReporters\"\xac\x03\n" +
 	"\rGroupProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +
@@ -2533,7 +2616,11 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\frewind_count\x18\x06 \x01(\x04R\vrewindCount\x12\x1f\n" +
 	"\vbatch_count\x18\a \x01(\x04R\n" +
 	"batchCount\x12B\n" +
-	"\rformer_leases\x18\b \x03(\v2\x1d.rootdiff.peer.v1.FormerLeaseR\fformerLeases\"\x87\x02\n" +
+	"\rformer_leases\x18\b \x03(\v2\x1d.rootdiff.peer.v1.FormerLeaseR\fformerLeases\x12/\n" +
+	"\x11final_batch_count\x18\t \x01(\x04H\x00R\x0ffinalBatchCount\x88\x01\x01\x123\n" +
+	"\x16first_tracked_lease_id\x18\n" +
+	" \x01(\x04R\x13firstTrackedLeaseIdB\x14\n" +
+	"\x12_final_batch_count\"\x87\x02\n" +
 	"\vGroupUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12!\n" +
@@ -2541,11 +2628,17 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x03(\v2+.rootdiff.peer.v1.GroupUpdate.ProgressEntryR\bprogress\x1a\\\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v1.GroupProgressR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v1.GroupProgressR\x05value:\x028\x01\"\xf1\x01\n" +
 	"\vFormerLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\x04R\n" +
-	"batchCount\"m\n" +
+	"batchCount\x12/\n" +
+	"\x11final_batch_count\x18\x03 \x01(\x04H\x00R\x0ffinalBatchCount\x88\x01\x01\x12\"\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\x12\x1f\n" +
+	"\vsafe_cursor\x18\x05 \x01(\tR\n" +
+	"safeCursor\x12%\n" +
+	"\x0eend_generation\x18\x06 \x01(\x04R\rendGenerationB\x14\n" +
+	"\x12_final_batch_count\"m\n" +
 	"\x0fGroupHeartbeats\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12;\n" +
@@ -2614,10 +2707,13 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\tconsumers\x18\x06 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\tconsumers\x12#\n" +
 	"\rknown_version\x18\a \x01(\x04R\fknownVersion\x12!\n" +
 	"\fis_delegated\x18\b \x01(\bR\visDelegatedJ\x04\b\t\x10\n" +
-	"\"`\n" +
+	"\"\x80\x01\n" +
 	"\x12AgedConsumerReport\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xb8\x02\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x03 \x01(\tR\n" +
+	"credential\"\xb8\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
@@ -2787,54 +2883,55 @@ var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
 	7,  // 13: rootdiff.peer.v1.HoldRecord.ranges:type_name -> rootdiff.peer.v1.HeldRange
 	40, // 14: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
 	9,  // 15: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
-	11, // 16: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
-	33, // 17: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
-	41, // 18: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
-	14, // 19: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
-	42, // 20: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	43, // 21: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
-	0,  // 22: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 23: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	40, // 24: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	10, // 25: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
-	0,  // 26: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 27: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	0,  // 28: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	36, // 29: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 30: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	36, // 31: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	31, // 32: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	24, // 33: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	40, // 34: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 35: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	30, // 36: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	23, // 37: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 38: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 39: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	32, // 40: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	34, // 41: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	9,  // 42: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
-	19, // 43: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	21, // 44: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	23, // 45: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	28, // 46: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	26, // 47: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	12, // 48: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
-	18, // 49: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	18, // 50: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	20, // 51: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	22, // 52: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	25, // 53: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	29, // 54: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	27, // 55: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	13, // 56: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
-	31, // 57: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	44, // 58: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	51, // [51:59] is the sub-list for method output_type
-	43, // [43:51] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	8,  // 16: rootdiff.peer.v1.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v1.ConsumerRecord
+	11, // 17: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
+	33, // 18: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
+	41, // 19: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	14, // 20: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
+	42, // 21: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	43, // 22: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 23: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 24: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	40, // 25: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	10, // 26: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
+	0,  // 27: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 28: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	0,  // 29: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
+	36, // 30: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 31: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
+	36, // 32: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	31, // 33: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	24, // 34: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	40, // 35: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	0,  // 36: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	30, // 37: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	23, // 38: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 39: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 40: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	32, // 41: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	34, // 42: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	9,  // 43: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
+	19, // 44: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	21, // 45: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	23, // 46: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	28, // 47: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	26, // 48: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	12, // 49: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
+	18, // 50: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	18, // 51: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	20, // 52: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	22, // 53: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	25, // 54: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	29, // 55: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	27, // 56: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	13, // 57: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
+	31, // 58: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	44, // 59: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	52, // [52:60] is the sub-list for method output_type
+	44, // [44:52] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -2842,6 +2939,8 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	if File_internal_protocol_peerpb_placement_proto != nil {
 		return
 	}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[11].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
