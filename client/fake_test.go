@@ -58,6 +58,8 @@ type fakeCluster struct {
 	pageFault  func(*fakeNode, *rootdiffv1.PageRead) *Error
 	// modifyPage, if set, changes a page that has no error.
 	modifyPage func(*fakeNode, *rootdiffv1.PageRead, *rootdiffv1.PageReadResult)
+	// modifyFrame, if set, changes a frame before it is sent.
+	modifyFrame func(*fakeNode, *rootdiffv1.Frame)
 	// earlierTarget, if set, is the target of every page request that accepts one.
 	earlierTarget *rootdiffv1.Root
 	// appliedValues lists the values of all executed puts, in order.
@@ -440,6 +442,9 @@ func (n *fakeNode) WatchFrames(request *rootdiffv1.WatchFramesRequest, stream gr
 				default:
 					frame.Doorbells = wire.AppendDoorbell(frame.Doorbells, &wire.Doorbell{Shard: uint32(index), Depth: current.depth, Root: current.root})
 				}
+			}
+			if f.modifyFrame != nil {
+				f.modifyFrame(n, frame)
 			}
 		})
 		if err := stream.Send(frame); err != nil {

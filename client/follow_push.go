@@ -138,8 +138,5 @@ func (f *follower) takePush(shard *followedShard) {
 	if f.quota != nil {
 		shard.quotaBytes = shard.reservedBytes
 	}
-	if shard.latest.Compare(pushed.to.Position) <= 0 {
-		shard.depth = wire.MaxDepth
-	}
 	f.callCount++
 }

@@ -10,6 +10,18 @@ import (
 // staleLag is how far behind a shard must be for OnHeartbeat to list it, once it has been current or if its reads fail.
 const staleLag = 1500 * time.Millisecond
 
+// A shard keeps up to maxLagMarkCount marks, at least lagMarkInterval apart. Merging two overstates its lag.
+const (
+	lagMarkInterval = 200 * time.Millisecond
+	maxLagMarkCount = 8
+)
+
+// lagMark says that a copy below generation has been behind since a time, unless an earlier mark applies.
+type lagMark struct {
+	generation uint64
+	since      time.Duration
+}
+
 // shardStaleness keeps a shard listed after an outage, until the consumer has the changes made during it.
 type shardStaleness struct {
 	// wasUnavailable is true if, at the last heartbeat, the shard had no confirmation or its diffs failed.
@@ -19,6 +31,30 @@ type shardStaleness struct {
 	// requiredPosition is that of the newest doorbell at the end of the last outage, and storedPosition
 	// the target of the last diff that the handler completed.
 	requiredPosition, storedPosition wire.Position
+	// lagMarks covers the doorbells after storedPosition, oldest first.
+	lagMarks []lagMark
+}
+
+// recordUnreadDoorbell records that s.latest left its relay at builtAt.
+func (s *followedShard) recordUnreadDoorbell(builtAt time.Duration) {
+	s.markBehind(builtAt)
+	count := len(s.lagMarks)
+	if count == maxLagMarkCount || count > 0 && builtAt-s.lagMarks[count-1].since < lagMarkInterval {
+		s.lagMarks[count-1].generation = s.latest.Generation
+	} else {
+		s.lagMarks = append(s.lagMarks, lagMark{s.latest.Generation, builtAt})
+	}
+}
+
+// recordStoredDiff follows the handler, begun at startedAt, that completed the diff to target. The copy is behind
+// from the first doorbell after target, however long the diff then waited for the handler.
+func (s *followedShard) recordStoredDiff(target wire.Position, startedAt time.Duration) {
+	s.storedPosition, s.hasBeenCurrent = target, s.hasBeenCurrent || !s.isResumed
+	s.isBehind, s.behindSince = s.hasUnreadChanges(), startedAt
+	s.lagMarks = slices.DeleteFunc(s.lagMarks, func(mark lagMark) bool { return mark.generation <= target.Generation })
+	if len(s.lagMarks) > 0 {
+		s.markBehind(s.lagMarks[0].since)
+	}
 }
 
 // addOutdatedShards adds the shards whose copy is stale, although their doorbells arrive, to the sorted

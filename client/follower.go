@@ -62,9 +62,10 @@ type followedShard struct {
 	reconciler *reconciler
 	// cursor is the one that the consumer has stored.
 	cursor Cursor
-	// latest is the newest doorbell, and depth the minimum over those that no request has covered.
-	latest           wire.Root
-	depth, callDepth uint8
+	// latest is the newest doorbell, and depths its history. callDepth is the minimum depth of the diff in progress.
+	latest    wire.Root
+	depths    wire.DepthHistory
+	callDepth uint8
 	// needsCurrentRoot asks the shard for its root instead of waiting for a doorbell. That validates the
 	// cursor of an idle shard, and needs no relay. isResumed is true during a diff to a stored or a shared
 	// target, which another to the current root must follow.
@@ -176,17 +177,12 @@ func (f *follower) runLater(delay time.Duration, action func()) {
 }
 
 func (f *follower) collectDoorbells() {
-	var now time.Duration
-	f.subscription.takeDoorbells(func(shardID uint32, depth uint8, root *wire.Root) {
-		if now == 0 {
-			now = getMonotonicTime()
-		}
+	f.subscription.takeDoorbells(func(shardID uint32, depths wire.DepthHistory, root *wire.Root) {
 		index, _ := slices.BinarySearch(f.shardIDs, shardID)
 		shard := &f.shards[index]
-		shard.latest = *root
+		shard.latest, shard.depths = *root, append(shard.depths[:0], depths...)
 		if shard.hasUnreadChanges() {
-			shard.depth = min(shard.depth, depth)
-			shard.markBehind(now)
+			shard.recordUnreadDoorbell(f.subscription.dirtySince)
 			f.enqueueShard(shard)
 		}
 	})
@@ -214,13 +210,9 @@ func (f *follower) requestPages() {
 		if shard.reconciler != nil {
 			reader = &shard.reconciler.diffReader
 		} else if !reader.isMidDiff() {
-			reader.toKind = rootUnset
+			reader.toKind, shard.callDepth = rootUnset, 0
 			if !shard.needsCurrentRoot {
-				reader.toKind, reader.to = rootExact, shard.latest
-			}
-			shard.callDepth, shard.depth = shard.depth, wire.MaxDepth
-			if shard.needsCurrentRoot {
-				shard.callDepth = 0
+				reader.toKind, reader.to, shard.callDepth = rootExact, shard.latest, shard.depths.GetMinimumAfter(reader.from.Generation)
 			}
 		}
 		// A single pass frees the reservation of an unavailable shard for the others.
@@ -247,7 +239,6 @@ func (f *follower) handleCallDone(shard *followedShard, call *readCall) {
 		shard.isCallDone = true
 	} else {
 		f.dropCall(shard)
-		shard.depth = min(shard.depth, shard.callDepth)
 	}
 	f.enqueueShard(shard)
 	wait.Notify(f.subscription.wake)
@@ -368,7 +359,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		w.batch = new(Batch)
 	}
 	cursor := reader.getCursor()
-	*w.batch = Batch{Shard: reader.shard, PreviousCursor: shard.cursor, Cursor: cursor, Depth: shard.callDepth,
+	*w.batch = Batch{Shard: reader.shard, PreviousCursor: shard.cursor, Cursor: cursor, Depth: max(shard.callDepth, uint8(min(page.Depth, wire.MaxDepth))),
 		SnapshotBegin: isSnapshot && isFirstPage, SnapshotEnd: isSnapshot && page.Done,
 		Done: page.Done, CaughtUp: page.Done && !shard.isResumed, Position: target.Position, Root: target.Hash}
 	if page.Done {
@@ -399,8 +390,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	}
 	shard.cursor, shard.handlerFailureCount = cursor, 0
 	if page.Done {
-		shard.isBehind, shard.behindSince = shard.hasUnreadChanges(), startedAt
-		shard.storedPosition, shard.hasBeenCurrent = target.Position, shard.hasBeenCurrent || !shard.isResumed
+		shard.recordStoredDiff(target.Position, startedAt)
 	}
 	if isShortLiveDiff {
 		f.startPushes(shard, call, startedAt)
@@ -447,7 +437,6 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 		if err.Code == apierror.Internal {
 			f.errors = append(f.errors, err)
 		}
-		shard.depth = min(shard.depth, shard.callDepth)
 		f.retryRead(shard)
 	}
 }

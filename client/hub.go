@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -30,12 +31,15 @@ type doorbellHub struct {
 	feed *relayFeed
 	// roots and depths are indexed by shard. known tells the root at position (0, 0) from no root.
 	roots  []wire.Root
-	depths []uint8
-	// confirmed holds the shards that a relay currently confirms. The others are stale.
+	depths []wire.DepthHistory
+	// confirmed holds the shards that a relay confirmed at the last frame or tick; see getConfirmedShards.
 	known, confirmed shardSet
-	// advanced and writtenBack hold the shards that the last frame advanced, and those among them with a depth above 0.
-	advanced, writtenBack, buffer shardSet
-	tickCount                     int
+	// confirmedAt is when the oldest of the frames behind confirmed was built.
+	confirmedAt time.Time
+	// advanced holds the shards that the last frame advanced.
+	advanced, buffer shardSet
+	depthBuffer      wire.DepthHistory
+	tickCount        int
 }
 
 // subscription is read by one goroutine at a time.
@@ -48,15 +52,16 @@ type subscription struct {
 	// isPassive is true while doorbells must not wake the subscriber.
 	isPassive atomic.Bool
 
-	// dirty holds the shards with an undelivered doorbell. The minimum depth of those in writtenBack is in
-	// depths, and that of the others is 0.
-	shards, dirty, writtenBack shardSet
-	depths                     []uint8
+	// dirty holds the shards with an undelivered doorbell. The oldest of those left its relay at dirtySince.
+	shards, dirty shardSet
+	dirtySince    time.Duration
 	// heldBack holds the shards whose root the hub cached before they were subscribed. It may be arbitrarily
 	// old, so it is not delivered while the shard is stale.
 	heldBack       shardSet
 	startTick      int
 	isHeartbeatDue bool
+	// heartbeatConfirmedAt is the hub's confirmedAt when the last heartbeat was taken.
+	heartbeatConfirmedAt time.Time
 }
 
 // subscribe returns a subscription to shards. An empty list subscribes to nothing but heartbeats.
@@ -64,17 +69,18 @@ func (h *doorbellHub) subscribe(shards []uint32, hasHeartbeats bool, cancel cont
 	shardCount := h.cluster.shardCount
 	newSet := func() shardSet { return newShardSet(shardCount) }
 	s := &subscription{hub: h, wake: make(chan struct{}, 1), cancel: cancel, hasHeartbeats: hasHeartbeats,
-		shards: newShardSet(shardCount, shards...), dirty: newSet(), writtenBack: newSet(), heldBack: newSet(), depths: make([]uint8, shardCount)}
+		shards: newShardSet(shardCount, shards...), dirty: newSet(), heldBack: newSet()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.feed == nil {
-		h.roots, h.depths = make([]wire.Root, shardCount), make([]uint8, shardCount)
-		h.known, h.confirmed, h.advanced, h.writtenBack, h.buffer = newSet(), newSet(), newSet(), newSet(), newSet()
+		h.roots, h.depths = make([]wire.Root, shardCount), make([]wire.DepthHistory, shardCount)
+		h.known, h.confirmed, h.advanced, h.buffer = newSet(), newSet(), newSet(), newSet()
 		h.feed = newRelayFeed(h, newSet())
 	}
 	h.subscriptions, s.startTick = append(h.subscriptions, s), h.tickCount
 	copy(s.heldBack, s.shards)
 	s.heldBack.retainAll(h.known)
+	h.updateConfirmedShards()
 	s.releaseHeldRoots()
 	s.wakeIfDue()
 	if feedShards := h.feed.planner.shards; !feedShards.hasAll(s.shards) {
@@ -112,23 +118,14 @@ func (h *doorbellHub) failSubscriptions(err *Error) {
 	h.feed, h.subscriptions = nil, nil
 }
 
-// markDirty records the latest doorbells of the subscribed ones among shards. writtenBack must include those of
-// shards whose depth is above 0. It works on whole words, because a gateway has thousands of subscriptions.
-func (s *subscription) markDirty(shards, writtenBack shardSet) {
+// markDirty records the latest doorbells of the subscribed ones among shards, which left their relay at builtAt.
+// It works on whole words, because a gateway has thousands of subscriptions.
+func (s *subscription) markDirty(shards shardSet, builtAt time.Duration) {
+	if s.dirty.isEmpty() {
+		s.dirtySince = builtAt
+	}
 	for index, word := range shards {
 		word &= s.shards[index]
-		if word == 0 {
-			continue
-		}
-		// A shard with an undelivered doorbell of depth 0 keeps that depth.
-		deep := word & writtenBack[index] & (s.writtenBack[index] | ^s.dirty[index])
-		for bit := range (shardSet{deep}).iterateShards {
-			shard := uint32(index*64) + bit
-			if !s.dirty.hasShard(shard) || s.hub.depths[shard] < s.depths[shard] {
-				s.depths[shard] = s.hub.depths[shard]
-			}
-		}
-		s.writtenBack[index] = s.writtenBack[index]&^word | deep
 		s.dirty[index] |= word
 		s.heldBack[index] &^= word
 	}
@@ -138,7 +135,7 @@ func (s *subscription) releaseHeldRoots() {
 	if h := s.hub; s.heldBack.hasAny(h.confirmed) {
 		copy(h.buffer, s.heldBack)
 		h.buffer.retainAll(h.confirmed)
-		s.markDirty(h.buffer, h.buffer)
+		s.markDirty(h.buffer, getMonotonicTime())
 	}
 }
 
@@ -163,7 +160,12 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *r
 		return
 	}
 	source.silence.Reset()
-	h.recordDoorbells(source, stream.frame.doorbells)
+	source.clock.recordFrame(stream.frame.relayClock, time.Now())
+	if source.clock.delay <= maxFrameDelay {
+		source.lateness.Reset()
+	}
+	builtAt := source.clock.builtAt.Sub(processStart)
+	h.recordDoorbells(source, &stream.frame)
 	clear(source.stale)
 	for _, shard := range stream.frame.staleShards {
 		if shard < h.cluster.shardCount {
@@ -173,7 +175,7 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *r
 	feed.planner.recordFrame(source)
 	isStalenessChanged := h.updateConfirmedShards()
 	for _, s := range h.subscriptions {
-		s.markDirty(h.advanced, h.writtenBack)
+		s.markDirty(h.advanced, builtAt)
 		s.releaseHeldRoots()
 		if isStalenessChanged {
 			s.scheduleHeartbeat()
@@ -182,9 +184,9 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *r
 	}
 }
 
-func (h *doorbellHub) recordDoorbells(source *relaySource, doorbells []byte) {
+func (h *doorbellHub) recordDoorbells(source *relaySource, frame *frame) {
 	clear(h.advanced)
-	clear(h.writtenBack)
+	doorbells, histories := frame.doorbells, wire.NewDecoder(frame.depthHistories)
 	var doorbell wire.Doorbell
 	for ; len(doorbells) >= wire.DoorbellBytes; doorbells = doorbells[wire.DoorbellBytes:] {
 		doorbell.Decode(doorbells)
@@ -193,12 +195,10 @@ func (h *doorbellHub) recordDoorbells(source *relaySource, doorbells []byte) {
 			continue
 		}
 		source.delivered.addShard(shard)
+		h.depthBuffer = histories.ReadDepthHistory(h.depthBuffer, h.depths[shard], &doorbell)
 		if doorbell.Root.Compare(h.roots[shard].Position) > 0 || !h.known.hasShard(shard) {
-			h.roots[shard], h.depths[shard] = doorbell.Root, min(doorbell.Depth, wire.MaxDepth)
+			h.roots[shard], h.depths[shard] = doorbell.Root, append(h.depths[shard][:0], h.depthBuffer...)
 			h.advanced.addShard(shard)
-			if doorbell.Depth > 0 {
-				h.writtenBack.addShard(shard)
-			}
 		}
 	}
 	h.known.addAll(h.advanced)
@@ -206,12 +206,38 @@ func (h *doorbellHub) recordDoorbells(source *relaySource, doorbells []byte) {
 
 // updateConfirmedShards reports whether they changed. The caller holds the write lock.
 func (h *doorbellHub) updateConfirmedShards() bool {
-	clear(h.buffer)
-	for _, source := range h.feed.planner.sources {
-		h.buffer.addAll(source.confirmed)
-	}
+	h.confirmedAt = h.collectConfirmedShards(h.buffer)
 	h.confirmed, h.buffer = h.buffer, h.confirmed
 	return !slices.Equal(h.confirmed, h.buffer)
+}
+
+// collectConfirmedShards sets confirmed to the shards that an unexpired frame confirms, and returns when the oldest
+// frame that it needed was built.
+func (h *doorbellHub) collectConfirmedShards(confirmed shardSet) (confirmedAt time.Time) {
+	clear(confirmed)
+	now := time.Now()
+	confirmedAt = now
+	for _, source := range h.feed.planner.sources {
+		builtAt := source.clock.builtAt
+		if confirmed.hasAll(source.confirmed) || isConfirmationExpired(builtAt, now) {
+			continue
+		}
+		confirmed.addAll(source.confirmed)
+		if builtAt.Before(confirmedAt) {
+			confirmedAt = builtAt
+		}
+	}
+	return confirmedAt
+}
+
+// getConfirmedShards returns the shards that are not stale now, even if the process was paused since the last
+// frame or tick. The caller holds the read lock, and must not modify the result.
+func (h *doorbellHub) getConfirmedShards() (_ shardSet, confirmedAt time.Time) {
+	if h.feed == nil || !isConfirmationExpired(h.confirmedAt, time.Now()) {
+		return h.confirmed, h.confirmedAt
+	}
+	confirmed := make(shardSet, len(h.confirmed))
+	return confirmed, h.collectConfirmedShards(confirmed)
 }
 
 // handleTick plans the feed and schedules heartbeats. It reports whether there are subscriptions.
@@ -237,23 +263,20 @@ func (h *doorbellHub) handleTick(isLate bool) bool {
 func (h *doorbellHub) copyConfirmedShards() shardSet {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return slices.Clone(h.confirmed)
+	confirmed, _ := h.getConfirmedShards()
+	return slices.Clone(confirmed)
 }
 
 // takeDoorbells calls visit, under the hub's read lock, for each shard that advanced since the last call.
-func (s *subscription) takeDoorbells(visit func(shard uint32, depth uint8, root *wire.Root)) {
+// visit must not retain its arguments.
+func (s *subscription) takeDoorbells(visit func(shard uint32, depths wire.DepthHistory, root *wire.Root)) {
 	s.hub.mutex.RLock()
 	defer s.hub.mutex.RUnlock()
 	roots := s.hub.roots
 	for shard := range s.dirty.iterateShards {
-		var depth uint8
-		if s.writtenBack.hasShard(shard) {
-			depth = s.depths[shard]
-		}
-		visit(shard, depth, &roots[shard])
+		visit(shard, s.hub.depths[shard], &roots[shard])
 	}
 	clear(s.dirty)
-	clear(s.writtenBack)
 }
 
 // takeHeartbeat returns the subscription's stale shards, in the capacity of buffer, if a heartbeat is due.
@@ -263,11 +286,27 @@ func (s *subscription) takeHeartbeat(buffer []uint32) (staleShards []uint32, isD
 	if !s.isHeartbeatDue {
 		return buffer, false
 	}
-	s.isHeartbeatDue, staleShards = false, buffer[:0]
+	confirmed, confirmedAt := s.hub.getConfirmedShards()
+	s.isHeartbeatDue, s.heartbeatConfirmedAt, staleShards = false, confirmedAt, buffer[:0]
 	for shard := range s.shards.iterateShards {
-		if !s.hub.confirmed.hasShard(shard) {
+		if !confirmed.hasShard(shard) {
 			staleShards = append(staleShards, shard)
 		}
 	}
 	return staleShards, true
+}
+
+// refreshHeartbeat returns staleShards, which are from takeHeartbeat, unless that heartbeat has expired since.
+// It then returns the shards that are unconfirmed now or have an undelivered doorbell.
+func (s *subscription) refreshHeartbeat(staleShards []uint32) []uint32 {
+	if !isConfirmationExpired(s.heartbeatConfirmedAt, time.Now()) {
+		return staleShards
+	}
+	s.hub.mutex.RLock()
+	defer s.hub.mutex.RUnlock()
+	confirmed, _ := s.hub.getConfirmedShards()
+	stale := slices.Clone(s.shards)
+	stale.removeAll(confirmed)
+	stale.addAll(s.dirty)
+	return stale.listShards()
 }

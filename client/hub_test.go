@@ -55,31 +55,33 @@ func TestStartOnAHealthyClusterListsNoStaleShard(t *testing.T) {
 func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {
 	const shardCount = 70
 	random := rand.New(rand.NewPCG(1, 2))
-	hub := &doorbellHub{roots: make([]wire.Root, shardCount), depths: make([]uint8, shardCount)}
-	s := &subscription{hub: hub, shards: newShardSet(shardCount, 0, 63, 64, 69), depths: make([]uint8, shardCount),
-		dirty: newShardSet(shardCount), writtenBack: newShardSet(shardCount), heldBack: newShardSet(shardCount)}
+	newSet := func() shardSet { return newShardSet(shardCount) }
+	hub := &doorbellHub{roots: make([]wire.Root, shardCount), depths: make([]wire.DepthHistory, shardCount), known: newSet(), advanced: newSet()}
+	s := &subscription{hub: hub, shards: newShardSet(shardCount, 0, 63, 64, 69), dirty: newSet(), heldBack: newSet()}
+	var generation uint64
+	takenGenerations := map[uint32]uint64{}
 	for range 200 {
 		expected, actual := map[uint32]uint8{}, map[uint32]uint8{}
 		for range random.IntN(4) {
-			advanced, writtenBack := newShardSet(shardCount), newShardSet(shardCount)
+			var doorbells []byte
 			for shard := range uint32(shardCount) {
 				if random.IntN(2) == 0 {
 					continue
 				}
 				depth := uint8(random.IntN(4))
-				hub.depths[shard] = depth
-				advanced.addShard(shard)
-				if depth > 0 {
-					writtenBack.addShard(shard)
-				}
+				generation++
+				doorbells = wire.AppendDoorbell(doorbells, &wire.Doorbell{Shard: shard, Depth: depth, Root: wire.Root{Position: wire.Position{Generation: generation}}})
 				earlier, found := expected[shard]
 				if s.shards.hasShard(shard) && (!found || depth < earlier) {
 					expected[shard] = depth
 				}
 			}
-			s.markDirty(advanced, writtenBack)
+			hub.recordDoorbells(&relaySource{delivered: newSet()}, &frame{doorbells: doorbells})
+			s.markDirty(hub.advanced, 0)
 		}
-		s.takeDoorbells(func(shard uint32, depth uint8, _ *wire.Root) { actual[shard] = depth })
+		s.takeDoorbells(func(shard uint32, depths wire.DepthHistory, root *wire.Root) {
+			actual[shard], takenGenerations[shard] = depths.GetMinimumAfter(takenGenerations[shard]), root.Generation
+		})
 		assert.Equal(t, expected, actual)
 	}
 }
@@ -88,12 +90,14 @@ func TestFailedSubscriptionReadsNothingOfALaterFeed(t *testing.T) {
 	const shardCount = 1
 	hub := &doorbellHub{feed: &relayFeed{cancel: func() {}}}
 	s := &subscription{hub: hub, cancel: func(error) {}, isHeartbeatDue: true,
-		shards: newShardSet(shardCount, 0), dirty: newShardSet(shardCount, 0), writtenBack: newShardSet(shardCount)}
+		shards: newShardSet(shardCount, 0), dirty: newShardSet(shardCount, 0)}
 	hub.subscriptions = []*subscription{s}
 	hub.failSubscriptions(apierror.New(apierror.Unauthenticated, "the token is revoked"))
 	// The next subscribe replaces the roots with zero values, and its feed then confirms the shard.
 	hub.roots, hub.confirmed = make([]wire.Root, shardCount), newShardSet(shardCount, 0)
-	s.takeDoorbells(func(shard uint32, _ uint8, root *wire.Root) { t.Errorf("shard %d: unexpected root %s", shard, root) })
+	s.takeDoorbells(func(shard uint32, _ wire.DepthHistory, root *wire.Root) {
+		t.Errorf("shard %d: unexpected root %s", shard, root)
+	})
 	_, isHeartbeatDue := s.takeHeartbeat(nil)
 	assert.False(t, isHeartbeatDue)
 }

@@ -98,11 +98,12 @@ func (f *relayFeed) handleStreamEnd(source *relaySource, stream *relayStream, er
 	}
 }
 
-// handleTick ends the silent streams, and plans.
+// handleTick ends the streams that are silent or deliver only late frames, and plans.
 func (f *relayFeed) handleTick(isLate bool) {
 	f.planner.advanceTick()
 	for _, source := range f.planner.sources {
-		if source.silence.CountTick(f.planner.getSilenceLimit(source), isLate, source.stream.getSocket) {
+		isLagging := source.clock.delay > maxFrameDelay && source.lateness.CountTick(maxLateTicks, isLate, source.stream.getSocket)
+		if isLagging || source.silence.CountTick(f.planner.getSilenceLimit(source), isLate, source.stream.getSocket) {
 			source.stream.abort(errSilentRelay)
 		}
 	}

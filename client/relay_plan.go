@@ -44,8 +44,10 @@ type relaySource struct {
 	isConnectionReused bool
 
 	// The planner does not use these.
-	stream  *relayStream
-	silence rpc.SilenceDetector
+	stream *relayStream
+	clock  relayClock
+	// silence counts the ticks without a frame, and lateness those since frames began to arrive late.
+	silence, lateness rpc.SilenceDetector
 }
 
 // relayEffects carries out a relayPlanner's decisions. Its methods must not call the planner.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,9 +17,11 @@ import (
 
 // The field numbers of rootdiffv1.Frame.
 var (
-	doorbellsField   = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "doorbells")
-	staleShardsField = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "stale_shards")
-	relayIDsField    = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "relay_node_ids")
+	doorbellsField      = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "doorbells")
+	staleShardsField    = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "stale_shards")
+	relayIDsField       = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "relay_node_ids")
+	relayClockField     = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "relay_clock_us")
+	depthHistoriesField = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "depth_histories")
 )
 
 var errMalformedFrame = apierror.New(apierror.Internal, "doorbell frame is malformed")
@@ -68,8 +71,9 @@ func (s *relayStream) closeStream() {
 
 // frame is a decoded rootdiffv1.Frame.
 type frame struct {
-	doorbells             []byte
-	staleShards, relayIDs []uint32
+	doorbells, depthHistories []byte
+	relayClock                time.Duration
+	staleShards, relayIDs     []uint32
 }
 
 // parseMessage decodes data without allocating. doorbells aliases data.
@@ -92,6 +96,11 @@ func (f *frame) parseMessage(data []byte) (err error) {
 		switch field {
 		case doorbellsField:
 			f.doorbells = value
+		case depthHistoriesField:
+			f.depthHistories = value
+		case relayClockField:
+			microseconds, _ := protowire.ConsumeVarint(value)
+			f.relayClock = time.Duration(microseconds) * time.Microsecond
 		case staleShardsField:
 			f.staleShards, err = appendUvarints(f.staleShards, value)
 		case relayIDsField:

@@ -79,7 +79,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, handler func(c
 			return err
 		}
 		if isHeartbeatDue {
-			options.OnHeartbeat(slices.Clone(staleShards))
+			options.OnHeartbeat(slices.Clone(subscription.refreshHeartbeat(staleShards)))
 		}
 		select {
 		case <-subscription.wake:
@@ -105,7 +105,7 @@ func (w *watcher) addCursor(cursor Cursor) error {
 
 func (w *watcher) collectDoorbells(subscription *subscription, doorbells []Doorbell) (_ []Doorbell, minimumDepth uint8) {
 	minimumDepth = wire.MaxDepth
-	subscription.takeDoorbells(func(shard uint32, depth uint8, root *wire.Root) {
+	subscription.takeDoorbells(func(shard uint32, depths wire.DepthHistory, root *wire.Root) {
 		prior, source := &w.roots[shard], w.sources[shard]
 		w.sources[shard] = sourceDoorbell
 		// A cursor with a lower epoch and a higher generation names no committed state.
@@ -115,6 +115,7 @@ func (w *watcher) collectDoorbells(subscription *subscription, doorbells []Doorb
 		if source != sourceNone && root.Compare(prior.Position) <= 0 {
 			return
 		}
+		depth := depths.GetMinimumAfter(prior.Generation)
 		doorbells = doorbells[:len(doorbells)+1]
 		doorbell := &doorbells[len(doorbells)-1]
 		doorbell.Shard, doorbell.Depth, doorbell.Position, doorbell.clusterID = shard, depth, root.Position, w.cluster.id

@@ -1,5 +1,7 @@
 package doorbell
 
+import "slices"
+
 // startCollecting makes the relay keep shards current for another relay until stop is called. It returns
 // a source's view of the root table.
 func (r *Relay) startCollecting(shards []uint32) (roots rootReader, stop func()) {
@@ -10,7 +12,7 @@ func (r *Relay) startCollecting(shards []uint32) (roots rootReader, stop func())
 		r.table.collected = NewSlots(uint32(len(r.table.entries)))
 		for shard := range r.table.entries {
 			if entry := &r.table.entries[shard]; entry.version != 0 {
-				r.table.collected.Publish(uint32(shard), entry.root, entry.depths.getMinimumAfter(0))
+				r.table.collected.publishWithDepths(uint32(shard), entry.root, slices.Clone(entry.generationDepths))
 			}
 		}
 	}

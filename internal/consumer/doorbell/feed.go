@@ -216,7 +216,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		r.config.Pool.GetDialLimiter().RecordSuccess()
 	}
 	previousVersion := r.table.version
-	if err := r.table.applyDoorbells(frame.Doorbells); err != nil {
+	if err := r.table.applyDoorbells(frame.Doorbells, frame.DepthHistories); err != nil {
 		return err
 	}
 	if r.table.version != previousVersion {

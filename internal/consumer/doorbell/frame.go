@@ -78,7 +78,8 @@ func (r *Relay) getSharedFrame(selection *selection, fromVersion uint64, now tim
 // exceptions of that subscriber and removes those that are resolved.
 func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subscriber, now time.Time) *frame {
 	result := &frame{fromVersion: fromVersion}
-	message := rootdiffv1.Frame{Doorbells: r.doorbellBuffer[:0], RelayNodeIds: r.config.GetTopology().GetRelayNodeIds()}
+	message := rootdiffv1.Frame{Doorbells: r.doorbellBuffer[:0], RelayNodeIds: r.config.GetTopology().GetRelayNodeIds(),
+		RelayClockUs: uint64(now.Sub(r.clockOrigin).Microseconds())}
 	oldestConfirmedAt := now
 	for _, shard := range selection.shards {
 		entry := &r.table.entries[shard]
@@ -103,8 +104,9 @@ func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subs
 		if entry.confirmedAt.Before(oldestConfirmedAt) {
 			oldestConfirmedAt = entry.confirmedAt
 		}
-		doorbell := wire.Doorbell{Shard: shard, Depth: entry.depths.getMinimumAfter(sentVersion), Root: entry.root}
+		doorbell := wire.Doorbell{Shard: shard, Depth: entry.depths.GetMinimumAfter(sentVersion), Root: entry.root}
 		message.Doorbells = wire.AppendDoorbell(message.Doorbells, &doorbell)
+		message.DepthHistories = wire.AppendDepthHistory(message.DepthHistories, shard, entry.generationDepths)
 	}
 	r.doorbellBuffer = message.Doorbells
 	result.hasDoorbells, result.expiresAt = len(message.Doorbells) > 0, oldestConfirmedAt.Add(r.table.retentionMargin)

@@ -165,13 +165,13 @@ func TestDepthIsMinimumOverSkippedRoots(t *testing.T) {
 
 func TestDepthHistoryMatchesModel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var history depthHistory
+	var history wire.DepthHistory
 	var depths []uint8
 	for version := range uint64(300) {
 		depths = append(depths, uint8(random.IntN(wire.MaxDepth+1)))
-		history = history.addMark(version+1, depths[version])
+		history = history.AddMark(version+1, depths[version])
 		after := random.Uint64N(version + 1)
-		require.Equal(t, slices.Min(depths[after:]), history.getMinimumAfter(after))
+		require.Equal(t, slices.Min(depths[after:]), history.GetMinimumAfter(after))
 		require.LessOrEqual(t, len(history), wire.MaxDepth+1)
 	}
 }

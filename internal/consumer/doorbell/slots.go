@@ -28,12 +28,13 @@ type Publication struct {
 	Root wire.Root
 	// Version counts the slot's publications.
 	Version uint64
-	depths  depthHistory
+	// depths is keyed by generation.
+	depths wire.DepthHistory
 }
 
-// GetMinimumDepthAfter returns the minimum write-back depth of the publications after version, up to p.
-func (p *Publication) GetMinimumDepthAfter(version uint64) uint8 {
-	return p.depths.getMinimumAfter(version)
+// GetMinimumDepthAfter returns the minimum write-back depth of the writes after generation, up to p.
+func (p *Publication) GetMinimumDepthAfter(generation uint64) uint8 {
+	return p.depths.GetMinimumAfter(generation)
 }
 
 // signal is a coalescing wake-up.
@@ -47,13 +48,19 @@ func NewSlots(shardCount uint32) *Slots { return &Slots{slots: make([]slot, shar
 // Publish overwrites a shard's slot and never blocks. Call it when a replica opens, and for each later
 // root before the replica's ConfirmedAt covers that root's log entry.
 func (s *Slots) Publish(shard uint32, root wire.Root, minimumDepth uint8) {
-	slot := &s.slots[shard]
-	slot.lastVersion++
-	var depths depthHistory
-	if previous := slot.value.Load(); previous != nil && minimumDepth > 0 {
+	var depths wire.DepthHistory
+	previous := s.GetLatest(shard)
+	if previous != nil && minimumDepth > 0 {
 		depths = slices.Clone(previous.depths)
 	}
-	slot.value.Store(&Publication{root, slot.lastVersion, depths.addMark(slot.lastVersion, minimumDepth)})
+	s.publishWithDepths(shard, root, depths.AddMark(root.Generation, minimumDepth))
+}
+
+// publishWithDepths takes ownership of depths.
+func (s *Slots) publishWithDepths(shard uint32, root wire.Root, depths wire.DepthHistory) {
+	slot := &s.slots[shard]
+	slot.lastVersion++
+	slot.value.Store(&Publication{root, slot.lastVersion, depths})
 	if listeners := slot.listeners.Load(); listeners != nil {
 		for _, listener := range *listeners {
 			wait.Notify(listener)

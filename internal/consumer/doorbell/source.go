@@ -45,8 +45,8 @@ type source struct {
 }
 
 type sourceProgress struct {
-	shard       uint32
-	sentVersion uint64
+	shard                       uint32
+	sentVersion, sentGeneration uint64
 	// confirmedAt is the confirmation that was last sent.
 	confirmedAt time.Time
 }
@@ -195,9 +195,10 @@ func (s *source) readFrame(withAllStates bool) *peerpb.FeedFrame {
 			frame.States = append(frame.States, state)
 		}
 		if value != nil && value.Version != progress.sentVersion {
-			doorbell := wire.Doorbell{Shard: progress.shard, Depth: value.GetMinimumDepthAfter(progress.sentVersion), Root: value.Root}
+			doorbell := wire.Doorbell{Shard: progress.shard, Depth: value.GetMinimumDepthAfter(progress.sentGeneration), Root: value.Root}
 			frame.Doorbells = wire.AppendDoorbell(frame.Doorbells, &doorbell)
-			progress.sentVersion = value.Version
+			frame.DepthHistories = wire.AppendDepthHistory(frame.DepthHistories, progress.shard, value.depths)
+			progress.sentVersion, progress.sentGeneration = value.Version, value.Root.Generation
 		}
 	}
 	return frame

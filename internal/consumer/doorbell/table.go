@@ -1,6 +1,7 @@
 package doorbell
 
 import (
+	"slices"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -25,14 +26,16 @@ type rootTable struct {
 	version         uint64
 	retentionMargin time.Duration
 	// collected mirrors the roots for the feeds to other relays. It is nil until there is one.
-	collected *Slots
+	collected   *Slots
+	depthBuffer wire.DepthHistory
 }
 
 type tableEntry struct {
 	root wire.Root
 	// version is the table's version when root was set or first confirmed; 0 if there is no root.
 	version uint64
-	depths  depthHistory
+	// depths is keyed by table version, and generationDepths by generation.
+	depths, generationDepths wire.DepthHistory
 	// confirmedAt is a time at which root was not yet superseded. While it is zero, no subscriber has a root of the shard.
 	confirmedAt time.Time
 	// collectedAt is the confirmation that other relays get. It leaves out those of peerRank.
@@ -63,15 +66,19 @@ func decodeDoorbells(packed []byte, shardCount int, visit func(*wire.Doorbell)) 
 	return nil
 }
 
-func (t *rootTable) applyDoorbells(packed []byte) error {
+func (t *rootTable) applyDoorbells(packed, packedHistories []byte) error {
+	histories := wire.NewDecoder(packedHistories)
 	return decodeDoorbells(packed, len(t.entries), func(doorbell *wire.Doorbell) {
 		entry := &t.entries[doorbell.Shard]
+		t.depthBuffer = histories.ReadDepthHistory(t.depthBuffer, entry.generationDepths, doorbell)
 		if entry.version == 0 || doorbell.Root.Compare(entry.root.Position) > 0 {
+			depth := t.depthBuffer.GetMinimumAfter(entry.root.Generation)
 			t.version++
 			entry.root, entry.version = doorbell.Root, t.version
-			entry.depths = entry.depths.addMark(t.version, doorbell.Depth)
+			entry.depths = entry.depths.AddMark(t.version, depth)
+			entry.generationDepths = append(entry.generationDepths[:0], t.depthBuffer...)
 			if t.collected != nil {
-				t.collected.Publish(doorbell.Shard, doorbell.Root, doorbell.Depth)
+				t.collected.publishWithDepths(doorbell.Shard, doorbell.Root, slices.Clone(t.depthBuffer))
 			}
 		}
 	})
@@ -81,7 +88,7 @@ func (t *rootTable) applyDoorbells(packed []byte) error {
 func (t *rootTable) confirmRoot(entry *tableEntry, confirmedAt time.Time) {
 	if entry.confirmedAt.IsZero() && entry.version != 0 {
 		t.version++
-		entry.version, entry.depths = t.version, entry.depths.addMark(t.version, entry.depths.getMinimumAfter(0))
+		entry.version, entry.depths = t.version, entry.depths.AddMark(t.version, entry.depths.GetMinimumAfter(0))
 	}
 	entry.confirmedAt = confirmedAt
 }

@@ -50,10 +50,9 @@ type subscription struct {
 	sizeBytes int
 	isRemoved bool
 
-	// sent is the consumer's root, and sentVersion its publication. The filter matches no change between sent and read.
-	sent, read  wire.Root
-	sentVersion uint64
-	sentAt      time.Time
+	// sent is the consumer's root. The filter matches no change between sent and read.
+	sent, read wire.Root
+	sentAt     time.Time
 	// isVerified is true once read is known to be recent.
 	isVerified bool
 }
@@ -169,9 +168,9 @@ func (r *feedRead) queuePush(diff *sharedDiff, s *subscription, now time.Time) b
 		return false
 	}
 	push := wire.Push{SubscriptionID: s.id, FromGeneration: s.sent.Generation, To: s.read,
-		Depth: r.latest.GetMinimumDepthAfter(s.sentVersion), ChangeCount: uint32(changeCount)}
+		Depth: r.latest.GetMinimumDepthAfter(s.sent.Generation), ChangeCount: uint32(changeCount)}
 	s.subscriber.queuePush(&push, parts, changeBytes, now)
-	s.sent, s.sentVersion, s.sentAt = s.read, r.latest.Version, now
+	s.sent, s.sentAt = s.read, now
 	r.service.stats.PushCount++
 	return true
 }

@@ -184,11 +184,6 @@ func (s *Service) addSubscription(subscriber *subscriber, request *rootdiffv1.Pu
 		subscriber.flushPushes()
 		return nil
 	}
-	// The publication of an earlier root is unknown, so the first push gets the depth of the latest one.
-	added.sentVersion = latest.Version
-	if from.Compare(latest.Root.Position) < 0 {
-		added.sentVersion--
-	}
 	key := feedKey{shard: request.Shard, keysOnly: request.KeysOnly, oldValues: request.OldValues && !request.KeysOnly}
 	added.feed = s.feeds[key]
 	if added.feed == nil {

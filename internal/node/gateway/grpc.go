@@ -172,8 +172,8 @@ func (s storeServer) Watch(request *rootdiffv1.WatchRequest, stream grpc.ServerS
 	defer account.Close()
 	sink := streamSink{
 		account: account,
-		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
-			return rpc.AppendMessage(buffer, &rootdiffv1.WatchResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
+		appendHeartbeat: func(buffer []byte, heartbeat *rootdiffv1.Heartbeat) []byte {
+			return rpc.AppendMessage(buffer, &rootdiffv1.WatchResponse{Heartbeat: heartbeat})
 		},
 		send: newSendFunction(stream, account, watchPolicy),
 	}
@@ -198,8 +198,8 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 	defer account.Close()
 	sink := streamSink{
 		account: account,
-		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
-			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: &rootdiffv1.Heartbeat{StaleShards: staleShards}})
+		appendHeartbeat: func(buffer []byte, heartbeat *rootdiffv1.Heartbeat) []byte {
+			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Heartbeat: heartbeat})
 		},
 		appendAssignment: func(buffer []byte, assignment *rootdiffv1.Assignment) []byte {
 			return rpc.AppendMessage(buffer, &rootdiffv1.FollowResponse{Assignments: []*rootdiffv1.Assignment{assignment}})

@@ -102,8 +102,8 @@ func endEvent(buffer []byte) []byte { return append(buffer, '\n', '\n') }
 func (e *httpCall) newEventSink(policy sendPolicy) streamSink {
 	return streamSink{
 		account: e.account,
-		appendHeartbeat: func(buffer []byte, staleShards []uint32) []byte {
-			return endEvent(jsonform.AppendHeartbeat(append(buffer, "event: heartbeat\ndata: "...), staleShards))
+		appendHeartbeat: func(buffer []byte, heartbeat *rootdiffv1.Heartbeat) []byte {
+			return endEvent(jsonform.AppendHeartbeat(append(buffer, "event: heartbeat\ndata: "...), heartbeat.StaleShards, heartbeat.ElapsedMs))
 		},
 		send: func(data []byte) error {
 			if e.streamType == "" {

@@ -18,6 +18,8 @@ const (
 	streamChunkBytes = 256 << 10
 	// heartbeatInterval also delays the first heartbeat, so that an early failure gets its HTTP status.
 	heartbeatInterval = 400 * time.Millisecond
+	// maxHeartbeatAge discards a heartbeat that waited for a blocked send, or through a pause of the process.
+	maxHeartbeatAge = 1500 * time.Millisecond
 )
 
 // sendPolicy describes a kind of response whose reader may be slow.
@@ -43,7 +45,7 @@ func newSlowReaderError(timeout time.Duration) error {
 type streamSink struct {
 	// account is charged for the stream's state and its unsent messages.
 	account         *admission.Account
-	appendHeartbeat func(buffer []byte, staleShards []uint32) []byte
+	appendHeartbeat func(buffer []byte, heartbeat *rootdiffv1.Heartbeat) []byte
 	// appendAssignment is set for a Follow.
 	appendAssignment func(buffer []byte, assignment *rootdiffv1.Assignment) []byte
 	// send owns its argument.
@@ -54,6 +56,7 @@ type streamSink struct {
 type outbox struct {
 	account           *admission.Account
 	limitBytes        int
+	startedAt         time.Time
 	hasOutput, isFree chan struct{}
 
 	mutex        sync.Mutex // Guards the fields below.
@@ -98,8 +101,8 @@ func (o *outbox) flush(sink streamSink) (byteCount int, err error) {
 	o.mutex.Lock()
 	data, byteCount := o.data, len(o.data)
 	o.account.Release(cap(data)) // sink.send charges the transfer.
-	if o.hasHeartbeat {
-		data = sink.appendHeartbeat(data, o.staleShards)
+	if o.hasHeartbeat && time.Since(o.heartbeatAt) <= maxHeartbeatAge {
+		data = sink.appendHeartbeat(data, &rootdiffv1.Heartbeat{StaleShards: o.staleShards, ElapsedMs: uint64(o.heartbeatAt.Sub(o.startedAt).Milliseconds())})
 	}
 	o.data, o.hasHeartbeat = nil, false
 	o.mutex.Unlock()
@@ -116,7 +119,7 @@ func (g *Gateway) runStream(ctx context.Context, sink streamSink, limitBytes int
 	defer g.streamCount.Add(-1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outbox := &outbox{account: sink.account, limitBytes: limitBytes, hasOutput: make(chan struct{}, 1), isFree: make(chan struct{}, 1), heartbeatAt: time.Now()}
+	outbox := &outbox{account: sink.account, limitBytes: limitBytes, hasOutput: make(chan struct{}, 1), isFree: make(chan struct{}, 1), startedAt: time.Now(), heartbeatAt: time.Now()}
 	var pacer admission.Pacer
 	produced := make(chan error, 1)
 	go func() { produced <- produce(ctx, outbox) }()

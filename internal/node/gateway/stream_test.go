@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
@@ -20,7 +21,7 @@ func TestStreamThatKeepsToTheCadenceIsNotDelayedByItsHeartbeats(t *testing.T) {
 		g.streamCount.Store(3000)
 		sink := streamSink{
 			account:         budget.OpenAccount(t.Context(), nil),
-			appendHeartbeat: func(buffer []byte, _ []uint32) []byte { return append(buffer, '\n') },
+			appendHeartbeat: func(buffer []byte, _ *rootdiffv1.Heartbeat) []byte { return append(buffer, '\n') },
 			send: func(data []byte) error {
 				if data[0] != '\n' {
 					sendCount++

@@ -112,9 +112,9 @@ func AppendDoorbell(buffer []byte, doorbell *client.Doorbell) []byte {
 	return o.addHash("root", doorbell.Root).addString("cursor", string(doorbell.Cursor())).addNumber("depth", uint64(doorbell.Depth)).end()
 }
 
-// AppendHeartbeat appends {"stale_shards"}.
-func AppendHeartbeat(buffer []byte, staleShards []uint32) []byte {
-	return beginObject(buffer).addNumbers("stale_shards", staleShards).end()
+// AppendHeartbeat appends {"stale_shards", "elapsed_ms"}.
+func AppendHeartbeat(buffer []byte, staleShards []uint32, elapsedMs uint64) []byte {
+	return beginObject(buffer).addNumbers("stale_shards", staleShards).addNumber("elapsed_ms", elapsedMs).end()
 }
 
 // AppendAssignment appends {"shards", "member"}.
