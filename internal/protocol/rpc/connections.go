@@ -42,6 +42,7 @@ func (l *LimitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if l.addConnection(connection) {
+			limitRetransmissionBackoff(connection)
 			return connection, nil
 		}
 		l.onRefusal()

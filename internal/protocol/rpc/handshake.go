@@ -62,6 +62,7 @@ func startHandshake(source net.IP, address string) *handshake {
 	}
 	go func() {
 		connection, err := dialer.DialContext(h.ctx, "tcp", address)
+		limitRetransmissionBackoff(connection)
 		select {
 		case h.result <- handshakeResult{connection, err}:
 		case <-h.ctx.Done():
