@@ -82,6 +82,9 @@ func (info *CursorInfo) GetSourceCursor() Cursor {
 	return (&CursorInfo{ClusterID: info.ClusterID, Shard: info.Shard, Position: info.Position, Root: info.Root, Prefixes: info.Prefixes}).encode()
 }
 
+// GetCursor is the inverse of ParseCursor.
+func (info *CursorInfo) GetCursor() Cursor { return info.encode() }
+
 func appendRoot(buffer []byte, position Position, hash *tree.Hash) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, position.Epoch), position.Generation)
 	return append(buffer, hash[:]...)

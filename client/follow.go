@@ -36,10 +36,11 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(options.validate(), options.validateGroup()); err != nil {
+	options.ConsumerName = cmp.Or(options.ConsumerName, c.config.ConsumerName)
+	err = cmp.Or(options.validate(), options.validateGroup(), wire.ValidateConsumerName("consumer name", options.ConsumerName))
+	if err != nil {
 		return err
 	}
-	options.ConsumerName = cmp.Or(options.ConsumerName, c.config.ConsumerName)
 	if options.OnError == nil {
 		options.OnError = func(err error) { slog.WarnContext(ctx, "rootdiff follow is retrying", "error", err) }
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -17,10 +18,15 @@ const consumerReportInterval = 5 * time.Second
 func (f *follower) runReporter(selection *diffSelection) {
 	// currentAt holds, like f.shards, the last report at which the copy was known to be current, or 0.
 	currentAt := make([]time.Duration, len(f.shards))
+	// A report without generations is held from the start, so the streams of a proxy can share an ID.
+	var reporterID uint64
+	if !f.options.DeferConfirmation {
+		reporterID = rand.Uint64()
+	}
 	// The first report reopens a hold before the cursors move on, and the second has their age.
 	for delay, nextDelay := time.Duration(0), wait.AddJitter(time.Second); wait.Sleep(f.ctx, delay); delay, nextDelay = nextDelay, consumerReportInterval {
 		report := f.buildReport(currentAt)
-		report.Prefixes = selection.prefixes
+		report.Prefixes, report.ReporterId, report.IsFirst = selection.prefixes, reporterID, delay == 0
 		addresses := f.cluster.sampleAddresses()
 		if len(addresses) == 0 {
 			continue

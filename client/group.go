@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,12 +9,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -24,7 +28,8 @@ var (
 	errLeaseExpired = errors.New("the member's lease has expired")
 )
 
-// Confirmation says that the batches of a group up to Cursors are applied.
+// Confirmation says that the batches of a group up to Cursors are applied. A cursor covers the earlier batches of its
+// shard in the same call of Follow.
 type Confirmation struct {
 	Group    string
 	Prefixes [][]byte
@@ -35,13 +40,21 @@ type Confirmation struct {
 
 // ConfirmCursors is needed only by a Follow with DeferConfirmation. It fails with ErrNotFound if the group has never had a member.
 func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) error {
-	cluster, err := c.getCluster(ctx)
+	request := &rootdiffv1.ConfirmCursorsRequest{Group: confirmation.Group, Prefixes: confirmation.Prefixes, Member: confirmation.Member}
+	for _, cursor := range confirmation.Cursors {
+		if !utf8.ValidString(string(cursor)) {
+			return apierror.New(apierror.InvalidArgument, "cursor %.40q is damaged: expected UTF-8", cursor)
+		}
+		request.Cursors = append(request.Cursors, string(cursor))
+	}
+	err := cmp.Or(wire.ValidateConsumerName("group name", request.Group), wire.ValidateConsumerName("group member", request.Member),
+		wire.CheckSize("size in bytes of the confirmation", proto.Size(request), rpc.MaxMessageBytes))
 	if err != nil {
 		return err
 	}
-	request := &rootdiffv1.ConfirmCursorsRequest{Group: confirmation.Group, Prefixes: confirmation.Prefixes, Member: confirmation.Member}
-	for _, cursor := range confirmation.Cursors {
-		request.Cursors = append(request.Cursors, string(cursor))
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
@@ -152,7 +165,7 @@ func (m *groupMember) waitForAssignment(ctx context.Context) bool {
 		case <-ctx.Done():
 			return false
 		case <-time.After(wire.GroupHeartbeatInterval):
-			m.sendHeartbeatNotification(m.listFollowedShards())
+			m.sendHeartbeatNotification(m.listStaleShards())
 		}
 	}
 }

@@ -43,8 +43,9 @@ type groupMember struct {
 	assignmentCount                int
 	// cursors has the last handled or loaded cursor of each listed shard, and of each released one until
 	// the coordinator has it. With StoreCursors, leases takes its place.
-	cursors map[uint32]Cursor
-	leases  wire.LeaseTable
+	cursors       map[uint32]Cursor
+	leases        wire.LeaseTable
+	finalReceipts finalReceipts
 	// leaseEnd is the earliest time at which the coordinator may pass the shards on.
 	leaseEnd time.Time
 	// needsRestart is true, with StoreCursors, from a rewind or the renewal of an expired lease until the next follower.
@@ -55,7 +56,8 @@ type groupMember struct {
 
 func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte) *groupMember {
 	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: cmp.Or(options.GroupMember, rand.Text()), firstRequestID: mathrand.Uint64(),
-		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}}
+		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}, finalReceipts: finalReceipts{},
+		leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
 }
 
 // runHeartbeats renews the lease until ctx ends or a node refuses the member. It stays with one node while that answers.
@@ -99,9 +101,12 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 
 // leaveGroup confirms the last cursors, and passes the shards on unless the member has a fixed ID and may return.
 func (m *groupMember) leaveGroup(mayReturn bool) {
+	m.mutex.Lock()
+	m.activateLeases(nil)
+	m.mutex.Unlock()
 	heartbeat, _ := m.buildHeartbeat(true)
-	heartbeat.IsLeaving = m.options.GroupMember == "" || !mayReturn
-	if !heartbeat.IsLeaving && len(heartbeat.Cursors) == 0 {
+	heartbeat.IsLeaving, heartbeat.IsDisconnected = m.options.GroupMember == "" || !mayReturn, true
+	if !heartbeat.IsLeaving && len(heartbeat.Cursors) == 0 && len(heartbeat.FinalReceipts) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(m.cluster.lifetime, wire.GroupHeartbeatTimeout)
@@ -122,7 +127,7 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.
 	defer m.mutex.Unlock()
 	heartbeat = &rootdiffv1.GroupHeartbeat{Group: m.options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: m.options.NeedsKeepAlive,
 		Shards:        slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.assignedShards, m.followedShards)))),
-		StoresCursors: m.options.StoreCursors, NeedsLeases: hasAllCursors, RequestId: m.firstRequestID + uint64(m.assignmentCount)}
+		StoresCursors: m.options.StoreCursors, NeedsLeases: hasAllCursors, RequestId: m.firstRequestID + uint64(m.assignmentCount), FinalReceipts: m.finalReceipts.listReceipts()}
 	heartbeat.Cursors, endedLeaseCount = m.leases.ListReceipts(hasAllCursors)
 	for shard, cursor := range m.cursors {
 		if cursor != "" && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {
@@ -144,12 +149,18 @@ func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, ende
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	maps.DeleteFunc(m.cursors, func(shard uint32, _ Cursor) bool { return !containsShard(heartbeat.Shards, shard) })
+	// A shard that was released while heartbeat was in flight stays released until a heartbeat has omitted it. Its cursor and lease
+	// end with that heartbeat, so it returns like any other gained shard.
+	shards := slices.DeleteFunc(slices.Clone(assignment.Shards), func(shard uint32) bool {
+		return containsShard(heartbeat.Shards, shard) && !containsShard(m.assignedShards, shard) && !containsShard(m.followedShards, shard)
+	})
+	m.finalReceipts.deleteReceipts(assignment.ConfirmedReceipts)
 	isRewound := m.leases.AdoptLeases(assignment.Leases, endedLeaseCount)
 	m.assignmentCount++
 	m.needsRestart = m.needsRestart || isRewound || m.options.StoreCursors && len(m.followedShards) > 0 && !time.Now().Before(m.leaseEnd)
 	m.leaseEnd = sentAt.Add(wire.GroupLeaseDuration)
-	if m.assignmentCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, assignment.Shards) {
-		m.assignedShards = assignment.Shards
+	if m.assignmentCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, shards) {
+		m.assignedShards = shards
 		wait.Notify(m.isReassigned)
 	}
 }
@@ -162,10 +173,19 @@ func (m *groupMember) takeAssignment() []uint32 {
 		wait.Notify(m.isReleased)
 	}
 	m.followedShards, m.needsRestart = m.assignedShards, false
-	if m.options.StoreCursors {
-		m.leases.ActivateLeases(m.followedShards)
-	}
+	m.activateLeases(m.followedShards)
 	return m.followedShards
+}
+
+// activateLeases ends the leases of all other shards. The caller holds the mutex, and no handler may be running.
+func (m *groupMember) activateLeases(shards []uint32) {
+	if !m.options.StoreCursors {
+		return
+	}
+	ended := m.leases.ActivateLeases(shards)
+	if len(ended) > 0 && m.cluster.routing.Load().formatVersion >= wire.FormatVersion3 {
+		m.finalReceipts.addReceipts(ended)
+	}
 }
 
 // hasContinuousLease reports whether the lease has not expired since takeAssignment. A member that is cut off thus applies
@@ -176,10 +196,16 @@ func (m *groupMember) hasContinuousLease() bool {
 	return !m.needsRestart && time.Now().Before(m.leaseEnd)
 }
 
-func (m *groupMember) listFollowedShards() []uint32 {
+// listStaleShards applies while no follower runs. A stand-by without a lease cannot know whether any member reads the group's
+// shards, nor take them over, so all of them are stale.
+func (m *groupMember) listStaleShards() []uint32 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.Clone(m.followedShards)
+	if len(m.followedShards) > 0 || time.Now().Before(m.leaseEnd) {
+		return slices.Clone(m.followedShards)
+	}
+	shards, _ := wire.ShardSelection{Prefixes: m.prefixes}.ListShards(m.cluster.shardCount) // Follow has validated the prefixes.
+	return shards
 }
 
 func (m *groupMember) takeCoordinatorError() error {
@@ -195,9 +221,12 @@ func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler fun
 	shard, cursor, mayChangeCopy := batch.Shard, batch.Cursor, len(batch.Changes) > 0 || batch.SnapshotBegin || batch.SnapshotEnd
 	if m.options.StoreCursors && m.options.DeferConfirmation {
 		m.mutex.Lock()
-		receipt := m.leases.GetReceipt(shard)
+		receipts, err := m.finalReceipts.buildCursor(m.leases.GetReceipt(shard).AddBatch(string(cursor), mayChangeCopy))
 		m.mutex.Unlock()
-		batch.Cursor = Cursor(receipt.AddBatch(string(cursor), mayChangeCopy).String())
+		if err != nil {
+			return StopFollow(err)
+		}
+		batch.Cursor = receipts
 	}
 	err := handler(ctx, batch)
 	if err != nil {
@@ -241,7 +270,7 @@ func (m *groupMember) loadCursors(ctx context.Context) (map[uint32]Cursor, error
 	return maps.Clone(m.cursors), nil
 }
 
-// validateGroup refuses options that contradict the presence or absence of a group.
+// validateGroup refuses invalid names, and options that contradict the presence or absence of a group.
 func (o *FollowOptions) validateGroup() error {
 	switch {
 	case o.Group == "" && (o.GroupMember != "" || o.StoreCursors):
@@ -253,5 +282,5 @@ func (o *FollowOptions) validateGroup() error {
 	case o.StoreCursors && o.LoadCursors != nil:
 		return apierror.New(apierror.InvalidArgument, "both StoreCursors and LoadCursors are set: expected at most one")
 	}
-	return nil
+	return cmp.Or(wire.ValidateConsumerName("group name", o.Group), wire.ValidateConsumerName("group member", o.GroupMember))
 }

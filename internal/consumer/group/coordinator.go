@@ -10,30 +10,27 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-const (
-	maxMembersPerGroup = 10_000
-	// maxGroupCount and maxCursorCount bound what every metadata replica stores.
-	maxGroupCount  = 10_000
-	maxCursorCount = 250_000
-)
+const maxMembersPerGroup = 10_000
 
 // Coordinator holds every group during one term of metadata leadership. It is not safe for concurrent use.
 type Coordinator struct {
+	// Retention is the cluster's retention period.
+	Retention time.Duration
 	startedAt time.Time
 	// saved holds the records of the groups that have had no request in this term.
 	saved       map[ID]*peerpb.ConsumerRecord
 	groups      map[ID]*group
-	cursorCount int
+	quota       quota
 	generations timeline
 }
 
 // NewCoordinator continues from the groups among the replicated records.
 func NewCoordinator(records []*peerpb.ConsumerRecord, now time.Time) *Coordinator {
-	c := &Coordinator{startedAt: now, saved: map[ID]*peerpb.ConsumerRecord{}, groups: map[ID]*group{}}
+	c := &Coordinator{startedAt: now, saved: map[ID]*peerpb.ConsumerRecord{}, groups: map[ID]*group{}, quota: quota{byCredential: map[string]usage{}}}
 	for _, record := range records {
 		if len(record.Progress) > 0 {
 			c.saved[ID{record.Report.Name, record.Report.Instance}] = record
-			c.cursorCount += len(record.Progress)
+			c.quota.addUsage(record.Credential, usage{1, len(record.Progress), sumExtraBytes(record.Progress...)})
 		}
 	}
 	return c
@@ -64,6 +61,13 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 			g.planTargets(now)
 		}
 		assignment := &rootdiffv1.GroupAssignment{NextHeartbeatMs: g.getNextHeartbeatMs(now)}
+		for _, text := range heartbeat.FinalReceipts {
+			receipt, _ := wire.ParseReceipt(text) // ValidateHeartbeat has parsed it.
+			// A rewind that may be needless must not lead to a root that expires before it is read.
+			if g.recordFinalReceipt(receipt, heartbeat.IsDisconnected, now.Add(-c.Retention/2)) {
+				assignment.ConfirmedReceipts = append(assignment.ConfirmedReceipts, text)
+			}
+		}
 		for _, shardIndex := range g.grantShards(heartbeat.Member) {
 			assignment.Shards = append(assignment.Shards, g.shards[shardIndex])
 			if lease := g.grantLease(heartbeat, shardIndex, now); lease != nil {
@@ -85,7 +89,7 @@ func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shar
 	for _, cursor := range heartbeat.Cursors {
 		if wire.IsReceipt(cursor) {
 			receipt, _ := wire.ParseReceipt(cursor) // ValidateHeartbeat has parsed it.
-			g.confirmReceipt(receipt)
+			g.confirmReceipt(receipt, heartbeat.IsConfirmation)
 		} else if err := g.confirmCursor(heartbeat, cursor); err != nil {
 			return nil, err
 		}
@@ -117,18 +121,19 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 	if err != nil {
 		return nil, err
 	}
-	saved, groupCount := c.saved[id], len(c.groups)+len(c.saved)
+	saved, credential := c.saved[id], heartbeat.Credential
 	switch {
 	case saved != nil:
+		credential = saved.Credential
 	case heartbeat.IsConfirmation || heartbeat.IsLeaving:
 		return nil, apierror.New(apierror.NotFound, "group %q with the prefixes %q does not exist; its first member creates it", heartbeat.Group, heartbeat.Prefixes)
-	case groupCount >= maxGroupCount || c.cursorCount+len(shards) > maxCursorCount:
-		return nil, apierror.New(apierror.TooLarge, `the cluster has %d groups with %d cursors, limits are %d and %d; run "rootdiff consumer remove" for retired groups`,
-			groupCount, c.cursorCount, maxGroupCount, maxCursorCount)
 	default:
-		c.cursorCount += len(shards)
+		err = c.quota.admitGroup(credential, len(shards))
+		if err != nil {
+			return nil, err
+		}
 	}
-	g := newGroup(shards, saved)
+	g := newGroup(shards, saved, &c.quota, credential)
 	if saved.GetMemberCount() > 0 {
 		g.waitUntil = c.startedAt.Add(recoveryDuration)
 	}
@@ -140,9 +145,12 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 // RemoveGroup forgets a group and its cursors, if id is one. Members that still run create it again.
 func (c *Coordinator) RemoveGroup(id ID) {
 	if g := c.groups[id]; g != nil {
-		c.cursorCount -= len(g.shards)
+		c.quota.addUsage(g.credential, usage{-1, -len(g.shards), -g.extraBytes})
 	}
-	c.cursorCount -= len(c.saved[id].GetProgress())
+	saved := c.saved[id]
+	if saved != nil {
+		c.quota.addUsage(saved.Credential, usage{-1, -len(saved.Progress), -sumExtraBytes(saved.Progress...)})
+	}
 	delete(c.groups, id)
 	delete(c.saved, id)
 }

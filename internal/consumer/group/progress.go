@@ -11,17 +11,19 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// maxStoredCursorBytes bounds the cursors of one group, which share a log entry. A cursor that does not fit
-// is dropped, so its batches are repeated. Only the last keys in cursors from the middle of diffs can cause that.
-const maxStoredCursorBytes = 2 * maxCursorBytesPerGroup
+// maxStoredCursorBytes exceeds the size of a cursor that has the longest last key and no prefixes.
+const maxStoredCursorBytes = 2 * wire.MaxKeyBytes
 
 // group is one name with one filter.
 type group struct {
 	membership
 	// progress is parallel to shards. Its elements are replaced, never modified, because records share them.
-	progress    []*peerpb.GroupProgress
-	cursorBytes int
-	// unsavedIndexes has the shards with a grant or a rewind of stored cursors since the last TakeLeaseChanges.
+	progress []*peerpb.GroupProgress
+	// The group counts towards the quota of the credential that created it.
+	quota      *quota
+	credential string
+	extraBytes int
+	// unsavedIndexes has the shards with a grant, a rewind or a confirmation since the last TakeLeaseChanges.
 	unsavedIndexes map[int]bool
 	// hasSavedRecord is true if the replicas have a record to update.
 	hasSavedRecord bool
@@ -35,15 +37,15 @@ type group struct {
 	keepAlives map[string]time.Time
 }
 
-func newGroup(shards []uint32, saved *peerpb.ConsumerRecord) *group {
+func newGroup(shards []uint32, saved *peerpb.ConsumerRecord, quota *quota, credential string) *group {
 	g := &group{membership: newMembership(shards), progress: make([]*peerpb.GroupProgress, len(shards)), keepAlives: map[string]time.Time{},
-		unsavedIndexes: map[int]bool{}, hasSavedRecord: saved != nil, grantRequestIDs: make([]uint64, len(shards))}
+		unsavedIndexes: map[int]bool{}, hasSavedRecord: saved != nil, grantRequestIDs: make([]uint64, len(shards)),
+		quota: quota, credential: credential, extraBytes: sumExtraBytes(saved.GetProgress()...)}
 	copy(g.progress, saved.GetProgress())
 	for index, progress := range g.progress {
 		if progress == nil {
 			g.progress[index] = &peerpb.GroupProgress{}
 		}
-		g.cursorBytes += len(progress.GetCursor())
 	}
 	return g
 }
@@ -62,25 +64,27 @@ func (g *group) confirmCursor(heartbeat *rootdiffv1.GroupHeartbeat, cursor strin
 	case g.progress[index].Holder != "":
 		return apierror.New(apierror.InvalidArgument, "shard %d: the cluster stores the cursors of group %q, which confirms only those of its own batches", info.Shard, heartbeat.Group)
 	case info.GetOldestGeneration() >= g.progress[index].Generation:
+		old := g.progress[index]
 		g.storeCursor(index, cursor)
+		g.markUnsavedIfChanged(index, old)
 	}
 	return nil
 }
 
-// storeCursor stores cursor if it fits in maxStoredCursorBytes.
+// storeCursor stores a valid cursor if it fits. Otherwise its batches are repeated in the next lease.
 func (g *group) storeCursor(index int, cursor string) {
-	if old := g.progress[index].Cursor; cursor != old && g.cursorBytes+len(cursor)-len(old) <= maxStoredCursorBytes {
-		g.replaceCursor(index, cursor)
+	cursor = replacePrefixes(cursor, nil)
+	if cursor != g.progress[index].Cursor && len(cursor) <= maxStoredCursorBytes && g.hasRoom(index, cursor, len(g.progress[index].FormerLeases)) {
+		g.editProgress(index, func(progress *peerpb.GroupProgress) { setCursor(progress, cursor) })
 	}
 }
 
-// replaceCursor takes a valid cursor, or "" for none.
-func (g *group) replaceCursor(index int, cursor string) {
-	progress, generation := g.copyProgress(index), getOldestGeneration(cursor)
+// setCursor takes a valid cursor without prefixes, or "" for none.
+func setCursor(progress *peerpb.GroupProgress, cursor string) {
+	generation := getOldestGeneration(cursor)
 	if generation != progress.Generation {
 		progress.SupersededUnixMs = 0
 	}
-	g.cursorBytes += len(cursor) - len(progress.Cursor)
 	progress.Cursor, progress.Generation = cursor, generation
 }
 
@@ -105,13 +109,14 @@ func (g *group) getLeaseStart(heartbeat *rootdiffv1.GroupHeartbeat, now time.Tim
 func (g *group) buildRecord(id ID, generations timeline, now time.Time) *peerpb.ConsumerRecord {
 	report := &rootdiffv1.ConsumerReport{Name: id.Name, Instance: id.Instance, ShardCount: uint32(len(g.shards)), Shards: g.shards}
 	for index, progress := range g.progress {
+		g.recordEndGenerations(index, generations.getLatestGeneration(g.shards[index]), now)
 		report.Generations = append(report.Generations, progress.Generation)
 		supersededAt, isExact := time.UnixMilli(progress.SupersededUnixMs), true
 		if progress.SupersededUnixMs == 0 {
 			supersededAt, isExact = generations.findSupersededTime(g.shards[index], progress.Generation)
 			if isExact && !supersededAt.IsZero() {
 				// The time outlives this coordinator's timeline.
-				g.copyProgress(index).SupersededUnixMs = supersededAt.UnixMilli()
+				g.editProgress(index, func(progress *peerpb.GroupProgress) { progress.SupersededUnixMs = supersededAt.UnixMilli() })
 			}
 		}
 		report.IsLagUnknown = report.IsLagUnknown || !isExact || progress.Cursor == ""
@@ -120,7 +125,7 @@ func (g *group) buildRecord(id ID, generations timeline, now time.Time) *peerpb.
 			report.LagMs = max(report.LagMs, uint64(max(g.contactAt.Sub(supersededAt).Milliseconds(), 0)))
 		}
 	}
-	return &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: g.contactAt.UnixMilli(), Progress: slices.Clone(g.progress), MemberCount: g.countMembers(now)}
+	return &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: g.contactAt.UnixMilli(), Progress: slices.Clone(g.progress), MemberCount: g.countMembers(now), Credential: g.credential}
 }
 
 func (g *group) countMembers(now time.Time) (memberCount uint32) {

@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -46,9 +47,9 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	valid := &rootdiffv1.GroupHeartbeat{
 		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
 		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
-		StoresCursors: heartbeat.StoresCursors, NeedsLeases: heartbeat.NeedsLeases, RequestId: heartbeat.RequestId,
+		StoresCursors: heartbeat.StoresCursors, NeedsLeases: heartbeat.NeedsLeases, RequestId: heartbeat.RequestId, IsDisconnected: heartbeat.IsDisconnected,
 	}
-	if err := checkCursorBytes(valid, heartbeat.Cursors, topology.ShardCount); err != nil {
+	if err := checkCursorBytes(valid, slices.Concat(heartbeat.Cursors, heartbeat.FinalReceipts), topology.ShardCount); err != nil {
 		return nil, err
 	}
 	if len(heartbeat.Shards) > 0 {
@@ -58,7 +59,14 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 			return nil, err
 		}
 	}
-	for _, cursor := range heartbeat.Cursors {
+	for _, receipt := range heartbeat.FinalReceipts {
+		_, err := validateReceipt(receipt, valid.Prefixes, topology)
+		if err != nil {
+			return nil, err
+		}
+		valid.FinalReceipts = append(valid.FinalReceipts, strings.Clone(receipt))
+	}
+	for _, cursor := range wire.SplitReceipts(heartbeat.Cursors) {
 		validate := validateCursor
 		if wire.IsReceipt(cursor) {
 			validate = validateReceipt

@@ -1,8 +1,11 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -21,21 +24,12 @@ import (
 //     rewinds the stored cursor to before those batches, and the present holder restarts from there.
 //   - A rewind keeps the lease ID. The holder's own earlier batches precede its restart, so their receipts must cause no
 //     further rewind; they only lose the right to move the cursor.
-//   - No answer leaves before the grants and rewinds are replicated (see TakeLeaseChanges). A cursor that moves forward may be
-//     lost with the coordinator, since an older one satisfies the invariant too.
+//   - No answer leaves before the grants and rewinds are replicated (see TakeLeaseChanges). A cursor that a heartbeat moves forward
+//     may be lost with the coordinator, since an older one satisfies the invariant too, and later heartbeats repeat it. Nothing
+//     repeats a confirmation, so that is replicated before its answer.
 //
-// None of this depends on a clock. What remains is a member that applies a batch late and never confirms it.
-
-// maxFormerLeaseCount bounds what a shard remembers to recognize a repeated receipt. Any other causes a rewind.
-const maxFormerLeaseCount = 16
-
-// copyProgress replaces the progress of the shard at index by a copy, which no record shares.
-func (g *group) copyProgress(index int) *peerpb.GroupProgress {
-	old := g.progress[index]
-	g.progress[index] = &peerpb.GroupProgress{Cursor: old.Cursor, Generation: old.Generation, SupersededUnixMs: old.SupersededUnixMs,
-		Holder: old.Holder, LeaseId: old.LeaseId, RewindCount: old.RewindCount, BatchCount: old.BatchCount, FormerLeases: old.FormerLeases}
-	return g.progress[index]
-}
+// None of this depends on a clock. What remains is a member that applies a batch late and never confirms it. A proxy reports
+// such batches when its consumer disconnects; see recordFinalReceipt.
 
 // grantLease returns the lease of a shard that heartbeat's member owns, or nil if the member does not need it.
 func (g *group) grantLease(heartbeat *rootdiffv1.GroupHeartbeat, index int, now time.Time) *rootdiffv1.ShardLease {
@@ -50,30 +44,31 @@ func (g *group) grantLease(heartbeat *rootdiffv1.GroupHeartbeat, index int, now 
 	// lease would need a further commit, and an overloaded coordinator would never catch up.
 	isListed, isRetry := containsShard(heartbeat.Shards, g.shards[index]), heartbeat.RequestId != 0 && heartbeat.RequestId == g.grantRequestIDs[index]
 	if progress.Holder != heartbeat.Member || !isListed && !isRetry {
-		progress, g.grantRequestIDs[index] = g.startLease(index, heartbeat.Member, now), heartbeat.RequestId
+		g.startLease(index, heartbeat.Member, now)
+		progress, g.grantRequestIDs[index] = g.progress[index], heartbeat.RequestId
 	} else if isListed && !isRetry && !heartbeat.NeedsLeases {
 		return nil
 	}
-	return &rootdiffv1.ShardLease{Shard: g.shards[index], Id: progress.LeaseId, RewindCount: progress.RewindCount, Cursor: progress.Cursor}
+	return &rootdiffv1.ShardLease{Shard: g.shards[index], Id: progress.LeaseId, RewindCount: progress.RewindCount, Cursor: replacePrefixes(progress.Cursor, heartbeat.Prefixes)}
 }
 
-func (g *group) startLease(index int, holder string, now time.Time) *peerpb.GroupProgress {
-	progress := g.copyProgress(index)
-	recordFormerLease(progress, progress.LeaseId, progress.BatchCount)
-	// The time keeps the IDs of a group apart from those of a removed one with the same name.
-	progress.Holder, progress.LeaseId, progress.RewindCount, progress.BatchCount = holder, max(progress.LeaseId+1, uint64(now.UnixMicro())), 0, 0
+func (g *group) startLease(index int, holder string, now time.Time) {
+	old := g.progress[index]
+	g.editProgress(index, func(progress *peerpb.GroupProgress) {
+		// The time keeps the IDs of a group apart from those of a removed one with the same name.
+		progress.Holder, progress.LeaseId = holder, max(old.LeaseId+1, uint64(now.UnixMicro()))
+		progress.RewindCount, progress.BatchCount, progress.FinalBatchCount = 0, 0, nil
+		progress.FirstTrackedLeaseId = cmp.Or(old.FirstTrackedLeaseId, progress.LeaseId)
+		if old.Holder != "" {
+			recordFormerLease(progress, &peerpb.FormerLease{Id: old.LeaseId, BatchCount: old.BatchCount, FinalBatchCount: old.FinalBatchCount,
+				EndedUnixMs: now.UnixMilli(), SafeCursor: getSource(old.Cursor)})
+		}
+	})
 	g.unsavedIndexes[index] = true
-	return progress
 }
 
-func recordFormerLease(progress *peerpb.GroupProgress, id, batchCount uint64) {
-	if batchCount > 0 {
-		others := slices.DeleteFunc(slices.Clone(progress.FormerLeases), func(former *peerpb.FormerLease) bool { return former.Id == id })
-		progress.FormerLeases = append(others[max(len(others)+1-maxFormerLeaseCount, 0):], &peerpb.FormerLease{Id: id, BatchCount: batchCount})
-	}
-}
-
-func (g *group) confirmReceipt(receipt wire.Receipt) {
+// confirmReceipt applies a receipt. With isConfirmation, any progress is due for TakeLeaseChanges.
+func (g *group) confirmReceipt(receipt wire.Receipt, isConfirmation bool) {
 	index, found := slices.BinarySearch(g.shards, receipt.Shard)
 	if !found {
 		return
@@ -85,20 +80,71 @@ func (g *group) confirmReceipt(receipt wire.Receipt) {
 			(receipt.BatchCount > stored.BatchCount || getOldestGeneration(receipt.Cursor) >= stored.Generation) {
 			g.storeCursor(index, receipt.Cursor)
 		}
-		g.copyProgress(index).BatchCount = max(stored.BatchCount, receipt.BatchCount)
+		g.editProgress(index, func(progress *peerpb.GroupProgress) { progress.BatchCount = max(stored.BatchCount, receipt.BatchCount) })
+		if isConfirmation {
+			g.markUnsavedIfChanged(index, stored)
+		}
 		return
 	}
-	if receipt.BatchCount == 0 || failpoint.IsActive("group_ignores_late_batch") || slices.ContainsFunc(stored.FormerLeases, func(former *peerpb.FormerLease) bool {
-		return former.Id == receipt.LeaseID && former.BatchCount >= receipt.BatchCount
-	}) {
+	if receipt.BatchCount == 0 || failpoint.IsActive("group_ignores_late_batch") {
 		return
 	}
-	g.replaceCursor(index, getCommonSource(stored.Cursor, receipt.SafeCursor))
-	progress := g.copyProgress(index)
-	recordFormerLease(progress, receipt.LeaseID, receipt.BatchCount)
-	progress.RewindCount++
+	former := copyFormerLease(stored, receipt.LeaseID)
+	if isConfirmed(stored, receipt) {
+		// A receipt that keeps being repeated stays known, whatever is evicted meanwhile.
+		g.editProgress(index, func(progress *peerpb.GroupProgress) { putFormerLease(progress, former) })
+		return
+	}
+	former.BatchCount = receipt.BatchCount
+	// The shard's own record is at least as recent as receipt.SafeCursor, and it is the one that a hold keeps.
+	if former.EndedUnixMs != 0 {
+		receipt.SafeCursor = former.SafeCursor
+	}
+	g.rewindCursor(index, receipt.SafeCursor)
+	g.editProgress(index, func(progress *peerpb.GroupProgress) { recordFormerLease(progress, former) })
+}
+
+func (g *group) markUnsavedIfChanged(index int, old *peerpb.GroupProgress) {
+	if g.progress[index].Cursor != old.Cursor || g.progress[index].BatchCount != old.BatchCount {
+		g.unsavedIndexes[index] = true
+	}
+}
+
+func (g *group) rewindCursor(index int, safeCursor string) {
+	g.editProgress(index, func(progress *peerpb.GroupProgress) {
+		setCursor(progress, replacePrefixes(getCommonSource(progress.Cursor, safeCursor), nil))
+		progress.RewindCount++
+	})
 	g.unsavedIndexes[index] = true
 }
+
+// recordFinalReceipt records how many batches a lease has in all, and reports whether they are confirmed.
+//
+// With isDisconnected, the consumer may have applied the others just before its death, so they cause a rewind, unless the lease ended
+// before oldestRewind. They stay unconfirmed, because a consumer that lives may still apply them.
+func (g *group) recordFinalReceipt(receipt wire.Receipt, isDisconnected bool, oldestRewind time.Time) bool {
+	index, found := slices.BinarySearch(g.shards, receipt.Shard)
+	if !found {
+		return true
+	}
+	stored := g.progress[index]
+	if receipt.LeaseID == stored.LeaseId {
+		g.editProgress(index, func(progress *peerpb.GroupProgress) { progress.FinalBatchCount = proto.Uint64(receipt.BatchCount) })
+		return isConfirmed(stored, receipt)
+	}
+	former := copyFormerLease(stored, receipt.LeaseID)
+	if former.EndedUnixMs != 0 && former.FinalBatchCount == nil {
+		former.FinalBatchCount, g.unsavedIndexes[index] = proto.Uint64(receipt.BatchCount), true
+		g.editProgress(index, func(progress *peerpb.GroupProgress) { recordFormerLease(progress, former) })
+	}
+	if isDisconnected && !isConfirmed(stored, receipt) && former.EndedUnixMs > max(oldestRewind.UnixMilli(), 0) {
+		g.rewindCursor(index, former.SafeCursor)
+	}
+	return isConfirmed(stored, receipt)
+}
+
+// getSource returns the cursor of the last root that a copy at cursor equalled, or "" if there is none.
+func getSource(cursor string) string { return getCommonSource(cursor, cursor) }
 
 // getCommonSource returns the cursor of the latest root that is not after any key of either cursor. It is empty if
 // either needs a snapshot, whose first and last batch may delete keys of any age.
@@ -114,13 +160,13 @@ func getCommonSource(first, second string) string {
 	return string(firstInfo.GetSourceCursor())
 }
 
-// NeedsQuorum reports whether the answer to heartbeat concerns cursors that the cluster stores. It is then valid only once
+// NeedsQuorum reports whether the answer to heartbeat acknowledges a confirmation or concerns cursors that the cluster stores. It is then valid only once
 // a later TakeLeaseChanges is replicated, and a quorum has confirmed the coordinator after the heartbeat.
 func NeedsQuorum(heartbeat *rootdiffv1.GroupHeartbeat) bool {
-	return heartbeat.StoresCursors || slices.ContainsFunc(heartbeat.Cursors, wire.IsReceipt)
+	return heartbeat.StoresCursors || heartbeat.IsConfirmation && len(heartbeat.Cursors) > 0 || slices.ContainsFunc(heartbeat.Cursors, wire.IsReceipt)
 }
 
-// TakeLeaseChanges returns the grants and rewinds of stored cursors since the last call, as one entry per group. The caller must
+// TakeLeaseChanges returns the grants, rewinds and confirmations since the last call, as one entry per group. The caller must
 // replicate them before any later record, or else stop using the coordinator.
 func (c *Coordinator) TakeLeaseChanges(now time.Time) (entries []*peerpb.MetadataEntry) {
 	for id, g := range c.groups {
@@ -146,7 +192,7 @@ func (c *Coordinator) TakeLeaseChanges(now time.Time) (entries []*peerpb.Metadat
 // ApplyUpdate returns a copy of a group's record with update.
 func ApplyUpdate(record *peerpb.ConsumerRecord, update *peerpb.GroupUpdate) *peerpb.ConsumerRecord {
 	updated := &peerpb.ConsumerRecord{Report: record.Report, ReportedUnixMs: record.ReportedUnixMs, EndGenerations: record.EndGenerations,
-		MemberCount: update.MemberCount, Progress: slices.Clone(record.Progress)}
+		Credential: record.Credential, MemberCount: update.MemberCount, Progress: slices.Clone(record.Progress)}
 	for index, progress := range update.Progress {
 		updated.Progress[index] = progress
 	}

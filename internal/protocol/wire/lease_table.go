@@ -50,13 +50,14 @@ func (t *LeaseTable) AdoptLeases(leases []*rootdiffv1.ShardLease, endedCount int
 	return needsRestart
 }
 
-// ActivateLeases ends every lease but the latest ones of the sorted shards. No handler may be running.
-func (t *LeaseTable) ActivateLeases(shards []uint32) {
+// ActivateLeases ends every lease but the latest ones of the sorted shards, and returns the last receipts of those that it ends.
+// No handler may be running.
+func (t *LeaseTable) ActivateLeases(shards []uint32) (ended []Receipt) {
 	maps.DeleteFunc(t.active, func(shard uint32, receipt *Receipt) bool {
 		_, isKept := slices.BinarySearch(shards, shard)
 		hasEnded := !isKept || receipt.LeaseID != t.granted[shard].Id
 		if hasEnded {
-			t.ended = append(t.ended, *receipt)
+			ended = append(ended, *receipt)
 		}
 		return hasEnded
 	})
@@ -70,6 +71,8 @@ func (t *LeaseTable) ActivateLeases(shards []uint32) {
 			t.active[shard].BatchCount = previous.BatchCount
 		}
 	}
+	t.ended = append(t.ended, ended...)
+	return ended
 }
 
 // GetReceipt returns the progress of an active shard. Its Cursor is where reading continues.

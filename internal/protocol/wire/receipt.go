@@ -8,7 +8,10 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
-const receiptPrefix = "g1."
+const (
+	receiptPrefix    = "g1."
+	receiptSeparator = "~"
+)
 
 // Receipt is what a member confirms if the cluster stores its cursors: the batches of one lease that it has finished.
 // It has all that the coordinator needs to undo their effect if the lease had ended, however long ago.
@@ -26,6 +29,23 @@ type Receipt struct {
 // String returns the URL-safe form that takes the place of a cursor in a confirmation.
 func (r Receipt) String() string {
 	return fmt.Sprintf("%s%d.%d.%d.%d.%s.%s", receiptPrefix, r.Shard, r.LeaseID, r.RewindCount, r.BatchCount, r.Cursor, r.SafeCursor)
+}
+
+// JoinReceipts returns one URL-safe text that confirms all of receipts. Nodes accept more than one from FormatVersion3.
+func JoinReceipts(receipts []Receipt) string {
+	texts := make([]string, len(receipts))
+	for index, receipt := range receipts {
+		texts[index] = receipt.String()
+	}
+	return strings.Join(texts, receiptSeparator)
+}
+
+// SplitReceipts returns cursors with each result of JoinReceipts replaced by its receipts.
+func SplitReceipts(cursors []string) (texts []string) {
+	for _, cursor := range cursors {
+		texts = append(texts, strings.SplitN(cursor, receiptSeparator, MaxUnconfirmedLeaseCount+1)...)
+	}
+	return texts
 }
 
 // IsReceipt tells the text of a Receipt from that of a cursor.

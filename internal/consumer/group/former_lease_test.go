@@ -1,0 +1,114 @@
+package group
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// leaseHarness is a group with stored cursors and one shard.
+type leaseHarness struct {
+	*testing.T
+	now         time.Time
+	coordinator *Coordinator
+	saved       *peerpb.ConsumerRecord
+}
+
+func newLeaseHarness(t *testing.T) *leaseHarness {
+	now := time.Unix(1e9, 0)
+	return &leaseHarness{T: t, now: now, coordinator: NewCoordinator(nil, now)}
+}
+
+func (h *leaseHarness) sendHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat) *rootdiffv1.GroupAssignment {
+	heartbeat.Group = "archive"
+	result := h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{heartbeat}, 1, h.now)[0]
+	require.NoError(h, result.Err)
+	if NeedsQuorum(heartbeat) {
+		for _, entry := range h.coordinator.TakeLeaseChanges(h.now) {
+			if entry.Consumers != nil {
+				h.saved = entry.Consumers[0]
+			} else {
+				h.saved = ApplyUpdate(h.saved, entry.GroupUpdates[0])
+			}
+		}
+	}
+	return result.Assignment
+}
+
+// startMember lets the owner expire, and returns the lease of its successor.
+func (h *leaseHarness) startMember() *rootdiffv1.ShardLease {
+	h.now = h.now.Add(2 * recoveryDuration)
+	return h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: h.now.String(), StoresCursors: true}).Leases[0]
+}
+
+func (h *leaseHarness) confirmReceipt(receipt string) {
+	h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{IsConfirmation: true, Cursors: []string{receipt}})
+}
+
+func buildCursor(generation uint64, prefixes ...[]byte) string {
+	return string((&client.CursorInfo{Position: client.Position{Epoch: 1, Generation: generation}, Prefixes: prefixes}).GetSourceCursor())
+}
+
+func buildReceipt(lease *rootdiffv1.ShardLease, generation uint64) string {
+	return wire.Receipt{LeaseID: lease.Id, BatchCount: 1, Cursor: buildCursor(generation), SafeCursor: lease.Cursor}.String()
+}
+
+func TestRepeatedConfirmationNeverRewinds(t *testing.T) {
+	h := newLeaseHarness(t)
+	repeated := buildReceipt(h.startMember(), 1)
+	for generation := uint64(1); generation < 3*maxFormerLeaseCount; generation++ {
+		h.confirmReceipt(repeated)
+		lease := h.startMember()
+		require.Equal(t, buildCursor(generation), lease.Cursor)
+		h.confirmReceipt(buildReceipt(lease, generation+1))
+	}
+}
+
+func TestAcknowledgedConfirmationSurvivesTheCoordinator(t *testing.T) {
+	h := newLeaseHarness(t)
+	h.confirmReceipt(buildReceipt(h.startMember(), 7))
+	h.coordinator = NewCoordinator([]*peerpb.ConsumerRecord{h.saved}, h.now)
+	require.Equal(t, buildCursor(7), h.startMember().Cursor)
+}
+
+func TestRecordSizeDoesNotDependOnPrefixes(t *testing.T) {
+	h := newLeaseHarness(t)
+	wideCursor := buildCursor(3, bytes.Repeat([]byte("a"), wire.MaxKeyBytes), bytes.Repeat([]byte("b"), wire.MaxKeyBytes))
+	h.confirmReceipt(buildReceipt(h.startMember(), 7))
+	h.confirmReceipt(wire.Receipt{LeaseID: 1, BatchCount: 1, SafeCursor: wideCursor}.String())
+	require.Less(t, proto.Size(h.saved), 1000)
+
+	h.confirmReceipt(wire.Receipt{LeaseID: h.startMember().Id, BatchCount: 1, Cursor: wideCursor}.String())
+	require.Equal(t, buildCursor(3), h.startMember().Cursor)
+	require.Less(t, proto.Size(h.saved), 1000)
+}
+
+func TestLateBatchOfMemberThatDiesSilentlyIsRepaired(t *testing.T) {
+	m := &copyModel{T: t, now: time.Unix(1e9, 0), roots: make([]modelContents, 1)}
+	paused := &modelMember{id: "paused", requestID: 1}
+	m.coordinator, m.members = NewCoordinator(nil, m.now), []*modelMember{paused}
+	m.settle()
+	m.roots = append(m.roots, modelContents{1})
+	m.readBatch(paused)
+	m.roots, m.members = append(m.roots, modelContents{2}), []*modelMember{{id: "successor", requestID: 1000}}
+	m.settle()
+	require.Equal(t, modelContents{2}, m.copied)
+
+	m.applyBatch(paused)
+	m.settle()
+	var violation error
+	if m.copied[0] != 2 {
+		violation = fmt.Errorf("expected the value 2 in the shared copy, actual %d", m.copied[0])
+	}
+	knownbug.ExpectFailure(t, "K1", violation)
+}
