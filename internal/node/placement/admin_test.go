@@ -180,8 +180,8 @@ func TestOfflineConsumerCountsDownAcrossFailover(t *testing.T) {
 			require.NoError(t, err)
 			return response.Consumers
 		}
-		require.ErrorIs(t, follower.agent.ReportConsumer(&rootdiffv1.ConsumerReport{}), apierror.InvalidArgument)
-		require.NoError(t, follower.agent.ReportConsumer(&rootdiffv1.ConsumerReport{Name: "billing", ShardCount: 12, LagMs: 5000}))
+		require.ErrorIs(t, follower.agent.ReportConsumer(t.Context(), &rootdiffv1.ConsumerReport{}), apierror.InvalidArgument)
+		require.NoError(t, follower.agent.ReportConsumer(t.Context(), &rootdiffv1.ConsumerReport{Name: "billing", ShardCount: 12, LagMs: 5000}))
 		time.Sleep(5 * time.Second)
 		consumer := listConsumers()[0]
 		require.True(t, consumer.IsOnline)
@@ -204,7 +204,7 @@ func TestConsumerReportWithUnknownFieldsDoesNotBlockHeartbeats(t *testing.T) {
 		follower := startCluster(t, 3, newSmallConfig()).getFollower()
 		report := &rootdiffv1.ConsumerReport{Name: "billing"}
 		report.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, rpc.MaxMessageBytes-100)))
-		require.NoError(t, follower.agent.ReportConsumer(report))
+		require.NoError(t, follower.agent.ReportConsumer(t.Context(), report))
 		time.Sleep(10 * time.Second)
 		require.Less(t, follower.agent.Stats().SyncAge, 5*time.Second)
 	})

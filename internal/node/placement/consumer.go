@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -41,14 +42,21 @@ func getConsumerKey(report *rootdiffv1.ConsumerReport) consumerKey {
 // consumerTable holds immutable records.
 type consumerTable map[consumerKey]*peerpb.ConsumerRecord
 
+// merge takes ownership of records.
 func (t consumerTable) merge(records []*peerpb.ConsumerRecord) {
 	for _, record := range records {
+		for _, progress := range record.Progress {
+			group.CompactProgress(progress)
+		}
 		t[getConsumerKey(record.Report)] = record
 	}
 }
 
 func (t consumerTable) updateGroups(updates []*peerpb.GroupUpdate) {
 	for _, update := range updates {
+		for _, progress := range update.Progress {
+			group.CompactProgress(progress)
+		}
 		if key := (consumerKey{update.Name, update.Instance}); t[key] != nil {
 			t[key] = group.ApplyUpdate(t[key], update)
 		}
@@ -69,7 +77,7 @@ func isPermanent(record *peerpb.ConsumerRecord, state *peerpb.ClusterState) bool
 func isGroup(record *peerpb.ConsumerRecord) bool { return len(record.Progress) > 0 }
 
 // ReportConsumer queues a report for the next heartbeat. It never blocks.
-func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
+func (a *Agent) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerReport) error {
 	if report.Name == "" || max(len(report.Name), len(report.Instance)) > wire.MaxConsumerNameBytes || !utf8.ValidString(report.Name) || !utf8.ValidString(report.Instance) {
 		return apierror.New(apierror.InvalidArgument, "consumer name and instance have %d and %d bytes, expected UTF-8 of 1 to %d and at most %[3]d",
 			len(report.Name), len(report.Instance), wire.MaxConsumerNameBytes)
@@ -88,15 +96,15 @@ func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
 	report = &rootdiffv1.ConsumerReport{
 		Name: strings.Clone(report.Name), Instance: wire.DescribeInstance(report.Instance, report.Prefixes), ShardCount: report.ShardCount,
 		BehindShardCount: report.BehindShardCount, LagMs: min(report.LagMs, uint64(maximumDuration.Milliseconds())), IsLagUnknown: report.IsLagUnknown,
-		Shards: report.Shards, Generations: report.Generations,
+		Shards: report.Shards, Generations: report.Generations, ReporterId: report.ReporterId, IsFirst: report.IsFirst,
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	key := getConsumerKey(report)
+	key := getQueueKey(report)
 	if len(a.consumerReports) >= maxConsumerCount && a.consumerReports[key].report == nil {
 		return apierror.New(apierror.Overloaded, "%d consumer reports are already queued", maxConsumerCount)
 	}
-	a.consumerReports[key] = queuedReport{report, time.Now()}
+	a.consumerReports[key] = queuedReport{report, time.Now(), getCredential(ctx)}
 	return nil
 }
 
@@ -104,6 +112,12 @@ func (a *Agent) ReportConsumer(report *rootdiffv1.ConsumerReport) error {
 type queuedReport struct {
 	report     *rootdiffv1.ConsumerReport
 	receivedAt time.Time
+	credential string
+}
+
+// getQueueKey lets a report replace only an earlier one of its own reporter.
+func getQueueKey(report *rootdiffv1.ConsumerReport) consumerKey {
+	return consumerKey{report.Name, fmt.Sprintf("%x %s", report.ReporterId, report.Instance)}
 }
 
 func (a *Agent) listConsumerReports() []*peerpb.AgedConsumerReport {
@@ -116,7 +130,7 @@ func (a *Agent) listConsumerReports() []*peerpb.AgedConsumerReport {
 		if byteCount > maxHeartbeatReportBytes {
 			break
 		}
-		reports = append(reports, &peerpb.AgedConsumerReport{Report: queued.report, AgeMs: time.Since(queued.receivedAt).Milliseconds()})
+		reports = append(reports, &peerpb.AgedConsumerReport{Report: queued.report, AgeMs: time.Since(queued.receivedAt).Milliseconds(), Credential: queued.credential})
 	}
 	return reports
 }
@@ -126,22 +140,36 @@ func (a *Agent) dropConsumerReports(delivered []*peerpb.AgedConsumerReport) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, aged := range delivered {
-		if key := getConsumerKey(aged.Report); a.consumerReports[key].report == aged.Report {
+		if key := getQueueKey(aged.Report); a.consumerReports[key].report == aged.Report {
 			delete(a.consumerReports, key)
 		}
 	}
 }
 
-// recordConsumers dates reports by the leader's wall clock, which is what a later leader can compare with its own.
 func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.Time) {
+	state, nowUnixMs := l.agent.getState(), l.consumerClock.convertTime(now).UnixMilli()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, aged := range reports {
-		key, reportedUnixMs := getConsumerKey(aged.Report), now.UnixMilli()-aged.AgeMs
-		if old := l.unsavedConsumers[key]; reportedUnixMs >= old.GetReportedUnixMs() && (old != nil || len(l.unsavedConsumers) < maxConsumerCount) {
-			l.unsavedConsumers[key] = &peerpb.ConsumerRecord{Report: aged.Report, ReportedUnixMs: reportedUnixMs}
+		key := getConsumerKey(aged.Report)
+		if l.unsavedConsumers[key] == nil && len(l.unsavedConsumers) >= maxConsumerCount {
+			continue
 		}
+		cursorLifetime := max(getRetention(state), time.Duration(findHold(state, key.name).GetLimitMs())*time.Millisecond)
+		reported := &peerpb.ConsumerRecord{Report: aged.Report, ReportedUnixMs: nowUnixMs - aged.AgeMs, Credential: aged.Credential}
+		l.unsavedConsumers[key] = addReport(l.findConsumer(key), reported, l.consumerClock.getHorizon(now, cursorLifetime+getSilenceLimit(state)))
 	}
+}
+
+// findConsumer returns the newest record of one consumer, or nil. It requires l.mutex.
+func (l *leader) findConsumer(key consumerKey) *peerpb.ConsumerRecord {
+	l.machine.mutex.Lock()
+	defer l.machine.mutex.Unlock()
+	saved, unsaved := l.machine.consumers[key], l.unsavedConsumers[key]
+	if unsaved != nil && isNewer(unsaved, saved) {
+		return unsaved
+	}
+	return saved
 }
 
 // saveConsumers replicates the reports that are new or due, and forgets consumers that are long gone,
@@ -153,27 +181,37 @@ func (l *leader) saveConsumers(now time.Time) {
 	generations := listGenerations(state, l.getReports(now))
 	l.collectGroupRecords(slices.Clone(generations), now)
 	l.recordEndGenerations(state, generations, now)
-	saved := l.machine.getConsumers()
+	saved, nowUnixMs := l.machine.getConsumers(), l.consumerClock.convertTime(now).UnixMilli()
+	quota, refusedCount := newConsumerQuota(state, saved), 0
 	entry, entryBytes := &peerpb.MetadataEntry{}, 0
 	l.mutex.Lock()
 	for key, record := range l.unsavedConsumers {
 		if savedUnixMs := saved[key].GetReportedUnixMs(); !isNewer(record, saved[key]) {
 			delete(l.unsavedConsumers, key)
 			delete(l.urgentConsumers, key)
-		} else if (l.urgentConsumers[key] || now.UnixMilli()-savedUnixMs > consumerSaveInterval.Milliseconds()) && entryBytes < maxConsumerEntryBytes {
+		} else if (l.urgentConsumers[key] || nowUnixMs-savedUnixMs > consumerSaveInterval.Milliseconds()) && entryBytes < maxConsumerEntryBytes {
+			record = quota.admitRecord(record, saved[key])
+			if record == nil {
+				delete(l.unsavedConsumers, key)
+				refusedCount++
+				continue
+			}
 			entry.Consumers = append(entry.Consumers, record)
 			entryBytes += proto.Size(record)
 			delete(l.urgentConsumers, key)
 		}
 	}
 	l.mutex.Unlock()
+	if refusedCount > 0 {
+		l.agent.config.Logger.Warn(`new consumers are not listed, because the list or their credential's share of it is full; see "rootdiff consumer remove"`, "count", refusedCount)
+	}
 	var times []int64
 	for _, record := range saved {
 		if !isPermanent(record, state) {
 			times = append(times, record.ReportedUnixMs)
 		}
 	}
-	horizon := now.Add(-expiredConsumerListing).UnixMilli() - int64(state.Config.RetentionMs)
+	horizon := l.consumerClock.getHorizon(now, getRetention(state)) - expiredConsumerListing.Milliseconds()
 	if excess := len(times) - maxConsumerCount; excess > 0 {
 		slices.Sort(times)
 		horizon = max(horizon, times[excess-1]+1)

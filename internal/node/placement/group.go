@@ -67,6 +67,7 @@ func (a *Agent) forwardGroupHeartbeat(ctx context.Context, heartbeat *rootdiffv1
 	if err != nil {
 		return nil, err
 	}
+	heartbeat.Credential = getCredential(ctx)
 	batch, index := a.enqueueGroupHeartbeat(heartbeat)
 	select {
 	case <-batch.done:
@@ -117,7 +118,9 @@ func (a *Agent) sendGroupBatch(batch *groupBatch) {
 
 func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
 	l.groupMutex.Lock()
-	results := l.groups.ApplyHeartbeats(request.Heartbeats, l.agent.getState().Config.ShardCount, time.Now())
+	state := l.agent.getState()
+	l.groups.Retention = getRetention(state)
+	results := l.groups.ApplyHeartbeats(request.Heartbeats, state.Config.ShardCount, l.consumerClock.convertTime(time.Now()))
 	l.groupMutex.Unlock()
 	if slices.ContainsFunc(request.Heartbeats, group.NeedsQuorum) {
 		if err := l.saveLeases(ctx); err != nil {
@@ -135,11 +138,11 @@ func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHear
 	return response, nil
 }
 
-// saveLeases replicates the grants and rewinds of every group, so concurrent callers share a commit, and confirms this leader with a quorum.
+// saveLeases replicates the grants, rewinds and confirmations of every group, so concurrent callers share a commit, and confirms this leader with a quorum.
 func (l *leader) saveLeases(ctx context.Context) error {
 	l.proposalMutex.Lock()
 	l.groupMutex.Lock()
-	changes := l.groups.TakeLeaseChanges(time.Now())
+	changes := l.groups.TakeLeaseChanges(l.consumerClock.convertTime(time.Now()))
 	l.groupMutex.Unlock()
 	if len(changes) == 0 {
 		l.proposalMutex.Unlock()
@@ -181,6 +184,7 @@ func (l *leader) confirmLeadership(ctx context.Context) error {
 func (l *leader) collectGroupRecords(generations []uint64, now time.Time) {
 	l.groupMutex.Lock()
 	defer l.groupMutex.Unlock()
+	now = l.consumerClock.convertTime(now)
 	if len(generations) > 0 {
 		l.groups.RecordGenerations(generations, now)
 	}

@@ -12,12 +12,13 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// A hold keeps a range of roots per shard and instance. Keeping the reported root alone would not do,
+// A hold keeps a range of roots per shard and reporter. Keeping the reported root alone would not do,
 // because a consumer applies further batches between its last report and its end.
 //
 // The range starts at the reported generation. It is open while the consumer reports, and ends at the
@@ -36,7 +37,7 @@ const (
 // getSilenceLimit returns for how long a consumer may apply batches while its reports are lost. Each hold
 // keeps that much history.
 func getSilenceLimit(state *peerpb.ClusterState) time.Duration {
-	return max(minSilenceLimit, time.Duration(state.Config.RetentionMs)*time.Millisecond/100)
+	return max(minSilenceLimit, getRetention(state)/100)
 }
 
 func searchHold(records []*peerpb.HoldRecord, name string) (index int, found bool) {
@@ -71,7 +72,7 @@ func (l *leader) holdConsumer(ctx context.Context, request *rootdiffv1.HoldConsu
 		return nil, err
 	}
 	err := l.mutate(ctx, func(d *draft) error {
-		retentionMs, nowUnixMs := d.Config.RetentionMs, time.Now().UnixMilli()
+		retentionMs, nowUnixMs := d.Config.RetentionMs, l.consumerClock.convertTime(time.Now()).UnixMilli()
 		hold := &peerpb.HoldRecord{
 			Name: request.Name, LimitMs: request.LimitMs, EffectiveUnixMs: nowUnixMs - int64(retentionMs), Ranges: listHeldRanges(d.ClusterState, l.getConsumers(), request.Name),
 		}
@@ -126,24 +127,39 @@ func listHeldRanges(state *peerpb.ClusterState, consumers consumerTable, name st
 		if key.name != name {
 			continue
 		}
-		for index, shard := range listReportedShards(state, record.Report) {
-			held := &peerpb.HeldRange{Shard: shard, ToGeneration: openEnd}
-			if index < len(record.Report.Generations) {
-				held.FromGeneration = record.Report.Generations[index]
-			}
-			if index < len(record.EndGenerations) && record.EndGenerations[index] != 0 {
-				held.ToGeneration = max(record.EndGenerations[index], held.FromGeneration)
-			}
-			if failpoint.IsActive("hold_keeps_only_reported_root") {
-				held.ToGeneration = held.FromGeneration
-			}
-			ranges = append(ranges, held)
+		ranges = append(ranges, listReporterRanges(state, record)...)
+		for _, other := range record.OtherReporters {
+			ranges = append(ranges, listReporterRanges(state, other)...)
 		}
 	}
 	return mergeRanges(ranges)
 }
 
-// mergeRanges sorts ranges and joins those that overlap. A shard's last range also covers any beyond maxRangesPerShard.
+func listReporterRanges(state *peerpb.ClusterState, record *peerpb.ConsumerRecord) (ranges []*peerpb.HeldRange) {
+	for index, shard := range listReportedShards(state, record.Report) {
+		held := &peerpb.HeldRange{Shard: shard}
+		if index < len(record.Report.Generations) {
+			held.FromGeneration = record.Report.Generations[index]
+		}
+		held.ToGeneration = max(getEndGeneration(record, index), held.FromGeneration)
+		if isGroup(record) {
+			// A rewind is replicated before the report that shows it.
+			held.FromGeneration = min(held.FromGeneration, record.Progress[index].Generation)
+			for _, rewind := range group.ListRewindRanges(shard, record.Progress[index]) {
+				rewind.ToGeneration = max(cmp.Or(rewind.ToGeneration, held.ToGeneration), rewind.FromGeneration)
+				ranges = append(ranges, rewind)
+			}
+		}
+		if failpoint.IsActive("hold_keeps_only_reported_root") {
+			held.ToGeneration = held.FromGeneration
+		}
+		ranges = append(ranges, held)
+	}
+	return ranges
+}
+
+// mergeRanges sorts ranges and joins those that overlap. Beyond maxRangesPerShard it joins a shard's oldest ranges, which are the
+// first to pass the hold's limit.
 func mergeRanges(ranges []*peerpb.HeldRange) (merged []*peerpb.HeldRange) {
 	slices.SortFunc(ranges, func(a, b *peerpb.HeldRange) int {
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.FromGeneration, b.FromGeneration))
@@ -152,12 +168,17 @@ func mergeRanges(ranges []*peerpb.HeldRange) (merged []*peerpb.HeldRange) {
 	for _, next := range ranges {
 		if len(merged) == 0 || merged[len(merged)-1].Shard != next.Shard {
 			shardRangeCount = 0
-		} else if last := merged[len(merged)-1]; next.FromGeneration <= last.ToGeneration || shardRangeCount == maxRangesPerShard {
+		} else if last := merged[len(merged)-1]; next.FromGeneration <= last.ToGeneration {
 			last.ToGeneration = max(last.ToGeneration, next.ToGeneration)
 			continue
 		}
 		merged = append(merged, next)
 		shardRangeCount++
+		if shardRangeCount > maxRangesPerShard {
+			oldest := len(merged) - shardRangeCount
+			merged[oldest].ToGeneration = merged[oldest+1].ToGeneration
+			merged, shardRangeCount = slices.Delete(merged, oldest+1, oldest+2), maxRangesPerShard
+		}
 	}
 	return merged
 }
@@ -182,7 +203,7 @@ func (l *leader) refreshHolds(d *draft, now time.Time) {
 		return
 	}
 	consumers, records := l.getConsumers(), slices.Clone(d.Holds.Records)
-	mayNarrow := now.Sub(l.holdsChangedAt) >= time.Duration(d.Config.RetentionMs)*time.Millisecond/100
+	mayNarrow := now.Sub(l.holdsChangedAt) >= getRetention(d.ClusterState)/100
 	isDue := false
 	for index, old := range records {
 		records[index] = &peerpb.HoldRecord{Name: old.Name, LimitMs: old.LimitMs, EffectiveUnixMs: old.EffectiveUnixMs, Ranges: listHeldRanges(d.ClusterState, consumers, old.Name)}
@@ -208,23 +229,38 @@ func (l *leader) recordEndGenerations(state *peerpb.ClusterState, generations []
 	if now.Sub(l.listeningSince) < livenessTimeout {
 		return // The reports that the nodes have queued may not have arrived.
 	}
-	for key, record := range consumers {
+	horizonUnixMs := l.consumerClock.getHorizon(now, getSilenceLimit(state))
+	isDue := func(record *peerpb.ConsumerRecord) bool {
 		isComplete := len(record.EndGenerations) > 0 && !slices.Contains(record.EndGenerations, 0)
-		if isComplete || now.Sub(time.UnixMilli(record.ReportedUnixMs)) < getSilenceLimit(state) || l.unsavedConsumers[key].GetReportedUnixMs() > record.ReportedUnixMs {
+		return !isComplete && record.ReportedUnixMs <= horizonUnixMs && !slices.Equal(listEndGenerations(state, record, generations), record.EndGenerations)
+	}
+	for key := range consumers {
+		record := l.findConsumer(key) // A report may have arrived since getConsumers.
+		if record == nil || !isDue(record) && !slices.ContainsFunc(record.OtherReporters, isDue) {
 			continue
 		}
-		shards := listReportedShards(state, record.Report)
-		endGenerations := make([]uint64, len(shards))
-		copy(endGenerations, record.EndGenerations)
-		for index, shard := range shards {
-			endGenerations[index] = cmp.Or(endGenerations[index], generations[shard])
+		ended := proto.CloneOf(record)
+		if isDue(record) {
+			ended.EndGenerations = listEndGenerations(state, record, generations)
 		}
-		if !slices.Equal(endGenerations, record.EndGenerations) {
-			ended := proto.CloneOf(record)
-			ended.EndGenerations = endGenerations
-			l.unsavedConsumers[key] = ended
+		for _, other := range ended.OtherReporters {
+			if isDue(other) {
+				other.EndGenerations, ended.ReportedUnixMs = listEndGenerations(state, other, generations), record.ReportedUnixMs+1
+			}
 		}
+		l.unsavedConsumers[key] = ended
 	}
+}
+
+// listEndGenerations returns the end generations of record, with the missing ones taken from generations.
+func listEndGenerations(state *peerpb.ClusterState, record *peerpb.ConsumerRecord, generations []uint64) []uint64 {
+	shards := listReportedShards(state, record.Report)
+	endGenerations := make([]uint64, len(shards))
+	copy(endGenerations, record.EndGenerations)
+	for index, shard := range shards {
+		endGenerations[index] = cmp.Or(endGenerations[index], generations[shard])
+	}
+	return endGenerations
 }
 
 // measureHolds returns the disk space of each hold in the replicas that this node leads.

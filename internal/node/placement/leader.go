@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -13,13 +14,17 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 )
 
 const (
 	// maxBatchedMutations bounds the queue of mutations, all of which go into one log entry.
 	maxBatchedMutations = 1024
 	distributionTimeout = 2 * time.Second
+	// maxEntryBytes leaves room for the rest of a Raft message. An entry that the transport drops would never commit, nor would any later one.
+	maxEntryBytes = transport.MaxMessageBytes - 1<<20
 )
 
 // errNotLeader means that the request had no effect, or is safe to repeat, and should go to another node.
@@ -37,11 +42,12 @@ type mutation struct {
 
 // leader is one term of metadata leadership: the only writer of the state, and what nodes reported in the term.
 type leader struct {
-	agent     *Agent
-	machine   *machine
-	ctx       context.Context // Ends with the term.
-	cancel    context.CancelFunc
-	startedAt time.Time
+	agent         *Agent
+	machine       *machine
+	ctx           context.Context // Ends with the term.
+	cancel        context.CancelFunc
+	startedAt     time.Time
+	consumerClock consumerClock
 
 	mutations chan mutation
 	// roundDue starts the controller's next round early.
@@ -75,10 +81,12 @@ type leader struct {
 }
 
 func startLeader(m *machine) *leader {
+	records := m.takeSnapshot().Consumers
+	clock := newConsumerClock(records, time.Now())
 	l := &leader{
 		agent: m.agent, machine: m, mutations: make(chan mutation, maxBatchedMutations), proposals: make(chan multiraft.Proposal, 1),
 		roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
-		groups: group.NewCoordinator(m.takeSnapshot().Consumers, time.Now()),
+		consumerClock: clock, groups: group.NewCoordinator(records, clock.origin),
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
 	m.agent.leader.Store(l)
@@ -173,8 +181,9 @@ func (l *leader) commitMutations(batch []mutation) {
 	}
 	if d.isChanged || slices.ContainsFunc(batch, func(m mutation) bool { return m.isRequest }) {
 		if !l.propose(entry) {
+			failure := cmp.Or(checkEntrySize(proto.Size(entry)), error(errLeaderChanged))
 			for index := range results {
-				results[index] = errLeaderChanged
+				results[index] = failure
 			}
 		}
 	}
@@ -183,11 +192,20 @@ func (l *leader) commitMutations(batch []mutation) {
 	}
 }
 
+func checkEntrySize(byteCount int) error {
+	return wire.CheckSize("size in bytes of the metadata change", byteCount, maxEntryBytes)
+}
+
 // propose reports whether entry is known to have been applied. The caller holds proposalMutex.
 func (l *leader) propose(entry *peerpb.MetadataEntry) bool {
 	entry.FormatVersion = getFormatVersion(l.agent.getState())
 	data, err := proto.Marshal(entry)
 	if err != nil || l.ctx.Err() != nil {
+		return false
+	}
+	err = checkEntrySize(len(data))
+	if err != nil {
+		l.agent.config.Logger.Error("cannot replicate a metadata entry", "error", err)
 		return false
 	}
 	result := make(chan bool, 1)

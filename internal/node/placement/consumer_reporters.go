@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+// Several processes, each with its own cursors, may report as one instance. The instance's record is that of the latest
+// reporter, and lists the last records of the others, so that a hold covers them all.
+const (
+	maxOtherReporterCount = 16
+	// joinedReporterID marks a record that stands for the reporters beyond that count.
+	joinedReporterID = math.MaxUint64
+)
+
+func replaceOtherReporters(record *peerpb.ConsumerRecord, others []*peerpb.ConsumerRecord) *peerpb.ConsumerRecord {
+	return &peerpb.ConsumerRecord{Report: record.Report, ReportedUnixMs: record.ReportedUnixMs, EndGenerations: record.EndGenerations, Credential: record.Credential, OtherReporters: others}
+}
+
+// addReport returns the record that follows old, which may be nil, once reported has arrived. It omits the reporters that have
+// been silent since before horizonUnixMs.
+func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerpb.ConsumerRecord {
+	if old == nil {
+		return reported
+	}
+	others := slices.DeleteFunc(append(slices.Clone(old.OtherReporters), replaceOtherReporters(old, nil)), func(other *peerpb.ConsumerRecord) bool {
+		return other.ReportedUnixMs < horizonUnixMs
+	})
+	index := slices.IndexFunc(others, func(other *peerpb.ConsumerRecord) bool { return other.Report.ReporterId == reported.Report.ReporterId })
+	switch {
+	case index >= 0 && others[index].ReportedUnixMs > reported.ReportedUnixMs:
+		return old
+	case index >= 0:
+		others = slices.Delete(others, index, index+1)
+	case reported.Report.IsFirst:
+		others = removePredecessor(others, reported.Report)
+	}
+	record := replaceOtherReporters(reported, limitReporters(others, maxOtherReporterCount))
+	record.ReportedUnixMs, record.Credential = max(reported.ReportedUnixMs, old.ReportedUnixMs+1), old.Credential
+	return record
+}
+
+// removePredecessor removes the reporter from whose cursors first, the first report of a restarted process, continues. If that
+// may be any of several, the remaining ones also cover the removed one. It modifies reporters.
+func removePredecessor(reporters []*peerpb.ConsumerRecord, first *rootdiffv1.ConsumerReport) []*peerpb.ConsumerRecord {
+	var removed *peerpb.ConsumerRecord
+	for index, reporter := range reporters {
+		switch {
+		case !mayPrecede(reporter, first):
+		case removed == nil:
+			removed = reporter
+		default:
+			reporters[index] = joinReporters(removed, reporter, reporter.Report.ReporterId)
+		}
+	}
+	return slices.DeleteFunc(reporters, func(reporter *peerpb.ConsumerRecord) bool { return reporter == removed })
+}
+
+// mayPrecede reports whether reporter can have stopped at the generations of first.
+func mayPrecede(reporter *peerpb.ConsumerRecord, first *rootdiffv1.ConsumerReport) bool {
+	if reporter.Report.ReporterId == joinedReporterID || !slices.Equal(reporter.Report.Shards, first.Shards) {
+		return false
+	}
+	for index, generation := range first.Generations {
+		if generation < reporter.Report.Generations[index] || generation > getEndGeneration(reporter, index) {
+			return false
+		}
+	}
+	return true
+}
+
+// getEndGeneration returns the last generation that a reporter can have of its shard at index, or openEnd.
+func getEndGeneration(record *peerpb.ConsumerRecord, index int) uint64 {
+	if index < len(record.EndGenerations) && record.EndGenerations[index] != 0 {
+		return record.EndGenerations[index]
+	}
+	return openEnd
+}
+
+// limitReporters joins the oldest reporters until at most count, which is positive, remain.
+func limitReporters(reporters []*peerpb.ConsumerRecord, count int) []*peerpb.ConsumerRecord {
+	for len(reporters) > count {
+		reporters = append([]*peerpb.ConsumerRecord{joinReporters(reporters[0], reporters[1], joinedReporterID)}, reporters[2:]...)
+	}
+	return reporters
+}
+
+// joinReporters returns a record whose held ranges cover those of first and second.
+func joinReporters(first, second *peerpb.ConsumerRecord, reporterID uint64) *peerpb.ConsumerRecord {
+	joined := &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{ReporterId: reporterID}, ReportedUnixMs: max(first.ReportedUnixMs, second.ReportedUnixMs)}
+	if !slices.Equal(first.Report.Shards, second.Report.Shards) {
+		return joined
+	}
+	joined.Report.Shards, joined.EndGenerations = first.Report.Shards, make([]uint64, len(first.Report.Shards))
+	for index, generation := range first.Report.Generations {
+		joined.Report.Generations = append(joined.Report.Generations, min(generation, second.Report.Generations[index]))
+		end := max(getEndGeneration(first, index), getEndGeneration(second, index))
+		if end != openEnd {
+			joined.EndGenerations[index] = end
+		}
+	}
+	return joined
+}
