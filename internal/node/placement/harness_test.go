@@ -315,6 +315,7 @@ func (n *testNode) start() *testNode {
 type emptyShards struct{}
 
 func (emptyShards) Open(*multiraft.Group) (multiraft.StateMachine, error) { return emptyShards{}, nil }
+func (emptyShards) Retire(multiraft.GroupID) error                        { return nil }
 func (emptyShards) Destroy(multiraft.GroupID) error                       { return nil }
 func (emptyShards) Restore(_ context.Context, _ multiraft.GroupID, snapshot io.Reader) error {
 	_, err := io.Copy(io.Discard, snapshot)

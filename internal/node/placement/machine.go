@@ -61,6 +61,14 @@ func (f machineFactory) Restore(ctx context.Context, group multiraft.GroupID, in
 	return f.agent.directory.writeFiles(getFormatVersion(snapshot.State), snapshot, metadataFileName)
 }
 
+// Retire keeps nothing of a metadata replica, whose successor gets the state from the leader's memory.
+func (f machineFactory) Retire(group multiraft.GroupID) error {
+	if group != multiraft.MetadataGroup {
+		return f.shards.Retire(group)
+	}
+	return f.Destroy(group)
+}
+
 func (f machineFactory) Destroy(group multiraft.GroupID) error {
 	if group != multiraft.MetadataGroup {
 		return f.shards.Destroy(group)

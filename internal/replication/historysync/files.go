@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -105,6 +106,44 @@ func (f *Fetcher) CopyStateFiles(ctx context.Context, environment *history.Envir
 		return 0, err
 	}
 	return offer.PartialSince, environment.CompleteStateFiles(directory)
+}
+
+// VerifyPeerFiles succeeds if one peer has all history, and has verified every file of its last flush during the call.
+// That flush must have reached generation.
+func (f *Fetcher) VerifyPeerFiles(ctx context.Context, generation uint64) error {
+	offers, err := f.listBestOffers(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_FILES}, nil)
+	if err != nil {
+		return err
+	}
+	// A peer offers its state files for a target only if its last flush is not past that.
+	offers = slices.DeleteFunc(offers, func(offer fileOffer) bool {
+		if generation == 0 {
+			return len(offer.Files) == 0
+		}
+		previous := wire.Root{Position: wire.Position{Generation: generation - 1}}
+		answer, _ := f.querySource(ctx, offer.source, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_STATE_FILES, To: previous.ToProto()})
+		return answer.GetError() == ""
+	})
+	if len(offers) == 0 {
+		return ErrNoIntactPeer
+	}
+	// The offer omits the segment files if there are runs. Both lists are of the same frozen store.
+	source, lastRoot := offers[0].source, wire.Root{Position: wire.Position{Generation: math.MaxUint64}}
+	state, err := f.querySource(ctx, source, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_STATE_FILES, To: lastRoot.ToProto()})
+	if err != nil {
+		return err
+	}
+	isVerified := map[history.FileInfo]bool{}
+	for _, file := range slices.Concat(offers[0].Files, state.Files) {
+		if isVerified[parseFile(file)] {
+			continue
+		}
+		if err := f.copyFile(ctx, source, file, io.Discard); err != nil {
+			return fmt.Errorf("verify file %s: %w", file.Name, err)
+		}
+		isVerified[parseFile(file)] = true
+	}
+	return nil
 }
 
 // listBestOffers returns the offers that have the most bytes in common with the present files, at least one.

@@ -37,6 +37,30 @@ type LocalSource struct {
 	// PartialSince is the generation of the oldest root if the store may lack older history, and else 0.
 	PartialSince uint64
 	IsDamaged    bool
+	// Fallbacks are other stores of the shard on this node. They supply the roots, versions and records that this one cannot.
+	Fallbacks []*LocalSource
+}
+
+// Close implements Source.
+func (s *LocalSource) Close() {
+	s.Frozen.Close()
+	for _, fallback := range s.Fallbacks {
+		fallback.Close()
+	}
+}
+
+// readWithFallbacks fills answer from the first store for which read succeeds.
+func (s *LocalSource) readWithFallbacks(answer *peerpb.HistoryAnswer, read func(*LocalSource) error) error {
+	var errs []error
+	for _, store := range slices.Concat([]*LocalSource{s}, s.Fallbacks) {
+		answer.Reset()
+		err := read(store)
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
 }
 
 // GetCopyPermits implements Source.
@@ -54,11 +78,11 @@ func (s *LocalSource) Query(ctx context.Context, query *peerpb.HistoryQuery, rec
 	var err error
 	switch query.Kind {
 	case peerpb.HistoryQuery_KIND_FIRST_ROOT:
-		err = s.findFirstRoot(answer)
+		err = s.readWithFallbacks(answer, func(store *LocalSource) error { return store.findFirstRoot(answer) })
 	case peerpb.HistoryQuery_KIND_ROOTS:
-		err = s.listRoots(query, answer)
+		err = s.readWithFallbacks(answer, func(store *LocalSource) error { return store.listRoots(query, answer) })
 	case peerpb.HistoryQuery_KIND_VERSIONS:
-		err = s.readVersions(query, answer)
+		err = s.readWithFallbacks(answer, func(store *LocalSource) error { return store.readVersions(query, answer) })
 	case peerpb.HistoryQuery_KIND_RECORDS:
 		return s.sendRecords(query, receive)
 	case peerpb.HistoryQuery_KIND_FILES:
@@ -128,6 +152,9 @@ func (s *LocalSource) listRoots(query *peerpb.HistoryQuery, answer *peerpb.Histo
 		return err
 	}
 	roots, err := s.listRootsFrom(from, rootsPerPage)
+	if len(roots) == 1 {
+		return fmt.Errorf("the replica lists no root after %s", from.Position)
+	}
 	for _, root := range roots {
 		answer.Data = appendRoot(answer.Data, root)
 	}
@@ -160,7 +187,7 @@ func (s *LocalSource) sendRecords(query *peerpb.HistoryQuery, receive func(*peer
 	for afterKey, pageCount := query.AfterKey, 1; ; pageCount++ {
 		answer := &peerpb.HistoryAnswer{}
 		if err == nil {
-			err = s.readRecords(to, afterKey, answer)
+			err = s.readWithFallbacks(answer, func(store *LocalSource) error { return store.readRecords(to, afterKey, answer) })
 		}
 		if err != nil {
 			return receive(&peerpb.HistoryAnswer{Error: err.Error()})

@@ -112,7 +112,11 @@ type MachineFactory interface {
 	// Restore replaces the group's state with the one that the output of WriteSnapshot holds or names,
 	// atomically and durably. It changes nothing if a read fails. The machine is closed before and opened
 	// after. ctx ends when the replica closes, and not with the sender's connection or leadership.
+	// If the replica is damaged, the result must not depend on its old state.
 	Restore(ctx context.Context, group GroupID, snapshot io.Reader) error
+	// Retire is Destroy for a replica that a new one on this node replaces. The next Open finds an empty
+	// machine, but the factory keeps what the other replicas may be unable to read.
+	Retire(group GroupID) error
 	// Destroy durably deletes the state of a closed machine, if there is any.
 	Destroy(group GroupID) error
 }
@@ -136,6 +140,8 @@ type Status struct {
 	HistoryProblem string
 	// IsRepairable is true if the machine is closed for damage, and what remains readable of its state is right.
 	IsRepairable bool
+	// IsDamaged is true from the report of damage until the state has been replaced. With IsDiverged, that state is wrong.
+	IsDamaged, IsDiverged bool
 }
 
 // Members is a group's configuration as one replica knows it. A node appears in

@@ -30,7 +30,7 @@
 //   - A replica ID is created once. A replica that lost state never votes again
 //     under its ID, and only a createRequest or BootstrapGroups creates a replica.
 //   - A replica on a possibly old disk is unproven until recovery.go or witness.go clears it.
-//   - A voter's data is deleted only after its removal is committed.
+//   - A voter's data is deleted only after its removal is committed. A damaged voter is rebuilt with its log and its vote.
 //   - A leader proposes no data while a configuration change is uncommitted, so
 //     every data entry is committed under the last configuration before it.
 //   - The log is truncated only up to the state machine's durable index.

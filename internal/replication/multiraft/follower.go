@@ -118,6 +118,8 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 func (r *replica) getFlags() replicaFlags {
 	var flags replicaFlags
 	switch {
+	case r.damage != nil && r.machineState == machineRestoring:
+		flags = flagDamaged | flagRestoring
 	case r.damage != nil:
 		flags = flagDamaged
 	case r.machineState == machineRestoring:

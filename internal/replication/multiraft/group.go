@@ -119,6 +119,7 @@ func (r *replica) publishStatus() {
 	r.group.status.Store(&Status{
 		IsLeader: r.leadership != nil && r.isServing, Leader: r.leader.GetNodeID(), Term: r.term,
 		Serving: r.isServing, StalledReason: reason, IsRepairable: r.machineState == machineDamaged && !r.isDiverged && !r.isClosed,
+		IsDamaged: r.damage != nil, IsDiverged: r.isDiverged,
 	})
 }
 

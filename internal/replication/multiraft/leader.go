@@ -52,6 +52,8 @@ type leadership struct {
 	nextCreateTick, heartbeatTick          int64
 	createCursor                           int
 	audit                                  audit
+	// addedLearners were added in this term and never promoted, so they hold only what the voters have sent them.
+	addedLearners []ReplicaID
 }
 
 // peer is a leader's view of another member.
@@ -86,6 +88,8 @@ type peer struct {
 
 	// uncheckedDigest waits for the leader to apply its index.
 	uncheckedDigest, auditedDigest, majorityDigest indexedDigest
+
+	replacementState
 
 	isReceivingSnapshot bool
 	snapshotRetryTick   int64

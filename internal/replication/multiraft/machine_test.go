@@ -94,12 +94,17 @@ func (f *testFactory) Restore(_ context.Context, id GroupID, snapshot io.Reader)
 	if _, err := io.CopyN(io.Discard, snapshot, int64(f.snapshotPaddingBytes)); err != nil {
 		return err
 	}
-	f.saveImage(id, image)
+	f.mutex.Lock()
+	f.images[id] = image
+	delete(f.corrupt, id)
+	f.mutex.Unlock()
 	if f.afterRestore != nil {
 		f.afterRestore()
 	}
 	return nil
 }
+
+func (f *testFactory) Retire(id GroupID) error { return f.Destroy(id) }
 
 func (f *testFactory) Destroy(id GroupID) error {
 	f.checkClosed(id, "Destroy")

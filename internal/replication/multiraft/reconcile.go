@@ -31,6 +31,7 @@ func (r *replica) reconcile() {
 		return
 	}
 	desired := r.getDesiredNodes()
+	r.rebuildDamagedPeers(desired)
 	if r.repairMembers(desired) {
 		return
 	}
@@ -56,22 +57,25 @@ func (r *replica) proposeChange(kind pb.ConfChangeType, id ReplicaID) {
 
 // repairMembers promotes a learner or removes an absent, damaged or undesired member, and reports whether it did.
 func (r *replica) repairMembers(desired []NodeID) bool {
-	peers := r.leadership.peers
+	l, peers := r.leadership, r.leadership.peers
 	isBuilding := slices.ContainsFunc(peers, func(p *peer) bool { return r.configuration.isLearner(p.id) && r.isPeerLive(p) })
 	voterCount := len(r.configuration.voters)
 	hasSpareVoter := voterCount >= len(desired) || voterCount > getQuorumSize(len(desired))
 	for _, p := range peers {
-		isDesired, isDamaged := slices.Contains(desired, p.id.GetNodeID()), p.reply.flags&flagDamaged != 0
+		isDesired := slices.Contains(desired, p.id.GetNodeID())
+		needsSuccessor := isDesired && p.reply.flags&flagDamaged != 0 && !r.hasFormatVersion3()
 		var shouldRemove bool
 		if r.configuration.isLearner(p.id) {
-			shouldRemove = p.isAbsent || isDamaged || !isDesired
-			if !shouldRemove && p.isCaughtUp && p.reply.configurationIndex >= r.configuration.entry.index {
+			shouldRemove = p.isAbsent || needsSuccessor || isDesired && r.isRecoveryBlocked(p) ||
+				!isDesired && (slices.Contains(l.addedLearners, p.id) || r.areDesiredNodesComplete(desired))
+			if !shouldRemove && isDesired && r.canPromote(p, desired) {
+				l.addedLearners = slices.DeleteFunc(l.addedLearners, func(id ReplicaID) bool { return id == p.id })
 				r.proposeChange(pb.ConfChangeAddNode, p.id)
 				return true
 			}
 		} else {
 			// A damaged voter still stores entries, so it stays until it is next to be rebuilt.
-			shouldRemove = (p.isAbsent || isDamaged && isDesired && hasSpareVoter && !isBuilding && r.hasCompleteVoterWithout(p)) &&
+			shouldRemove = (p.isAbsent || needsSuccessor && hasSpareVoter && !isBuilding && r.hasCompleteVoterWithout(p)) &&
 				r.hasQuorumWithout(p)
 		}
 		if shouldRemove {
@@ -80,6 +84,15 @@ func (r *replica) repairMembers(desired []NodeID) bool {
 		}
 	}
 	return false
+}
+
+// canPromote reports whether a learner is ready to vote. Two voters tolerate the loss of neither, so the successor
+// of a sole voter stays a learner until it can take over at once.
+func (r *replica) canPromote(p *peer, desired []NodeID) bool {
+	if r.isSoleVoter() && len(desired) == 1 && (!p.hasCompleteHistory() || p.reply.flags&flagAvoidsLeadership != 0) {
+		return false
+	}
+	return p.isCaughtUp && p.reply.configurationIndex >= r.configuration.entry.index
 }
 
 // hasQuorumWithout reports whether the group would keep committing without a voter.
@@ -112,27 +125,40 @@ func (r *replica) handleCreateReply(from ReplicaID, reply *createReply) {
 	node := from.GetNodeID()
 	if r.canChangeConfiguration() && reply.configurationIndex == r.configuration.entry.index &&
 		r.configuration.findReplica(node) == 0 && slices.Contains(r.getDesiredNodes(), node) {
-		r.leadership.nextCreateTick = 0
+		r.leadership.nextCreateTick, r.leadership.addedLearners = 0, append(r.leadership.addedLearners, from)
 		r.proposeChange(pb.ConfChangeAddLearnerNode, from)
 	}
 }
 
+// areDesiredNodesComplete reports whether every desired node has a caught-up voter with all history.
+func (r *replica) areDesiredNodesComplete(desired []NodeID) bool {
+	return !slices.ContainsFunc(desired, func(node NodeID) bool {
+		id := r.configuration.findReplica(node)
+		if id == r.id {
+			return !r.hasCompleteHistory()
+		}
+		return !r.configuration.isVoter(id) || !r.findPeer(id).isCaughtUp || !r.findPeer(id).hasCompleteHistory()
+	})
+}
+
 // removeExtraVoter removes a voter on an undesired node, and reports whether it
-// acted. A working one stays until every desired node has a caught-up voter with all history. The
+// acted. A working one stays until every desired node has a caught-up voter with all history. Until then,
+// one that is down or damaged only loses its vote, since its files may hold the last readable copy of a version. The
 // leader never removes itself: it yields, and its successor removes it.
 func (r *replica) removeExtraVoter(desired []NodeID) bool {
 	if len(r.configuration.voters) <= len(desired) {
 		return false
 	}
-	isComplete := !slices.ContainsFunc(desired, func(node NodeID) bool {
-		id := r.configuration.findReplica(node)
-		return id != r.id && (!r.configuration.isVoter(id) || !r.findPeer(id).isCaughtUp || !r.findPeer(id).hasCompleteHistory())
-	})
+	isComplete := r.areDesiredNodesComplete(desired)
 	for _, p := range r.leadership.peers {
 		isDownOrDamaged := r.worker.tickCount-p.replyTick > stableTicks || p.reply.flags&flagDamaged != 0
 		if r.configuration.isVoter(p.id) && !slices.Contains(desired, p.id.GetNodeID()) &&
 			(isComplete || isDownOrDamaged) && r.hasQuorumWithout(p) && r.hasCompleteVoterWithout(p) {
-			r.proposeChange(pb.ConfChangeRemoveNode, p.id)
+			kind := pb.ConfChangeRemoveNode
+			if !isComplete && r.hasFormatVersion3() {
+				kind = pb.ConfChangeAddLearnerNode
+			}
+			r.proposeChange(kind, p.id)
 			return true
 		}
 	}

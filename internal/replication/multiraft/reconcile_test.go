@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func (s *simulator) getStats(node NodeID) Stats { return s.getNode(node).process.host.Stats() }
@@ -47,6 +49,7 @@ func TestReplicaRemovedWhileDownIsDeleted(t *testing.T) {
 
 func TestDamagedVoterIsKeptWhileQuorumNeedsIt(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
+	s.formatVersion = wire.FormatVersion2
 	s.write(0, 20)
 	s.kill(3)
 	s.runFor(time.Second)
@@ -98,7 +101,7 @@ func TestMachineOutsideLogIsRebuilt(t *testing.T) {
 			s.getNode(2).machines.images[0] = machineImage{Index: index}
 			s.start(2)
 			s.verifyConvergence()
-			require.NotEqualValues(t, 2, s.findReplica(2, 0).id)
+			require.True(t, s.wasRebuilt(2))
 		})
 	}
 }
@@ -138,7 +141,7 @@ func TestScenarioCrashMidApply(t *testing.T) {
 			require.False(t, s.getStatus(node).Serving)
 			s.verifyConvergence()
 			for _, r := range s.listReplicas(0) {
-				require.Equal(t, r.id.GetNodeID() == node, r.id > ReplicaID(MaxNodeID))
+				require.Equal(t, r.id.GetNodeID() == node, s.wasRebuilt(r.id.GetNodeID()))
 			}
 		})
 	}

@@ -140,6 +140,9 @@ func (r *replica) handlePoll(from ReplicaID, m *poll) {
 	if from == r.leader && r.node != nil && m.nonce != 0 {
 		r.forgetLeader(0) // The leader has restarted.
 	}
+	if p := r.findPeer(from); p != nil && m.nonce != 0 {
+		p.recoveryPollTick = r.worker.tickCount
+	}
 	reply := &pollReply{
 		nonce: m.nonce, isAddressee: true, term: r.term, lastEntry: r.lastEntry,
 		configuration: r.configuration, pendingConfigurations: slices.Clone(r.pendingConfigurations),

@@ -146,7 +146,7 @@ func TestScenarioPowerLossAndDamage(t *testing.T) {
 				s.start(node.id)
 			}
 			s.verifyConvergence()
-			require.Equal(t, isDamaged, s.findReplica(1, 0).id != 1)
+			require.Equal(t, isDamaged, s.wasRebuilt(1))
 		})
 	}
 }

@@ -52,8 +52,7 @@ func (r *replica) replaceState(replace func() error, done func(error)) {
 		err := replace()
 		r.worker.post(func() {
 			if err == nil && !r.isDiverged {
-				r.damage = nil
-				r.group.isDamaged.Store(false)
+				r.clearDamage()
 			}
 			r.machineState, r.restartLastIndex = machineRestarting, r.lastEntry.index
 			r.publishStatus()
@@ -61,6 +60,12 @@ func (r *replica) replaceState(replace func() error, done func(error)) {
 			done(err)
 		})
 	})
+}
+
+// clearDamage must be followed by saveRecord if the replica was diverged.
+func (r *replica) clearDamage() {
+	r.damage, r.isDiverged = nil, false
+	r.group.isDamaged.Store(false)
 }
 
 func (r *replica) hasCompleteHistory() bool {

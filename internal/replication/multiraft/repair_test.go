@@ -48,7 +48,7 @@ func TestReplicaIsKeptWhileNoOtherHasAllHistory(t *testing.T) {
 					r.group.SetHistoryProblem("")
 				}
 			}
-			s.runUntil(15*time.Second, "the removal", func() bool { return kept.isClosed })
+			s.runUntil(15*time.Second, "the replacement", func() bool { return kept.isClosed || s.wasRebuilt(3) })
 			s.verifyConvergence()
 		})
 	}

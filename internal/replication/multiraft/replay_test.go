@@ -104,7 +104,7 @@ func TestMachineAheadOfLogIsRebuiltEvenIfTheLogGrowsBeforeItOpens(t *testing.T) 
 	s.longTaskDuration = 0
 	s.runFor(time.Minute)
 	s.verifyConvergence()
-	require.NotEqualValues(t, 2, s.findReplica(2, 0).id)
+	require.True(t, s.wasRebuilt(2))
 }
 
 // Faults and new entries arrive while machines open and replay.

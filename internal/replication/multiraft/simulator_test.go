@@ -72,6 +72,10 @@ type simulator struct {
 	// isBusy makes the hosts that start propose in rounds, and their followers defer entries.
 	isBusy bool
 
+	formatVersion uint32
+	// wrapMachines, if set, decorates the factory of each process that starts.
+	wrapMachines func(*simulatedNode) MachineFactory
+
 	retentionBytes, maxLogBytes int64
 	checker
 }
@@ -114,7 +118,7 @@ type simulatedProcess struct {
 func newSimulator(t *testing.T, seed uint64, nodeCount int) *simulator {
 	s := &simulator{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), maxDelay: time.Millisecond, snapshotDuration: 20 * time.Millisecond,
-		blockedLinks: map[[2]NodeID]bool{}, linkBusyUntil: map[[3]uint32]time.Duration{},
+		blockedLinks: map[[2]NodeID]bool{}, linkBusyUntil: map[[3]uint32]time.Duration{}, formatVersion: wire.LatestFormatVersion,
 	}
 	s.checker = checker{simulator: s, histories: map[GroupID]*groupHistory{}}
 	for index := range nodeCount {
@@ -196,8 +200,11 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes,
 		IsDiskLow:      func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
 		TrustSoleVoter: len(s.nodes) == 1,
-		Health:         health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return wire.FormatVersion2 },
+		Health:         health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return s.formatVersion },
 		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
+	}
+	if s.wrapMachines != nil {
+		config.Machines = s.wrapMachines(node)
 	}
 	if s.isBusy {
 		config.Admission, node.machines.isDeferring = new(admission.Controller), true

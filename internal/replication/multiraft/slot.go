@@ -40,7 +40,7 @@ func (w *worker) restartGroup(id GroupID, record replicaRecord, onRestarted func
 	hardState := log.GetHardState()
 	if record.isRemoved {
 		slot.tombstone = &tombstone{hardState.GetTerm(), record.configuration}
-		w.destroyMachine(slot, onRestarted)
+		w.discardMachine(slot, record.expectsSuccessor(), onRestarted)
 		return
 	}
 	r := w.addReplica(slot, record)
@@ -80,7 +80,7 @@ func (w *worker) handleCreateRequest(m message, request *createRequest) {
 		return
 	}
 	slot.isCreating = true
-	w.destroyMachine(slot, func() {
+	w.discardMachine(slot, true, func() {
 		slot.isCreating = false
 		incarnation := 1 + w.random.Uint64N(1<<(63-nodeIDBits)-1)
 		id := ReplicaID(incarnation<<nodeIDBits) | ReplicaID(w.host.config.NodeID)
@@ -109,14 +109,23 @@ func (r *replica) remove() {
 	w.host.setGroup(r.slot.id, nil)
 
 	w.batch.Remove(r.slot.id)
-	w.batch.SetMetadata(r.slot.id, (&replicaRecord{id: r.id, isRemoved: true, configuration: r.configuration}).encode())
+	w.batch.SetMetadata(r.slot.id, (&replicaRecord{id: r.id, isRemoved: true, isDiverged: r.isDiverged, configuration: r.configuration}).encode())
 	w.batch.SetHardState(r.slot.id, &pb.HardState{Term: new(r.term)})
-	w.destroyMachine(r.slot, func() {})
+	w.discardMachine(r.slot, r.expectsSuccessor(), func() {})
 }
 
-func (w *worker) destroyMachine(slot *groupSlot, onDestroyed func()) {
+// expectsSuccessor reports whether a removed replica's state is a source for a new replica on the same node.
+func (r *replicaRecord) expectsSuccessor() bool {
+	return !r.isDiverged && slices.Contains(r.configuration.desired.nodes, r.id.GetNodeID())
+}
+
+func (w *worker) discardMachine(slot *groupSlot, expectsSuccessor bool, onDestroyed func()) {
+	discard := w.host.config.Machines.Destroy
+	if expectsSuccessor {
+		discard = w.host.config.Machines.Retire
+	}
 	slot.queue.pushLong(func() {
-		if err := w.host.config.Machines.Destroy(slot.id); err != nil {
+		if err := discard(slot.id); err != nil {
 			w.host.fail(fmt.Errorf("group %d: delete state machine: %w", slot.id, err))
 			return
 		}

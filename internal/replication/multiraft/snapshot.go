@@ -71,7 +71,7 @@ func acquireSlot(count *atomic.Int32, limit int32) bool {
 // sendSnapshot handles Raft's request for a snapshot. Raft repeats a refused
 // request with the next heartbeat. A transfer outlives the sender's leadership.
 func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
-	w, host, p := r.worker, r.worker.host, r.findPeer(to)
+	p := r.findPeer(to)
 	if p == nil || p.isReceivingSnapshot {
 		return
 	}
@@ -80,6 +80,12 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFinish)
 		return
 	}
+	r.startSnapshot(p, minimumIndex)
+}
+
+// startSnapshot reports the result to Raft, which ignores it unless it has requested a snapshot.
+func (r *replica) startSnapshot(p *peer, minimumIndex uint64) {
+	w, host, to := r.worker, r.worker.host, p.id
 	if !r.hasOpenMachine() || !r.isPeerLive(p) || p.reply.flags&flagRestoring != 0 ||
 		w.tickCount < p.snapshotRetryTick || !acquireSlot(&host.sendingSnapshots, maxSendingSnapshots) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
@@ -194,11 +200,13 @@ func (r *replica) beginRestore(header snapshotHeader, body io.ReadCloser, done f
 	host := r.worker.host
 	r.handleReady()
 	switch {
-	case r.node == nil || !r.hasOpenMachine() || r.damage != nil:
+	case r.node == nil || !r.hasOpenMachine() && r.machineState != machineDamaged || r.needsReplay():
 		return errors.New("replica cannot restore a snapshot now")
 	case header.term != r.term || r.leadership != nil:
 		return fmt.Errorf("expected a snapshot of term %d, actual %d", r.term, header.term)
-	case header.minimumIndex <= r.commitIndex:
+	case r.damage != nil && header.minimumIndex < r.getBaseIndex():
+		return fmt.Errorf("snapshot index %d is below the log's base index %d", header.minimumIndex, r.getBaseIndex())
+	case r.damage == nil && header.minimumIndex <= r.commitIndex:
 		// Raft answers with its commit index, from which the leader continues.
 		r.step(&pb.Message{
 			Type: pb.MsgSnap.Enum(), From: new(uint64(header.from)), To: new(uint64(r.id)), Term: new(header.term),
@@ -211,6 +219,8 @@ func (r *replica) beginRestore(header snapshotHeader, body io.ReadCloser, done f
 	r.machineState = machineRestoring
 	r.publishStatus()
 	r.failReads(ErrNoLeader)
+	// The snapshot may reset the log, and the peers' history may begin after the last flush.
+	r.requestFlush()
 	r.closeMachine()
 	ctx, cancel := context.WithCancel(context.Background())
 	r.cancelRestore = func() {
@@ -219,11 +229,12 @@ func (r *replica) beginRestore(header snapshotHeader, body io.ReadCloser, done f
 	}
 	r.hasBegunRestore = true
 	r.saveRecord()
-	r.runWhenDurable(func() { r.restoreMachine(ctx, body, done) })
+	isRebuild := r.damage != nil
+	r.runWhenDurable(func() { r.restoreMachine(ctx, body, isRebuild, done) })
 	return nil
 }
 
-func (r *replica) restoreMachine(ctx context.Context, body io.Reader, done func(error)) {
+func (r *replica) restoreMachine(ctx context.Context, body io.Reader, isRebuild bool, done func(error)) {
 	host := r.worker.host
 	if r.isClosed {
 		host.receivingSnapshots.Add(-1)
@@ -237,14 +248,14 @@ func (r *replica) restoreMachine(ctx context.Context, body io.Reader, done func(
 			_, err = io.Copy(io.Discard, reader)
 		}
 		host.receivingSnapshots.Add(-1)
-		r.worker.post(func() { r.finishRestore(reader.trailer, err, done) })
+		r.worker.post(func() { r.finishRestore(reader.trailer, isRebuild, err, done) })
 	})
 }
 
 // finishRestore restarts Raft from the log and whichever state the machine now has.
 // After a crash before the log record, the machine is ahead of the log. That is harmless:
 // its state is committed, and the entries up to its index are stored but not applied.
-func (r *replica) finishRestore(trailer *snapshotTrailer, err error, done func(error)) {
+func (r *replica) finishRestore(trailer *snapshotTrailer, isRebuild bool, err error, done func(error)) {
 	r.cancelRestore = nil
 	if r.isClosed {
 		done(ErrClosed)
@@ -257,6 +268,9 @@ func (r *replica) finishRestore(trailer *snapshotTrailer, err error, done func(e
 			r.logger.Warn("restoring a snapshot failed", "error", err)
 		} else if !r.isClosed {
 			r.worker.host.counters.snapshotsReceived.Add(1)
+			if isRebuild {
+				r.clearDamage()
+			}
 			r.installSnapshot(trailer)
 		}
 		r.runWhenDurable(func() { r.openMachine(func() { done(err) }) })

@@ -59,7 +59,8 @@ func (g *logGrowth) addSample(writtenBytes uint64) int64 {
 
 // truncateLogs discards what all members have and the machine has made durable.
 // Groups that hold the log's old files are asked to flush. Lagging members lose
-// their entries only beyond Config.MaxLogBytes, or while Config.IsDiskLow.
+// their entries only beyond Config.MaxLogBytes, or while Config.IsDiskLow. A damaged replica keeps
+// its entries whatever the pressure, since no other replica may have flushed them.
 func (w *worker) truncateLogs() {
 	if len(w.replicas) == 0 {
 		return
@@ -72,25 +73,14 @@ func (w *worker) truncateLogs() {
 	retainedBytes, isDiskLow := stats.RetainedBytes, config.IsDiskLow != nil && config.IsDiskLow()
 	arePinsIgnored := isDiskLow || retainedBytes/maxPinnedLogFactor > config.MaxLogBytes
 	w.visitReplicas(func(r *replica) {
-		if r.node == nil {
-			return
-		}
 		durableIndex, oldIndex := r.getTruncatableIndex(), oldIndexes[r.slot.id]
-		// A flush may wait for longer than one interval. A request in each would fill the queue with small flushes.
-		isRequested := oldIndex <= r.flushRequestIndex && w.tickCount-r.flushRequestTick < logRetentionTicks
-		if durableIndex < min(oldIndex, r.appliedIndex) && !isRequested {
-			r.flushRequestIndex, r.flushRequestTick = r.appliedIndex, w.tickCount
-			r.requestFlush()
-		}
+		r.requestFlushThrough(oldIndex)
 		index := r.matchedIndex
 		if retainedBytes > config.MaxLogBytes || isDiskLow {
 			if !arePinsIgnored {
 				oldIndex = min(oldIndex, r.getPinLimit())
 			}
 			index = max(index, oldIndex)
-			if r.machineState == machineDamaged {
-				durableIndex = r.appliedIndex // No flush will ever release its entries.
-			}
 		}
 		index = min(index, durableIndex)
 		if index > r.getBaseIndex() {
@@ -98,6 +88,16 @@ func (w *worker) truncateLogs() {
 			w.batch.Truncate(r.slot.id, index)
 		}
 	})
+}
+
+// requestFlushThrough requests a flush unless the applied entries up to index are durable. A flush may wait for
+// longer than the interval between two calls, and a request in each would fill the queue with small flushes.
+func (r *replica) requestFlushThrough(index uint64) {
+	isRequested := index <= r.flushRequestIndex && r.worker.tickCount-r.flushRequestTick < logRetentionTicks
+	if r.hasOpenMachine() && r.getTruncatableIndex() < min(index, r.appliedIndex) && !isRequested {
+		r.flushRequestIndex, r.flushRequestTick = r.appliedIndex, r.worker.tickCount
+		r.requestFlush()
+	}
 }
 
 // getPinLimit returns the highest index that no rebuild needs. A receiver that falls

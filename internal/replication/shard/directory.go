@@ -24,6 +24,8 @@ const (
 	repairSuffix = ".repair"
 	// copySuffix marks an unfinished copy of a peer's files, which then gets fetchSuffix or repairSuffix.
 	copySuffix = ".copy"
+	// retiredSuffix marks the parent of the shard's retired stores; see retired.go.
+	retiredSuffix = ".retired"
 )
 
 func (m *Manager) getPath(shard uint32, suffix string) string {
@@ -54,8 +56,17 @@ func (m *Manager) prepareDirectory() error {
 	return err
 }
 
+// installSnapshot deletes the live directory only if its replacement has all history.
 func (m *Manager) installSnapshot(livePath string) error {
-	if err := m.config.FS.RemoveAll(livePath); err != nil {
+	partialSince, err := m.readPartialMarker(livePath + restoredSuffix)
+	if err != nil {
+		return err
+	}
+	discard := m.config.FS.RemoveAll
+	if partialSince > 0 {
+		discard = m.retireDirectory
+	}
+	if err := discard(livePath); err != nil {
 		return err
 	}
 	return m.renameDurably(livePath+restoredSuffix, livePath)
@@ -66,8 +77,9 @@ func (m *Manager) hasDirectory(shard uint32, suffix string) bool {
 	return err == nil
 }
 
-// installDirectory makes a complete directory the replica's.
+// installDirectory makes a complete directory the replica's. It leaves the slot in use, so no source opens meanwhile.
 func (m *Manager) installDirectory(shard uint32, suffix string) error {
+	m.getSlot(shard).markUsed()
 	if err := m.renameDurably(m.getPath(shard, suffix), m.getPath(shard, restoredSuffix)); err != nil {
 		return err
 	}
@@ -96,14 +108,28 @@ func (m *Manager) resetDirectory(shard uint32, suffix string) error {
 
 // Destroy implements multiraft.MachineFactory.
 func (m *Manager) Destroy(shard multiraft.GroupID) error {
+	if err := m.removeReplacements(shard); err != nil {
+		return err
+	}
+	return classifyError(shard, errors.Join(m.removeDirectory(shard, retiredSuffix), m.removeDirectory(shard, "")))
+}
+
+// Retire implements multiraft.MachineFactory.
+func (m *Manager) Retire(shard multiraft.GroupID) error {
+	if err := m.removeReplacements(shard); err != nil {
+		return err
+	}
+	return classifyError(shard, m.retireDirectory(m.getPath(shard, "")))
+}
+
+// removeReplacements ends all use of the live directory, and deletes the directories that were to replace it.
+func (m *Manager) removeReplacements(shard uint32) error {
 	m.getSlot(shard).detach()
-	if store, _ := m.claimPreloadedStore(shard); store != nil {
-		if err := store.Close(); err != nil {
-			return classifyError(shard, err)
-		}
+	if err := m.discardPreloadedStore(shard); err != nil {
+		return err
 	}
 	// A failed Restore can leave a snapshot that would block the next one, or supersede it at a restart.
-	for _, suffix := range []string{restoredSuffix, fetchSuffix, repairSuffix, copySuffix, ""} {
+	for _, suffix := range []string{restoredSuffix, fetchSuffix, repairSuffix, copySuffix} {
 		if err := m.removeDirectory(shard, suffix); err != nil {
 			return classifyError(shard, err)
 		}

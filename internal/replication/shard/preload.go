@@ -63,6 +63,15 @@ func (m *Manager) claimPreloadedStore(shard uint32) (store *history.Store, state
 	return store, state
 }
 
+// discardPreloadedStore must precede every replacement of the shard's directory.
+func (m *Manager) discardPreloadedStore(shard uint32) error {
+	store, _ := m.claimPreloadedStore(shard)
+	if store == nil {
+		return nil
+	}
+	return classifyError(shard, store.Close())
+}
+
 func (m *Manager) openStore(shard uint32) (*history.Store, []byte, error) {
 	if store, state := m.claimPreloadedStore(shard); store != nil {
 		return store, state, nil

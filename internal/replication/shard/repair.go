@@ -70,6 +70,10 @@ type repairSlot struct {
 	group *multiraft.Group
 	// isInUse is true while the store is open, opening or closing.
 	isInUse bool
+	// isRestoring is true during a Restore. No repair runs meanwhile.
+	isRestoring bool
+	// hasNoRetiredStores is true once that has been seen since the last Open.
+	hasNoRetiredStores bool
 	// isCleanedUp is true once the replica has been current since its last Open.
 	isCleanedUp bool
 	// stopTask ends the running repair and waits for it. It is nil without one.
@@ -84,7 +88,13 @@ func (m *Manager) getSlot(shard uint32) *repairSlot {
 func (s *repairSlot) setState(group *multiraft.Group, isInUse bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.group, s.isInUse, s.isCleanedUp = group, isInUse, false
+	s.group, s.isInUse, s.isCleanedUp, s.hasNoRetiredStores = group, isInUse, false, false
+}
+
+func (s *repairSlot) markUsed() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isInUse = true
 }
 
 func (s *repairSlot) markUnused() {
@@ -94,10 +104,22 @@ func (s *repairSlot) markUnused() {
 }
 
 // detach ends the repair, and lets none start and no source open before the next Open.
-func (s *repairSlot) detach() {
+func (s *repairSlot) detach() { s.stopRepairAfter(func() { s.group = nil }) }
+
+// beginRestore ends the repair. The closed store stays a source until its replacement is installed.
+func (s *repairSlot) beginRestore() { s.stopRepairAfter(func() { s.isRestoring = true }) }
+
+func (s *repairSlot) endRestore() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRestoring, s.isInUse = false, false
+}
+
+// stopRepairAfter calls update under the mutex, and then ends the running repair.
+func (s *repairSlot) stopRepairAfter(update func()) {
 	s.mutex.Lock()
 	stopTask := s.stopTask
-	s.group = nil
+	update()
 	s.mutex.Unlock()
 	if stopTask != nil {
 		stopTask()
@@ -118,8 +140,21 @@ func (r *Replica) getHistoryProblem() string {
 // GetRepairCount returns the number of replicas whose directory a repair has replaced.
 func (m *Manager) GetRepairCount() uint64 { return m.repairs.completedCount.Load() }
 
-// OpenSource freezes this node's store of shard. The caller must close the result.
+// OpenSource freezes this node's stores of shard. The caller must close the result.
 func (m *Manager) OpenSource(shard uint32) (*historysync.LocalSource, error) {
+	source, err := m.openLiveSource(shard)
+	retired := m.openRetiredSources(shard)
+	if err != nil {
+		if len(retired) == 0 {
+			return nil, err
+		}
+		source, retired = retired[0], retired[1:]
+	}
+	source.Fallbacks = retired
+	return source, nil
+}
+
+func (m *Manager) openLiveSource(shard uint32) (*historysync.LocalSource, error) {
 	if replica := m.GetReplica(shard); replica != nil {
 		return replica.openSource(), nil
 	}
@@ -127,19 +162,19 @@ func (m *Manager) OpenSource(shard uint32) (*historysync.LocalSource, error) {
 		slot := value.(*repairSlot)
 		slot.mutex.Lock()
 		defer slot.mutex.Unlock()
-		if slot.group != nil && !slot.isInUse && slot.group.GetStatus().IsRepairable {
-			return m.openClosedSource(shard)
+		if slot.group != nil && !slot.isInUse && slot.group.GetStatus().IsDamaged && !slot.group.GetStatus().IsDiverged {
+			return m.openClosedSource(m.getPath(shard, ""))
 		}
 	}
 	return nil, fmt.Errorf("shard %d has no readable store on this node", shard)
 }
 
-func (m *Manager) openClosedSource(shard uint32) (*historysync.LocalSource, error) {
-	partialSince, err := m.readPartialMarker(m.getPath(shard, ""))
+func (m *Manager) openClosedSource(directory string) (*historysync.LocalSource, error) {
+	partialSince, err := m.readPartialMarker(directory)
 	if err != nil {
 		return nil, err
 	}
-	frozen, err := m.config.History.OpenFrozen(m.getPath(shard, ""))
+	frozen, err := m.config.History.OpenFrozen(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -194,6 +229,7 @@ func (m *Manager) StartRepairs(config RepairConfig) (stop func()) {
 			}
 		}
 	})
+	tasks.Go(func() { m.releaseRetiredStoresWhileDiskLow(ctx) })
 	return func() {
 		cancel()
 		tasks.Wait()
@@ -215,6 +251,10 @@ func (m *Manager) startRepairIfNeeded(ctx context.Context, shard uint32, slot *r
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	group := slot.group
+	if slot.isRestoring {
+		return
+	}
+	m.releaseRetiredStoresIfComplete(shard, slot)
 	// A replica that has caught up from the log after all will not continue an interrupted snapshot.
 	if group != nil && !slot.isCleanedUp && !group.GetStatus().ConfirmedAt.IsZero() {
 		slot.isCleanedUp = m.removeDirectory(shard, fetchSuffix) == nil &&
@@ -251,8 +291,9 @@ func (m *Manager) repairUntilDone(ctx context.Context, task *repairTask, permits
 			return
 		}
 		logger.Warn("the repair of the replica has failed, and will be repeated", "error", err)
-		// Nodes of the first release offer no history, but they can rebuild a replica.
-		if errors.Is(err, historysync.ErrUnreadable) && m.config.GetFormatVersion() == wire.FormatVersion1 {
+		// In format version 1 only a rebuild helps. It exports the leader's files, and a leader of the first release
+		// stops serving if it finds damage in them, so the replica goes on serving until a peer is known to be intact.
+		if errors.Is(err, historysync.ErrUnreadable) && m.config.GetFormatVersion() == wire.FormatVersion1 && m.verifyPeer(ctx, task.shard, 0) == nil {
 			task.group.ReportDamage(err)
 		}
 		// Repairs that fill the disk together also fail together, so each of them then runs alone.
@@ -273,4 +314,13 @@ func (s *repairSlot) getGroup() *multiraft.Group {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.group
+}
+
+// getStatus returns the zero status without a group.
+func (s *repairSlot) getStatus() multiraft.Status {
+	group := s.getGroup()
+	if group == nil {
+		return multiraft.Status{}
+	}
+	return group.GetStatus()
 }

@@ -81,7 +81,7 @@ func (t *repairTask) confirmDamage(ctx context.Context) error {
 	if t.manager.GetReplica(t.shard) != nil || t.manager.hasDirectory(t.shard, repairSuffix) {
 		return nil
 	}
-	source, err := t.manager.OpenSource(t.shard)
+	source, err := t.manager.openLiveSource(t.shard)
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
 	if replica != nil && isLast {
 		defer replica.pinDurableState()()
 	}
-	source, err := t.manager.OpenSource(t.shard)
+	source, err := t.manager.openLiveSource(t.shard)
 	if err != nil {
 		return err
 	}
@@ -175,6 +175,7 @@ func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
 	}
 	fetcher := t.manager.newFetcher(t.shard, listMemberNodes(t.group))
 	defer fetcher.Close()
+	source.Fallbacks = t.manager.openRetiredSources(t.shard)
 	fetcher.Local, fetcher.Pace = source, t.manager.newPacer()
 	if t.builder == nil {
 		if err := t.openBuilder(ctx, fetcher, target); err != nil {

@@ -89,7 +89,12 @@ func (r *Replica) writeReference(output io.Writer, nodeIDs []uint32) (state []by
 
 // Restore implements multiraft.MachineFactory.
 func (m *Manager) Restore(ctx context.Context, shard multiraft.GroupID, snapshot io.Reader) error {
-	m.getSlot(shard).detach()
+	slot := m.getSlot(shard)
+	slot.beginRestore()
+	defer slot.endRestore()
+	if err := errors.Join(m.discardPreloadedStore(shard), m.markIfDiverged(shard)); err != nil {
+		return err
+	}
 	m.repairs.restoreCount.Add(1)
 	defer m.repairs.restoreCount.Add(-1)
 	input, restore := bufio.NewReader(snapshot), m.restoreExport
@@ -145,11 +150,20 @@ func (m *Manager) restoreReference(ctx context.Context, shard uint32, input io.R
 	}
 	task := &fetchTask{manager: m, shard: shard, reference: reference, state: state.Bytes(), fetcher: m.newFetcher(shard, nodeIDs)}
 	defer task.fetcher.Close()
+	task.isRebuild = m.getSlot(shard).getStatus().IsDamaged
+	if task.isRebuild {
+		task.fetcher.Pace = task.releaseDamagedStoreIfDiskLow
+	}
 	if err := task.run(ctx); err != nil {
 		return err
 	}
 	if err := linkSubdirectories(m.config.FS, keysPath, task.getPath()); err != nil {
 		return err
+	}
+	if task.isRebuild {
+		if err := m.removeDirectory(shard, repairSuffix); err != nil {
+			return err
+		}
 	}
 	return m.installDirectory(shard, fetchSuffix)
 }
@@ -161,6 +175,8 @@ type fetchTask struct {
 	reference snapshotReference
 	state     []byte
 	fetcher   *historysync.Fetcher
+	// isRebuild is true if the replica's own files are damaged or diverged.
+	isRebuild bool
 }
 
 func (t *fetchTask) getPath() string { return t.manager.getPath(t.shard, fetchSuffix) }
@@ -213,7 +229,10 @@ func (t *fetchTask) resumeTransfer(context.Context) (*historysync.Builder, error
 // linkOwnFiles keeps the directory with repairSuffix, since any damage stays too.
 func (t *fetchTask) linkOwnFiles(ctx context.Context) (*historysync.Builder, error) {
 	m, livePath := t.manager, t.manager.getPath(t.shard, "")
-	source, err := m.openClosedSource(t.shard)
+	if t.isRebuild {
+		return nil, errNoStart
+	}
+	source, err := m.openClosedSource(livePath)
 	if err != nil {
 		return nil, err
 	}
@@ -292,7 +311,12 @@ func (m *Manager) markPartial(directory string, generation uint64) error {
 	if generation == 0 {
 		return fsync.SyncDirectory(m.config.FS, directory)
 	}
-	file, err := m.config.FS.Create(m.config.FS.PathJoin(directory, getPartialMarkerName(generation)), vfs.WriteCategoryUnspecified)
+	return m.createMarker(directory, getPartialMarkerName(generation))
+}
+
+// createMarker durably creates an empty file.
+func (m *Manager) createMarker(directory, name string) error {
+	file, err := m.config.FS.Create(m.config.FS.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

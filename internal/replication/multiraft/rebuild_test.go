@@ -1,0 +1,112 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// wasRebuilt reports whether the node's process has received a snapshot, which within the leader's log only a rebuild sends.
+func (s *simulator) wasRebuilt(node NodeID) bool { return s.getStats(node).SnapshotsReceived > 0 }
+
+func TestRebuildToleratesTheLossOfAnotherDisk(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.write(0, 40)
+	s.runFor(time.Second)
+	s.snapshotDuration = 1500 * time.Millisecond
+	s.findReplica(3, 0).group.ReportDamage(errors.New("missing file"))
+	s.runUntil(5*time.Second, "a snapshot", func() bool { return s.getNode(1).process.host.sendingSnapshots.Load() > 0 })
+	s.wipeDisk(2)
+	s.start(2)
+	s.verifyConvergence()
+	require.EqualValues(t, 3, s.findReplica(3, 0).id)
+}
+
+func TestDamagedVoterIsRebuiltBesideADeadOne(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.kill(3)
+	s.findReplica(2, 0).group.ReportDamage(errors.New("bad checksum"))
+	s.runUntil(5*time.Second, "a rebuild", func() bool { return s.wasRebuilt(2) && s.getStatus(2).Serving })
+	s.write(0, 3)
+}
+
+func TestDamagedReplicasOnLowDisksKeepUnflushedEntries(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.retentionBytes = 4 << 10
+	for _, node := range s.nodes {
+		node.machines.flushInterval, node.machines.stalledFlushCount = 1<<40, new(int)
+	}
+	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+	s.write(0, 300)
+	for _, node := range s.nodes {
+		node.logSpaceBytes = 1
+		s.findReplica(node.id, 0).group.ReportDamage(errors.New("transient read error"))
+	}
+	s.runFor(20 * time.Second)
+	for _, node := range s.nodes {
+		s.kill(node.id)
+		s.start(node.id)
+	}
+	s.verifyConvergence()
+}
+
+func TestSoleReplicaSurvivesTheLossOfItsSuccessor(t *testing.T) {
+	s := newSimulator(t, 1, 2)
+	s.bootstrap(map[GroupID][]NodeID{0: {1}})
+	s.write(0, 40)
+	s.setDesiredNodes(0, 2)
+	s.runUntil(5*time.Second, "a replica on node 2", func() bool { return s.findReplica(2, 0) != nil })
+	s.findReplica(2, 0).group.SetHistoryProblem("partial")
+	s.runFor(5 * time.Second)
+	s.wipeDisk(2)
+	s.write(0, 3)
+	s.start(2)
+	s.verifyConvergence()
+}
+
+func TestRebootedLearnerDoesNotBlockTheReplacementOfADeadVoter(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 4)
+	s.write(0, 40)
+	s.runFor(time.Second)
+	s.kill(3)
+	s.snapshotDuration = time.Second
+	s.setDesiredNodes(0, 1, 2, 4)
+	s.runUntil(5*time.Second, "a snapshot", func() bool { return s.getNode(1).process.host.sendingSnapshots.Load() > 0 })
+	s.cutPower(4)
+	s.start(4)
+	s.verifyConvergence()
+}
+
+func TestUnprovenReplicaReleasesFlushedEntriesOnALowDisk(t *testing.T) {
+	s := newSimulator(t, 1, 4)
+	s.retentionBytes = 4 << 10
+	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}, 1: {1, 2, 4}})
+	s.kill(3)
+	s.write(0, 1500)
+	s.cutPower(2)
+	s.start(2)
+	node := s.getNode(2)
+	node.logSpaceBytes = node.process.log.Stats().RetainedBytes
+	s.write(1, 1500)
+	require.Equal(t, proofPolling, s.findReplica(2, 0).proof)
+	require.Less(t, node.process.log.Stats().RetainedBytes, node.logSpaceBytes)
+	s.start(3)
+	s.verifyConvergence()
+}
+
+// Until an upgrade is complete, a rebuild removes the replica and adds a new one.
+func TestSimulationInFormatVersion2(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFaultSchedule(t, seed)
+			f.formatVersion = wire.FormatVersion2
+			f.injectFaultsAndVerify()
+		})
+	}
+}

@@ -1,0 +1,140 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+)
+
+// A peer that reports no damage may only not have read its files yet. A store whose replacement lacks history is
+// therefore retired and not deleted: it is never written or served again, but remains a source for the repairs of all
+// replicas. It is deleted once another copy of all history has been verified: this node's, or on a low disk a peer's.
+
+const (
+	// divergedMarkerName is an empty file in a store whose last roots are wrong. Such a store is no source.
+	divergedMarkerName = "diverged"
+	// lowDiskPollInterval separates the attempts to verify the peers of retired stores.
+	lowDiskPollInterval = time.Second
+)
+
+func (m *Manager) markIfDiverged(shard uint32) error {
+	if !m.getSlot(shard).getStatus().IsDiverged || !m.hasDirectory(shard, "") {
+		return nil
+	}
+	return m.createMarker(m.getPath(shard, ""), divergedMarkerName)
+}
+
+// retireDirectory moves a live directory, unless it has no files, into the one with retiredSuffix.
+func (m *Manager) retireDirectory(livePath string) error {
+	filesystem, parent := m.config.FS, livePath+retiredSuffix
+	names, err := filesystem.List(livePath)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+		return errors.Join(filesystem.RemoveAll(livePath), fsync.SyncDirectory(filesystem, m.config.Directory))
+	}
+	if err := fsync.CreateDirectory(filesystem, parent); err != nil {
+		return err
+	}
+	retiredNames, err := filesystem.List(parent)
+	if err != nil {
+		return err
+	}
+	number := len(retiredNames)
+	for slices.Contains(retiredNames, fmt.Sprint(number)) {
+		number++
+	}
+	if err := filesystem.Rename(livePath, filesystem.PathJoin(parent, fmt.Sprint(number))); err != nil {
+		return err
+	}
+	return errors.Join(fsync.SyncDirectory(filesystem, parent), fsync.SyncDirectory(filesystem, m.config.Directory))
+}
+
+// openRetiredSources omits the stores that are diverged, empty or unreadable.
+func (m *Manager) openRetiredSources(shard uint32) (sources []*historysync.LocalSource) {
+	filesystem, parent := m.config.FS, m.getPath(shard, retiredSuffix)
+	names, _ := filesystem.List(parent)
+	slices.Sort(names)
+	for _, name := range names {
+		_, err := filesystem.Stat(filesystem.PathJoin(parent, name, divergedMarkerName))
+		if !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		source, err := m.openClosedSource(filesystem.PathJoin(parent, name))
+		switch {
+		case err != nil:
+		case len(source.ListFiles()) == 0:
+			source.Close()
+		default:
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
+// releaseRetiredStoresIfComplete runs under the slot's mutex. The live store is newer than the retired ones, and was
+// verified while it was written. It must also be current, because a new replica starts empty.
+func (m *Manager) releaseRetiredStoresIfComplete(shard uint32, slot *repairSlot) {
+	replica := m.GetReplica(shard)
+	if slot.hasNoRetiredStores || replica == nil || replica.getHistoryProblem() != "" || replica.GetStatus().ConfirmedAt.IsZero() {
+		return
+	}
+	slot.hasNoRetiredStores = !m.hasDirectory(shard, retiredSuffix) || m.removeDirectory(shard, retiredSuffix) == nil
+}
+
+// verifyPeer succeeds if another voter has just read an intact copy of all history, and has reached generation.
+func (m *Manager) verifyPeer(ctx context.Context, shard uint32, generation uint64) error {
+	group := m.getSlot(shard).getGroup()
+	if group == nil {
+		return multiraft.ErrClosed
+	}
+	fetcher := m.newFetcher(shard, group.GetMembers().Voters)
+	defer fetcher.Close()
+	return fetcher.VerifyPeerFiles(ctx, generation)
+}
+
+// releaseRetiredStoresWhileDiskLow runs until ctx ends. On a low disk the repair that would release a retired store needs its space.
+func (m *Manager) releaseRetiredStoresWhileDiskLow(ctx context.Context) {
+	for wait.Sleep(ctx, lowDiskPollInterval) {
+		for shard, replica := range m.ListReplicas() {
+			if !m.repairs.config.IsDiskLow() || replica.partialSince == 0 || !m.hasDirectory(shard, retiredSuffix) {
+				continue
+			}
+			if err := m.releaseRetiredStoresIfPeerIntact(ctx, replica); err != nil {
+				m.repairs.config.Logger.Debug("keeping the retired files of a shard on a low disk", "shard", shard, "error", err)
+			}
+		}
+	}
+}
+
+func (m *Manager) releaseRetiredStoresIfPeerIntact(ctx context.Context, replica *Replica) error {
+	if err := m.verifyPeer(ctx, replica.shard, replica.partialSince); err != nil {
+		return err
+	}
+	slot := m.getSlot(replica.shard)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	// A further store is retired only after the replica has closed.
+	if m.GetReplica(replica.shard) != replica {
+		return multiraft.ErrBusy
+	}
+	return m.removeDirectory(replica.shard, retiredSuffix)
+}
+
+// releaseDamagedStoreIfDiskLow is the pacer of a rebuild, which must also succeed without space for a second copy.
+func (t *fetchTask) releaseDamagedStoreIfDiskLow(ctx context.Context, _ int) error {
+	m := t.manager
+	if !m.repairs.config.IsDiskLow() || !m.hasDirectory(t.shard, "") {
+		return nil
+	}
+	if err := m.verifyPeer(ctx, t.shard, t.reference.Root.Generation); err != nil {
+		return fmt.Errorf("%w, and no peer's copy is verified: %w", errDiskLow, err)
+	}
+	return m.removeDirectory(t.shard, "")
+}
