@@ -18,6 +18,8 @@ import (
 const (
 	// maxReserveBytes leaves room to flush what is in memory and to compact.
 	maxReserveBytes = 4 << 30
+	// minFreeBytes allows for the blocks that a full filesystem still reports as free.
+	minFreeBytes = 1 << 20
 	// fullDiskLifetime is how long a disk counts as full after a report. It outlasts a lost report.
 	fullDiskLifetime = 3 * maintenanceInterval
 	// reportTimeout keeps an unreachable peer from delaying the next report.
@@ -35,12 +37,19 @@ func (n *node) isDiskLow() bool {
 	return usage != nil && usage.AvailBytes < 2*getReserveBytes(usage)
 }
 
+// isDiskExhausted reports whether a write waits for space, or the next is likely to.
+func (n *node) isDiskExhausted() bool {
+	return n.fs.waiterCount.Load() > 0 || n.fullDisks.hasNoFreeSpace.Load()
+}
+
 // fullDisks records which of this node and its shard peers are short of space. A shard refuses writes
 // only if its other replicas are no quorum, so one full disk costs no availability.
 type fullDisks struct {
 	mutex sync.Mutex // Serializes writers of byNode.
 	// byNode is immutable, and nil until the first report.
 	byNode atomic.Pointer[map[uint32]fullDisk]
+	// hasNoFreeSpace is true if this node had less than minFreeBytes at the last measurement.
+	hasNoFreeSpace atomic.Bool
 }
 
 type fullDisk struct {
@@ -132,6 +141,7 @@ func (n *node) measureDiskSpace() {
 	if err != nil {
 		n.fail(err)
 	}
+	n.fullDisks.hasNoFreeSpace.Store(usage.AvailBytes < minFreeBytes)
 	// What expiry needs does not count as free, so a shorter retention can always free a disk that history has filled.
 	usage.AvailBytes -= min(n.history.EstimateExpiryBytes(), usage.TotalBytes/4, maxReserveBytes, usage.AvailBytes)
 	n.diskUsage.Store(&usage)

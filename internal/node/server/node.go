@@ -131,10 +131,11 @@ func runNode(parent context.Context, config Config) (err error) {
 	case parent.Err() == nil:
 		return context.Cause(ctx)
 	case hasEnded(n.gates.started):
+		stopStartedAt := time.Now()
 		n.isStopping.Store(true)
 		n.handOverLeaderships(context.WithoutCancel(ctx))
 		if n.agent.GetTopology().GetFormatVersion() >= wire.FormatVersion2 {
-			n.host.AnnounceStop(context.WithoutCancel(ctx))
+			n.host.AnnounceStop(context.WithoutCancel(ctx), stopStartedAt)
 		}
 		n.listeners.drain()
 	}
@@ -281,6 +282,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
 		Health: n.health, GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() },
 		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
+		IsDiskExhausted: n.isDiskExhausted,
 	})
 	if err != nil {
 		return err

@@ -130,6 +130,9 @@ func (r *replica) getFlags() replicaFlags {
 	if r.worker.avoidsLeadership() {
 		flags |= flagAvoidsLeadership
 	}
+	if (r.worker.exhaustedAt != 0 || r.worker.isDiskStalled()) && r.hasFormatVersion3() {
+		flags |= flagCannotAppend
+	}
 	if r.worker.hasStalled() {
 		flags |= flagHasStalled
 	}

@@ -51,6 +51,8 @@ type Config struct {
 	// IsDiskLow may be nil, and must not block. While it returns true, no old entries are kept for
 	// another replica, so that a slow rebuild cannot fill the disk and stop the node's writes.
 	IsDiskLow func() bool
+	// IsDiskExhausted may be nil, and must not block. While it returns true, no leadership transfer relies on this node's vote.
+	IsDiskExhausted func() bool
 	// TrustSoleVoter lets a group's only voter serve from a possibly old disk after
 	// 1 s without ConfirmDisk. That forks a group that has grown since, so set it only
 	// in a cluster with one replica per shard. See journal/library-review.md.

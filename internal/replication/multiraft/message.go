@@ -84,6 +84,8 @@ const (
 	flagIncompleteHistory
 	// flagHasStalled: the node has had a stall lately; see stall.go.
 	flagHasStalled
+	// flagCannotAppend: the node's disk is exhausted or hangs, so it cannot store a vote. It needs format version 3.
+	flagCannotAppend
 )
 
 type heartbeatReply struct {

@@ -1,8 +1,10 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -109,4 +111,33 @@ func TestSimulationInFormatVersion2(t *testing.T) {
 			f.injectFaultsAndVerify()
 		})
 	}
+}
+
+// restoreRecorder records the durable index that each snapshot replaces.
+type restoreRecorder struct {
+	*testFactory
+	durableIndex *uint64
+}
+
+func (f restoreRecorder) Restore(ctx context.Context, id GroupID, snapshot io.Reader) error {
+	*f.durableIndex = f.images[id].Index
+	return f.testFactory.Restore(ctx, id, snapshot)
+}
+
+func TestReturningReplicaFlushesItsLogBeforeASnapshot(t *testing.T) {
+	s := newSmallLogSimulator(t)
+	s.getNode(3).machines.flushInterval = 1 << 40
+	s.write(0, 5)
+	committedIndex := s.findReplica(1, 0).commitIndex
+	s.write(0, 2)
+	s.kill(3)
+	require.Less(t, s.getNode(3).machines.images[0].Index, committedIndex)
+	stopLoad := s.startLoad(time.Millisecond)
+	s.runFor(5 * time.Second)
+	stopLoad()
+	var durableIndex uint64
+	s.wrapMachines = func(node *simulatedNode) MachineFactory { return restoreRecorder{node.machines, &durableIndex} }
+	s.start(3)
+	s.verifyConvergence()
+	require.GreaterOrEqual(t, durableIndex, committedIndex)
 }

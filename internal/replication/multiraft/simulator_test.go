@@ -98,7 +98,8 @@ type simulatedNode struct {
 	// retransmissionRate is the share of the node's packets, in either direction, that block their link for 200 ms.
 	retransmissionRate float64
 	// logSpaceBytes, unless 0, is the log size beyond which the disk is low on space.
-	logSpaceBytes int64
+	logSpaceBytes   int64
+	isDiskExhausted bool
 	// clockOffset differs between nodes and between restarts.
 	clockOffset time.Duration
 }
@@ -198,9 +199,10 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 	node.process, node.clockOffset = p, node.clockOffset+s.drawDuration(time.Hour)
 	config := Config{
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes,
-		IsDiskLow:      func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
-		TrustSoleVoter: len(s.nodes) == 1,
-		Health:         health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return s.formatVersion },
+		IsDiskLow:       func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
+		IsDiskExhausted: func() bool { return node.isDiskExhausted },
+		TrustSoleVoter:  len(s.nodes) == 1,
+		Health:          health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return s.formatVersion },
 		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
 	}
 	if s.wrapMachines != nil {

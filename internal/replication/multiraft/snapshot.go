@@ -200,7 +200,7 @@ func (r *replica) beginRestore(header snapshotHeader, body io.ReadCloser, done f
 	host := r.worker.host
 	r.handleReady()
 	switch {
-	case r.node == nil || !r.hasOpenMachine() && r.machineState != machineDamaged || r.needsReplay():
+	case r.node == nil || !r.hasOpenMachine() && r.machineState != machineDamaged:
 		return errors.New("replica cannot restore a snapshot now")
 	case header.term != r.term || r.leadership != nil:
 		return fmt.Errorf("expected a snapshot of term %d, actual %d", r.term, header.term)
@@ -219,10 +219,8 @@ func (r *replica) beginRestore(header snapshotHeader, body io.ReadCloser, done f
 	r.machineState = machineRestoring
 	r.publishStatus()
 	r.failReads(ErrNoLeader)
-	// The snapshot may reset the log, and the peers' history may begin after the last flush.
-	r.requestFlush()
-	r.closeMachine()
 	ctx, cancel := context.WithCancel(context.Background())
+	r.flushAndCloseMachine(ctx)
 	r.cancelRestore = func() {
 		cancel()
 		_ = body.Close()

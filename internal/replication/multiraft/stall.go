@@ -15,6 +15,8 @@ const stallTicks = ticksPerSecond / 4
 type stallState struct {
 	// stalledUntilTick is slowDiskMemoryTicks after the last stall.
 	stalledUntilTick int64
+	// exhaustedAt is since when Config.IsDiskExhausted has been true, or 0.
+	exhaustedAt timestamp
 	// pausedUntilTick is shortly after the last pause, and stutteringUntilTick after the last that closely followed
 	// another. Ticks count only while the process runs.
 	pausedUntilTick, stutteringUntilTick int64

@@ -71,6 +71,7 @@ func (w *worker) tick(at timestamp) {
 	if w.getOldestWriteTicks() >= stallTicks {
 		w.stalledUntilTick = w.tickCount + slowDiskMemoryTicks
 	}
+	w.updateExhaustedAt()
 	w.visitReplicas((*replica).tick)
 	w.sendTokenRequests()
 	if w.tickCount%truncationIntervalTicks == 0 {

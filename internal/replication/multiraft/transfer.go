@@ -57,7 +57,32 @@ func (h *Host) TransferLeaderships(ctx context.Context) error {
 
 func (r *replica) canTakeOver(p *peer) bool {
 	return p != nil && p.isCaughtUp && p.reply.flags&flagAvoidsLeadership == 0 && r.configuration.isVoter(p.id) &&
-		p.reply.configurationIndex >= r.configuration.entry.index
+		p.reply.configurationIndex >= r.configuration.entry.index && r.canElectSuccessor()
+}
+
+// canElectSuccessor reports whether a quorum can store its votes. Otherwise a transfer would leave the group
+// without a leader, whereas this one still confirms reads. Disks fill together, so a reply from before this node's did so proves nothing.
+func (r *replica) canElectSuccessor() bool {
+	w, voteCount := r.worker, 0
+	w.updateExhaustedAt()
+	if w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks {
+		voteCount++
+	}
+	for _, p := range r.leadership.peers {
+		if r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.reply.flags&flagCannotAppend == 0 && p.reply.heartbeatSentAt >= w.exhaustedAt {
+			voteCount++
+		}
+	}
+	return voteCount >= getQuorumSize(len(r.configuration.voters))
+}
+
+func (w *worker) updateExhaustedAt() {
+	isExhausted := w.host.config.IsDiskExhausted
+	if isExhausted == nil || !isExhausted() {
+		w.exhaustedAt = 0
+	} else if w.exhaustedAt == 0 {
+		w.exhaustedAt = w.now
+	}
 }
 
 func (r *replica) transferToPreferred(desired []NodeID) {

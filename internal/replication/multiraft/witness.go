@@ -34,8 +34,8 @@ const (
 	maxWitnessCount = 3
 	// announceTimeout is how long a stopping node waits for the answer of a peer.
 	announceTimeout = 500 * time.Millisecond
-	// jointStopInterval is how recently a peer must have announced its own stop not to count as down. When a cluster
-	// stops as a whole, any majority must be able to start again.
+	// jointStopInterval is how long before the start of a stop a peer may have announced its own without counting as down.
+	// When a cluster stops as a whole, any majority must be able to start again.
 	jointStopInterval = 10 * time.Second
 )
 
@@ -122,7 +122,7 @@ type witnessState struct {
 	mutex sync.Mutex // Guards the fields below.
 	// tokens keeps expired tokens too, so that a delayed announcement cannot renew one.
 	tokens      map[uint64]*witnessedToken
-	announcedAt map[NodeID]timestamp
+	announcedAt map[NodeID]time.Time
 
 	// claimed is the proof of the previous stop. Its witnesses leave it as they answer.
 	claimed   stopProof
@@ -131,14 +131,15 @@ type witnessState struct {
 	restartedGroups map[GroupID]replicaRecord
 
 	// silentPeers have not answered the announcement, and candidates have.
-	silentPeers []NodeID
-	candidates  []witness
-	onAnswered  func()
+	silentPeers   []NodeID
+	candidates    []witness
+	onAnswered    func()
+	stopStartedAt time.Time
 }
 
 func (s *witnessState) initialize(processID uint64, claimed stopProof, records map[GroupID]replicaRecord) {
 	s.processID, s.claimed, s.restartedGroups = processID, stopProof{claimed.token, slices.Clone(claimed.witnesses)}, records
-	s.tokens, s.announcedAt = map[uint64]*witnessedToken{}, map[NodeID]timestamp{}
+	s.tokens, s.announcedAt = map[uint64]*witnessedToken{}, map[NodeID]time.Time{}
 	s.isHeld.Store(claimed.token != 0)
 	s.isAsking.Store(claimed.token != 0)
 }
@@ -175,7 +176,7 @@ func (w *worker) handleTokenRequest(from NodeID, m *tokenRequest) {
 	token, now, reply := s.tokens[m.token], w.host.scheduler.getTime(), &tokenReply{token: m.token, senderID: s.processID}
 	switch {
 	case !m.isClaim:
-		s.announcedAt[from], s.tokens[m.token] = w.now, cmp.Or(token, &witnessedToken{announcedAt: now})
+		s.announcedAt[from], s.tokens[m.token] = now, cmp.Or(token, &witnessedToken{announcedAt: now})
 	case token == nil || token.hasExpired(now):
 		reply.claimantID = s.processID
 	case failpoint.IsActive("witness_confirms_twice"):
@@ -250,39 +251,51 @@ func (h *Host) describeWitnessWait() string {
 }
 
 // AnnounceStop prepares the proof that Close leaves for the next start. Every node must support format version 2.
-func (h *Host) AnnounceStop(ctx context.Context) {
+// startedAt is when the node began to stop.
+func (h *Host) AnnounceStop(ctx context.Context, startedAt time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
-	h.announceStop(cancel)
+	h.announceStop(startedAt, cancel)
 	<-ctx.Done()
 }
 
 // announceStop is step 1. It calls onAnswered if all peers answer.
-func (h *Host) announceStop(onAnswered func()) {
-	peers := map[NodeID]bool{}
+func (h *Host) announceStop(startedAt time.Time, onAnswered func()) {
+	peers, learners := map[NodeID]bool{}, map[NodeID]bool{}
 	for _, group := range h.ListGroups() {
 		for _, node := range group.GetMembers().Voters {
 			peers[node] = true
 		}
+		for _, node := range group.GetMembers().Learners {
+			learners[node] = true
+		}
 	}
 	delete(peers, h.config.NodeID)
+	delete(learners, h.config.NodeID)
 	if len(peers) == 0 {
 		onAnswered()
 	}
 	s := &h.witness
 	s.mutex.Lock()
-	s.silentPeers, s.onAnswered = slices.Sorted(maps.Keys(peers)), onAnswered
+	s.silentPeers, s.onAnswered, s.stopStartedAt = slices.Sorted(maps.Keys(peers)), onAnswered, startedAt
 	s.isAsking.Store(true)
 	s.mutex.Unlock()
-	h.workers[0].post(h.workers[0].sendTokenRequests)
+	w := h.workers[0]
+	w.post(func() {
+		w.sendTokenRequests()
+		// No restart needs a learner's answer, but the learner must not count this node as down.
+		for _, node := range slices.Sorted(maps.Keys(learners)) {
+			w.sendToNode(node, &tokenRequest{s.processID, s.processID, false})
+		}
+	})
 }
 
 // recordStop is step 2. The workers must have shut down.
 func (h *Host) recordStop() error {
-	s, now := &h.witness, h.getTimestamp()
+	s := &h.witness
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isDown := func(node NodeID) bool { return now-s.announcedAt[node] > timestamp(jointStopInterval) }
+	isDown := func(node NodeID) bool { return s.stopStartedAt.Sub(s.announcedAt[node]) > jointStopInterval }
 	if len(s.candidates) == 0 || !slices.ContainsFunc(s.silentPeers, isDown) || s.isHeld.Load() {
 		return nil
 	}

@@ -16,7 +16,7 @@ func (s *simulator) stopCleanly(id NodeID) {
 	if p == nil {
 		return
 	}
-	p.host.announceStop(func() {})
+	p.host.announceStop(p.getTime(), func() {})
 	s.runFor(announceTimeout)
 	if node.process != p {
 		return

@@ -1,0 +1,67 @@
+package multiraft
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// The stop of node 2 begins within jointStopInterval of node 3's, and ends after it.
+func TestSlowStopOfAClusterTakesNoWitnesses(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.stopCleanly(3)
+	s.runFor(jointStopInterval - announceTimeout - 200*time.Millisecond)
+	s.stopCleanly(2)
+	s.stopCleanly(1)
+	s.start(2)
+	s.start(3)
+	s.write(0, 3)
+}
+
+func (s *simulator) checkWritable() error {
+	if s.tryWrite(0, 10*time.Second) {
+		return nil
+	}
+	return errors.New("a live majority acknowledges no write: " + s.getStatus(2).StalledReason)
+}
+
+func TestMajorityServesAfterAPowerLossBesideADeadNode(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.kill(3)
+	s.cutPower(2)
+	s.start(2)
+	knownbug.ExpectFailure(t, "K10", s.checkWritable())
+}
+
+func TestMajorityServesWhileTheWitnessIsDown(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	stopBesideDeadNode(s)
+	s.kill(1)
+	s.start(2)
+	knownbug.ExpectFailure(t, "K11", s.checkWritable())
+}
+
+// Both clocks of node 1 stand still while the token expires on node 2, which then commits with node 3.
+func TestWitnessWithStoppedClocksDoesNotConfirmARestoredDisk(t *testing.T) {
+	shortenTokenLifetime(t)
+	s := newThreeReplicaSimulator(t, 3)
+	disk := stopBesideDeadNode(s)
+	pause, witnessNode := maxWitnessWait+5*time.Second, s.getNode(1)
+	s.isolate(1)
+	witnessNode.pausedUntil, witnessNode.clockOffset = s.now+pause, witnessNode.clockOffset-pause
+	s.start(2)
+	s.write(0, 3)
+	s.kill(3)
+	s.replaceDisk(2, disk)
+	s.runFor(witnessNode.pausedUntil - s.now)
+	s.heal()
+	s.reboot(2)
+	s.runFor(time.Second)
+	var violation error
+	if s.findReplica(2, 0).proof == proofComplete {
+		violation = errors.New("a disk that lacks acknowledged writes counts as current")
+	}
+	knownbug.ExpectFailure(t, "K4", violation)
+}

@@ -1,0 +1,50 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const exhaustionDuration = 10 * time.Second
+
+// exhaustDisk blocks a node's log for exhaustionDuration, and has it give its leaderships away.
+func (s *simulator) exhaustDisk(id NodeID) {
+	node := s.getNode(id)
+	node.isDiskExhausted, node.diskStalledUntil = true, s.now+exhaustionDuration
+	node.process.host.drainUntil.Store(int64(node.process.host.getTimestamp()) + int64(exhaustionDuration))
+	s.schedule(exhaustionDuration, func() { node.isDiskExhausted = false })
+}
+
+func TestLeaderKeepsServingReadsIfNoQuorumCanStoreVotes(t *testing.T) {
+	for name, injectFaults := range map[string]func(*simulator){
+		"two full disks":       func(s *simulator) { s.exhaustDisk(1); s.exhaustDisk(2) },
+		"full disk, dead node": func(s *simulator) { s.kill(2); s.exhaustDisk(1) },
+		"hung disk, dead node": func(s *simulator) {
+			s.kill(2)
+			s.runFor(time.Second)
+			s.getNode(1).diskStalledUntil = s.now + exhaustionDuration
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newThreeReplicaSimulator(t, 3)
+			s.runFor(time.Second)
+			injectFaults(s)
+			s.submitWrite(0, func() {})
+			s.runFor(exhaustionDuration - 2*time.Second)
+			readError := ErrNoLeader
+			s.submitRead(s.findReplica(3, 0), func(err error) { readError = err })
+			s.runFor(time.Second)
+			require.NoError(t, readError)
+			s.start(2)
+			s.verifyConvergence()
+		})
+	}
+}
+
+func TestLeaderWithTheOnlyFullDiskHandsOver(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.exhaustDisk(1)
+	require.Less(t, s.write(0, 1), time.Second)
+}
