@@ -113,14 +113,16 @@ func TestSimulationInFormatVersion2(t *testing.T) {
 	}
 }
 
-// restoreRecorder records the durable index that each snapshot replaces.
+// restoreRecorder records the durable index that a snapshot of group 0 replaces.
 type restoreRecorder struct {
 	*testFactory
 	durableIndex *uint64
 }
 
 func (f restoreRecorder) Restore(ctx context.Context, id GroupID, snapshot io.Reader) error {
-	*f.durableIndex = f.images[id].Index
+	if id == 0 {
+		*f.durableIndex = f.images[id].Index
+	}
 	return f.testFactory.Restore(ctx, id, snapshot)
 }
 

@@ -50,13 +50,16 @@ func TestWitnessWithStoppedClocksDoesNotConfirmARestoredDisk(t *testing.T) {
 	disk := stopBesideDeadNode(s)
 	pause, witnessNode := maxWitnessWait+5*time.Second, s.getNode(1)
 	s.isolate(1)
-	witnessNode.pausedUntil, witnessNode.clockOffset = s.now+pause, witnessNode.clockOffset-pause
+	witnessNode.pausedUntil = s.now + pause
+	s.schedule(pause, func() { witnessNode.clockOffset -= pause })
 	s.start(2)
 	s.write(0, 3)
 	s.kill(3)
 	s.replaceDisk(2, disk)
 	s.runFor(witnessNode.pausedUntil - s.now)
 	s.heal()
+	// With Raft messages, nodes 1 and 2 would go on to overwrite those writes, which ends the simulation.
+	s.dropMessage = func(m message) bool { return m.body.getKind() == kindRaft }
 	s.reboot(2)
 	s.runFor(time.Second)
 	var violation error
