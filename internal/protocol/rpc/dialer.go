@@ -50,7 +50,7 @@ func NewDialer(source net.IP) Dialer {
 		if err != nil {
 			return nil, err
 		}
-		ipAddresses, err := net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
+		ipAddresses, err := defaultHostCache.resolveHost(ctx, cmp.Or(host, "localhost"))
 		if err != nil {
 			return nil, err
 		}
