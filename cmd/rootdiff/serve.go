@@ -3,7 +3,9 @@ package main
 import (
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +31,10 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 			"    --zone a --join a1:7400,b1:7400,c1:7400 --cacert ca.crt --cert a1.crt --key a1.key",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// A node outlives the reader of its log, and its terminal.
+			signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+			// A crash must not exit with the runtime's 2, which supervisors take for a usage error and do not restart.
+			debug.SetTraceback("crash")
 			switch options := (&slog.HandlerOptions{Level: logLevel}); logFormat {
 			case "text":
 				config.Logger = slog.New(slog.NewTextHandler(server.NewLogWriter(os.Stderr), options))
