@@ -22,10 +22,15 @@ const (
 	isolationTimeout = 10 * time.Second
 )
 
+// hasRecentLeader is hasLeader with a bound on the age of its evidence, which no failed call corrects during a pause.
+func (a *Agent) hasRecentLeader() bool {
+	return a.hasLeader() && time.Since(*a.lastSyncedAt.Load()) < livenessTimeout
+}
+
 // HasMemberContact reports whether the metadata leader or, within isolationTimeout, any other member
 // has told this node its state. It is meaningful only while the cluster has tokens.
 func (a *Agent) HasMemberContact() bool {
-	if a.hasLeader() {
+	if a.hasRecentLeader() {
 		return true
 	}
 	lastContactAt := a.lastContactAt.Load()
@@ -41,7 +46,7 @@ func (a *Agent) runGossipLoop() {
 	for delay := time.Duration(0); wait.Sleep(a.ctx, delay); {
 		startedAt, state := time.Now(), a.getState()
 		switch {
-		case a.hasLeader():
+		case a.hasRecentLeader():
 			a.lastContactAt.Store(&startedAt)
 		case len(state.Tokens.GetRecords()) == 0:
 		case sourceID != 0:
@@ -111,7 +116,7 @@ func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
 			if response.Delta != nil {
 				a.publishState(mergeDelta(base, response.Delta))
 			}
-			a.lastContactAt.Store(new(time.Now()))
+			a.lastContactAt.Store(&sentAt)
 			a.tokenLease.recordAnswer(a.getState(), id, response.HasLeader, sentAt)
 			if response.HasLeader {
 				sourceID.Store(id)
@@ -123,7 +128,7 @@ func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
 }
 
 func (a *Agent) answerFetchState(request *peerpb.FetchStateRequest) (*peerpb.FetchStateResponse, error) {
-	response := &peerpb.FetchStateResponse{HasLeader: a.hasLeader()}
+	response := &peerpb.FetchStateResponse{HasLeader: a.hasRecentLeader()}
 	state := a.getState()
 	if getNode(state, request.NodeId).GetState() == nodeRemoved {
 		return nil, newRemovedError(request.NodeId)

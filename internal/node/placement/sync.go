@@ -46,7 +46,8 @@ func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse
 	}
 	a.confirmation.recordOffset(sentAt, response.ConfirmationOffsetMs)
 	if response.IsRecorded {
-		a.lastSyncedAt.Store(new(time.Now()))
+		a.lastSyncedAt.Store(&sentAt)
+		a.tokenLease.syncedAt.Store(&sentAt)
 		a.dropConsumerReports(request.Consumers)
 	}
 	for _, hint := range response.AddressHints {

@@ -54,8 +54,11 @@ func (a *Agent) LookupToken(secret string) (auth.Principal, bool) {
 	return principal, found
 }
 
-// HasCurrentTokens is false while LookupToken may miss a new token.
-func (a *Agent) HasCurrentTokens() bool { return a.hasLeader() }
+// HasCurrentTokens is false while LookupToken may miss a new token. The creation of one waits for this node for
+// distributionTimeout, so older evidence proves nothing.
+func (a *Agent) HasCurrentTokens() bool {
+	return a.hasLeader() && min(time.Since(*a.lastSyncedAt.Load()), time.Since(a.confirmation.getTime())) < distributionTimeout
+}
 
 func checkTokenRequest(request *rootdiffv1.CreateTokenRequest) error {
 	if !tokenNamePattern.MatchString(request.Name) {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// tokenLeaseDuration is how long a node accepts tokens after its start or the last confirmation of its state.
+	// tokenLeaseDuration is how long a node accepts tokens after the last confirmation of its state.
 	tokenLeaseDuration = 10 * time.Minute
 	// maxCycleRoundCount bounds the gossip rounds that ask every member once. The order is random, so two
 	// cycles must fit in the lease.
@@ -26,6 +26,8 @@ type tokenLease struct {
 	// answeredAt holds, by member ID, when the last answered request was sent.
 	answeredAt  map[uint32]time.Time
 	confirmedAt atomic.Pointer[time.Time]
+	// syncedAt is when this node sent the last heartbeat that the metadata leader recorded, or nil.
+	syncedAt atomic.Pointer[time.Time]
 }
 
 // recordAnswer notes that state covers what the member nodeID knew at sentAt, which never decreases.
@@ -34,7 +36,8 @@ func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, nodeID uint32, has
 	defer l.mutex.Unlock()
 	if hasLeader {
 		clear(l.answeredAt) // Earlier answers would move confirmedAt backward.
-		l.confirmedAt.Store(&sentAt)
+		// The member's own evidence is up to livenessTimeout old.
+		l.confirmedAt.Store(new(sentAt.Add(-livenessTimeout)))
 		return
 	}
 	if l.answeredAt == nil {
@@ -58,11 +61,11 @@ func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, nodeID uint32, has
 // CheckTokenLease returns unavailable once this node's tokens have been unconfirmed for tokenLeaseDuration.
 // It takes no lock.
 func (a *Agent) CheckTokenLease() error {
-	for _, confirmedAt := range []*time.Time{a.lastSyncedAt.Load(), a.tokenLease.confirmedAt.Load()} {
+	for _, confirmedAt := range []*time.Time{a.tokenLease.syncedAt.Load(), a.tokenLease.confirmedAt.Load()} {
 		if confirmedAt != nil && time.Since(*confirmedAt) < tokenLeaseDuration {
 			return nil
 		}
 	}
 	return apierror.New(apierror.Unavailable,
-		"this node has reached neither the metadata leader nor a majority of the nodes for %s, so it cannot tell whether the token was revoked", tokenLeaseDuration)
+		"this node has reached neither the metadata leader nor a majority of the nodes for %s or since its start, so it cannot tell whether the token was revoked", tokenLeaseDuration)
 }

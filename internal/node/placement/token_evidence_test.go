@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// startTokenCluster returns a node that is not the metadata leader, and the secret of the token "reader".
+func startTokenCluster(t *testing.T) (c *testCluster, follower *testNode, secret string) {
+	c = startCluster(t, 3, newSmallConfig())
+	created, err := c.nodes[0].getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "reader", Rights: []string{"read"}})
+	require.NoError(t, err)
+	return c, c.getFollower(), created.Secret
+}
+
+func TestRestartDoesNotRenewTokenLease(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, node, _ := startTokenCluster(t)
+		for _, other := range c.nodes {
+			other.stop()
+		}
+		node.start().waitUntilRunning()
+		require.ErrorIs(t, node.agent.CheckTokenLease(), apierror.Unavailable)
+		for _, other := range c.nodes {
+			if other != node {
+				other.start()
+			}
+		}
+		c.waitUntil("a lease", func() bool { return node.agent.CheckTokenLease() == nil })
+	})
+}
+
+func TestHeartbeatAnswerIsAsOldAsItsRequest(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, node, _ := startTokenCluster(t)
+		c.waitUntilSettled()
+		time.Sleep(livenessTimeout)
+		for range 100 {
+			time.Sleep(heartbeatInterval / 30)
+			require.GreaterOrEqual(t, node.agent.Stats().SyncAge, heartbeatInterval, "the leader holds each call for that long")
+			require.True(t, node.agent.HasCurrentTokens())
+		}
+	})
+}
+
+func TestEvidenceOfLeaderAgesWhileNodeDoesNotRun(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		_, node, _ := startTokenCluster(t)
+		leaderID := node.agent.leaderID.Load()
+		require.NotZero(t, leaderID)
+		node.stop()
+		node.agent.leaderID.Store(leaderID) // As in a paused process.
+
+		time.Sleep(distributionTimeout)
+		assert.False(t, node.agent.HasCurrentTokens())
+		time.Sleep(isolationTimeout)
+		assert.False(t, node.agent.HasMemberContact())
+		response, err := node.agent.answerFetchState(&peerpb.FetchStateRequest{NodeId: leaderID})
+		require.NoError(t, err)
+		assert.False(t, response.HasLeader, "the answer would renew another node's lease")
+	})
+}
+
+// The two failures exclude each other: a node cannot tell a dead metadata group from one that revokes tokens behind a partition.
+func TestKnownBugTokensOnCutOffNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, node, secret := startTokenCluster(t)
+		node.stop() // Its agent keeps its state, like that of a node that reaches only its shards' peers.
+		_, err := c.getMetadataLeader().getAdmin().RevokeToken(c.newContext(testTimeout), &rootdiffv1.RevokeTokenRequest{Name: "reader"})
+		require.NoError(t, err)
+		var violation error
+		if _, found := node.agent.LookupToken(secret); found && node.agent.CheckTokenLease() == nil {
+			violation = apierror.New(apierror.ConditionFailed, "the revoked token is accepted")
+		}
+		knownbug.ExpectFailure(t, "K8", violation)
+
+		for _, other := range c.listRunning() {
+			other.stop()
+		}
+		time.Sleep(tokenLeaseDuration)
+		knownbug.ExpectFailure(t, "K12", node.agent.CheckTokenLease())
+	})
+}
