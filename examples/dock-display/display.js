@@ -20,6 +20,7 @@ const prefix = `{${depot}}/parcels/`;
 
 const parcels = new ParcelList();
 const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
+let hasSnapshot = false;
 let pageIndex = 0;
 let lastInputTime = -Infinity;
 let isRenderScheduled = false;
@@ -29,8 +30,8 @@ let shownRows = new Map();
 const timeFormat = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 const dateTimeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
-/** @param {Date | undefined} time */
-const formatTime = (time) => (time ? (time.toDateString() === new Date().toDateString() ? timeFormat : dateTimeFormat).format(time) : "");
+/** @param {Date | string} time */
+const formatTime = (time) => (time instanceof Date ? (time.toDateString() === new Date().toDateString() ? timeFormat : dateTimeFormat).format(time) : time);
 
 /**
  * @param {Node} node
@@ -52,6 +53,19 @@ function createRow({ id, status, dock, destination }, isChanged) {
   return row;
 }
 
+/**
+ * Shrinks the text of cell until all of it shows, since IDs can differ in any character.
+ * @param {HTMLTableCellElement} cell
+ */
+function fitText(cell) {
+  cell.style.fontSize = "";
+  const text = document.createRange();
+  text.selectNodeContents(cell);
+  const availableWidth = cell.clientWidth - 2 * parseFloat(getComputedStyle(cell).paddingLeft) - 1;
+  // Glyph widths are rounded, so they do not scale in proportion.
+  for (let percent = 95; percent > 0 && text.getBoundingClientRect().width > availableWidth; percent -= 5) cell.style.fontSize = `${percent}%`;
+}
+
 function renderPage() {
   const table = getElement("parcels");
   const rowHeight = getElement("columns").getBoundingClientRect().height;
@@ -67,12 +81,15 @@ function renderPage() {
   for (const [parcel, row] of shownRows) if (!rows.has(parcel)) row.remove();
   for (const [index, [parcel, row]] of [...rows].entries()) {
     setText(row.cells[4], formatTime(parcel.updatedAt));
-    if (!row.isConnected) table.insertBefore(row, table.children[index] ?? null);
+    if (row.isConnected) continue;
+    table.insertBefore(row, table.children[index] ?? null);
+    fitText(row.cells[0]);
   }
   shownRows = rows;
 
   const total = `${parcels.size.toLocaleString()} ${parcels.size === 1 ? "parcel" : "parcels"}`;
   setText(getElement("summary"), searchInput.value.trim() ? `${matches.length.toLocaleString()} of ${total}` : total);
+  setText(getElement("empty"), hasSnapshot && parcels.size === 0 ? `No parcels under ${prefix}` : "");
   setText(getElement("page"), `Page ${pageIndex + 1} of ${pageCount}`);
 }
 
@@ -110,17 +127,25 @@ searchInput.value = defaultQuery;
 searchInput.addEventListener("input", () => selectPage(0));
 getElement("previous").addEventListener("click", () => selectPage(pageIndex - 1));
 getElement("next").addEventListener("click", () => selectPage(pageIndex + 1));
-addEventListener("keydown", ({ key }) => {
+addEventListener("keydown", ({ key, target, ctrlKey, metaKey }) => {
   if (key === "PageDown" || key === "ArrowDown") selectPage(pageIndex + 1);
   else if (key === "PageUp" || key === "ArrowUp") selectPage(pageIndex - 1);
-  else if (key.length === 1) searchInput.focus(); // A barcode scanner types without selecting the field.
-  else if (key === "Enter") searchInput.select(); // It ends with Enter, so the next scan replaces this one.
+  else if (target === searchInput) {
+    if (key === "Enter") searchInput.select(); // A scan ends with Enter or Tab, and the next one replaces it.
+  } else if (key.length === 1 && key !== " " && !ctrlKey && !metaKey) {
+    searchInput.focus(); // A barcode scanner types without selecting the field.
+    searchInput.select();
+  }
 });
-addEventListener("resize", scheduleRender);
+addEventListener("resize", () => {
+  for (const row of shownRows.values()) fitText(row.cells[0]);
+  scheduleRender();
+});
 addEventListener("hashchange", () => location.reload());
 setInterval(() => {
   if (performance.now() - lastInputTime < IDLE_TIMEOUT_MS) return;
   searchInput.value = defaultQuery;
+  searchInput.blur();
   pageIndex++;
   scheduleRender();
 }, PAGE_INTERVAL_MS);
@@ -135,6 +160,7 @@ if (settings.get("token") && !nodeURLs.every((url) => /^(https:|http:\/\/(localh
     prefix,
     onDiff(changes, isSnapshot) {
       parcels.applyDiff(changes, isSnapshot, prefix.length);
+      hasSnapshot = true;
       scheduleRender();
     },
     onStatus: renderStatus,

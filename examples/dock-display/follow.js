@@ -8,7 +8,7 @@
  * @property {string} token Empty for a cluster that needs none.
  * @property {string} prefix Must contain a complete {tag}, so that one shard and one cursor cover it.
  * @property {(changes: Change[], isSnapshot: boolean) => void} onDiff Receives whole diffs only.
- * @property {(staleReason: string) => void} onStatus Receives "" while the copy is current, and one text throughout an outage.
+ * @property {(staleReason: string) => void} onStatus Receives "" while the copy is current, and otherwise the known causes.
  */
 
 // Heartbeats come about twice a second.
@@ -18,6 +18,12 @@ const MIN_BACKOFF_MS = 200;
 const MAX_BACKOFF_MS = 3000;
 // A live stream is often one batch behind. Only a longer lag is reported.
 const MAX_LAG_MS = 1000;
+// A new stream replaces a longer queue of batches with one net diff.
+const MAX_QUEUE_DELAY_MS = 5000;
+// The node's clock may run this much slower than the browser's.
+const MAX_CLOCK_DRIFT = 0.001;
+const LAG_REASON = "updates arrive late";
+const UNREACHABLE_REASON = "no answer; check that the node runs, that this is its HTTP port, and that this browser trusts the cluster's CA";
 const OUTAGE_REASON = "waiting for the cluster";
 const SETUP_ERROR_CODES = ["unauthenticated", "permission_denied", "invalid_argument"];
 
@@ -27,18 +33,52 @@ class SetupError extends Error {}
 /** @param {{code: string, message: string}} body */
 const createError = ({ code, message }) => new (SETUP_ERROR_CODES.includes(code) ? SetupError : Error)(message);
 
-/**
- * @param {Response} response
- * @param {string} nodeURL
- */
-async function checkResponse(response, nodeURL) {
+/** @param {Response} response */
+async function checkResponse(response) {
   const contentType = response.headers.get("Content-Type") ?? "";
   if (response.ok && contentType.startsWith("text/event-stream")) return;
   const body = contentType.startsWith("application/json") ? await response.json() : {};
   if (body?.code && body.code !== "not_found") throw createError(body);
   // A proxy in front of a stopped node answers 502 or 503.
-  throw new (response.status >= 500 ? Error : SetupError)(`${nodeURL} is not the HTTP address of a rootdiff node (status ${response.status})`);
+  throw new (response.status >= 500 ? Error : SetupError)(`this is not the HTTP address of a rootdiff node (status ${response.status})`);
 }
+
+/**
+ * Names the cause of a failed fetch, which the browser hides. A request without CORS fails only if nothing answers.
+ * @param {string} nodeURL
+ */
+const diagnoseNode = (nodeURL) =>
+  fetch(nodeURL, { mode: "no-cors", cache: "no-store", signal: AbortSignal.timeout(SILENCE_TIMEOUT_MS) }).then(
+    () => `the node needs --allow-origin ${location.origin}`,
+    () => UNREACHABLE_REASON,
+  );
+
+/** Measures for how long a stream's heartbeats were queued between the node and the page. */
+class StreamClock {
+  #sentTime = performance.now();
+  #elapsedMs = 0;
+  delayMs = 0;
+
+  /** @param {number | undefined} elapsedMs Undefined from a node of an earlier release. */
+  recordHeartbeat(elapsedMs) {
+    const now = performance.now();
+    const intervalMs = (elapsedMs ?? Infinity) - this.#elapsedMs;
+    this.#sentTime = Math.min(now, this.#sentTime + intervalMs * (1 + MAX_CLOCK_DRIFT));
+    this.#elapsedMs = elapsedMs ?? 0;
+    this.delayMs = now - this.#sentTime;
+  }
+
+  get isLagging() {
+    return this.delayMs > MAX_LAG_MS || performance.now() - this.#sentTime > SILENCE_TIMEOUT_MS;
+  }
+}
+
+/**
+ * Lists each problem once, after the nodes that have it.
+ * @param {Map<string, string>} problemsByURL
+ */
+const formatProblems = (problemsByURL) =>
+  [...new Set(problemsByURL.values())].map((problem) => `${[...problemsByURL.keys()].filter((url) => problemsByURL.get(url) === problem).join(", ")}: ${problem}`);
 
 /**
  * Yields the server-sent events of body. A truncated last event is discarded.
@@ -70,17 +110,34 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
   let pendingChanges = [];
   let backoffMs = MIN_BACKOFF_MS;
   let caughtUpTime = -Infinity;
-  // The first set-up error of an outage stays on display while other nodes are tried.
-  let setupReason = "";
+  // The first reason of an outage stays on display, and so do the set-up errors of nodes while others are tried.
+  let outageReason = "";
+  /** @type {Map<string, string>} */
+  const problemsByURL = new Map();
+
+  /** @param {boolean} isLagging */
+  function reportStatus(isLagging) {
+    if (!isLagging && performance.now() - caughtUpTime < MAX_LAG_MS) {
+      outageReason = "";
+      problemsByURL.clear();
+      return onStatus("");
+    }
+    outageReason ||= isLagging ? LAG_REASON : OUTAGE_REASON;
+    const isExplained = nodeURLs.every((url) => problemsByURL.has(url));
+    onStatus([...(isExplained ? [] : [outageReason]), ...formatProblems(problemsByURL)].join("; "));
+  }
 
   /** @param {Batch} batch */
   function applyBatch(batch) {
     if (batch.snapshot_begin) pendingChanges = [];
     for (const change of batch.changes) pendingChanges.push(change);
     cursor = batch.cursor;
-    if (batch.root) {
-      onDiff(pendingChanges, Boolean(batch.snapshot_end));
-      pendingChanges = [];
+    if (!batch.root) return;
+    try {
+      onDiff(pendingChanges.splice(0), Boolean(batch.snapshot_end));
+    } catch (error) {
+      cursor = ""; // The copy may hold a part of the diff, so only a snapshot can repair it.
+      throw new SetupError(`the page cannot apply an update (${error})`);
     }
   }
 
@@ -93,22 +150,31 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
     const query = new URLSearchParams({ prefix, allow_resnapshot: "true", ...(cursor && { cursor }) });
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
     const response = await fetch(`${nodeURL}/v1/follow?${query}`, { headers, signal, cache: "no-store" });
-    await checkResponse(response, nodeURL);
+    await checkResponse(response);
+    problemsByURL.delete(nodeURL);
+    const clock = new StreamClock();
+    const handleData = () => {
+      resetTimeout();
+      if (clock.isLagging) reportStatus(true); // One event can take long to arrive.
+    };
     let isCaughtUp = false;
     let staleHeartbeatCount = 0;
-    for await (const { type, data } of readEvents(/** @type {ReadableStream<BufferSource>} */ (response.body), resetTimeout)) {
+    for await (const { type, data } of readEvents(/** @type {ReadableStream<BufferSource>} */ (response.body), handleData)) {
       if (type === "error") throw createError(data);
-      if (type === "heartbeat") staleHeartbeatCount = data.stale_shards.length > 0 ? staleHeartbeatCount + 1 : 0;
+      if (type === "heartbeat") {
+        staleHeartbeatCount = data.stale_shards.length > 0 ? staleHeartbeatCount + 1 : 0;
+        clock.recordHeartbeat(data.elapsed_ms);
+      }
       if (type === "message") {
         applyBatch(data);
         isCaughtUp = Boolean(data.caught_up);
         backoffMs = MIN_BACKOFF_MS;
-        setupReason = "";
       }
       if (staleHeartbeatCount > MAX_STALE_HEARTBEAT_COUNT) throw new Error("the shard is unavailable");
       if (staleHeartbeatCount > 0) caughtUpTime = -Infinity;
       else if (isCaughtUp) caughtUpTime = performance.now();
-      onStatus(performance.now() - caughtUpTime < MAX_LAG_MS ? "" : setupReason || OUTAGE_REASON);
+      reportStatus(clock.isLagging);
+      if (clock.delayMs > MAX_QUEUE_DELAY_MS) throw new Error(`the stream is ${Math.round(clock.delayMs)} ms behind`);
     }
     throw new Error("the stream ended");
   }
@@ -123,13 +189,13 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
       timer = setTimeout(() => connection.abort(new Error(`no data for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
     };
     resetTimeout();
-    await readStream(nodeURL, connection.signal, resetTimeout).catch((error) => {
+    await readStream(nodeURL, connection.signal, resetTimeout).catch(async (error) => {
       console.warn(`${(connection.signal.reason ?? error).message} (${nodeURL})`);
-      if (error instanceof SetupError) setupReason ||= error.message;
-      // A browser does not tell a refused connection from an untrusted certificate or a missing --allow-origin.
-      const hint = cursor ? "" : "; if this lasts, check the node addresses, --allow-origin, and that this browser trusts the cluster's CA";
+      if (error instanceof SetupError) problemsByURL.set(nodeURL, error.message);
+      else if (!cursor && connection.signal.aborted) problemsByURL.set(nodeURL, UNREACHABLE_REASON);
+      else if (!cursor && error instanceof TypeError) problemsByURL.set(nodeURL, await diagnoseNode(nodeURL));
       caughtUpTime = -Infinity;
-      onStatus(setupReason || OUTAGE_REASON + hint);
+      reportStatus(false);
     });
     clearTimeout(timer);
     connection.abort();

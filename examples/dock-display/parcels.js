@@ -1,13 +1,31 @@
 // The page's copy of one depot's parcels. It has no DOM, so its cost does not depend on what is shown.
 
 /** @typedef {import("./follow.js").Change} Change */
-/** @typedef {{id: string, status: string, dock: string, destination: string, updatedAt: Date | undefined, searchText: string}} Parcel */
+/** @typedef {{id: string, status: string, dock: string, destination: string, updatedAt: Date | string, searchText: string}} Parcel */
 
 // More than a cell can show.
 const MAX_FIELD_LENGTH = 200;
 
+const ISO_TIME_PATTERN = /^\d{4}-\d\d-\d\d[T ]\d\d:\d\d/;
+
 /** @param {unknown} field */
-const formatField = (field) => (typeof field === "object" && field !== null ? JSON.stringify(field) : String(field ?? "")).slice(0, MAX_FIELD_LENGTH);
+function formatField(field) {
+  try {
+    return (typeof field === "object" && field !== null ? JSON.stringify(field) : String(field ?? "")).slice(0, MAX_FIELD_LENGTH);
+  } catch {
+    return "(nested too deeply)"; // JSON.stringify overflows the stack on values that JSON.parse accepts.
+  }
+}
+
+/**
+ * Accepts ISO 8601, and Unix time in seconds (10 digits) or milliseconds (13 digits). Anything else stays text.
+ * @param {string} text
+ */
+function parseTime(text) {
+  if (/^\d{10}(\.\d+)?$/.test(text)) return new Date(1000 * Number(text));
+  if (/^\d{13}(\.\d+)?$/.test(text)) return new Date(Number(text));
+  return ISO_TIME_PATTERN.test(text) && !Number.isNaN(Date.parse(text)) ? new Date(text) : text;
+}
 
 /**
  * A value that is not a JSON object becomes the status.
@@ -32,8 +50,7 @@ function parseFields(value) {
 function parseParcel(id, value) {
   const fields = parseFields(value);
   const [status, dock, destination] = [fields.status, fields.dock, fields.destination].map(formatField);
-  const time = typeof fields.updated_at === "string" || typeof fields.updated_at === "number" ? new Date(fields.updated_at) : undefined;
-  const updatedAt = time && !Number.isNaN(time.getTime()) ? time : undefined;
+  const updatedAt = parseTime(formatField(fields.updated_at));
   return { id: formatField(id), status, dock, destination, updatedAt, searchText: [id, status, dock, destination].join("\n").toLowerCase() };
 }
 

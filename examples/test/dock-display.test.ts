@@ -308,3 +308,133 @@ test("the page works over TLS, and names an untrusted CA and a server that is no
   await page.waitForSelector("#banner", { state: "hidden" });
   assert.deepEqual(await readRows(page), [["FW1", "loaded"]]);
 });
+
+test("behind a slow link the banner shows until the queued changes have arrived", async (context) => {
+  const { cluster, formatURL, writeParcels, waitUntilLive } = await startFixture(context);
+  // The proxy reads at full speed, so the node sees no back-pressure. While isSlow, it forwards 20 kB/s.
+  let isSlow = false;
+  const proxyURL = await startServer(context, (request, response) => {
+    const upstream = createRequest(`http://${cluster.liveNodes[0].http_address}${request.url}`, { method: request.method, headers: request.headers });
+    upstream.on("error", () => response.destroy()).end();
+    upstream.on("response", (body) => {
+      response.writeHead(body.statusCode!, body.headers);
+      let queue = Buffer.alloc(0);
+      body.on("error", () => {}).on("data", (chunk) => (queue = Buffer.concat([queue, chunk])));
+      const timer = setInterval(() => {
+        const chunk = queue.subarray(0, isSlow ? 1000 : undefined);
+        queue = queue.subarray(chunk.length);
+        if (chunk.length > 0) response.write(chunk);
+        else if (body.readableEnded) response.end();
+      }, 50);
+      response.on("close", () => (clearInterval(timer), upstream.destroy()));
+    });
+  });
+  await writeParcels(0, 10, "received");
+  const page = await openPage(context, formatURL([proxyURL]));
+  await waitUntilLive(page);
+
+  // Each batch is caught up and crosses the link in 0.25 s, and heartbeats keep arriving between them.
+  isSlow = true;
+  for (let index = 0; await page.isHidden("#banner"); index++) {
+    assert.ok(index < 100, "the page is live with 100 batches written, at about twice the link's rate");
+    await writeParcels(0, 1, `scan ${index}`, 4500);
+    await page.waitForTimeout(80);
+  }
+  isSlow = false;
+  await waitUntilLive(page);
+});
+
+test("the page handles odd values, scanners, keyboards, tablets and wrong settings", async (context) => {
+  const { cluster, formatURL, writeParcels } = await startFixture(context);
+  await writeParcels(0, 100, "received");
+  const page = await openPage(context, "about:blank");
+  const loadPage = async (url: string) => {
+    await page.goto("about:blank");
+    await page.goto(url);
+  };
+  const loadLivePage = async (search = "") => {
+    await loadPage(`${formatURL()}&search=${search}`);
+    await page.waitForSelector("#banner", { state: "hidden" });
+  };
+  const putValues = (values: Record<string, string>) => cluster.writeBatch(Object.entries(values).map(([id, value]) => ({ kind: "put", key: PREFIX + id, value })));
+
+  await context.test("a deeply nested value is one odd row", async (subtest) => {
+    subtest.after(() => cluster.writeBatch([{ kind: "delete", key: `${PREFIX}deep1` }]));
+    await loadLivePage("deep");
+    await putValues({ deep1: `{"status":${'{"0":'.repeat(50_000)}1${"}".repeat(50_001)}`, deep2: "loaded" });
+    await page.locator("#parcels tr", { hasText: "deep2" }).waitFor();
+    assert.equal((await readRows(page)).length, 2);
+  });
+
+  await context.test("a scan replaces the default search and the previous scan", async () => {
+    await loadLivePage("received");
+    for (const [index, terminator] of ["Enter", "Tab", "Tab"].entries()) {
+      await page.keyboard.type(`FW00000${index}`);
+      await page.keyboard.press(terminator);
+      assert.deepEqual(await readRows(page), [[`FW00000${index}`, "received"]]);
+    }
+  });
+
+  await context.test("a search matches every word in any field", async () => {
+    await putValues({ wordA: '{"dock":3}', wordB3: '{"dock":4}', wordC: '{"dock":4}' });
+    await loadLivePage("3+word");
+    assert.deepEqual((await readRows(page)).map(([id]) => id), ["wordA", "wordB3"]);
+  });
+
+  await context.test("Space presses a button, and a shortcut keeps the focus", async () => {
+    await loadLivePage();
+    await page.click("#next");
+    const previousText = await page.innerText("#page");
+    await page.keyboard.press("Space");
+    assert.notEqual(await page.innerText("#page"), previousText);
+    await page.keyboard.press("Control+c");
+    assert.equal(await page.locator("#next:focus").count(), 1);
+  });
+
+  await context.test("updated_at is the right time or its own text", async () => {
+    const times = [1_592_222_400, 1_592_222_400_000, "2020-06-15T12:00:00Z", "shift 2", 7];
+    await putValues(Object.fromEntries(times.map((time, index) => [`time${index}`, JSON.stringify({ updated_at: time })])));
+    await loadLivePage("time");
+    const texts = await page.locator("#parcels td:last-child").allTextContents();
+    assert.match(texts[2], /Jun 2020/);
+    assert.deepEqual(texts, [texts[2], texts[2], texts[2], "shift 2", "7"]);
+  });
+
+  await context.test("a long ID shows in full", async () => {
+    await putValues({ "00370123456789012345": "long", "JJD0000000000000000000000000000001": "long" });
+    await loadLivePage("long");
+    assert.deepEqual(await page.$$eval("#parcels td:first-child", (cells) => cells.map((cell) => cell.scrollWidth - cell.clientWidth)), [0, 0]);
+  });
+
+  await context.test("an upright tablet has large text and buttons", async () => {
+    await page.setViewportSize({ width: 768, height: 1024 });
+    await loadLivePage("FW");
+    await saveScreenshot(page, "tablet");
+    const getFontSize = (selector: string) => page.$eval(selector, (element) => parseFloat(getComputedStyle(element).fontSize));
+    const { width, height } = (await page.locator("#next").boundingBox())!;
+    const sizes = { row: await getFontSize("td"), heading: await getFontSize("th"), button: Math.min(width, height) };
+    assert.ok(sizes.row >= 20 && sizes.heading >= 16 && sizes.button >= 44, JSON.stringify(sizes));
+  });
+
+  await context.test("a depot without parcels names its prefix", async () => {
+    await loadPage(formatURL(undefined, "Oslo").replace(/&token=[^&]+/, ""));
+    await page.getByText("No parcels under {Oslo}/parcels/").waitFor();
+  });
+
+  await context.test("the banner names each wrong address beside a lost quorum", async (subtest) => {
+    const [node, ...pausedNodes] = cluster.liveNodes;
+    const nodeURL = `http://${node.http_address}`;
+    await loadPage(formatURL([`http://${node.grpc_address}`]));
+    await waitForBanner(page, new RegExp(`${node.grpc_address}: no answer.*HTTP port`));
+    const otherOrigin = await servePage(subtest);
+    await loadPage(`${otherOrigin}/${new URL(formatURL([nodeURL])).hash}`);
+    await waitForBanner(page, new RegExp(`${nodeURL}: the node needs --allow-origin ${otherOrigin}`));
+
+    const otherServer = await startServer(subtest, (_, response) =>
+      response.writeHead(200, { "Access-Control-Allow-Origin": "*", "Access-Control-Allow-Headers": "authorization" }).end());
+    for (const { pid } of pausedNodes) process.kill(pid, "SIGSTOP");
+    subtest.after(() => pausedNodes.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
+    await loadPage(formatURL([nodeURL, otherServer]));
+    await waitForBanner(page, new RegExp(`waiting for the cluster; ${otherServer}: this is not the HTTP address`));
+  });
+});
