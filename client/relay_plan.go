@@ -23,6 +23,8 @@ const (
 	maxRetryTicks = 3
 	// Hedges that reach a relay are spaced by a backoff, because a shard without a quorum is stale on all of them.
 	minHedgeTicks, maxHedgeTicks = 5, 80
+	// standbyHedgeTicks follows a hedge that stays open, since each relay gets at most one such stream.
+	standbyHedgeTicks = 2
 	// The delay before a return to the preferred relay spreads the moves of many clients.
 	minMoveTicks, maxMoveTicks = 60, 3000
 	// backoffResetTicks without a silent relay, or without a hedge, reset the respective count.
@@ -40,6 +42,8 @@ type relaySource struct {
 	// confirmed is the difference. A requested shard that is in neither is undecided, as on a relay that is starting.
 	delivered, stale, confirmed shardSet
 	hasFrame                    bool
+	// isStandby is true once the source has been kept although it confirms no needed shard.
+	isStandby bool
 	// isConnectionReused is true if the source began on an open connection.
 	isConnectionReused bool
 
@@ -65,6 +69,9 @@ type relayEffects interface {
 // better one confirms, and is closed if it confirms none of them while another is open. New sources come from
 // three causes: there is none; shards are stale on all (a hedge); or the preferred relay is not among them
 // (a move). The old source stays until the new one confirms, so neither a hedge nor a move delays a doorbell.
+//
+// The end of a fault must not wait for a backoff. So a hedge stays open, as a standby, while no source confirms its
+// shards, and a relay that has yet to answer does not keep the client from asking another.
 type relayPlanner struct {
 	effects relayEffects
 	random  *rand.Rand
@@ -81,8 +88,8 @@ type relayPlanner struct {
 	retry, hedge, move, silentRelay backoff
 	// blindHedgeTick is the earliest hedge for which nothing suggests that another relay does better.
 	blindHedgeTick int
-	// uncovered and listed are buffers.
-	uncovered, listed shardSet
+	// uncovered, listed and unconfirmed are buffers.
+	uncovered, listed, unconfirmed shardSet
 }
 
 // backoff counts recent events.
@@ -96,7 +103,7 @@ func (b *backoff) recordEvent(random *rand.Rand, tick, minTicks, maxTicks int) {
 
 func newRelayPlanner(effects relayEffects, seed uint64, shards shardSet) *relayPlanner {
 	return &relayPlanner{effects: effects, random: rand.New(rand.NewPCG(seed, 0)), seed: seed, shards: shards,
-		uncovered: slices.Clone(shards), listed: slices.Clone(shards)}
+		uncovered: slices.Clone(shards), listed: slices.Clone(shards), unconfirmed: slices.Clone(shards)}
 }
 
 // rankRelays returns the relays and then a few other nodes, each in the order that seed prefers. All clients
@@ -138,7 +145,27 @@ func (p *relayPlanner) getSilenceLimit(source *relaySource) int {
 	case source.isConnectionReused:
 		return relaySilenceTicks
 	}
-	return min(limit, maxNewConnectionSilenceTicks)
+	// Concurrent attempts wait longer, so that they dial no more often than one.
+	return min(limit, maxNewConnectionSilenceTicks) * p.countPendingSources()
+}
+
+// countPendingSources returns the number of sources without a frame.
+func (p *relayPlanner) countPendingSources() (count int) {
+	for _, source := range p.sources {
+		if !source.hasFrame {
+			count++
+		}
+	}
+	return count
+}
+
+// isAnswerAwaited reports whether a source may still confirm shards, so that no other is opened. A source without a
+// frame counts for relaySilenceTicks, or while a majority of the relays has been asked in vain.
+func (p *relayPlanner) isAnswerAwaited(shards shardSet) bool {
+	isMajorityPending := p.countPendingSources() > max(1, len(p.routing.relayIDs)/2)
+	return slices.ContainsFunc(p.sources, func(source *relaySource) bool {
+		return source.mayConfirm(shards) && (source.hasFrame || isMajorityPending || p.tick-source.openedTick < relaySilenceTicks)
+	})
 }
 
 // recordFrame follows an update of source.delivered and source.stale.
@@ -177,6 +204,9 @@ func (p *relayPlanner) markTried(relayID uint32) {
 // advanceTick must precede the planSources of each monitor tick.
 func (p *relayPlanner) advanceTick() {
 	p.tick++
+	if p.countPendingSources() > 1 {
+		p.silentRelay.lastTick = p.tick // The older one is silent.
+	}
 	for _, counter := range []*backoff{&p.hedge, &p.silentRelay} {
 		if p.tick-counter.lastTick >= backoffResetTicks {
 			counter.count = 0
@@ -204,7 +234,7 @@ func (p *relayPlanner) planSources(routing *routingTable) {
 		}
 		p.blindHedgeTick = p.tick + maxHedgeTicks - p.random.IntN(maxHedgeTicks/2)
 	case p.tick < p.retry.dueTick || hasLiveSource && p.tick < p.hedge.dueTick:
-	case slices.ContainsFunc(p.sources, func(source *relaySource) bool { return source.mayConfirm(needed) }):
+	case p.isAnswerAwaited(needed):
 	case !hasLiveSource:
 		p.openSource(p.takeCandidate(nil), needed)
 	default:
@@ -230,17 +260,41 @@ func (s *relaySource) isUndecided() bool {
 	return false
 }
 
+// mayRecoverFirst reports whether source may confirm a shard in p.unconfirmed before the other sources do: its
+// relay hosts the shard, or most shards are unconfirmed, as when the other relays are cut off.
+func (p *relayPlanner) mayRecoverFirst(source *relaySource) bool {
+	if !slices.Contains(p.routing.relayIDs, source.relayID) {
+		return false
+	}
+	for shard := range p.unconfirmed.iterateShards {
+		if slices.Contains(p.routing.getReplicas(shard), source.relayID) {
+			return true
+		}
+	}
+	return 2*p.unconfirmed.countShards() >= p.shards.countShards()
+}
+
 // reviseSources applies the rule to the open sources. It leaves the shards that none confirms in uncovered,
 // and those that one lists as stale in listed.
 func (p *relayPlanner) reviseSources() {
 	copy(p.uncovered, p.shards)
 	clear(p.listed)
+	copy(p.unconfirmed, p.shards)
+	for _, source := range p.sources {
+		p.unconfirmed.removeAll(source.confirmed)
+	}
 	for index := 0; index < len(p.sources); {
 		source := p.sources[index]
 		isUseful := source.confirmed.hasAny(p.uncovered)
 		isReplaceable := slices.ContainsFunc(p.sources, func(other *relaySource) bool {
 			return other != source && other.hasFrame && (!other.confirmed.isEmpty() || other.openedTick <= source.openedTick)
 		})
+		if !isUseful && isReplaceable && source.hasFrame && p.mayRecoverFirst(source) {
+			if !source.isStandby {
+				p.hedge.count, p.hedge.dueTick = max(0, p.hedge.count-1), p.tick+standbyHedgeTicks
+			}
+			source.isStandby, isReplaceable = true, false
+		}
 		if p.uncovered.isEmpty() || !isUseful && isReplaceable && !source.isUndecided() {
 			p.effects.stopStream(source)
 			p.sources = slices.Delete(p.sources, index, index+1)
