@@ -106,7 +106,7 @@ func startImportUndo(ctx context.Context, command *dataCommand, path string, opt
 	} else if err != nil {
 		return err
 	}
-	run := transfer.UndoRun{Command: fmt.Sprintf("import %q", path), IfAbsent: options.IfAbsent, Shards: roots}
+	run := transfer.UndoRun{Command: fmt.Sprintf("import %q --if-absent=%t", path, options.IfAbsent), IfAbsent: options.IfAbsent, Shards: roots}
 	if options.resume {
 		run.ResumedPath, err = filepath.Abs(path)
 		if err != nil {

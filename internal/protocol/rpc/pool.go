@@ -33,6 +33,12 @@ type pooledConnection struct {
 
 func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := c.dial(ctx, address)
+	// The kernel would keep sending the data of a closed socket, also after the process has exited. An abandoned
+	// write could then overwrite a later one, such as that of the restarted program.
+	tcpConnection, isTCP := connection.(*net.TCPConn)
+	if err == nil && isTCP {
+		_ = tcpConnection.SetLinger(0) // It fails only for a socket that is closed already.
+	}
 	if err == nil {
 		c.socket.Store(&connection)
 	}

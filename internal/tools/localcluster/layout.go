@@ -8,6 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -78,6 +81,10 @@ func newLayout(config Config) (layout, int, error) {
 	}
 	if replicaCount > nodeCount {
 		return layout{}, 0, fmt.Errorf("replica count %d exceeds node count %d", replicaCount, nodeCount)
+	}
+	// The directory keeps these counts, so they must not be ones that "cluster init" refuses.
+	if !slices.Contains([]int{1, 3, 5}, replicaCount) || config.ShardCount > wire.MaxShardCount {
+		return layout{}, 0, fmt.Errorf("replica count %d, shard count %d: expected 1, 3 or 5 replicas and at most %d shards", replicaCount, cmp.Or(config.ShardCount, defaultShardCount), wire.MaxShardCount)
 	}
 	return layout{Version: layoutVersion, ShardCount: cmp.Or(config.ShardCount, defaultShardCount), ReplicaCount: replicaCount, Proxies: config.Proxies}, nodeCount, nil
 }

@@ -176,7 +176,7 @@ func (l *csvLayout) checkNotHeader(row []string, line int64) error {
 		}
 	}
 	switch {
-	case len(matchedIndexes) > 1 || slices.Equal(row, l.names):
+	case len(matchedIndexes) > 1 || !mayFollowTitle && (l.countNames() == 1 || slices.Equal(row, l.names)):
 		return errors.New("the row repeats the header; remove it, or import the files one by one")
 	case mayFollowTitle:
 		return fmt.Errorf("both this line and line %d could be the CSV header; choose one with --header-line", l.headerLine)

@@ -29,6 +29,10 @@ const (
 // maxQueuedGroups bounds the issued groups behind the oldest unacknowledged one.
 const maxQueuedGroups = 2
 
+// checkpointInterval bounds the age of the last saved root of a shard at a write to it. An undo cannot restore a
+// value that another writer stored after that root.
+const checkpointInterval = time.Second
+
 const issuerCount = 4
 
 // ImportOptions configures Import.
@@ -82,6 +86,9 @@ type importer struct {
 	// group is not issued yet. entriesByShard holds its records, in file order.
 	group          *writeGroup
 	entriesByShard [][]*recordfile.Entry
+	// unsavedRoots holds the roots at listedAt of the shards that have not been written since.
+	unsavedRoots []client.ShardRoot
+	listedAt     time.Time
 }
 
 // Import writes the records of input. Those with the same key apply in file order. After an error,
@@ -127,7 +134,7 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 	})
 
 	writer := importer{store: store, option: option, ifAbsent: options.IfAbsent, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
-		entriesByShard: make([][]*recordfile.Entry, topology.ShardCount)}
+		entriesByShard: make([][]*recordfile.Entry, topology.ShardCount), listedAt: time.Now()}
 	readDone := make(chan struct{})
 	go func() {
 		defer close(issued)
@@ -206,6 +213,9 @@ func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
 	if i.ifAbsent {
 		i.skipRepeatedKeys(group)
 	}
+	if err := i.saveCheckpoint(ctx); err != nil {
+		return err
+	}
 	i.visitEntries(func(entry *recordfile.Entry) { i.undo.addRecord(recordIntent, entry.Key, entry.Value, false) })
 	if err := i.undo.syncRecords(); err != nil {
 		return err
@@ -218,6 +228,29 @@ func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
 		}
 	})
 	return nil
+}
+
+// saveCheckpoint enforces checkpointInterval for the shards of the current group.
+func (i *importer) saveCheckpoint(ctx context.Context) (err error) {
+	if i.undo != nil && time.Since(i.listedAt) >= checkpointInterval {
+		i.listedAt = time.Now()
+		i.unsavedRoots, err = i.store.ListShards(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	var shards []ShardCursor
+	i.unsavedRoots = slices.DeleteFunc(i.unsavedRoots, func(root client.ShardRoot) bool {
+		isWritten := int(root.Shard) < len(i.entriesByShard) && len(i.entriesByShard[root.Shard]) > 0
+		if isWritten {
+			shards = append(shards, ShardCursor{Shard: root.Shard, Cursor: root.Cursor})
+		}
+		return isWritten
+	})
+	if len(shards) == 0 {
+		return nil
+	}
+	return i.undo.addCheckpoint(shards)
 }
 
 // skipRepeatedKeys keeps only the first record of each key in the current group.

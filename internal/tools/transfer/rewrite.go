@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,14 +20,11 @@ const rewriteShardConcurrency = 16
 // Rewrite derives one write from each selected change of some diffs. The diffs have fixed ends, so Visit
 // and Apply see the same changes.
 type Rewrite struct {
-	store *client.Client
-	// stages apply in order, since several may write one key.
-	stages []rewriteStage
-}
-
-type rewriteStage struct {
+	store        *client.Client
 	diffs        []client.DiffOptions
 	getOperation func(*client.Change) (client.Operation, selection)
+	// findOverrides, if set, returns writes by key that take the place of those derived from a diff. A nil one is no write.
+	findOverrides func(context.Context, client.DiffOptions) (map[string]*client.Operation, error)
 }
 
 // selection says whether a change leads to a write.
@@ -41,13 +39,13 @@ const (
 
 // NewPrefixDeletion deletes the keys that have prefix at roots, unless they have changed since: an undo could not restore such a change.
 func NewPrefixDeletion(store *client.Client, roots []ShardCursor, prefix []byte) *Rewrite {
-	stage := rewriteStage{getOperation: func(change *client.Change) (client.Operation, selection) {
+	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) (client.Operation, selection) {
 		return client.Operation{Kind: client.OperationDelete, Key: change.Key, Condition: client.ConditionValueHash, ValueHash: tree.HashValue(change.Value)}, changeSelected
 	}}
 	for _, root := range roots {
-		stage.diffs = append(stage.diffs, client.DiffOptions{Shard: root.Shard, To: root.Cursor, Prefixes: [][]byte{prefix}})
+		rewrite.diffs = append(rewrite.diffs, client.DiffOptions{Shard: root.Shard, To: root.Cursor, Prefixes: [][]byte{prefix}})
 	}
-	return &Rewrite{store, []rewriteStage{stage}}
+	return rewrite
 }
 
 // operationVisitor receives the writes of one page. Their bytes are valid until it returns.
@@ -55,39 +53,54 @@ type operationVisitor = func(context.Context, []client.Operation) error
 
 // Visit calls visit, concurrently, with the writes that Apply would make. Their bytes are valid until it returns.
 func (r *Rewrite) Visit(ctx context.Context, visit operationVisitor) error {
-	for _, stage := range r.stages {
-		if err := r.visitStage(ctx, stage, func(client.DiffOptions) operationVisitor { return visit }, func([]byte) {}); err != nil {
+	return r.visitShards(ctx, func(client.DiffOptions) operationVisitor { return visit }, func([]byte) {})
+}
+
+// visitShards gives each result of newVisitor the writes of one shard in key order.
+func (r *Rewrite) visitShards(ctx context.Context, newVisitor func(client.DiffOptions) operationVisitor, onUnrestorable func(key []byte)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(rewriteShardConcurrency)
+	for _, options := range r.diffs {
+		options.ReuseBytes = true
+		group.Go(func() error { return r.visitShard(ctx, options, newVisitor, onUnrestorable) })
+	}
+	return group.Wait()
+}
+
+func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, newVisitor func(client.DiffOptions) operationVisitor, onUnrestorable func(key []byte)) (err error) {
+	var overrides map[string]*client.Operation
+	if r.findOverrides != nil {
+		overrides, err = r.findOverrides(ctx, options)
+		if err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func (r *Rewrite) visitStage(ctx context.Context, stage rewriteStage, newVisitor func(client.DiffOptions) operationVisitor, onUnrestorable func(key []byte)) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(rewriteShardConcurrency)
-	for _, options := range stage.diffs {
-		options.ReuseBytes = true
-		group.Go(func() error {
-			var operations []client.Operation
-			visit := newVisitor(options)
-			return r.store.Diff(ctx, options, func(page client.Page) error {
-				operations = operations[:0]
-				for index := range page.Changes {
-					operation, selected := stage.getOperation(&page.Changes[index])
-					switch selected {
-					case changeSelected:
-						operations = append(operations, operation)
-					case changeUnrestorable:
-						onUnrestorable(operation.Key)
-					case changeIgnored:
-					}
-				}
-				return visit(ctx, operations)
-			})
-		})
+	var operations []client.Operation
+	for _, operation := range overrides {
+		if operation != nil {
+			operations = append(operations, *operation)
+		}
 	}
-	return group.Wait()
+	slices.SortFunc(operations, func(left, right client.Operation) int { return bytes.Compare(left.Key, right.Key) })
+	if err := newVisitor(options)(ctx, operations); err != nil {
+		return err
+	}
+	visit := newVisitor(options)
+	return r.store.Diff(ctx, options, func(page client.Page) error {
+		operations = operations[:0]
+		for index := range page.Changes {
+			operation, selected := r.getOperation(&page.Changes[index])
+			_, isOverridden := overrides[string(operation.Key)]
+			switch {
+			case isOverridden:
+			case selected == changeSelected:
+				operations = append(operations, operation)
+			case selected == changeUnrestorable:
+				onUnrestorable(operation.Key)
+			}
+		}
+		return visit(ctx, operations)
+	})
 }
 
 // RewriteOptions configures Rewrite.Apply.
@@ -114,30 +127,26 @@ type RewriteResult struct {
 func (r *Rewrite) Apply(ctx context.Context, options RewriteOptions) (RewriteResult, error) {
 	writer := rewriteWriter{store: r.store, undo: options.Undo}
 	limiter := newLimiter(options.RecordsPerSecond)
-	var err error
-	for stageIndex := 0; stageIndex < len(r.stages) && err == nil; stageIndex++ {
-		err = r.visitStage(ctx, r.stages[stageIndex], func(diff client.DiffOptions) operationVisitor {
-			tracker := newChangeTracker(r.store, diff, options.StartRoots)
-			return func(ctx context.Context, operations []client.Operation) error {
-				for chunk := range slices.Chunk(operations, limiter.Burst()) {
-					unchanged, err := chunk, limiter.WaitN(ctx, len(chunk))
-					// A later stage must accept the keys that an earlier one has changed back.
-					if err == nil && stageIndex == 0 {
-						unchanged, err = tracker.removeChanged(ctx, chunk)
-					}
-					if err != nil {
-						return err
-					}
-					writer.skippedCount.Add(int64(len(chunk) - len(unchanged)))
-					if err := writer.writeChunk(ctx, unchanged); err != nil {
-						return err
-					}
-					options.OnProgress(len(chunk))
+	err := r.visitShards(ctx, func(diff client.DiffOptions) operationVisitor {
+		tracker := newChangeTracker(r.store, diff, options.StartRoots)
+		return func(ctx context.Context, operations []client.Operation) error {
+			for chunk := range slices.Chunk(operations, limiter.Burst()) {
+				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
+					return err
 				}
-				return nil
+				unchanged, err := tracker.removeChanged(ctx, chunk)
+				if err != nil {
+					return err
+				}
+				writer.skippedCount.Add(int64(len(chunk) - len(unchanged)))
+				if err := writer.writeChunk(ctx, unchanged); err != nil {
+					return err
+				}
+				options.OnProgress(len(chunk))
 			}
-		}, options.OnUnrestorable)
-	}
+			return nil
+		}
+	}, options.OnUnrestorable)
 	if err != nil {
 		err = markPartialFailure(cmp.Or(context.Cause(ctx), err), writer.hasWritten.Load())
 	}
@@ -165,6 +174,7 @@ func (w *rewriteWriter) writeChunk(ctx context.Context, operations []client.Oper
 			defer pending.Done()
 			if mayHaveChanged(result, err) {
 				w.hasWritten.Store(true)
+				w.undo.addRecord(recordUnknown, operations[index].Key, nil, false)
 			} else {
 				w.undo.addOperationRecord(recordNotApplied, &operations[index])
 			}

@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"bytes"
+	"context"
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -8,49 +10,100 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// NewUndo reverts the changes under prefixes from the roots of file to endRoots; if file has fingerprints, only those among
-// them. It reverts the last run first, and each write is conditional on the key's state at the end of its run.
+// NewUndo reverts the changes under prefixes from the roots of file to endRoots; if file has fingerprints,
+// only those among them. Each write is conditional on the key's state at endRoots.
 func NewUndo(store *client.Client, file *UndoFile, endRoots []ShardCursor, prefixes [][]byte) (*Rewrite, error) {
-	rewrite := &Rewrite{store: store}
-	for _, run := range slices.Backward(file.Runs) {
-		if !slices.EqualFunc(run.Shards, endRoots, func(start, end ShardCursor) bool { return start.Shard == end.Shard }) {
-			return nil, apierror.New(apierror.InvalidArgument, "the earlier roots list %d shards and the later ones %d, expected the same shards in the same order", len(run.Shards), len(endRoots))
-		}
-		stage := rewriteStage{getOperation: func(change *client.Change) (client.Operation, selection) {
-			return invertChange(change, run), file.selectChange(change, run)
-		}}
-		for index, start := range run.Shards {
-			stage.diffs = append(stage.diffs, client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: endRoots[index].Cursor, Prefixes: prefixes, OldValues: true})
-		}
-		rewrite.stages, endRoots = append(rewrite.stages, stage), run.Shards
+	startRoots := file.Runs[0].Shards
+	if !slices.EqualFunc(startRoots, endRoots, func(start, end ShardCursor) bool { return start.Shard == end.Shard }) {
+		return nil, apierror.New(apierror.InvalidArgument, "the earlier roots list %d shards and the later ones %d, expected the same shards in the same order", len(startRoots), len(endRoots))
+	}
+	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) (client.Operation, selection) {
+		return invertChange(change, file.hasOutcome(change.Key, recordCreated)), file.selectChange(change)
+	}, findOverrides: func(ctx context.Context, diff client.DiffOptions) (map[string]*client.Operation, error) {
+		return file.findOverwrittenChanges(ctx, store, diff)
+	}}
+	for index, start := range startRoots {
+		rewrite.diffs = append(rewrite.diffs, client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: endRoots[index].Cursor, Prefixes: prefixes, OldValues: true})
 	}
 	return rewrite, nil
 }
 
-func (f *UndoFile) selectChange(change *client.Change, run *UndoRun) selection {
+func (f *UndoFile) selectChange(change *client.Change) selection {
+	isAdded := change.Kind == client.ChangeAdd
 	switch {
 	case !f.HasFingerprints():
 		return changeSelected
 	case !f.containsWrite(change):
 		return changeIgnored
-	case run.hasOutcome(recordCreated, change.Key):
+	case f.hasOutcome(change.Key, recordCreated):
 		return changeSelected
-	case run.IfAbsent && change.Kind != client.ChangeAdd:
+	case f.Runs[0].IfAbsent && !isAdded:
 		return changeIgnored
-	case change.Kind == client.ChangeAdd && run.hasOutcome(recordReplaced, change.Key) && !run.hasOutcome(recordUnknown, change.Key):
+	case isAdded && f.unsettledCount == 0 && f.hasOutcome(change.Key, recordReplaced) && !f.hasOutcome(change.Key, recordUnknown):
 		return changeUnrestorable
 	}
 	return changeSelected
 }
 
-func invertChange(change *client.Change, run *UndoRun) client.Operation {
+// invertChange deletes a key that the command created, even if the earlier root has it: another writer deleted it in between.
+func invertChange(change *client.Change, isCreated bool) client.Operation {
 	operation := client.Operation{Kind: client.OperationPut, Key: change.Key, Value: change.OldValue, Condition: client.ConditionAbsent}
 	if change.Kind != client.ChangeDelete {
 		operation.Condition, operation.ValueHash = client.ConditionValueHash, tree.HashValue(change.Value)
 	}
-	// A run creates a key of its starting root only if another writer has deleted it, and that deletion is kept.
-	if change.Kind == client.ChangeAdd || run.hasOutcome(recordCreated, change.Key) {
+	if change.Kind == client.ChangeAdd || isCreated {
 		operation.Kind, operation.Value = client.OperationDelete, nil
 	}
 	return operation
+}
+
+// findOverwrittenChanges reads diff in steps, from one saved root to the next. For each key that another writer changed and
+// the command then overwrote, it returns the write that restores that change, or nil if the key has changed again.
+func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Client, diff client.DiffOptions) (map[string]*client.Operation, error) {
+	targets := f.listCursorsBefore(diff.Shard, diff.To)
+	if len(targets) == 0 {
+		return nil, nil
+	}
+	foreignChanges, overrides := map[string]client.Change{}, map[string]*client.Operation{}
+	visitChange := func(change *client.Change) {
+		key := string(change.Key)
+		foreign, hasForeignChange := foreignChanges[key]
+		isOwn := f.containsWrite(change)
+		switch {
+		case isOwn && hasForeignChange:
+			isCreated := f.hasOutcome(change.Key, recordCreated) && !f.hasOutcome(change.Key, recordReplaced, recordUnknown)
+			overrides[key] = new(invertChange(&client.Change{Kind: change.Kind, Key: []byte(key), Value: change.Value, OldValue: foreign.Value},
+				isCreated || foreign.Kind == client.ChangeDelete))
+		case !isOwn && f.mayHaveWritten(change.Key):
+			foreignChanges[key], overrides[key] = client.Change{Kind: change.Kind, Value: bytes.Clone(change.Value)}, nil
+		}
+	}
+	diff.OldValues = false
+	for _, target := range append(targets, diff.To) {
+		diff.To = target
+		err := store.Diff(ctx, diff, func(page client.Page) error {
+			for index := range page.Changes {
+				visitChange(&page.Changes[index])
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		diff.From = target
+	}
+	return overrides, nil
+}
+
+func (f *UndoFile) mayHaveWritten(key []byte) bool {
+	return f.hasOutcome(key, recordCreated, recordReplaced, recordUnknown) || f.containsWrite(&client.Change{Kind: client.ChangeDelete, Key: key})
+}
+
+// listCursorsBefore returns the saved roots of shard after its starting root and before end.
+func (f *UndoFile) listCursorsBefore(shard uint32, end client.Cursor) []client.Cursor {
+	endInfo, _ := client.ParseCursor(end) // A bare root has no position, so nothing precedes it.
+	return slices.DeleteFunc(slices.Clone(f.laterCursors[shard]), func(cursor client.Cursor) bool {
+		info, _ := client.ParseCursor(cursor) // The diff reports a malformed cursor.
+		return info.Position.Compare(endInfo.Position) >= 0
+	})
 }

@@ -24,20 +24,20 @@ const (
 	// recordIntent precedes a write, and recordNotApplied cancels one intent. Both identify the key with its new state.
 	recordIntent     recordKind = 'i'
 	recordNotApplied recordKind = 'n'
-	// The other outcomes of an import's write identify the key with an empty value.
+	// The other outcomes of a write identify the key with an empty value. With recordUnknown, it may have existed before.
 	recordCreated  recordKind = 'c'
 	recordReplaced recordKind = 'r'
 	recordUnknown  recordKind = 'u'
 	// recordFinished ends the file of a command that succeeded.
 	recordFinished recordKind = 'f'
-	// recordHeader is the first byte of the JSON line that starts a run.
+	// recordHeader is the first byte of the JSON line of an UndoRun or a checkpoint.
 	recordHeader recordKind = '{'
 )
 
 // ShardCursor names one shard's root. The response of /v1/shards and the summary of an export have the same fields.
 type ShardCursor struct {
 	Shard  uint32        `json:"shard"`
-	Root   string        `json:"root"`
+	Root   string        `json:"root,omitempty"`
 	Cursor client.Cursor `json:"cursor"`
 }
 
@@ -83,13 +83,11 @@ type UndoRun struct {
 	IfAbsent bool `json:"if_absent,omitempty"`
 	// Shards holds the roots before the run's first write.
 	Shards []ShardCursor `json:"shards"`
-
-	sortedOutcomes map[recordKind][]fingerprint
 }
 
-func (r *UndoRun) hasOutcome(kind recordKind, key []byte) bool {
-	sorted := r.sortedOutcomes[kind]
-	return len(sorted) > 0 && countFingerprints(sorted, computeFingerprint(key, nil, false)) > 0
+// checkpoint is a line with later roots of some shards.
+type checkpoint struct {
+	Shards []ShardCursor `json:"shards"`
 }
 
 // UndoFile holds the runs of a bulk write: for each, one line of JSON and then records of its writes. Their
@@ -100,13 +98,23 @@ type UndoFile struct {
 
 	version                         int
 	sortedIntents, sortedNotApplied []fingerprint
-	isFinished                      bool
+	sortedOutcomes                  map[recordKind][]fingerprint
+	// laterCursors holds each shard's roots in the checkpoints and in the runs after the first.
+	laterCursors map[uint32][]client.Cursor
+	// unsettledCount counts the intents without an outcome.
+	unsettledCount int
+	isFinished     bool
 	// validBytes is the offset after the last complete record.
 	validBytes int64
 }
 
 // HasFingerprints is false for a plain list of roots.
 func (f *UndoFile) HasFingerprints() bool { return f.version != 0 }
+
+func (f *UndoFile) hasOutcome(key []byte, kinds ...recordKind) bool {
+	target := computeFingerprint(key, nil, false)
+	return slices.ContainsFunc(kinds, func(kind recordKind) bool { return countFingerprints(f.sortedOutcomes[kind], target) > 0 })
+}
 
 // containsWrite covers all runs, since a write of an interrupted run can apply after the next one has started.
 func (f *UndoFile) containsWrite(change *client.Change) bool {
@@ -127,7 +135,8 @@ func ReadUndoFile(input io.ReadSeeker) (*UndoFile, error) {
 	if err := decoder.Decode(&header); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "expected an undo file or a JSON list of roots: %v", err)
 	}
-	file := &UndoFile{version: header.Version, validBytes: decoder.InputOffset() + int64(len("\n"))}
+	file := &UndoFile{version: header.Version, validBytes: decoder.InputOffset() + int64(len("\n")),
+		sortedOutcomes: map[recordKind][]fingerprint{}, laterCursors: map[uint32][]client.Cursor{}}
 	switch {
 	case file.addRun(&header.UndoRun) != nil:
 		return nil, apierror.New(apierror.InvalidArgument, `expected a list "shards" with a "cursor" in each entry`)
@@ -148,11 +157,11 @@ func ReadUndoFile(input io.ReadSeeker) (*UndoFile, error) {
 	}
 	slices.SortFunc(file.sortedIntents, compareFingerprints)
 	slices.SortFunc(file.sortedNotApplied, compareFingerprints)
-	for _, run := range file.Runs {
-		for _, outcomes := range run.sortedOutcomes {
-			slices.SortFunc(outcomes, compareFingerprints)
-		}
+	for _, outcomes := range file.sortedOutcomes {
+		slices.SortFunc(outcomes, compareFingerprints)
+		file.unsettledCount -= len(outcomes)
 	}
+	file.unsettledCount += len(file.sortedIntents) - len(file.sortedNotApplied)
 	return file, nil
 }
 
@@ -160,8 +169,15 @@ func (f *UndoFile) addRun(run *UndoRun) error {
 	if len(run.Shards) == 0 || slices.ContainsFunc(run.Shards, func(shard ShardCursor) bool { return shard.Cursor == "" }) {
 		return errInvalidRecord
 	}
-	run.sortedOutcomes = map[recordKind][]fingerprint{}
-	f.Runs = append(f.Runs, run)
+	if len(f.Runs) > 0 {
+		for _, shard := range run.Shards {
+			f.laterCursors[shard.Shard] = append(f.laterCursors[shard.Shard], shard.Cursor)
+		}
+	}
+	isCheckpoint := len(f.Runs) > 0 && run.Command == ""
+	if !isCheckpoint {
+		f.Runs = append(f.Runs, run)
+	}
 	return nil
 }
 
@@ -186,8 +202,7 @@ func (f *UndoFile) readRecord(reader *bufio.Reader) error {
 	case recordNotApplied:
 		f.sortedNotApplied = append(f.sortedNotApplied, digest)
 	case recordCreated, recordReplaced, recordUnknown:
-		outcomes := f.Runs[len(f.Runs)-1].sortedOutcomes
-		outcomes[kind] = append(outcomes[kind], digest)
+		f.sortedOutcomes[kind] = append(f.sortedOutcomes[kind], digest)
 	case recordFinished:
 		f.isFinished = true
 	default:

@@ -87,6 +87,14 @@ func (w *UndoWriter) addOperationRecord(kind recordKind, operation *client.Opera
 	w.addRecord(kind, operation.Key, operation.Value, operation.Kind == client.OperationDelete)
 }
 
+func (w *UndoWriter) addCheckpoint(shards []ShardCursor) error {
+	line, err := json.Marshal(checkpoint{shards})
+	w.bufferMutex.Lock()
+	defer w.bufferMutex.Unlock()
+	w.buffer = append(append(w.buffer, line...), '\n')
+	return err
+}
+
 // syncRecords returns once every record that was added before the call is durable.
 func (w *UndoWriter) syncRecords() error {
 	if w == nil {

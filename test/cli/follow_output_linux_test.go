@@ -1,0 +1,79 @@
+package cli_test
+
+import (
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// startWithOutput starts a command that writes to output, and closes this process's copy of it.
+func (s shell) startWithOutput(output *os.File, arguments ...string) *stream {
+	command := s.newCommand(arguments...)
+	command.Stdout = output
+	require.NoError(s, command.Start())
+	require.NoError(s, output.Close())
+	return &stream{shell: s, command: command}
+}
+
+// startWithStalledReader returns once the command has written to a pipe that nobody reads.
+func (s shell) startWithStalledReader(arguments ...string) *stream {
+	reader, writer, err := os.Pipe()
+	require.NoError(s, err)
+	s.Cleanup(func() { _ = reader.Close() })
+	process := s.startWithOutput(writer, arguments...)
+	s.waitUntil(func() bool {
+		unreadBytes, _ := unix.IoctlGetUint32(int(reader.Fd()), unix.TIOCINQ)
+		return unreadBytes > 0
+	})
+	return process
+}
+
+func TestFollowGroupRepeatsLinesThatWereNotRead(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("import", "bulk.csv")
+	require.Zero(t, s.startWithStalledReader("follow", "--group=archive").stopProcess(syscall.SIGTERM))
+	successor := s.startStream("follow", "--group=archive")
+	successor.readUntil(func(object map[string]any) bool { return object["caught_up"] == true })
+	require.Zero(t, successor.stopProcess(syscall.SIGTERM))
+	require.Equal(t, bulkKeyCount, strings.Count(successor.text.String(), `"key"`))
+}
+
+func TestFollowAppendsAfterTheLastCompleteLine(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("put", "a", "1")
+	for existing, expected := range map[string]string{
+		"{}\n" + `{"shard":0,"ki`: "{}\n",
+		`{"shard":0}`:             `{"shard":0}` + "\n",
+		"foreign text":            "foreign text\n",
+		"{}\n":                    "{}\n",
+	} {
+		output, err := os.OpenFile(s.getPath(s.writeFile("out", existing)), os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(t, err)
+		process := s.startWithOutput(output, "follow")
+		s.waitUntil(func() bool { return strings.Contains(s.readFile("out"), `"caught_up":true`) })
+		require.Zero(t, process.stopProcess(syscall.SIGTERM))
+		actual, _, _ := strings.Cut(s.readFile("out"), `{"shard":0,"kind":"add","key":"a"`)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestSignalEndsBlockedStreamsSuccessfully(t *testing.T) {
+	s := newBulkShell(t)
+	for _, name := range []string{"follow", "watch"} {
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		process := s.startStream(name, "--endpoints", silent.Addr().String())
+		connection, err := silent.Accept()
+		require.NoError(t, err)
+		require.Zero(t, process.stopProcess(syscall.SIGTERM), name)
+		require.NoError(t, connection.Close())
+		require.NoError(t, silent.Close())
+	}
+	s.withStdin(strings.Repeat("\x01", 1<<20)).runCommand("put", "larger-than-the-pipe")
+	require.Zero(t, s.startWithStalledReader("follow").stopProcess(syscall.SIGTERM))
+}
