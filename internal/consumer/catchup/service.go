@@ -29,6 +29,8 @@ type Shard interface {
 type Config struct {
 	// GetShard returns a serving replica, or the error with which to answer the request.
 	GetShard func(shard uint32) (Shard, error)
+	// GetRetention bounds the age of a shared target. It is nil if roots do not expire with time.
+	GetRetention func() wire.RetentionPolicy
 	// Scheduler runs the reads that are not inline.
 	Scheduler *admission.Scheduler
 	// CacheBytes bounds the page cache.

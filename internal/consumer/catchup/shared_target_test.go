@@ -1,0 +1,25 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+func TestTargetIsSharedOnlyWithinTheRetentionMargin(t *testing.T) {
+	policy := wire.RetentionPolicy{Period: 15 * time.Second}
+	runShard(t, Config{GetRetention: func() wire.RetentionPolicy { return policy }}, func(t *testing.T, s *testShard) {
+		request := &rootdiffv1.PageRead{From: s.publishKeys(50, 1), MaxBytes: 10 * valueBytes, AcceptsEarlierTo: true}
+		s.publishKeys(50, farDistance+1)
+		consumer := s.openConsumer()
+		require.False(t, consumer.readPage(request).IsToEarlier)
+		s.publishKeys(1, 1)
+		require.True(t, consumer.readPage(request).IsToEarlier)
+		time.Sleep(wire.GetRetentionMargin(policy.Period))
+		require.False(t, consumer.readPage(request).IsToEarlier)
+	})
+}
