@@ -61,6 +61,8 @@ type followerState struct {
 	// flushRequestIndex is the applied index at the tick flushRequestTick, when the log last asked for a flush.
 	flushRequestIndex uint64
 	flushRequestTick  int64
+	// commitStalledUntilTick is commitStallMemoryTicks after this replica last yielded because it could not commit.
+	commitStalledUntilTick int64
 }
 
 func (r *replica) updateConfirmation() {
@@ -133,7 +135,7 @@ func (r *replica) getFlags() replicaFlags {
 	if (r.worker.exhaustedAt != 0 || r.worker.isDiskStalled()) && r.hasFormatVersion3() {
 		flags |= flagCannotAppend
 	}
-	if r.worker.hasStalled() {
+	if r.worker.hasStalled() || r.worker.tickCount < r.commitStalledUntilTick {
 		flags |= flagHasStalled
 	}
 	if r.group.getHistoryProblem() != "" {

@@ -37,6 +37,7 @@ type leadership struct {
 	isProposalDeferred bool
 	// commitBaseline is per group, because each has its own distance to a quorum.
 	commitBaseline wait.Baseline
+	commitProgress commitProgress
 	// wakeAt is the time that the machine asked for, or 0.
 	wakeAt timestamp
 

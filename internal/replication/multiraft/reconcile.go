@@ -16,6 +16,9 @@ const (
 // reconcile takes at most one step from the configuration toward the desired nodes.
 func (r *replica) reconcile() {
 	l, w := r.leadership, r.worker
+	if r.yieldIfCommitsStall() {
+		return
+	}
 	if l.transferTarget != 0 {
 		if w.tickCount >= l.transferTimeoutTick {
 			r.node.TransferLeader(uint64(r.id)) // A transfer to itself aborts the one in progress.
