@@ -67,7 +67,8 @@ type Stats struct {
 	SyncAge          time.Duration
 	IsMetadataLeader bool
 
-	// The remaining fields are set on the metadata leader only.
+	// HasClusterStats is true on the metadata leader once the nodes have had time to report. The remaining fields require it.
+	HasClusterStats                                                   bool
 	NodeCount, LiveNodeCount                                          int
 	LeaderlessShardCount, UnderReplicatedShardCount, MovingShardCount int
 	ConsumerCount, OfflineConsumerCount, UnknownLagConsumerCount      int

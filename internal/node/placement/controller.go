@@ -153,7 +153,11 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 		} else if node.Health != planner.Dead {
 			silentCount++
 		}
-		if node.Health == planner.Down && !node.IsDraining && !l.isSilentFor(state, h, livenessTimeout, now) {
+		silenceTimeout := livenessTimeout
+		if h.forwarderID != 0 {
+			silenceTimeout += forwarderCount * parentHedgeDelay // The node may be waiting for each of its forwarders.
+		}
+		if node.Health == planner.Down && !node.IsDraining && !l.isSilentFor(state, h, silenceTimeout, now) {
 			node.Health = planner.Unknown
 		}
 		node.IsReconnecting = node.Health == planner.Down && now.Sub(h.receivedAt) < livenessTimeout

@@ -186,8 +186,13 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 func (l *leader) addStats(stats *Stats) {
 	now := time.Now()
 	reports := l.getReports(now)
-	status := buildStatus(l.agent.getState(), reports, false)
 	stats.IsMetadataLeader = true
+	// A node that has not found a new leader yet is not down, and its shards are not leaderless.
+	stats.HasClusterStats = len(reports) >= len(listMembers(l.agent.getState())) || now.Sub(l.startedAt) >= livenessTimeout
+	if !stats.HasClusterStats {
+		return
+	}
+	status := buildStatus(l.agent.getState(), reports, false)
 	stats.NodeCount, stats.LiveNodeCount = len(status.Nodes), len(reports)
 	stats.LeaderlessShardCount = int(status.LeaderlessShardCount)
 	stats.UnderReplicatedShardCount = int(status.UnderReplicatedShardCount)

@@ -157,7 +157,7 @@ func (n *node) collectCluster(output chan<- prometheus.Metric) {
 	if n.certificates != nil {
 		emitGauge(output, "certificate_expiry_timestamp_seconds", n.certificates.GetExpiry().Unix(), "When this node's certificate or its CA expires.")
 	}
-	if !cluster.IsMetadataLeader {
+	if !cluster.HasClusterStats {
 		return
 	}
 	emitGauge(output, "cluster_nodes", cluster.NodeCount, "Nodes in the cluster.")
