@@ -148,9 +148,7 @@ The cluster was ready in 5.0 and 5.6 s (before: 4.6 and 4.8 s), and the zone was
 
 ## Known limits
 
-- A shard leader that is cut off from the metadata group reconciles toward its old copy of the map, and can undo a move until it is back in contact. It adds before it
-  removes, so this costs copying but no data.
-- A node whose three forwarders are silent misses heartbeats for over 5 s, and counts as down meanwhile.
+- A shard leader that is cut off from the metadata group starts no new move until it is back in contact.
 - The token gossip of a node without a leader is not paced. It spreads evenly over all nodes.
 - Balance ignores shard sizes and differences between machines.
 - The limit on moves counts moves, not bytes.

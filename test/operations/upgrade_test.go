@@ -23,6 +23,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/test/planted"
 )
@@ -256,6 +257,11 @@ func testFormatSwitch(t *testing.T, built programs) {
 	output, err := f.runReleased(node.Argv[1:]...)
 	require.Error(t, err)
 	assert.Contains(t, output, "expected format version 1, actual 3")
+	var violation error
+	if strings.Contains(output, "empty the data directory") {
+		violation = errors.New("the earlier release advises emptying an intact data directory")
+	}
+	knownbug.ExpectFailure(t, "K3", violation)
 	arguments := slices.Clone(node.Argv[1:])
 	arguments[slices.Index(arguments, node.DataDirectory)] = t.TempDir()
 	output, err = f.runReleased(arguments...)

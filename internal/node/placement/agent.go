@@ -96,6 +96,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a.view.Store(&stateView{superseded: make(chan struct{})})
 	a.lastSyncedAt.Store(new(time.Now()))
 	if membership != nil {
+		a.confirmation.isIncomplete.Store(getRequiredFormatVersion(membership.State) < wire.LatestFormatVersion)
 		a.adoptMembership(membership)
 	}
 	return a, nil
@@ -182,12 +183,21 @@ func (a *Agent) getMemberState() (*peerpb.ClusterState, error) {
 	return nil, apierror.New(apierror.Unavailable, `node %s belongs to no cluster yet: run "rootdiff cluster init", or start it with --join`, a.config.GRPCAddress)
 }
 
-// publishState makes state the current one, unless it is nil or not newer.
+// supersedesState reports whether state is newer than old, or has fields that an earlier program has dropped from old.
+// A format version never falls, so a state with a lower one has lost fields itself. Either may be nil.
+func supersedesState(state, old *peerpb.ClusterState) bool {
+	if state.GetVersion() != old.GetVersion() {
+		return state.GetVersion() > old.GetVersion() && getFormatVersion(state) >= getFormatVersion(old)
+	}
+	return getRequiredFormatVersion(state) > getRequiredFormatVersion(old) || state.GetHolds().GetVersion() > old.GetHolds().GetVersion()
+}
+
+// publishState makes state the current one if it supersedes that.
 func (a *Agent) publishState(state *peerpb.ClusterState) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	old := a.view.Load()
-	if state.GetVersion() <= old.state.GetVersion() {
+	if !supersedesState(state, old.state) {
 		return
 	}
 	next := &stateView{state: state, topology: buildTopology(state), tokens: old.tokens, holds: old.holds, superseded: make(chan struct{})}

@@ -54,8 +54,9 @@ func (a *Agent) forwardBatch() {
 	queue.mutex.Unlock()
 	defer close(batch.done)
 
-	base, request := a.getState(), &batch.request
-	request.ClusterId, request.NodeId, request.KnownVersion = base.ClusterId, a.identity.Load().NodeID, base.Version
+	base, knownVersion := a.getDeltaBase()
+	request := &batch.request
+	request.ClusterId, request.NodeId, request.KnownVersion = base.ClusterId, a.identity.Load().NodeID, knownVersion
 	ctx, cancel := context.WithTimeout(a.ctx, heartbeatForwardTimeout)
 	defer cancel()
 	sentAt := time.Now()

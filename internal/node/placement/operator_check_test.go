@@ -136,3 +136,10 @@ func TestMoveToTargetThatItsLeaderCannotReachIsAbandoned(t *testing.T) {
 		require.Zero(t, c.getStatus().Nodes[target.getID()-1].ReplicaCount)
 	})
 }
+
+func TestLeaderWhoseProposalIsNotAppliedReportsIt(t *testing.T) {
+	status := multiraft.Status{ConfirmedAt: time.Now().Add(time.Hour), OldestProposalAge: commitTimeout / 2}
+	require.Empty(t, describeCommitProblem(status))
+	status.OldestProposalAge = 2 * commitTimeout
+	require.NotEmpty(t, describeCommitProblem(status))
+}

@@ -109,6 +109,9 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 
 // describeCommitProblem returns why the group that the replica leads makes no progress, or "".
 func describeCommitProblem(status multiraft.Status) string {
+	if status.OldestProposalAge > commitTimeout {
+		return fmt.Sprintf("an entry has waited for its commit for over %s", commitTimeout)
+	}
 	if !status.ConfirmedAt.IsZero() && time.Since(status.ConfirmedAt) > commitTimeout {
 		return fmt.Sprintf("the leader has not been current for over %s", commitTimeout)
 	}

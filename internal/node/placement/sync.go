@@ -28,10 +28,11 @@ func (a *Agent) hasLeader() bool { return a.leaderID.Load() != 0 }
 
 // syncWith sends one heartbeat and adopts what the response carries.
 func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse, error) {
-	identity, base := a.identity.Load(), a.getState()
+	identity := a.identity.Load()
+	base, knownVersion := a.getDeltaBase()
 	request := &peerpb.SyncRequest{
 		ClusterId: base.ClusterId, Node: a.describeSelf(identity.NodeID), DiskId: identity.DiskID, ProcessId: a.processID,
-		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(), IsDelegated: isForwarder,
+		KnownVersion: knownVersion, Report: a.buildReport(), Consumers: a.listConsumerReports(), IsDelegated: isForwarder,
 	}
 	sentAt := time.Now()
 	response, err := call[peerpb.SyncResponse](a.ctx, a.pool, address, syncTimeout, peerpb.Placement_Sync_FullMethodName, request)
@@ -43,6 +44,9 @@ func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse
 	}
 	if response.Delta != nil {
 		a.publishState(mergeDelta(base, response.Delta))
+		if response.IsRecorded && response.Delta.Version >= base.Version {
+			a.confirmation.isIncomplete.Store(false)
+		}
 	}
 	a.confirmation.recordOffset(sentAt, response.ConfirmationOffsetMs)
 	if response.IsRecorded {

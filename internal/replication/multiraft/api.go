@@ -133,6 +133,8 @@ type Status struct {
 	// ConfirmedAt is the latest time at which the applied state is known to have
 	// been current, or the zero time.
 	ConfirmedAt time.Time
+	// OldestProposalAge is how long the leader's oldest unapplied proposal has waited, as of its last heartbeat.
+	OldestProposalAge time.Duration
 	// StalledReason says why a replica is not serving, and whom it waits for.
 	StalledReason string
 	AppliedIndex  uint64

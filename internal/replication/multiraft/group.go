@@ -23,6 +23,8 @@ type Group struct {
 	caughtUpNodes atomic.Pointer[[]NodeID]
 	confirmedAt   atomic.Int64
 	appliedIndex  atomic.Uint64
+	// oldestProposalAge is a time.Duration.
+	oldestProposalAge atomic.Int64
 	// isWoken is true from Wake until just before the next TakeProposal.
 	isWoken        atomic.Bool
 	isDamaged      atomic.Bool
@@ -86,6 +88,7 @@ func (g *Group) takeReads(isFinal bool) []func(error) {
 // GetStatus describes the replica. It takes no lock.
 func (g *Group) GetStatus() Status {
 	status := *g.status.Load()
+	status.OldestProposalAge = time.Duration(g.oldestProposalAge.Load())
 	if confirmedAt := g.confirmedAt.Load(); confirmedAt != 0 {
 		status.ConfirmedAt = g.worker.host.convertTimestamp(timestamp(confirmedAt))
 	}

@@ -125,6 +125,7 @@ func (r *replica) endLeadership() {
 	r.deactivateLeader()
 	r.leadership = nil
 	r.group.caughtUpNodes.Store(nil)
+	r.group.oldestProposalAge.Store(0)
 }
 
 // activateLeaderIfApplied queues SetLeader(true) behind the term's first entry.
@@ -272,10 +273,19 @@ func (r *replica) tickLeader() {
 		return
 	}
 	r.updateCaughtUpPeers()
+	r.publishProposalAge()
 	r.updateRetention()
 	r.auditDigests()
 	r.sendHeartbeats()
 	r.reconcile()
+}
+
+func (r *replica) publishProposalAge() {
+	var age timestamp
+	if len(r.leadership.proposals) > 0 {
+		age = r.worker.now - r.leadership.proposals[0].proposedAt
+	}
+	r.group.oldestProposalAge.Store(int64(age))
 }
 
 func (r *replica) updateCaughtUpPeers() {
