@@ -15,16 +15,24 @@ const (
 	unacknowledgedTimeout = 15 * time.Minute
 )
 
-// limitRetransmissionBackoff makes TCP resume within a second of the end of packet loss, or a few round trips on a
-// long link. By default the interval between retransmissions doubles up to 2 minutes.
+// limitRetransmissionBackoff makes TCP resume within a second of the end of packet loss. By default the interval
+// between retransmissions doubles up to 2 minutes.
 func limitRetransmissionBackoff(socket net.Conn) {
+	setTCPDuration(socket, unix.TCP_USER_TIMEOUT, unacknowledgedTimeout)
+	setTCPDuration(socket, tcpRTOMaxMs, maxRetransmissionInterval)
+	// A long link needs a longer interval. The handshake's round trip does not prove one, since a lost packet adds a second.
+	if GetMinTimeout(socket) > maxRetransmissionInterval {
+		time.AfterFunc(HandshakeTimeout, func() { setTCPDuration(socket, tcpRTOMaxMs, max(maxRetransmissionInterval, GetMinTimeout(socket))) })
+	}
+}
+
+// setTCPDuration sets an option in milliseconds. After a failure, socket keeps the kernel's default.
+func setTCPDuration(socket net.Conn, option int, duration time.Duration) {
 	raw := getRawSocket(socket)
 	if raw == nil {
 		return
 	}
-	interval := max(maxRetransmissionInterval, GetMinTimeout(socket))
-	_ = raw.Control(func(descriptor uintptr) { // After a failure, the socket keeps the kernel's defaults.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMs, int(interval.Milliseconds()))
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, int(duration.Milliseconds()))
 	})
 }
