@@ -45,5 +45,12 @@ func TestResumedConsumerGetsTheMinimumDepthSinceItsCursor(t *testing.T) {
 	for index, expected := range []uint8{0, 0, 5, 5, 32} {
 		assert.Equal(t, expected, readDepth(sharedClient, cursors[index], last), "cursor %d on a client with another watch", index)
 		assert.Equal(t, expected, readDepth(c.NewClient(), cursors[index], last), "cursor %d on a new client", index)
+		options := client.FollowOptions{Prefixes: [][]byte{[]byte("other/")}, LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) {
+			return map[uint32]client.Cursor{0: cursors[index]}, nil
+		}}
+		require.NoError(t, sharedClient.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
+			assert.Equal(t, expected, batch.Depth, "the empty first batch from cursor %d", index)
+			return client.StopFollow(nil)
+		}))
 	}
 }

@@ -31,6 +31,8 @@ type Config struct {
 	GetShard func(shard uint32) (Shard, error)
 	// GetRetention bounds the age of a shared target. It is nil if roots do not expire with time.
 	GetRetention func() wire.RetentionPolicy
+	// GetMinimumDepth returns the minimum write-back depth of a shard's writes after generation, or 0 if it is unknown.
+	GetMinimumDepth func(shard uint32, generation uint64) uint8
 	// Scheduler runs the reads that are not inline.
 	Scheduler *admission.Scheduler
 	// CacheBytes bounds the page cache.

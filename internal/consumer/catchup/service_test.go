@@ -85,6 +85,7 @@ func newTestShard(t testing.TB, config Config) *testShard {
 	config.CacheBytes, config.MaxUndeliveredBytes = cmp.Or(config.CacheBytes, 64<<20), cmp.Or(config.MaxUndeliveredBytes, 256<<20)
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.GetShard = func(uint32) (Shard, error) { return s, nil }
+	config.GetMinimumDepth = func(uint32, uint64) uint8 { return 0 }
 	config.Scheduler = admission.NewScheduler(t.Context(), &s.controller, 8)
 	s.service = NewService(config)
 	t.Cleanup(func() {

@@ -235,6 +235,9 @@ func (t *task) complete(entry *cacheEntry, err error) {
 	}
 	if !t.hasExactTo() {
 		result.To = t.query.diff.To.ToProto()
+		if page.ChangeCount == 0 && t.query.diff.From != nil {
+			result.Depth = uint32(t.consumer.service.config.GetMinimumDepth(t.request.Shard, t.query.diff.From.Generation))
+		}
 	}
 	result.FromAgeMs = t.getFromAgeMs(&page.DiffPage)
 	if t.class == bulk {

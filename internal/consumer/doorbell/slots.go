@@ -74,6 +74,15 @@ func (s *Slots) Clear(shard uint32) { s.slots[shard].value.Store(nil) }
 // GetLatest returns the content of a shard's slot, or nil.
 func (s *Slots) GetLatest(shard uint32) *Publication { return s.slots[shard].value.Load() }
 
+// GetMinimumDepth returns the minimum write-back depth of a shard's writes after generation, or 0 if its slot is empty.
+func (s *Slots) GetMinimumDepth(shard uint32, generation uint64) uint8 {
+	latest := s.GetLatest(shard)
+	if latest == nil {
+		return 0
+	}
+	return latest.GetMinimumDepthAfter(generation)
+}
+
 // SetListening adds listener, which has capacity 1, to those that Publish notifies for shard, or removes it.
 func (s *Slots) SetListening(shard uint32, listener chan struct{}, isListening bool) {
 	s.listenerMutex.Lock()

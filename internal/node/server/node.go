@@ -298,9 +298,10 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	n.addCleanup(n.relay.Close)
 	n.startPushes(slots)
 	n.catchup = catchup.NewService(catchup.Config{
-		GetShard:   func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
-		Scheduler:  n.scheduler,
-		CacheBytes: n.config.CacheBytes / 4, MaxUndeliveredBytes: n.config.getMaxUndeliveredBytes(), Logger: n.logger,
+		GetShard:        func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
+		Scheduler:       n.scheduler,
+		GetMinimumDepth: slots.GetMinimumDepth,
+		CacheBytes:      n.config.CacheBytes / 4, MaxUndeliveredBytes: n.config.getMaxUndeliveredBytes(), Logger: n.logger,
 	})
 	n.addCleanup(n.catchup.Close)
 	return nil
