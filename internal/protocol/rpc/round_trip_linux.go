@@ -21,7 +21,9 @@ func getMinRoundTripTime(socket syscall.RawConn) (roundTripTime time.Duration) {
 func getUnacknowledgedTime(socket syscall.RawConn) (silence time.Duration) {
 	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && info.Unacked > 0 && info.Retransmits > 0 {
+		// While the peer's receive window is closed, probes take the place of data. One may be in flight, or go unanswered
+		// because the peer limits the rate of its answers.
+		if err == nil && (info.Unacked > 0 && info.Retransmits > 0 || info.Probes > 1) {
 			silence = time.Duration(info.Last_ack_recv) * time.Millisecond
 		}
 	})
