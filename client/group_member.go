@@ -50,6 +50,9 @@ type groupMember struct {
 	leaseEnd time.Time
 	// needsRestart is true, with StoreCursors, from a rewind or the renewal of an expired lease until the next follower.
 	needsRestart bool
+	// hasFailedBatch is true, with DeferConfirmation, from a handler error until the next load of the cursors. The consumer
+	// may have discarded every batch that it had not stored.
+	hasFailedBatch bool
 	// coordinatorError awaits OnError.
 	coordinatorError error
 }
@@ -219,6 +222,12 @@ func (m *groupMember) takeCoordinatorError() error {
 // handleBatch calls handler and records the result.
 func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler func(context.Context, *Batch) error) error {
 	shard, cursor, mayChangeCopy := batch.Shard, batch.Cursor, len(batch.Changes) > 0 || batch.SnapshotBegin || batch.SnapshotEnd
+	if m.options.StoreCursors && batch.SnapshotBegin {
+		err := m.clearStoredCursor(ctx, shard)
+		if err != nil {
+			return err
+		}
+	}
 	if m.options.StoreCursors && m.options.DeferConfirmation {
 		m.mutex.Lock()
 		receipts, err := m.finalReceipts.buildCursor(m.leases.GetReceipt(shard).AddBatch(string(cursor), mayChangeCopy))
@@ -234,6 +243,7 @@ func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler fun
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.hasFailedBatch = m.hasFailedBatch || err != nil && m.options.DeferConfirmation
 	if m.options.StoreCursors {
 		m.leases.RecordBatch(shard, string(cursor), mayChangeCopy)
 	} else if err == nil {
@@ -242,11 +252,36 @@ func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler fun
 	return err
 }
 
+// clearStoredCursor precedes the first batch of a snapshot, after which no earlier cursor describes the copy.
+func (m *groupMember) clearStoredCursor(ctx context.Context, shard uint32) error {
+	m.mutex.Lock()
+	receipt := m.leases.GetReceipt(shard)
+	m.mutex.Unlock()
+	if receipt.Cursor == "" {
+		return nil
+	}
+	err := m.cluster.client.ConfirmCursors(ctx, Confirmation{Group: m.options.Group, Prefixes: m.prefixes, Cursors: []Cursor{Cursor(receipt.ResetCursor().String())}})
+	if err != nil {
+		return fmt.Errorf("clear the stored cursor: %w", err)
+	}
+	m.mutex.Lock()
+	m.leases.RecordReset(shard)
+	m.mutex.Unlock()
+	if !m.hasContinuousLease() {
+		return StopFollow(errLeaseExpired)
+	}
+	return nil
+}
+
 // loadCursors returns the cursors from which the followed shards continue.
 func (m *groupMember) loadCursors(ctx context.Context) (map[uint32]Cursor, error) {
 	if m.options.LoadCursors == nil {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
+		if m.hasFailedBatch {
+			m.leases.DiscardUnconfirmed()
+		}
+		m.hasFailedBatch = false
 		cursors := maps.Clone(m.cursors)
 		if m.options.StoreCursors {
 			for _, shard := range m.followedShards {
@@ -263,10 +298,11 @@ func (m *groupMember) loadCursors(ctx context.Context) (map[uint32]Cursor, error
 	defer m.mutex.Unlock()
 	for _, shard := range m.followedShards {
 		// With deferred confirmation the stored cursor of a kept shard trails the batches that were passed on.
-		if !m.options.DeferConfirmation || m.cursors[shard] == "" {
+		if !m.options.DeferConfirmation || m.hasFailedBatch || m.cursors[shard] == "" {
 			m.cursors[shard] = cursors[shard]
 		}
 	}
+	m.hasFailedBatch = false
 	return maps.Clone(m.cursors), nil
 }
 

@@ -75,6 +75,9 @@ func (g *group) confirmReceipt(receipt wire.Receipt, isConfirmation bool) {
 	}
 	stored := g.progress[index]
 	if receipt.LeaseID == stored.LeaseId {
+		if receipt.NeedsSnapshot() && receipt.BatchCount > stored.BatchCount {
+			g.clearCursor(index, receipt.RewindCount)
+		}
 		// Confirmations may arrive out of order.
 		if receipt.Cursor != "" && receipt.RewindCount == stored.RewindCount && receipt.BatchCount >= stored.BatchCount &&
 			(receipt.BatchCount > stored.BatchCount || getOldestGeneration(receipt.Cursor) >= stored.Generation) {
@@ -96,6 +99,9 @@ func (g *group) confirmReceipt(receipt wire.Receipt, isConfirmation bool) {
 		return
 	}
 	former.BatchCount = receipt.BatchCount
+	if receipt.NeedsSnapshot() {
+		former.SafeCursor = ""
+	}
 	// The shard's own record is at least as recent as receipt.SafeCursor, and it is the one that a hold keeps.
 	if former.EndedUnixMs != 0 {
 		receipt.SafeCursor = former.SafeCursor
@@ -108,6 +114,16 @@ func (g *group) markUnsavedIfChanged(index int, old *peerpb.GroupProgress) {
 	if g.progress[index].Cursor != old.Cursor || g.progress[index].BatchCount != old.BatchCount {
 		g.unsavedIndexes[index] = true
 	}
+}
+
+// clearCursor records that the holder, which reads under rewindCount, starts a snapshot.
+func (g *group) clearCursor(index int, rewindCount uint64) {
+	if rewindCount != g.progress[index].RewindCount {
+		g.rewindCursor(index, "") // The holder is about to restart, and must not do so from a cursor.
+		return
+	}
+	g.editProgress(index, func(progress *peerpb.GroupProgress) { setCursor(progress, "") })
+	g.unsavedIndexes[index] = true
 }
 
 func (g *group) rewindCursor(index int, safeCursor string) {

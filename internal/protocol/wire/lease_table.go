@@ -83,6 +83,28 @@ func (t *LeaseTable) RecordBatch(shard uint32, cursor string, mayChangeCopy bool
 	*t.active[shard] = t.active[shard].AddBatch(cursor, mayChangeCopy)
 }
 
+// RecordReset follows the confirmation of the result of ResetCursor.
+func (t *LeaseTable) RecordReset(shard uint32) { *t.active[shard] = t.active[shard].ResetCursor() }
+
+// DiscardUnconfirmed makes every shard continue from a cursor that the coordinator has stored.
+func (t *LeaseTable) DiscardUnconfirmed() {
+	for _, receipt := range t.active {
+		if receipt.Cursor != "" {
+			receipt.Cursor = receipt.SafeCursor
+		}
+	}
+}
+
+// ResetCursor returns the receipt that clears the stored cursor. It must be confirmed before a resnapshot changes the copy,
+// because a hold can make the refused cursor valid again.
+func (r Receipt) ResetCursor() Receipt {
+	r.Cursor, r.SafeCursor = "", ""
+	return r.AddBatch("", true)
+}
+
+// NeedsSnapshot reports whether no cursor describes the member's copy.
+func (r Receipt) NeedsSnapshot() bool { return r.Cursor == "" && r.SafeCursor == "" }
+
 // AddBatch returns the receipt after a further batch. cursor is empty if that failed.
 func (r Receipt) AddBatch(cursor string, mayChangeCopy bool) Receipt {
 	if cursor != "" {
