@@ -63,9 +63,10 @@ type fakeCluster struct {
 	// earlierTarget, if set, is the target of every page request that accepts one.
 	earlierTarget *rootdiffv1.Root
 	// appliedValues lists the values of all executed puts, in order.
-	appliedValues []string
-	messageCount  int
-	reports       []*rootdiffv1.ConsumerReport
+	appliedValues  []string
+	messageCount   int
+	reports        []*rootdiffv1.ConsumerReport
+	refusesReports bool
 }
 
 type fakeValue struct {
@@ -215,8 +216,15 @@ func (n *fakeNode) GetTopology(ctx context.Context, request *rootdiffv1.GetTopol
 }
 
 func (n *fakeNode) ReportConsumer(_ context.Context, report *rootdiffv1.ConsumerReport) (*rootdiffv1.ReportConsumerResponse, error) {
-	n.cluster.runLocked(func() { n.cluster.reports = append(n.cluster.reports, report) })
-	return &rootdiffv1.ReportConsumerResponse{}, nil
+	var err error
+	n.cluster.runLocked(func() {
+		if n.cluster.refusesReports {
+			err = apierror.New(apierror.Unavailable, "injected")
+		} else {
+			n.cluster.reports = append(n.cluster.reports, report)
+		}
+	})
+	return &rootdiffv1.ReportConsumerResponse{}, err
 }
 
 func (n *fakeNode) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Requests, rootdiffv1.Responses]) error {

@@ -8,13 +8,19 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-const consumerReportInterval = 5 * time.Second
+const (
+	consumerReportInterval = 5 * time.Second
+	reportAttemptTimeout   = time.Second
+	// finalReportTimeout allows for one node that does not answer.
+	finalReportTimeout = 2 * reportAttemptTimeout
+)
 
-// runReporter reports the consumer's lag, also while its handlers are blocked. A lost report is replaced
-// by the next.
+// runReporter reports the consumer's lag, also while its handlers are blocked. A hold covers the cursors that follow a
+// report, so one that has not arrived is repeated even after Follow has ended.
 func (f *follower) runReporter(selection *diffSelection) {
 	// currentAt holds, like f.shards, the last report at which the copy was known to be current, or 0.
 	currentAt := make([]time.Duration, len(f.shards))
@@ -24,19 +30,43 @@ func (f *follower) runReporter(selection *diffSelection) {
 		reporterID = rand.Uint64()
 	}
 	// The first report reopens a hold before the cursors move on, and the second has their age.
-	for delay, nextDelay := time.Duration(0), wait.AddJitter(time.Second); wait.Sleep(f.ctx, delay); delay, nextDelay = nextDelay, consumerReportInterval {
+	for isFirst, delay := true, wait.AddJitter(time.Second); ; isFirst, delay = false, consumerReportInterval {
 		report := f.buildReport(currentAt)
-		report.Prefixes, report.ReporterId, report.IsFirst = selection.prefixes, reporterID, delay == 0
-		addresses := f.cluster.sampleAddresses()
-		if len(addresses) == 0 {
-			continue
-		}
-		if connection, err := f.cluster.client.getConnection(addresses[0]); err == nil {
-			ctx, cancel := context.WithTimeout(f.ctx, consumerReportInterval)
-			_, _ = rootdiffv1.NewReplicaClient(connection).ReportConsumer(ctx, report)
-			cancel()
+		report.Prefixes, report.ReporterId, report.IsFirst = selection.prefixes, reporterID, isFirst
+		startedAt := time.Now()
+		err := f.cluster.sendReport(f.ctx, report, consumerReportInterval)
+		if !wait.Sleep(f.ctx, delay-time.Since(startedAt)) || f.ctx.Err() != nil {
+			if err != nil {
+				_ = f.cluster.sendReport(f.cluster.lifetime, report, finalReportTimeout) // Follow returns the cause of its end.
+			}
+			return
 		}
 	}
+}
+
+// sendReport tries one node after another until one accepts or refuses report.
+func (c *cluster) sendReport(ctx context.Context, report *rootdiffv1.ConsumerReport, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.retryGroupCall(ctx, func(address *string) *Error {
+		connected := c.sampleAddresses()
+		if *address == "" && len(connected) > 0 {
+			*address = connected[0]
+		} else {
+			*address = c.routing.Load().drawGroupAddress(*address)
+		}
+		connection, err := c.client.getConnection(*address)
+		if err != nil {
+			return apierror.Convert(err)
+		}
+		callContext, cancel := context.WithTimeout(ctx, reportAttemptTimeout)
+		defer cancel()
+		_, err = rootdiffv1.NewReplicaClient(connection).ReportConsumer(callContext, report)
+		if err != nil {
+			return apierror.Convert(err)
+		}
+		return nil
+	})
 }
 
 // describeInstance names the selected shards. shards is sorted.

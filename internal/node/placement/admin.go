@@ -176,6 +176,9 @@ func (l *leader) setConfig(ctx context.Context, request *rootdiffv1.SetConfigReq
 		if err := checkDurations(config); err != nil {
 			return err
 		}
+		if config.RetentionMs > d.Config.RetentionMs {
+			l.recordExpiry(d)
+		}
 		d.Config, d.isChanged = config, true
 		return nil
 	})

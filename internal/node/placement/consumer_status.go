@@ -19,7 +19,7 @@ func (l *leader) listConsumers(now time.Time) []*rootdiffv1.ConsumerStatus {
 	now = l.consumerClock.convertTime(now)
 	var consumers []*rootdiffv1.ConsumerStatus
 	for _, record := range l.getConsumers() {
-		status := describeConsumer(record, state.Config.RetentionMs, now)
+		status := describeConsumer(record, state, now)
 		if hold := findHold(state, status.Name); hold != nil {
 			status.HoldLimitMs, status.HeldBytes = hold.LimitMs, heldBytes[hold.Name]
 			if now.UnixMilli()-int64(status.LagMs) >= hold.EffectiveUnixMs {
@@ -38,7 +38,7 @@ func (l *leader) listInstances(name string) []*rootdiffv1.ConsumerStatus {
 	return slices.DeleteFunc(l.listConsumers(time.Now()), func(consumer *rootdiffv1.ConsumerStatus) bool { return consumer.Name != name })
 }
 
-func describeConsumer(record *peerpb.ConsumerRecord, retentionMs uint64, now time.Time) *rootdiffv1.ConsumerStatus {
+func describeConsumer(record *peerpb.ConsumerRecord, state *peerpb.ClusterState, now time.Time) *rootdiffv1.ConsumerStatus {
 	report := record.Report
 	status := &rootdiffv1.ConsumerStatus{
 		Name: report.Name, Instance: report.Instance, ShardCount: report.ShardCount, BehindShardCount: report.BehindShardCount,
@@ -51,6 +51,11 @@ func describeConsumer(record *peerpb.ConsumerRecord, retentionMs uint64, now tim
 	if status.ReportAgeMs < uint64(consumerSaveInterval.Milliseconds()) {
 		status.MemberCount = record.MemberCount
 	}
-	status.ExpiresInMs = int64(retentionMs) - int64(status.LagMs)
+	status.ExpiresInMs = int64(state.Config.RetentionMs) - int64(status.LagMs)
+	// A successor's clock may be behind that of the leader that raised the retention.
+	marginMs := max(now.UnixMilli()-state.Holds.GetExpiredBeforeUnixMs(), 0) - int64(status.LagMs)
+	if marginMs < 0 {
+		status.ExpiresInMs = min(status.ExpiresInMs, marginMs)
+	}
 	return status
 }

@@ -249,8 +249,9 @@ func (n *testNode) start() *testNode {
 	dialOptions := []grpc.DialOption{grpc.WithContextDialer(dial)}
 	agent, err := NewAgent(Config{
 		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Zone: n.zone, JoinAddresses: n.seeds,
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(c.faults.meterDialer(ownAddress, dial))},
-		GetLoad:     func() Load { return Load{} }, OnFatal: onFatal, Logger: logger,
+		DialOptions:  []grpc.DialOption{grpc.WithContextDialer(c.faults.meterDialer(ownAddress, dial))},
+		GetHeldBytes: func(uint32, uint64, uint64) uint64 { return 0 },
+		GetLoad:      func() Load { return Load{} }, OnFatal: onFatal, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	n.agent, n.failures = agent, failures

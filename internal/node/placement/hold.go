@@ -53,7 +53,20 @@ func findHold(state *peerpb.ClusterState, name string) *peerpb.HoldRecord {
 }
 
 func (d *draft) setHolds(records []*peerpb.HoldRecord) {
-	d.Holds, d.isChanged = &peerpb.HoldSet{Version: d.Version, Records: records}, true
+	d.Holds, d.isChanged = &peerpb.HoldSet{Version: d.Version, Records: records, ExpiredBeforeUnixMs: d.Holds.GetExpiredBeforeUnixMs()}, true
+}
+
+// getExpiryHorizon returns the time before which a superseded root without a hold may have expired.
+func getExpiryHorizon(state *peerpb.ClusterState, nowUnixMs int64) int64 {
+	return max(nowUnixMs-int64(state.Config.RetentionMs), state.Holds.GetExpiredBeforeUnixMs())
+}
+
+// recordExpiry must precede an increase of the retention, which brings no root back.
+func (l *leader) recordExpiry(d *draft) {
+	if getFormatVersion(d.ClusterState) >= wire.FormatVersion2 {
+		d.setHolds(d.Holds.GetRecords())
+		d.Holds.ExpiredBeforeUnixMs = getExpiryHorizon(d.ClusterState, l.consumerClock.convertTime(time.Now()).UnixMilli())
+	}
 }
 
 func buildHoldTable(holds *peerpb.HoldSet) wire.HoldTable {
@@ -74,7 +87,7 @@ func (l *leader) holdConsumer(ctx context.Context, request *rootdiffv1.HoldConsu
 	err := l.mutate(ctx, func(d *draft) error {
 		retentionMs, nowUnixMs := d.Config.RetentionMs, l.consumerClock.convertTime(time.Now()).UnixMilli()
 		hold := &peerpb.HoldRecord{
-			Name: request.Name, LimitMs: request.LimitMs, EffectiveUnixMs: nowUnixMs - int64(retentionMs), Ranges: listHeldRanges(d.ClusterState, l.getConsumers(), request.Name),
+			Name: request.Name, LimitMs: request.LimitMs, EffectiveUnixMs: getExpiryHorizon(d.ClusterState, nowUnixMs), Ranges: listHeldRanges(d.ClusterState, l.getConsumers(), request.Name),
 		}
 		records := slices.Clone(d.Holds.GetRecords())
 		index, found := searchHold(records, request.Name)

@@ -77,9 +77,26 @@ func (t *rateTracker) update(now time.Time, getLoad func() Load) (Load, map[uint
 
 func (r shardRate) getSustainedRate() float64 { return min(r.rate, slices.Min(r.samples[:])) }
 
+// readLoad omits the generations of the replicas that no quorum has recently confirmed. One that replays its log is behind
+// the consumers, so its generation would end a held range before their cursors.
+func (a *Agent) readLoad() Load {
+	isConfirmed := map[uint32]bool{}
+	for _, group := range a.host.Load().ListGroups() {
+		isConfirmed[group.GetID()] = time.Since(group.GetStatus().ConfirmedAt) <= commitTimeout
+	}
+	load := a.config.GetLoad()
+	for shard, contents := range load.Contents {
+		if !isConfirmed[shard] {
+			contents.Generation = 0
+			load.Contents[shard] = contents
+		}
+	}
+	return load
+}
+
 // buildReport describes this node. It requires Start.
 func (a *Agent) buildReport() *peerpb.NodeReport {
-	load, rates := a.rates.update(time.Now(), a.config.GetLoad)
+	load, rates := a.rates.update(time.Now(), a.readLoad)
 	report := &peerpb.NodeReport{
 		StateVersion: a.hostVersion.Load(), HasBootstrapped: a.isBootstrapped.Load(), SubscriberCount: uint32(load.SubscriberCount),
 		FreeDiskBytes: load.FreeDiskBytes, TotalDiskBytes: load.TotalDiskBytes, IsDiskFull: load.IsDiskFull, HealthProblem: load.HealthProblem,

@@ -412,9 +412,11 @@ type HoldSet struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Sorted by name.
-	Records       []*HoldRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records []*HoldRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// Roots that were superseded before this time may have expired under an earlier, shorter retention.
+	ExpiredBeforeUnixMs int64 `protobuf:"varint,3,opt,name=expired_before_unix_ms,json=expiredBeforeUnixMs,proto3" json:"expired_before_unix_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HoldSet) Reset() {
@@ -459,6 +461,13 @@ func (x *HoldSet) GetRecords() []*HoldRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *HoldSet) GetExpiredBeforeUnixMs() int64 {
+	if x != nil {
+		return x.ExpiredBeforeUnixMs
+	}
+	return 0
 }
 
 // HoldRecord covers every instance of one consumer.
@@ -2581,10 +2590,11 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vTokenRecord\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.rootdiff.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
-	"secretHash\"[\n" +
+	"secretHash\"\x90\x01\n" +
 	"\aHoldSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
-	"\arecords\x18\x02 \x03(\v2\x1c.rootdiff.peer.v1.HoldRecordR\arecords\"\x9c\x01\n" +
+	"\arecords\x18\x02 \x03(\v2\x1c.rootdiff.peer.v1.HoldRecordR\arecords\x123\n" +
+	"\x16expired_before_unix_ms\x18\x03 \x01(\x03R\x13expiredBeforeUnixMs\"\x9c\x01\n" +
 	"\n" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
