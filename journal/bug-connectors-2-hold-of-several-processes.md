@@ -1,0 +1,9 @@
+# connectors-2: A hold covered one of two processes with the same name
+
+- **Found by:** An independent tester of the connectors (a model).
+- **Symptom:** The stopped process got `resnapshot` within the hold's limit.
+- **Cause:** Both had one record, which the running one overwrote.
+- **Fix:** Each `Follow` of the Go client reports under its own ID, and a record keeps the other reporters. A restarted process replaces one whose range contains its
+  first cursors. Clients of earlier releases send no ID, and still share a record.
+- **Test:** `TestHoldCoversEveryReporterOfAnInstance`.
+- **Cost:** A process that never returns is held up to the limit. More than 17 processes of one instance hold all history up to it.
