@@ -1,0 +1,8 @@
+# cli-1: undo reverts skipped keys
+
+- **Found by:** an independent tester of the command line (a model).
+- **Symptom:** `undo` reverted another writer's change to a key that the command had skipped.
+- **Cause:** The record of an intended write counted as proof of authorship.
+- **Fix:** Version 2 of the undo file also records outcomes; a skipped, unchanged, refused or unsent write cancels its intent. After a kill, the writes in flight have no outcome and still count as the command's.
+- **Test:** `TestUndoKeepsKeysThatTheImportSkipped`, `TestDeletePrefixAndItsUndoKeepConcurrentChanges`.
+- **Cost:** 34 bytes per write instead of 16.
