@@ -89,8 +89,8 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 					endOffset = delivery.writtenBytes.Add(int64(len(lines)))
 				}
 				outputMutex.Unlock()
-				// The cluster stores the batch's cursor once this handler returns.
-				if err == nil && options.StoreCursors {
+				// Once this handler returns, the cluster stores the cursor of the batch, or moves a hold to it.
+				if err == nil && (options.StoreCursors || options.ConsumerName != "") {
 					err = delivery.waitForDelivery(command.unbuffered.ctx, endOffset)
 				}
 				if err != nil {

@@ -77,3 +77,15 @@ func TestSignalEndsBlockedStreamsSuccessfully(t *testing.T) {
 	s.withStdin(strings.Repeat("\x01", 1<<20)).runCommand("put", "larger-than-the-pipe")
 	require.Zero(t, s.startWithStalledReader("follow").stopProcess(syscall.SIGTERM))
 }
+
+// A named consumer's reported cursor moves its hold, so a batch that nobody reads must fail instead of being confirmed.
+func TestNamedFollowDoesNotConfirmUnreadLines(t *testing.T) {
+	s := newBulkShell(t)
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	process := s.startWithOutput(writer, "follow", "--name=indexer")
+	_, err = reader.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	require.EqualError(t, process.command.Wait(), "exit status 1")
+}
