@@ -158,7 +158,9 @@ func (s *Service) runTask(t *task) int {
 // adoptSharedTarget gives t the target of a long diff that has recently begun at the same root. On a shard
 // that is being written, consumers that return together would otherwise share almost no page.
 func (s *Service) adoptSharedTarget(t *task) {
-	key, maxAge := t.query.getTargetKey(), s.getMaxTargetAge()
+	// The target may have been superseded at once, and must stay diffable for the retention period after its delivery. The
+	// other half of the margin is left for reading the pages.
+	key, maxAge := t.query.getTargetKey(), wire.GetRetentionMargin(t.shard.GetRetention())/2
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cache.evictEntries(time.Now())
@@ -166,15 +168,6 @@ func (s *Service) adoptSharedTarget(t *task) {
 	if entry != nil && longDiffLifetime-time.Until(entry.expiresAt) <= maxAge && entry.target.Compare(t.query.diff.To.Position) < 0 {
 		t.query.diff.To, t.isToEarlier = entry.target, true
 	}
-}
-
-// getMaxTargetAge returns for how long a target may be shared. It may have been superseded at once, and must stay diffable for the
-// retention period after its delivery. The other half of the margin is left for reading the pages.
-func (s *Service) getMaxTargetAge() time.Duration {
-	if s.config.GetRetention == nil {
-		return longDiffLifetime
-	}
-	return wire.GetRetentionMargin(s.config.GetRetention().Period) / 2
 }
 
 // addEntry caches entry. The caller holds s.mutex.

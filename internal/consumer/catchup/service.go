@@ -16,6 +16,7 @@ import (
 type Shard interface {
 	GetStore() *history.Store
 	GetClockMs() uint64
+	GetRetention() time.Duration
 	// ReportReadError receives each failure to read the store.
 	ReportReadError(error)
 	// AwaitPosition calls done once the published root is at or past position, or with an error after
@@ -29,8 +30,6 @@ type Shard interface {
 type Config struct {
 	// GetShard returns a serving replica, or the error with which to answer the request.
 	GetShard func(shard uint32) (Shard, error)
-	// GetRetention bounds the age of a shared target. It is nil if roots do not expire with time.
-	GetRetention func() wire.RetentionPolicy
 	// GetMinimumDepth returns the minimum write-back depth of a shard's writes after generation, or 0 if it is unknown.
 	GetMinimumDepth func(shard uint32, generation uint64) uint8
 	// Scheduler runs the reads that are not inline.

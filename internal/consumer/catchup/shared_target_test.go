@@ -11,15 +11,15 @@ import (
 )
 
 func TestTargetIsSharedOnlyWithinTheRetentionMargin(t *testing.T) {
-	policy := wire.RetentionPolicy{Period: 15 * time.Second}
-	runShard(t, Config{GetRetention: func() wire.RetentionPolicy { return policy }}, func(t *testing.T, s *testShard) {
+	runShard(t, Config{}, func(t *testing.T, s *testShard) {
+		s.retention = 15 * time.Second
 		request := &rootdiffv1.PageRead{From: s.publishKeys(50, 1), MaxBytes: 10 * valueBytes, AcceptsEarlierTo: true}
 		s.publishKeys(50, farDistance+1)
 		consumer := s.openConsumer()
 		require.False(t, consumer.readPage(request).IsToEarlier)
 		s.publishKeys(1, 1)
 		require.True(t, consumer.readPage(request).IsToEarlier)
-		time.Sleep(wire.GetRetentionMargin(policy.Period))
+		time.Sleep(wire.GetRetentionMargin(s.retention))
 		require.False(t, consumer.readPage(request).IsToEarlier)
 	})
 }

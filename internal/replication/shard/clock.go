@@ -91,3 +91,6 @@ func (c *leaderClock) advanceHorizon(now time.Time, policy wire.RetentionPolicy)
 	}
 	return uint64(horizon.Milliseconds())
 }
+
+// GetRetention returns the cluster's retention period, or 0 while that is unknown.
+func (r *Replica) GetRetention() time.Duration { return r.manager.config.GetRetention().Period }
