@@ -25,7 +25,10 @@ CREATE TABLE IF NOT EXISTS rejections (shard INTEGER NOT NULL, quoted_key TEXT N
 var errCursorMoved = errors.New("another instance moved the cursor")
 
 // ledger holds the charges and, in the same database, the cursors up to which they are complete.
-type ledger struct{ database *sql.DB }
+type ledger struct {
+	database   *sql.DB
+	isPostgres bool
+}
 
 func openLedger(ctx context.Context, dataSourceName string) (*ledger, error) {
 	driver, statements := "sqlite", schema
@@ -42,7 +45,7 @@ func openLedger(ctx context.Context, dataSourceName string) (*ledger, error) {
 	if _, err := database.ExecContext(ctx, statements); err != nil {
 		return nil, errors.Join(fmt.Errorf("create the %s tables: %w", driver, err), database.Close())
 	}
-	return &ledger{database}, nil
+	return &ledger{database, driver == "pgx"}, nil
 }
 
 func (l *ledger) loadCursors(ctx context.Context) (map[uint32]client.Cursor, error) {
@@ -63,10 +66,24 @@ func (l *ledger) loadCursors(ctx context.Context) (map[uint32]client.Cursor, err
 	return cursors, rows.Err()
 }
 
+// beginTransaction lets PostgreSQL end the transaction of an instance that is paused or lost, when its lease in the group
+// ends too. Its row locks would otherwise block the instance that takes over.
+func (l *ledger) beginTransaction(ctx context.Context) (*sql.Tx, error) {
+	transaction, err := l.database.BeginTx(ctx, nil)
+	if err != nil || !l.isPostgres {
+		return transaction, err
+	}
+	_, err = transaction.ExecContext(ctx, `SET LOCAL idle_in_transaction_session_timeout = '2s'`)
+	if err != nil {
+		return nil, errors.Join(err, transaction.Rollback())
+	}
+	return transaction, nil
+}
+
 // applyBatch commits the charges of batch and its cursor together, or neither. After an error, Follow
 // continues from the stored cursors, which is also correct if the outcome of the commit is unknown.
 func (l *ledger) applyBatch(ctx context.Context, batch *client.Batch) error {
-	transaction, err := l.database.BeginTx(ctx, nil)
+	transaction, err := l.beginTransaction(ctx)
 	if err != nil {
 		return err
 	}

@@ -3,12 +3,14 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"database/sql"
 	"net/url"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -32,4 +34,20 @@ func createPostgresDatabase(t *testing.T) string {
 	})
 	serverURL.Path = "/" + name
 	return serverURL.String()
+}
+
+func TestPausedTransactionDoesNotBlockTheSuccessor(t *testing.T) {
+	accounts, err := openLedger(t.Context(), createPostgresDatabase(t))
+	require.NoError(t, err)
+	defer accounts.database.Close()
+	paused, err := accounts.beginTransaction(t.Context())
+	require.NoError(t, err)
+	defer func() { _ = paused.Rollback() }()
+	require.NoError(t, swapCursor(t.Context(), paused, newBatch("", "paused")))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	require.NoError(t, accounts.applyBatch(ctx, newBatch("", "successor", delivery{ParcelID: "FW1", Customer: "acme", AmountCents: 1250})))
+	require.Error(t, paused.Commit())
+	requireLedger(t, accounts, "successor", "acme\t1250\n")
 }

@@ -25,8 +25,11 @@ export type FollowOptions = {
   onRetry: (endpoint: string, error: Error) => void;
 };
 
-// Heartbeats come about twice a second.
-const SILENCE_TIMEOUT_MS = 3000;
+// Heartbeats come about twice a second, but queue behind a message, and gRPC does not show that one is arriving. The timeout
+// therefore doubles each time it ends a stream, and returns to the minimum once no message has been slow for a while.
+const MIN_SILENCE_TIMEOUT_MS = 3000;
+const MAX_SILENCE_TIMEOUT_MS = 600_000;
+const SILENCE_TIMEOUT_RESET_MS = 60_000;
 const READ_RANGES_TIMEOUT_MS = 60_000;
 const MAX_STALE_HEARTBEAT_COUNT = 6;
 const MIN_BACKOFF_MS = 100;
@@ -60,18 +63,32 @@ async function reconcileThrough(endpoint: string, options: FollowOptions): Promi
   }
 }
 
-async function* readStream(endpoint: string, options: FollowOptions): AsyncGenerator<ChangeBatch> {
+async function* readStream(endpoint: string, options: FollowOptions, silence: { timeoutMs: number }): AsyncGenerator<ChangeBatch> {
   const { partitionIndex, partitionCount } = options;
   const { client, metadata } = connect(endpoint, options);
   const request = { partitionIndex, partitionCount, consumerName: "indexer", cursors: options.getCursors() };
   const stream = client.makeServerStreamRequest(Follow.path, Follow.requestSerialize, Follow.responseDeserialize, request, metadata);
   // A node that is paused or cut off does not close the connection.
-  const timer = setTimeout(() => stream.destroy(new Error(`no message for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
+  const startTimer = () =>
+    setTimeout(() => {
+      stream.destroy(new Error(`no message for ${silence.timeoutMs} ms`));
+      // A node that has not even completed the handshake is not sending a long message.
+      const isConnected = client.getChannel().getConnectivityState(false) === grpc.connectivityState.READY;
+      if (isConnected) silence.timeoutMs = Math.min(2 * silence.timeoutMs, MAX_SILENCE_TIMEOUT_MS);
+    }, silence.timeoutMs);
+  let timer = startTimer();
   try {
     let staleHeartbeatCount = 0;
+    let lastMessageAtMs = performance.now();
+    let slowMessageAtMs = lastMessageAtMs;
     for await (const { batches, heartbeat } of stream as AsyncIterable<FollowResponse>) {
       yield* batches;
-      timer.refresh();
+      const nowMs = performance.now();
+      if (nowMs - lastMessageAtMs > MIN_SILENCE_TIMEOUT_MS / 2) slowMessageAtMs = nowMs;
+      if (nowMs - slowMessageAtMs > SILENCE_TIMEOUT_RESET_MS) silence.timeoutMs = MIN_SILENCE_TIMEOUT_MS;
+      lastMessageAtMs = nowMs;
+      clearTimeout(timer);
+      timer = startTimer();
       if (!heartbeat) continue;
       staleHeartbeatCount = heartbeat.staleShards.length > 0 ? staleHeartbeatCount + 1 : 0;
       if (staleHeartbeatCount > MAX_STALE_HEARTBEAT_COUNT) throw new Error(`shards ${heartbeat.staleShards} are stale`);
@@ -88,12 +105,13 @@ async function* readStream(endpoint: string, options: FollowOptions): AsyncGener
 export async function* followPartition(options: FollowOptions): AsyncGenerator<ChangeBatch> {
   let backoffMs = MIN_BACKOFF_MS;
   let isCursorRefused = false;
+  const silence = { timeoutMs: MIN_SILENCE_TIMEOUT_MS };
   for (let attempt = options.partitionIndex; ; attempt++) {
     const endpoint = options.endpoints[attempt % options.endpoints.length];
     try {
       if (isCursorRefused) await reconcileThrough(endpoint, options);
       isCursorRefused = false;
-      for await (const batch of readStream(endpoint, options)) {
+      for await (const batch of readStream(endpoint, options, silence)) {
         yield batch;
         backoffMs = MIN_BACKOFF_MS;
       }
