@@ -5,13 +5,13 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
 func TestShardReleasedDuringHeartbeatReturnsWithoutCursor(t *testing.T) {
@@ -37,7 +37,7 @@ func TestShardReleasedDuringHeartbeatReturnsWithoutCursor(t *testing.T) {
 }
 
 func TestStandByWithoutLeaseReportsStaleShards(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var notifications [][]uint32
 		options := &FollowOptions{Group: "customs", OnHeartbeat: func(staleShards []uint32) { notifications = append(notifications, staleShards) }}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*wire.GroupLeaseDuration)

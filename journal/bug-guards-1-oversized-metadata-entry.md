@@ -5,4 +5,5 @@
 - **Cause:** A rewind stored its cursor without the size check, and the record became an entry that the transport drops.
 - **Fix:** Cursors are stored without prefixes, every change of a shard's progress is accounted for in one place, and an entry above 14 MiB is refused before it is
   proposed.
+  The request ID of `Init`, which every entry repeats, is limited to 4 KiB.
 - **Test:** `TestRecordSizeDoesNotDependOnPrefixes`, `TestOversizedMetadataChangeIsRefused`.

@@ -64,6 +64,8 @@ func normalizeInitRequest(request *rootdiffv1.InitRequest) (*rootdiffv1.InitRequ
 		return nil, apierror.New(apierror.InvalidArgument, "shard count is %d, expected at most %d", config.ShardCount, wire.MaxShardCount)
 	case !slices.Contains([]uint32{1, 3, 5}, config.ReplicaCount):
 		return nil, apierror.New(apierror.InvalidArgument, "replica count is %d, expected 3 or 5, or 1 for development", config.ReplicaCount)
+	case len(request.RequestId) > wire.MaxKeyBytes: // Every change of the metadata repeats it.
+		return nil, wire.CheckSize("size in bytes of the request ID", len(request.RequestId), wire.MaxKeyBytes)
 	case nodeCount < config.ReplicaCount:
 		return nil, apierror.New(apierror.InvalidArgument, "node count is %d, expected at least the replica count %d", nodeCount, config.ReplicaCount)
 	}

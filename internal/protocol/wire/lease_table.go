@@ -15,6 +15,8 @@ type LeaseTable struct {
 	active  map[uint32]*Receipt
 	// ended has the last receipts of former leases, oldest first, until the coordinator has them.
 	ended []Receipt
+	// resetShards has the shards whose stored cursor was cleared since the last answer. The next may still name the old one.
+	resetShards []uint32
 }
 
 // ListReceipts returns the receipts for a heartbeat. Its first endedCount are those of former leases.
@@ -42,11 +44,14 @@ func (t *LeaseTable) AdoptLeases(leases []*rootdiffv1.ShardLease, endedCount int
 		switch receipt := t.active[lease.Shard]; {
 		case receipt == nil:
 		case receipt.LeaseID == lease.Id && receipt.RewindCount == lease.RewindCount:
-			receipt.SafeCursor = lease.Cursor
+			if !slices.Contains(t.resetShards, lease.Shard) {
+				receipt.SafeCursor = lease.Cursor
+			}
 		default:
 			needsRestart = true
 		}
 	}
+	t.resetShards = nil
 	return needsRestart
 }
 
@@ -84,7 +89,9 @@ func (t *LeaseTable) RecordBatch(shard uint32, cursor string, mayChangeCopy bool
 }
 
 // RecordReset follows the confirmation of the result of ResetCursor.
-func (t *LeaseTable) RecordReset(shard uint32) { *t.active[shard] = t.active[shard].ResetCursor() }
+func (t *LeaseTable) RecordReset(shard uint32) {
+	*t.active[shard], t.resetShards = t.active[shard].ResetCursor(), append(t.resetShards, shard)
+}
 
 // DiscardUnconfirmed makes every shard continue from a cursor that the coordinator has stored.
 func (t *LeaseTable) DiscardUnconfirmed() {
