@@ -250,7 +250,7 @@ func testFormatSwitch(t *testing.T, built programs) {
 	})
 	f.requireExitCode(0, "node", "remove", f.formatID(3), "--force", "--wait", "1m")
 	f.waitForLatestFormat()
-	assert.Regexp(t, `(?m)^\d+ .* live .* 2 +\S+$`, f.requireExitCode(0, "node", "list"))
+	assert.Regexp(t, `(?m)^\d+ .* live .* 3 +\S+$`, f.requireExitCode(0, "node", "list"))
 
 	require.NoError(t, f.Terminate(0))
 	node := f.Nodes()[0]
