@@ -41,6 +41,8 @@ const (
 	HistoryQuery_KIND_FILE_CONTENTS HistoryQuery_Kind = 6
 	// The files that the current state needs, if the last flush is not past to and they have no known damage.
 	HistoryQuery_KIND_STATE_FILES HistoryQuery_Kind = 7
+	// The idempotency keys of the last flush that payload selects.
+	HistoryQuery_KIND_IDEMPOTENCY_KEYS HistoryQuery_Kind = 8
 )
 
 // Enum value maps for HistoryQuery_Kind.
@@ -54,16 +56,18 @@ var (
 		5: "KIND_FILES",
 		6: "KIND_FILE_CONTENTS",
 		7: "KIND_STATE_FILES",
+		8: "KIND_IDEMPOTENCY_KEYS",
 	}
 	HistoryQuery_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":   0,
-		"KIND_FIRST_ROOT":    1,
-		"KIND_ROOTS":         2,
-		"KIND_VERSIONS":      3,
-		"KIND_RECORDS":       4,
-		"KIND_FILES":         5,
-		"KIND_FILE_CONTENTS": 6,
-		"KIND_STATE_FILES":   7,
+		"KIND_UNSPECIFIED":      0,
+		"KIND_FIRST_ROOT":       1,
+		"KIND_ROOTS":            2,
+		"KIND_VERSIONS":         3,
+		"KIND_RECORDS":          4,
+		"KIND_FILES":            5,
+		"KIND_FILE_CONTENTS":    6,
+		"KIND_STATE_FILES":      7,
+		"KIND_IDEMPOTENCY_KEYS": 8,
 	}
 )
 
@@ -104,6 +108,7 @@ type HistoryQuery struct {
 	AfterKey        []byte       `protobuf:"bytes,5,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	AfterGeneration uint64       `protobuf:"varint,6,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	File            *HistoryFile `protobuf:"bytes,7,opt,name=file,proto3" json:"file,omitempty"`
+	Payload         []byte       `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -183,6 +188,13 @@ func (x *HistoryQuery) GetAfterGeneration() uint64 {
 func (x *HistoryQuery) GetFile() *HistoryFile {
 	if x != nil {
 		return x.File
+	}
+	return nil
+}
+
+func (x *HistoryQuery) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
 	}
 	return nil
 }
@@ -349,7 +361,7 @@ var File_internal_protocol_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\xc9\x03\n" +
+	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\xfe\x03\n" +
 	"\fHistoryQuery\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.rootdiff.peer.v1.HistoryQuery.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -357,7 +369,8 @@ const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x11.rootdiff.v1.RootR\x02to\x12\x1b\n" +
 	"\tafter_key\x18\x05 \x01(\fR\bafterKey\x12)\n" +
 	"\x10after_generation\x18\x06 \x01(\x04R\x0fafterGeneration\x121\n" +
-	"\x04file\x18\a \x01(\v2\x1d.rootdiff.peer.v1.HistoryFileR\x04file\"\xa4\x01\n" +
+	"\x04file\x18\a \x01(\v2\x1d.rootdiff.peer.v1.HistoryFileR\x04file\x12\x18\n" +
+	"\apayload\x18\b \x01(\fR\apayload\"\xbf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_FIRST_ROOT\x10\x01\x12\x0e\n" +
@@ -368,7 +381,8 @@ const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\n" +
 	"KIND_FILES\x10\x05\x12\x16\n" +
 	"\x12KIND_FILE_CONTENTS\x10\x06\x12\x14\n" +
-	"\x10KIND_STATE_FILES\x10\a\"S\n" +
+	"\x10KIND_STATE_FILES\x10\a\x12\x19\n" +
+	"\x15KIND_IDEMPOTENCY_KEYS\x10\b\"S\n" +
 	"\vHistoryFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +

@@ -17,6 +17,9 @@ var ErrRootMismatch = errors.New("the replayed contents have another root")
 
 // Builder is the writer of a store that is not in service yet. What it has flushed survives a restart.
 type Builder struct {
+	// OmitsHistory is history.Seed.OmitsHistory for the root of StartAt.
+	OmitsHistory bool
+
 	environment *history.Environment
 	directory   string
 	// store is nil from StartAt until the directory has the records of seedRoot.
@@ -117,6 +120,7 @@ func (b *Builder) finishSeed(ctx context.Context, fetcher *Fetcher) error {
 	if err != nil {
 		return err
 	}
+	seed.OmitsHistory = b.OmitsHistory
 	afterKey := seed.GetLastKey()
 	err = runPipeline(ctx, func(ctx context.Context, emit func([]byte) error) error {
 		return fetcher.fetchRecords(ctx, b.seedRoot, afterKey, emit)

@@ -324,3 +324,9 @@ func (f *Fetcher) fetchRecords(ctx context.Context, root wire.Root, afterKey []b
 	}
 	return nil
 }
+
+// FetchIdempotencyKeys returns the first result of a source's ReadIdempotencyKeys that is no error.
+func (f *Fetcher) FetchIdempotencyKeys(ctx context.Context, payload []byte) ([]byte, error) {
+	answer, err := f.fetchPage(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_IDEMPOTENCY_KEYS, Payload: payload})
+	return answer.GetData(), err
+}

@@ -37,6 +37,8 @@ type LocalSource struct {
 	// PartialSince is the generation of the oldest root if the store may lack older history, and else 0.
 	PartialSince uint64
 	IsDamaged    bool
+	// ReadIdempotencyKeys answers the payload of a query of that kind.
+	ReadIdempotencyKeys func(payload []byte) ([]byte, error)
 	// Fallbacks are other stores of the shard on this node. They supply the roots, versions and records that this one cannot.
 	Fallbacks []*LocalSource
 }
@@ -83,6 +85,11 @@ func (s *LocalSource) Query(ctx context.Context, query *peerpb.HistoryQuery, rec
 		err = s.readWithFallbacks(answer, func(store *LocalSource) error { return store.listRoots(query, answer) })
 	case peerpb.HistoryQuery_KIND_VERSIONS:
 		err = s.readWithFallbacks(answer, func(store *LocalSource) error { return store.readVersions(query, answer) })
+	case peerpb.HistoryQuery_KIND_IDEMPOTENCY_KEYS:
+		err = s.readWithFallbacks(answer, func(store *LocalSource) (err error) {
+			answer.Data, err = store.ReadIdempotencyKeys(query.Payload)
+			return err
+		})
 	case peerpb.HistoryQuery_KIND_RECORDS:
 		return s.sendRecords(query, receive)
 	case peerpb.HistoryQuery_KIND_FILES:

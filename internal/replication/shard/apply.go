@@ -303,7 +303,7 @@ func (r *Replica) publishRoot() error {
 // RequestFlush implements multiraft.StateMachine. With unpublished writes, the flush waits for the
 // next publish point.
 func (r *Replica) RequestFlush() {
-	r.isFlushRequested = r.appliedIndex > r.flushedIndex
+	r.isFlushRequested = r.isDurableStateUnreadable.Swap(false) || r.appliedIndex > r.flushedIndex
 	if r.isFlushRequested && r.position == r.store.GetCurrentRoot().Position {
 		r.startFlush()
 	}

@@ -58,18 +58,23 @@ func (m *Manager) prepareDirectory() error {
 
 // installSnapshot deletes the live directory only if its replacement has all history.
 func (m *Manager) installSnapshot(livePath string) error {
-	partialSince, err := m.readPartialMarker(livePath + restoredSuffix)
-	if err != nil {
-		return err
-	}
-	discard := m.config.FS.RemoveAll
-	if partialSince > 0 {
-		discard = m.retireDirectory
+	discard := m.retireDirectory
+	if m.hasAllHistory(livePath + restoredSuffix) {
+		discard = m.config.FS.RemoveAll
 	}
 	if err := discard(livePath); err != nil {
 		return err
 	}
 	return m.renameDurably(livePath+restoredSuffix, livePath)
+}
+
+func (m *Manager) hasAllHistory(directory string) bool {
+	source, err := m.openClosedSource(directory)
+	if err != nil {
+		return false
+	}
+	defer source.Close()
+	return source.PartialSince == 0
 }
 
 func (m *Manager) hasDirectory(shard uint32, suffix string) bool {

@@ -82,7 +82,9 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	replica := &Replica{shard: shard, manager: m, group: group, store: store}
 	replica.state, err = decodeState(data)
 	if err == nil {
-		replica.partialSince, err = m.readPartialMarker(m.getPath(shard, ""))
+		frozen := store.Freeze()
+		replica.partialSince, err = m.readPartialSince(m.getPath(shard, ""), frozen)
+		frozen.Close()
 	}
 	if err == nil {
 		err = replica.keys.Open(&m.idempotency, m.getPath(shard, ""))

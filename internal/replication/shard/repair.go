@@ -65,6 +65,9 @@ type repairs struct {
 
 // repairSlot tracks one shard's directory.
 type repairSlot struct {
+	// reopenedAt belongs to the running repair.
+	reopenedAt time.Time
+
 	mutex sync.Mutex // Guards the fields below. It is held while a closed store is opened for reading.
 	// group is nil before the first Open, and after Destroy.
 	group *multiraft.Group
@@ -170,19 +173,24 @@ func (m *Manager) openLiveSource(shard uint32) (*historysync.LocalSource, error)
 }
 
 func (m *Manager) openClosedSource(directory string) (*historysync.LocalSource, error) {
-	partialSince, err := m.readPartialMarker(directory)
-	if err != nil {
-		return nil, err
-	}
 	frozen, err := m.config.History.OpenFrozen(directory)
 	if err != nil {
 		return nil, err
 	}
-	return &historysync.LocalSource{Frozen: frozen, PartialSince: partialSince, IsDamaged: true}, nil
+	partialSince, err := m.readPartialSince(directory, frozen)
+	if err != nil {
+		frozen.Close()
+		return nil, err
+	}
+	return &historysync.LocalSource{Frozen: frozen, PartialSince: partialSince, IsDamaged: true, ReadIdempotencyKeys: m.newKeysReader(frozen, directory)}, nil
 }
 
 func (r *Replica) openSource() *historysync.LocalSource {
-	return &historysync.LocalSource{Frozen: r.store.Freeze(), PartialSince: r.partialSince, IsDamaged: r.store.GetDamage() != nil}
+	frozen := r.store.Freeze()
+	return &historysync.LocalSource{
+		Frozen: frozen, PartialSince: r.partialSince, IsDamaged: r.store.GetDamage() != nil,
+		ReadIdempotencyKeys: r.manager.newKeysReader(frozen, r.manager.getPath(r.shard, "")),
+	}
 }
 
 func listMemberNodes(group *multiraft.Group) []uint32 {
@@ -282,7 +290,14 @@ func (m *Manager) startRepairIfNeeded(ctx context.Context, shard uint32, slot *r
 func (m *Manager) repairUntilDone(ctx context.Context, task *repairTask, permits *semaphore.Weighted) {
 	logger := m.repairs.config.Logger.With("shard", task.shard)
 	for failureCount := 1; ; failureCount++ {
-		err := task.run(ctx, permits)
+		isIntact, err := task.reopenIfHistoryIntact(ctx)
+		if err == nil && isIntact {
+			logger.Info("opening the replica again, since its history is intact")
+			return
+		}
+		if err == nil {
+			err = task.run(ctx, permits)
+		}
 		if err == nil {
 			m.repairs.completedCount.Add(1)
 			logger.Info("the replica has all history again")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
-	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
 const (
@@ -51,9 +49,6 @@ func (t *repairTask) closeBuilder() (err error) {
 
 // run makes one attempt.
 func (t *repairTask) run(ctx context.Context, permits *semaphore.Weighted) (err error) {
-	if err := t.confirmDamage(ctx); err != nil {
-		return err
-	}
 	if err := fsync.CreateDirectory(t.manager.config.FS, t.getPath()); err != nil {
 		return err
 	}
@@ -76,28 +71,6 @@ func (t *repairTask) run(ctx context.Context, permits *semaphore.Weighted) (err 
 	}
 }
 
-// confirmDamage fails if the machine has closed although the store's files are intact. Only a rebuild helps then.
-func (t *repairTask) confirmDamage(ctx context.Context) error {
-	if t.manager.GetReplica(t.shard) != nil || t.manager.hasDirectory(t.shard, repairSuffix) {
-		return nil
-	}
-	source, err := t.manager.openLiveSource(t.shard)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	for _, file := range source.ListFiles() {
-		err := source.CopyFile(io.Discard, file)
-		if errors.Is(err, history.ErrCorrupt) {
-			return nil
-		}
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-	}
-	return errors.New("no file of the history is damaged, so the replica needs a rebuild")
-}
-
 // copyFilesIfPartial starts the replacement from a peer's files. Without an intact peer it leaves it to the replay.
 func (t *repairTask) copyFilesIfPartial(ctx context.Context) error {
 	m, replica := t.manager, t.manager.GetReplica(t.shard)
@@ -108,7 +81,7 @@ func (t *repairTask) copyFilesIfPartial(ctx context.Context) error {
 	// The peer that supplied the state still has most of those files.
 	if !m.hasDirectory(t.shard, copySuffix) && replica.store.GetDamage() == nil {
 		source := replica.openSource()
-		err := m.linkStore(t.shard, source, nil, copySuffix)
+		err := m.linkStore(t.shard, source, 0, copySuffix)
 		source.Close()
 		if err != nil {
 			return err
@@ -167,9 +140,9 @@ func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
 	}
 	target, state, err := source.ReadDurableState()
 	if err != nil {
-		// Only this replica has that state, so a rebuild must replace it.
-		if errors.Is(err, history.ErrCorrupt) {
-			t.group.ReportDamage(classifyError(t.shard, err))
+		// An open replica has its state in memory, and stores it again before the next attempt.
+		if replica != nil {
+			replica.isDurableStateUnreadable.Store(true)
 		}
 		return err
 	}
@@ -229,16 +202,9 @@ func (t *repairTask) openBuilder(ctx context.Context, fetcher *historysync.Fetch
 	return nil
 }
 
-// installDirectory waits for a leader to hand over first.
 func (t *repairTask) installDirectory(ctx context.Context) error {
-	m, slot := t.manager, t.manager.getSlot(t.shard)
-	replace := func() error {
-		// After the end of ctx the directory may have been deleted, or belong to another task.
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		slot.setState(t.group, true)
-		defer slot.markUnused()
+	m := t.manager
+	return t.replaceState(ctx, func() error {
 		if err := linkSubdirectories(m.config.FS, m.getPath(t.shard, ""), t.getPath()); err != nil {
 			return err
 		}
@@ -249,6 +215,20 @@ func (t *repairTask) installDirectory(ctx context.Context) error {
 			return err
 		}
 		return nil
+	})
+}
+
+// replaceState calls update while the machine is closed, and opens it again. It waits for a leader to hand over first.
+func (t *repairTask) replaceState(ctx context.Context, update func() error) error {
+	slot := t.manager.getSlot(t.shard)
+	replace := func() error {
+		// After the end of ctx the directory may have been deleted, or belong to another task.
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		slot.setState(t.group, true)
+		defer slot.markUnused()
+		return update()
 	}
 	for deadline := time.Now().Add(stepTimeout); ; wait.Sleep(ctx, stepPollInterval) {
 		result := make(chan error, 1)

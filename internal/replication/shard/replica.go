@@ -34,6 +34,8 @@ type Replica struct {
 	partialSince uint64
 	// durableIndexLimit is set by pinDurableState.
 	durableIndexLimit atomic.Pointer[uint64]
+	// isDurableStateUnreadable makes RequestFlush flush without a new entry.
+	isDurableStateUnreadable atomic.Bool
 	// appliedVersion is a copy of the state's version.
 	appliedVersion atomic.Uint32
 }

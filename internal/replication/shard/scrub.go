@@ -16,18 +16,14 @@ import (
 func (r *Replica) listDurableKeyFiles() []idempotency.RunFile {
 	frozen := r.store.Freeze()
 	defer frozen.Close()
-	_, data, err := frozen.ReadDurableState()
-	if err != nil {
-		return nil
-	}
-	durable, err := decodeState(data)
+	durable, err := readDurableState(frozen)
 	if err != nil {
 		return nil
 	}
 	return durable.keys.ListRunFiles()
 }
 
-// listScrubTasks has the scrub verify the idempotency files. No peer has the same files, so damage needs a rebuild.
+// listScrubTasks has the scrub verify the idempotency files. Damage closes the replica, which rewrites them; see reopen.go.
 func (r *Replica) listScrubTasks() (tasks []history.ScrubTask) {
 	for _, file := range r.listDurableKeyFiles() {
 		tasks = append(tasks, history.ScrubTask{Bytes: file.GetBytes(), Run: func(filesystem vfs.FS, pacer io.Writer) error {

@@ -213,6 +213,7 @@ func (t *fetchTask) finishBuilder(ctx context.Context, builder *historysync.Buil
 	if root, found := builder.GetRoot(); !found || root.Compare(t.reference.Root.Position) > 0 {
 		return errNoStart
 	}
+	builder.OmitsHistory = true
 	if err := builder.Advance(ctx, t.fetcher, t.reference.Root); err != nil {
 		return err
 	}
@@ -240,15 +241,7 @@ func (t *fetchTask) linkOwnFiles(ctx context.Context) (*historysync.Builder, err
 	if root, _, err := source.ReadDurableState(); err != nil || root.Position == (wire.Position{}) {
 		return nil, errors.Join(err, errNoStart)
 	}
-	partialSince, err := m.readPartialMarker(livePath)
-	if err != nil {
-		return nil, err
-	}
-	var extraNames []string
-	if partialSince > 0 {
-		extraNames = append(extraNames, getPartialMarkerName(partialSince))
-	}
-	if err := m.linkStore(t.shard, source, extraNames, fetchSuffix); err != nil {
+	if err := m.linkStore(t.shard, source, source.PartialSince, fetchSuffix); err != nil {
 		return nil, err
 	}
 	return t.resumeTransfer(ctx)
@@ -256,7 +249,8 @@ func (t *fetchTask) linkOwnFiles(ctx context.Context) (*historysync.Builder, err
 
 // linkStore atomically creates the directory with suffix, with links to the replica's files. With only some of them
 // it could pass as an older store.
-func (m *Manager) linkStore(shard uint32, source *historysync.LocalSource, names []string, suffix string) error {
+func (m *Manager) linkStore(shard uint32, source *historysync.LocalSource, partialSince uint64, suffix string) error {
+	var names []string
 	for _, file := range source.ListFiles() {
 		names = append(names, file.Name)
 	}
@@ -265,6 +259,9 @@ func (m *Manager) linkStore(shard uint32, source *historysync.LocalSource, names
 		return err
 	}
 	if err := linkFiles(m.config.FS, m.getPath(shard, ""), temporaryPath, names); err != nil {
+		return err
+	}
+	if err := m.markPartial(temporaryPath, partialSince); err != nil {
 		return err
 	}
 	return m.renameDurably(temporaryPath, m.getPath(shard, suffix))
@@ -323,13 +320,13 @@ func (m *Manager) createMarker(directory, name string) error {
 	return errors.Join(file.Sync(), file.Close(), fsync.SyncDirectory(m.config.FS, directory))
 }
 
-// readPartialMarker returns 0 if the directory has none.
-func (m *Manager) readPartialMarker(directory string) (generation uint64, err error) {
+// readPartialSince returns 0 if neither a marker nor the first run of the store in directory says that it is partial.
+func (m *Manager) readPartialSince(directory string, frozen *history.Frozen) (generation uint64, err error) {
 	names, err := m.config.FS.List(directory)
 	for _, name := range names {
 		if digits, found := strings.CutPrefix(name, partialMarkerPrefix); found {
 			return strconv.ParseUint(digits, 10, 64)
 		}
 	}
-	return 0, err
+	return frozen.GetPartialSince(), err
 }

@@ -82,7 +82,7 @@ func (s *Store) compactFiles(files []*segmentFile) error {
 // nodeWindowFactor enlarges the windows that list no values. A leaf stands for that many of them.
 const nodeWindowFactor = 16
 
-// liveRecord is a value, a node or a state that compaction must keep.
+// liveRecord is a value or a node that compaction must keep.
 type liveRecord struct {
 	locator tree.Locator
 	size    uint32
@@ -168,7 +168,6 @@ func (c *liveRecordCollector) visitNode(ref tree.Ref) (descend bool, err error) 
 // collectLiveRecords returns what base refers to in a range of segments, in locator order.
 func collectLiveRecords(r *reader, base *segmentFile, firstNumber, lastNumber uint32) ([]liveRecord, error) {
 	collector := liveRecordCollector{reader: r, start: makeLocator(firstNumber, 0), end: makeLocator(lastNumber+1, 0)}
-	collector.add(makeLocator(base.End.Number, int(base.State.Offset)), base.State.Length)
 	visitor := tree.Visitor{Node: collector.visitNode}
 	if len(r.view.runs) == 0 {
 		visitor.Value = func(_ []byte, value tree.Value) error {
@@ -190,9 +189,6 @@ func (s *Store) replaceFiles(r *reader, inputs []*segmentFile, records []liveRec
 	for _, input := range inputs {
 		description.Generation = max(description.Generation, input.Generation+1)
 	}
-	if last.End.Number == baseNumber {
-		description.State = last.State
-	}
 	output, err := s.createFile(description, func(writer *segment.Writer, description *metadata) error {
 		for _, record := range records {
 			data, err := r.readTemporary(record.locator, int(record.size))
@@ -202,7 +198,12 @@ func (s *Store) replaceFiles(r *reader, inputs []*segmentFile, records []liveRec
 			writer.WriteAt(uint64(record.locator), data)
 			description.PayloadBytes += uint64(record.size)
 		}
-		return nil
+		if last.End.Number != baseNumber {
+			return nil
+		}
+		state, err := r.readFileState(last)
+		writeState(writer, description, int(last.State.Offset), state)
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("compact segments %d to %d: %w", description.FirstNumber, last.End.Number, err)

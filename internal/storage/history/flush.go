@@ -127,8 +127,6 @@ func (m *memtable) writeSegment(writer *segment.Writer, description *metadata) e
 		offset += len(data)
 		return extent{uint32(offset - len(data)), uint32(len(data))}
 	}
-	description.State = writeSection(m.state)
-
 	groups, changesOffset := groupByKey(m.changeLog), offset
 	defer groups.release()
 	fences := encodeChangeIndex(groups, m.Number, func(group []byte) { writeSection(group) })
@@ -141,6 +139,7 @@ func (m *memtable) writeSegment(writer *segment.Writer, description *metadata) e
 	}
 	description.Roots, description.HashPrefixes = writeSection(roots), writeSection(hashPrefixes)
 	description.PayloadBytes, description.ChangeCount = uint64(offset), uint64(len(groups.versions))
+	offset = writeState(writer, description, offset, m.state)
 	if offset != int(uint32(offset)) {
 		return fmt.Errorf("%d bytes exceed the 32-bit offsets of a segment", offset)
 	}

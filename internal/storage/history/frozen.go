@@ -120,6 +120,20 @@ func (f *Frozen) CopyFile(output io.Writer, file FileInfo) error {
 	return f.checkError(segment.CopyVerified(output, filesystem, filesystem.PathJoin(f.store.directory, file.Name), file.Bytes))
 }
 
+// VerifyIdentity fails if the directory no longer holds the last file of the frozen store.
+func (f *Frozen) VerifyIdentity() error {
+	files := f.store.view.Load().files
+	if len(files) == 0 {
+		return nil
+	}
+	last := files[len(files)-1]
+	actual, err := f.store.environment.readSegmentFile(last.GetPath())
+	if err == nil && actual.metadata != last.metadata {
+		err = ErrClosed
+	}
+	return f.checkError(err)
+}
+
 // RootRecord is a published root.
 type RootRecord struct {
 	wire.Root

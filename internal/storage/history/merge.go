@@ -134,6 +134,10 @@ func (j *mergeJob) describeOutputs() []runMetadata {
 	inputs, history := current.runs[j.start:j.end], runMetadata{FirstNumber: 1, Kind: undoRun, End: j.last}
 	for _, input := range inputs {
 		history.Generation = max(history.Generation, input.Generation+1)
+		// A hold may cover omitted roots beyond the horizon.
+		if input.Level == omittedLevel {
+			history.Level = omittedLevel
+		}
 	}
 	base := runMetadata{FirstNumber: 1, Kind: baseRun, Generation: history.Generation, End: j.last}
 	switch j.kind {

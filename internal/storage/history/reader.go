@@ -119,15 +119,6 @@ func (r *reader) readExtent(file *segmentFile, section extent) ([]byte, error) {
 	return data, r.blocks.ReadAt(file.File, uint64(makeLocator(file.End.Number, int(section.Offset))), data)
 }
 
-// readState returns the state of the last durable flush, or nil.
-func (r *reader) readState() ([]byte, error) {
-	if len(r.view.files) == 0 {
-		return nil, nil
-	}
-	last := r.view.files[len(r.view.files)-1]
-	return r.readExtent(last, last.State)
-}
-
 func (f *segmentFile) getSectionKey(section extent) cacheKey {
 	return cacheKey{locator: makeLocator(f.End.Number, int(section.Offset))}
 }

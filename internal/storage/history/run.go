@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
@@ -65,7 +66,7 @@ type runMetadata struct {
 	FirstNumber uint32
 	Generation  uint32 // of the file: higher than that of its inputs
 	Kind        runKind
-	Level       uint8 // the number of merges of runs of the same kind behind it
+	Level       uint8 // the number of merges of runs of the same kind behind it, or omittedLevel
 	// IsExpired marks an undo run that starts at segment 1 and has only the roots of HoldCount holds.
 	IsExpired bool
 	HoldCount uint32
@@ -76,6 +77,10 @@ type runMetadata struct {
 	RootCount, GroupCount, FenceBytes uint64
 	PayloadBytes                      uint64 // before compression
 }
+
+// omittedLevel marks a first undo run that stands for history that a transfer has omitted, and that may not have
+// expired. No merge compares the level of that run.
+const omittedLevel = math.MaxUint8
 
 // runMetadataBytes differs from metadataBytes, which tells the two kinds of file apart.
 var runMetadataBytes = binary.Size(runMetadata{})

@@ -25,6 +25,9 @@ var maxSeedPartBytes = failpoint.SelectLimit[uint64](1<<30, 64<<10)
 //
 // Progress is saved by ending a run. The later parts are forward runs, without roots, of the segments 2, 3 and so on.
 type Seed struct {
+	// OmitsHistory declares that the roots before the seed's may not have expired. It must be set before AddRecords.
+	OmitsHistory bool
+
 	root wire.Root
 	tree *runTreeWriter
 	// part is nil between two parts. end is the state after lastKey, in the latest part.
@@ -104,7 +107,7 @@ func (s *Seed) commitPart() error {
 	part := s.part
 	s.part, part.description.End = nil, s.end
 	if part.description.Kind == baseRun {
-		if err := s.tree.store.createExpiredRun(s.end); err != nil {
+		if err := s.tree.store.createExpiredRun(s.end, s.OmitsHistory); err != nil {
 			return errors.Join(err, part.output.discard())
 		}
 	}

@@ -30,7 +30,7 @@ func (f *Frozen) ListStateFiles() (files []FileInfo, partialSince uint64) {
 	return files[undoCount:], current.runs[undoCount].End.Root.Generation
 }
 
-// CompleteStateFiles adds the empty run that stands for omitted undo runs, as after their expiry.
+// CompleteStateFiles adds the empty run that stands for omitted undo runs.
 func (e *Environment) CompleteStateFiles(directory string) error {
 	filesystem := e.config.FS
 	names, err := filesystem.List(directory)
@@ -48,15 +48,30 @@ func (e *Environment) CompleteStateFiles(directory string) error {
 	if err != nil {
 		return err
 	}
-	return (&Store{environment: e, directory: directory}).createExpiredRun(base.End)
+	return (&Store{environment: e, directory: directory}).createExpiredRun(base.End, true)
 }
 
 // createExpiredRun writes an empty undo run for the segments up to end.
-func (s *Store) createExpiredRun(end boundary) error {
-	writer, err := s.createRunWriter(runMetadata{FirstNumber: 1, Kind: undoRun, IsExpired: true, End: end})
+func (s *Store) createExpiredRun(end boundary, isOmitted bool) error {
+	description := runMetadata{FirstNumber: 1, Kind: undoRun, IsExpired: true, End: end}
+	if isOmitted {
+		description.Level = omittedLevel
+	}
+	writer, err := s.createRunWriter(description)
 	if err != nil {
 		return err
 	}
 	_, err = writer.commit()
 	return err
+}
+
+// GetPartialSince returns the generation of the oldest root if a transfer has omitted the history before it, and else 0.
+func (f *Frozen) GetPartialSince() uint64 {
+	runs := f.store.view.Load().runs
+	// The parts of a seed before the last end at epoch 0.
+	index := slices.IndexFunc(runs, func(run *runFile) bool { return run.End.Root.Epoch > 0 })
+	if index < 0 || runs[0].Level != omittedLevel {
+		return 0
+	}
+	return runs[index].End.Root.Generation
 }

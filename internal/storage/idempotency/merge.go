@@ -27,6 +27,8 @@ type runReader struct {
 	// offsets is the rest of the run's block offsets.
 	offsets []byte
 	buffer  []byte
+	// readEntries, unless it is nil, replaces input. It returns the next entries, and none at the end.
+	readEntries func() ([]byte, error)
 }
 
 func newRunReader(source *run, file io.ReaderAt) (*runReader, error) {
@@ -58,7 +60,11 @@ func newMemtableReader(records map[Fingerprint]Record) *runReader {
 }
 
 // fill reads blocks until there is an entry.
-func (r *runReader) fill() error {
+func (r *runReader) fill() (err error) {
+	if r.readEntries != nil {
+		r.entries, err = r.readEntries()
+		return err
+	}
 	for ; len(r.entries) == 0 && len(r.offsets) > offsetBytes; r.offsets = r.offsets[offsetBytes:] {
 		offset, size, err := r.run.parseExtent(r.offsets)
 		if err != nil {

@@ -9,8 +9,8 @@ import (
 	"io/fs"
 	"math/bits"
 	"slices"
-	"syscall"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
@@ -98,7 +98,7 @@ func computeChecksum(offset uint64, section []byte) uint32 {
 
 // classifyReadError marks a missing, short or unreadable file as damaged.
 func classifyReadError(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) || diskerror.IsDataLoss(err) {
 		return fmt.Errorf("%w: %w", segment.ErrCorrupt, err)
 	}
 	return err
@@ -131,9 +131,9 @@ func (r *run) parseExtent(offsets []byte) (offset uint64, size int, err error) {
 	return start, int(end - start), nil
 }
 
-// readBlock returns the entries of the block that would hold key, in buffer.
-func (r *run) readBlock(file io.ReaderAt, key *Fingerprint, buffer []byte) ([]byte, error) {
-	indexOffset := scalePrefix(key, r.getBlockCount()) * offsetBytes
+// readBlock returns the entries of a block, in buffer.
+func (r *run) readBlock(file io.ReaderAt, blockIndex uint64, buffer []byte) ([]byte, error) {
+	indexOffset := blockIndex * offsetBytes
 	offsets := slices.Grow(buffer[:0], 2*offsetBytes)[:2*offsetBytes]
 	if r.index != nil {
 		offsets = r.index[indexOffset:]

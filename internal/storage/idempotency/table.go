@@ -66,10 +66,15 @@ type merge struct {
 // Open connects a decoded Table to its files in the shard directory at shardPath.
 func (t *Table) Open(environment *Environment, shardPath string) error {
 	t.environment, t.directory = environment, newDirectory(environment.FS, shardPath)
-	for _, existing := range t.runs {
-		t.lastNumber = max(t.lastNumber, existing.number)
-	}
+	t.lastNumber = t.findHighestNumber()
 	return t.directory.keepOnly(t.runs)
+}
+
+func (t *Table) findHighestNumber() (number uint64) {
+	for _, existing := range t.runs {
+		number = max(number, existing.number)
+	}
+	return number
 }
 
 // Close waits for a running merge, and leaves the directory alone from then on.
@@ -117,7 +122,7 @@ func (t *Table) findInRun(candidate *run, key *Fingerprint) (record Record, foun
 			return record, false, err
 		}
 	}
-	t.blockBuffer, err = candidate.readBlock(file, key, t.blockBuffer)
+	t.blockBuffer, err = candidate.readBlock(file, scalePrefix(key, candidate.getBlockCount()), t.blockBuffer)
 	if err != nil {
 		return record, false, err
 	}
