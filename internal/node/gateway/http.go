@@ -12,6 +12,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
 const (
@@ -96,7 +97,7 @@ func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request)
 		err = handler(g, e)
 	}
 	if err != nil {
-		e.writeError(err)
+		e.writeError(auth.ExplainCancellation(request.Context(), err))
 	}
 }
 

@@ -142,7 +142,7 @@ func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, requ
 	if err := principal.CheckFilter(auth.Read, options.Prefixes); err != nil {
 		return err
 	}
-	if err := authorizeCursor(principal, options.From); err != nil {
+	if err := cmp.Or(authorizeCursor(principal, options.From), authorizeCursor(principal, options.To)); err != nil {
 		return err
 	}
 	priority := admission.Interactive

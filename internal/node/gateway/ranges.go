@@ -36,6 +36,9 @@ func (g *Gateway) readRanges(ctx context.Context, account *admission.Account, op
 	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, options.Prefixes); err != nil {
 		return err
 	}
+	if err := authorizeCursor(auth.GetPrincipal(ctx), options.To); err != nil {
+		return err
+	}
 	if err := wire.CheckSize("range count", len(options.Ranges), maxRangeCount); err != nil {
 		return err
 	}

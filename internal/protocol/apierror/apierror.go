@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
@@ -99,8 +100,18 @@ func (e *Error) HTTPStatus() int { return statusesByCode[e.Code].http }
 func (e *Error) GRPCStatus() *status.Status {
 	// WithDetails fails only for codes.OK, which a code from a newer release would map to.
 	grpcCode := max(statusesByCode[e.Code].grpc, codes.Unknown)
-	detailed, _ := status.New(grpcCode, e.Message).WithDetails(&errdetails.ErrorInfo{Domain: errorInfoDomain, Reason: string(e.Code)})
+	detailed, _ := status.New(grpcCode, shortenMessage(e.Message)).WithDetails(&errdetails.ErrorInfo{Domain: errorInfoDomain, Reason: string(e.Code)})
 	return detailed
+}
+
+// shortenMessage keeps both ends of message. A status carries it twice, percent-encoded and in base64, and many gRPC
+// libraries accept only 8 KiB of metadata.
+func shortenMessage(message string) string {
+	const endBytes = 640
+	if len(message) <= 2*endBytes {
+		return message
+	}
+	return strings.ToValidUTF8(message[:endBytes]+"..."+message[len(message)-endBytes:], "")
 }
 
 // Convert classifies a non-nil error: an Error in its chain, a gRPC status, a context error

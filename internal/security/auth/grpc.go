@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
 const (
@@ -73,7 +75,8 @@ func (a *Authenticator) interceptCall(ctx context.Context, request any, info *gr
 		return nil, err
 	}
 	defer cancel()
-	return handler(ctx, request)
+	response, err := handler(ctx, request)
+	return response, ExplainCancellation(ctx, err)
 }
 
 func (a *Authenticator) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
@@ -98,6 +101,18 @@ func (a *Authenticator) interceptStream(service any, stream grpc.ServerStream, i
 		}
 	}
 	return cmp.Or(authenticated.checkToken(), err)
+}
+
+// ExplainCancellation returns the rejection of a request's token in place of err, if that cancelled ctx and err is
+// unavailable. Any other error stands, since a write with outcome_unknown may still apply.
+func ExplainCancellation(ctx context.Context, err error) error {
+	if err == nil || apierror.Convert(err).Code != apierror.Unavailable {
+		return err
+	}
+	if rejection, isRejected := errors.AsType[tokenRejectedError](context.Cause(ctx)); isRejected {
+		return rejection.error
+	}
+	return err
 }
 
 // authenticatedStream carries the principal and fails once its token is revoked.

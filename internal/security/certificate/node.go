@@ -104,12 +104,18 @@ func verifyNodeCertificate(pair tls.Certificate, trusted *trust.Store, host stri
 		}
 		options.Intermediates.AddCert(intermediate)
 	}
-	chains, err := pair.Leaf.Verify(options)
-	if err == nil {
-		err = trusted.CheckChains(chains)
-	}
-	if err != nil {
-		return time.Time{}, err
+	// A node is both a server and a client of its peers, and Verify accepts any one of several usages.
+	var chains [][]*x509.Certificate
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth} {
+		var err error
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		chains, err = pair.Leaf.Verify(options)
+		if err != nil {
+			return time.Time{}, fmt.Errorf("for the usage %s: %w", usage, err)
+		}
+		if err := trusted.CheckChains(chains); err != nil {
+			return time.Time{}, err
+		}
 	}
 	return slices.MinFunc(chains[0], func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }).NotAfter, nil
 }

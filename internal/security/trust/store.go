@@ -39,15 +39,16 @@ func LoadStore(path string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	loaded := &Store{Revoked: map[SerialID]bool{}}
+	loaded, blockCount := &Store{Revoked: map[SerialID]bool{}}, 0
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		blockCount++
 		if err := loaded.addBlock(block); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	// pem.Decode skips a damaged or truncated block, which may be a revocation list.
-	if expected, actual := bytes.Count(data, []byte("-----BEGIN "+RevocationListBlockType)), len(loaded.RevocationLists); expected != actual {
-		return nil, fmt.Errorf("%s: only %d of %d revocation lists are valid PEM", path, actual, expected)
+	// pem.Decode skips a damaged or truncated block, which may be a revocation list or a second authority.
+	if expected := bytes.Count(data, []byte("-----BEGIN")); expected != blockCount {
+		return nil, fmt.Errorf("%s: only %d of %d certificates and revocation lists are valid PEM", path, blockCount, expected)
 	}
 	if len(loaded.Authorities) == 0 {
 		return nil, fmt.Errorf("%s holds no PEM certificate", path)
