@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,8 @@ type GRPC struct {
 	processID    uint64
 	streamNumber atomic.Uint64
 	counters     counters
+	// getUnacknowledgedTime is rpc.GetUnacknowledgedTime, except in tests without a kernel.
+	getUnacknowledgedTime func(net.Conn) time.Duration
 
 	// lifetime is cancelled by Close.
 	lifetime context.Context
@@ -94,7 +97,7 @@ func NewGRPC(config Config) *GRPC {
 	if config.Dial == nil {
 		config.Dial = rpc.NewDialer(nil)
 	}
-	t := &GRPC{config: config, processID: rand.Uint64(), peers: map[NodeID]*peer{}}
+	t := &GRPC{config: config, processID: rand.Uint64(), peers: map[NodeID]*peer{}, getUnacknowledgedTime: rpc.GetUnacknowledgedTime}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t
 }

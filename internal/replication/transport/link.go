@@ -238,7 +238,7 @@ func (s *supervisor) watchSession() bool {
 		timeoutTicks, waiting := session.checkProgress()
 		if !waiting {
 			silence.Reset()
-		} else if silence.CountTick(timeoutTicks<<s.backoffShift+1, false, func() net.Conn { return session.connection.socket }) {
+		} else if silence.CountTick(s.getRaisedTimeoutTicks(timeoutTicks, silence.TickCount)+1, false, func() net.Conn { return session.connection.socket }) {
 			s.transport.counters.stalledStreams.Add(1)
 			return true
 		}
@@ -256,6 +256,14 @@ func (s *supervisor) watchSession() bool {
 			setTicksPerWake(min(1+int(config.IdleTimeout/tickInterval/10), maxTicksPerWake))
 		}
 	}
+}
+
+// getRaisedTimeoutTicks applies the backoff, which is for a slow peer or network, only while TCP delivers bytes.
+func (s *supervisor) getRaisedTimeoutTicks(timeoutTicks, silentTicks int) int {
+	if silentTicks >= timeoutTicks && s.transport.getUnacknowledgedTime(s.current.connection.socket) >= maxTimeoutTicks*tickInterval {
+		return timeoutTicks
+	}
+	return timeoutTicks << s.backoffShift
 }
 
 func (s *supervisor) dropSession(cause error) {
