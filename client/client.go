@@ -67,6 +67,9 @@ type Client struct {
 	// readAheadBytes is the used part of Config.ReadAheadBytes.
 	readAheadBytes atomic.Int64
 
+	// replacementMutex is held from the swap of cluster until the replaced one's writes have ended. It precedes all other locks.
+	replacementMutex sync.Mutex
+
 	refreshMutex sync.Mutex
 	refreshDone  chan struct{} // Not nil while a refresh runs.
 	refreshError *Error        // Of the last refresh.
@@ -84,7 +87,7 @@ func New(config Config) (*Client, error) {
 	if err := rpc.ValidateToken(config.Token); err != nil {
 		return nil, err
 	}
-	config.Endpoints, config.Timeout = slices.Clone(config.Endpoints), cmp.Or(config.Timeout, defaultTimeout)
+	config.Endpoints, config.Timeout = slices.Compact(slices.Sorted(slices.Values(config.Endpoints))), cmp.Or(config.Timeout, defaultTimeout)
 	c := &Client{config: config}
 	for _, endpoint := range config.Endpoints {
 		if err := c.validateAddress(endpoint); err != nil {

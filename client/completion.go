@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"fmt"
 	"iter"
 	"sync"
 	"sync/atomic"
@@ -64,10 +66,12 @@ type completion struct {
 // while there are any, so that a slow callback never delays a stream. The write buffer bounds the
 // batches in it.
 type completionQueue struct {
-	mutex           sync.Mutex // Guards the fields below.
-	queue, spare    []completion
-	isRunning       bool
-	unreportedError error
+	mutex        sync.Mutex // Guards the fields below.
+	queue, spare []completion
+	isRunning    bool
+	// flushError is the first of the most severe failures of writes without a callback. It is never cleared, because
+	// no call of Flush can be attributed to the goroutine that depends on the write.
+	flushError error
 }
 
 func (q *completionQueue) push(item completion) {
@@ -118,15 +122,27 @@ func (q *completionQueue) invoke(done func(WriteResult, error), result WriteResu
 	} else if err != nil {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		if q.unreportedError == nil {
-			q.unreportedError = err
+		if getFailureSeverity(err) > getFailureSeverity(q.flushError) {
+			q.flushError = fmt.Errorf("an earlier write of this client without a callback failed: %w", err)
 		}
 	}
 }
 
-func (q *completionQueue) takeUnreportedError() (err error) {
+// getFailureSeverity ranks write errors, so that an ordinary result hides no failure, and a refusal no unknown outcome.
+func getFailureSeverity(err error) int {
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, ErrConditionFailed):
+		return 1
+	case errors.Is(err, ErrOutcomeUnknown):
+		return 3
+	}
+	return 2
+}
+
+func (q *completionQueue) getFlushError() error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	err, q.unreportedError = q.unreportedError, nil
-	return err
+	return q.flushError
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -239,6 +240,16 @@ func (r *diffReader) parseTarget(cursor Cursor) (rootKind, wire.Root, error) {
 // the page with Done. It fails with ErrResnapshotRequired if a root is expired, unknown or foreign.
 // Pages are fetched ahead of handler, those of a long diff from all replicas in parallel.
 func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Page) error) error {
+	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
+		err = c.readDiff(ctx, options, func(page Page) error {
+			hasEffect = true
+			return handler(page)
+		})
+		return hasEffect, err
+	})
+}
+
+func (c *Client) readDiff(ctx context.Context, options DiffOptions, handler func(Page) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
 	if err != nil {
 		return err
@@ -247,7 +258,7 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 	if err != nil {
 		return err
 	}
-	if err := wire.ValidateShard(options.Shard, cluster.shardCount); err != nil {
+	if err := cmp.Or(cluster.refuseForeignCursors(options.From, options.To), wire.ValidateShard(options.Shard, cluster.shardCount)); err != nil {
 		return err
 	}
 	reader := diffReader{cluster: cluster, selection: selection, shard: options.Shard, includesRevertedKeys: options.RevertedKeys}

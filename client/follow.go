@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -45,16 +46,39 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 		options.OnError = func(err error) { slog.WarnContext(ctx, "rootdiff follow is retrying", "error", err) }
 	}
 	options.AllowResnapshot = options.AllowResnapshot || options.ReadCopy != nil
+	return c.retryOnReplacement(ctx, func() (bool, error) {
+		var hasEffect atomic.Bool
+		err := c.followClusters(ctx, options, selection, func(ctx context.Context, batch *Batch) error {
+			hasEffect.Store(true)
+			return handler(ctx, batch)
+		})
+		return hasEffect.Load(), err
+	})
+}
+
+// followClusters follows the current cluster and, with AllowResnapshot, each that replaces it.
+func (c *Client) followClusters(ctx context.Context, options FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error) error {
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return err
 	}
 	var cursors map[uint32]Cursor
 	for {
-		if options.Group != "" {
-			err = cluster.followGroup(ctx, &options, selection, handler)
-		} else {
-			cursors, err = cluster.followSelection(ctx, &options, selection, cursors, handler)
+		checker := &cursorChecker{cluster: cluster, options: options, selection: selection, handler: handler, replacedCursors: map[Cursor]bool{}}
+		checkedOptions := options
+		if options.LoadCursors != nil {
+			checkedOptions.LoadCursors = checker.loadCursors
+		}
+		err = checker.clearVacatedShards(ctx, cursors)
+		switch {
+		case err != nil:
+		case options.Group != "":
+			err = cluster.followGroup(ctx, &checkedOptions, selection, handler)
+		default:
+			cursors, err = cluster.followSelection(ctx, &checkedOptions, selection, cursors, handler)
+		}
+		if stop, isStop := errors.AsType[stopError](err); isStop {
+			err = stop.error
 		}
 		if errors.Is(err, errStopped) {
 			return nil

@@ -56,6 +56,7 @@ func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) 
 	if err != nil {
 		return err
 	}
+	request.Cursors = slices.DeleteFunc(request.Cursors, cluster.isRemovedShardCursor)
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	return cluster.retryGroupCall(ctx, func(address *string) *Error {

@@ -2,13 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sort"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -39,7 +39,7 @@ type RangeOptions struct {
 	HashRatio uint32
 }
 
-// RangePage is a part of the result of ReadRanges. It is valid only until the handler returns.
+// RangePage is a part of the result of ReadRanges. The handler owns it, as it does a Page.
 type RangePage struct {
 	// Records or Hashes is in key order, and may be empty. Each record is a change of the kind ChangeAdd.
 	Records []Change
@@ -53,6 +53,16 @@ type RangePage struct {
 // ReadRanges calls handler with the records, or the hashes, of some key ranges at one root. It is the step from
 // which programs in other languages build a reconciliation; in Go, use Reconcile.
 func (c *Client) ReadRanges(ctx context.Context, options RangeOptions, handler func(*RangePage) error) error {
+	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
+		err = c.readRangePages(ctx, options, func(page *RangePage) error {
+			hasEffect = true
+			return handler(page)
+		})
+		return hasEffect, err
+	})
+}
+
+func (c *Client) readRangePages(ctx context.Context, options RangeOptions, handler func(*RangePage) error) error {
 	if err := wire.ValidateKeyRanges(options.Ranges); err != nil {
 		return err
 	}
@@ -63,9 +73,8 @@ func (c *Client) ReadRanges(ctx context.Context, options RangeOptions, handler f
 	if !reader.cluster.hasRangeReads() {
 		return apierror.New(apierror.Unavailable, "reading key ranges needs format version %d, which the cluster reaches once every node is upgraded", wire.FormatVersion2)
 	}
-	page := RangePage{Root: reader.getTargetRoot(), Done: len(options.Ranges) == 0}
-	if page.Done {
-		return handler(&page)
+	if len(options.Ranges) == 0 {
+		return handler(&RangePage{Root: reader.getTargetRoot(), Done: true})
 	}
 	ranges := make([]KeyRange, len(options.Ranges))
 	for index, keys := range options.Ranges {
@@ -73,12 +82,16 @@ func (c *Client) ReadRanges(ctx context.Context, options RangeOptions, handler f
 	}
 	reader.selectRanges(ranges, options.HashRatio)
 	return reader.readPages(ctx, func(call *readCall) (isDone bool, err error) {
-		defer rpc.RecycleBuffer(call.buffer)
-		_, err = reader.takePage(call, &page)
-		if err == nil {
-			err = handler(&page)
+		page := new(RangePage)
+		if _, err := reader.takePage(call, page); err != nil {
+			return false, err
 		}
-		return page.Done, err
+		// Adjacent hashes share their bounds with each other and with reader.
+		for index := range page.Hashes {
+			page.Hashes[index].KeyRange = cloneRange(page.Hashes[index].KeyRange)
+		}
+		reader.changes, isDone = nil, page.Done
+		return isDone, handler(page)
 	})
 }
 
@@ -109,7 +122,7 @@ func (c *Client) openRangeReader(ctx context.Context, shard uint32, prefixes [][
 		_, err = c.GetTopology(ctx)
 	}
 	if err == nil {
-		err = wire.ValidateShard(shard, cluster.shardCount)
+		err = cmp.Or(cluster.refuseForeignCursors(to), wire.ValidateShard(shard, cluster.shardCount))
 	}
 	if err != nil {
 		return nil, err

@@ -161,6 +161,8 @@ func (c *Client) runRefresh(delay time.Duration) {
 
 // installTopology adopts topology unless it is older than the current one.
 func (c *Client) installTopology(topology *rootdiffv1.Topology) {
+	c.replacementMutex.Lock()
+	defer c.replacementMutex.Unlock()
 	c.refreshMutex.Lock()
 	current, id := c.cluster.Load(), ClusterID(topology.ClusterId)
 	isComplete := len(topology.Shards) > 0
@@ -199,9 +201,8 @@ func (c *cluster) setRelayIDsLocked(relayIDs []uint32) {
 	c.routing.Store(&table)
 }
 
-// fetchTopology asks known nodes and then the endpoints, with hedging. It returns another cluster's
-// topology only if an endpoint serves it and no node of the current cluster answers, so that one
-// reused address does not end every watch.
+// fetchTopology asks known nodes and then the endpoints, with hedging. Any node of the current cluster
+// decides; clusterCensus decides whether the topology of another cluster, or of the first, is returned.
 func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootdiffv1.Topology, *Error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -223,7 +224,7 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 		err      *Error
 	}
 	answers := make(chan answer, maxHedgedRequestCount)
-	var foreign *rootdiffv1.Topology
+	census := clusterCensus{endpoints: c.config.Endpoints}
 	lastError := apierror.New(apierror.Unavailable, "no node of the cluster answered")
 	for startedCount, answerCount := 0, 0; answerCount < len(addresses); {
 		if startedCount < min(len(addresses), answerCount+maxHedgedRequestCount) {
@@ -248,17 +249,27 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 				if !isPermanent(lastError.Code) {
 					lastError = answer.err
 				}
-			case current == nil || ClusterID(answer.topology.ClusterId) == current.id:
+			case current == nil:
+				if candidate := census.addAnswer(answer.address, answer.topology); census.hasEndpointQuorum(candidate) {
+					return answer.topology, nil
+				}
+			case ClusterID(answer.topology.ClusterId) == current.id:
 				return answer.topology, nil
-			case slices.Contains(c.config.Endpoints, answer.address):
-				foreign = answer.topology
+			default:
+				if len(census.candidates) == 0 {
+					addresses = census.appendMembers(addresses, current.routing.Load().addresses)
+				}
+				census.addAnswer(answer.address, answer.topology)
 			}
 		}
 	}
-	if foreign != nil {
-		return foreign, nil
+	switch {
+	case len(census.candidates) == 0:
+		return nil, lastError
+	case current == nil:
+		return census.selectFirstCluster()
 	}
-	return nil, lastError
+	return census.selectReplacement(current.id)
 }
 
 // measureSchedulingDelay returns how long a goroutine of this process now waits for a processor.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -71,7 +72,8 @@ func (c *Client) BatchAsync(ctx context.Context, operations []Operation, done fu
 }
 
 // Flush waits until every earlier write has ended and its callback has returned, so a callback must not
-// call it. It returns the first failure, since the last Flush, of a write without a callback.
+// call it. It returns nil only if every earlier write without a callback, by any goroutine, is saved: once one has
+// failed, every Flush of this Client fails. A program that continues after a failed write passes callbacks.
 func (c *Client) Flush(ctx context.Context) error {
 	// Each write ends by its own deadline, so Config.Timeout is not applied.
 	return c.flushWriters(ctx, func(*shardWriter) bool { return true })
@@ -87,7 +89,10 @@ func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter)
 		}
 	}
 	var barriers []chan struct{}
-	if cluster := c.cluster.Load(); cluster != nil {
+	c.replacementMutex.Lock()
+	cluster := c.cluster.Load()
+	c.replacementMutex.Unlock()
+	if cluster != nil {
 		for writer := range cluster.iterateWriters {
 			if !isSelected(writer) {
 				continue
@@ -107,7 +112,7 @@ func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter)
 	if err := waitUntilClosed(drained); err != nil {
 		return err
 	}
-	return c.completions.takeUnreportedError()
+	return c.completions.getFlushError()
 }
 
 var errBatchCondition = apierror.New(apierror.InvalidArgument, "a condition option does not apply to a batch: set Operation.Condition")
@@ -132,10 +137,19 @@ func (w *writeWaiter) complete(result WriteResult, err error) {
 	w.ready <- struct{}{}
 }
 
-func (c *Client) write(ctx context.Context, operations []Operation, option *WriteOption) (WriteResult, error) {
+func (c *Client) write(ctx context.Context, operations []Operation, option *WriteOption) (result WriteResult, err error) {
+	deadline := c.getWriteDeadline(ctx)
+	err = c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
+		result, err = c.writeOnce(ctx, operations, option, deadline)
+		return errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrConditionFailed), err
+	})
+	return result, err
+}
+
+func (c *Client) writeOnce(ctx context.Context, operations []Operation, option *WriteOption, deadline time.Duration) (WriteResult, error) {
 	waiter := waiterPool.Get().(*writeWaiter)
 	defer waiterPool.Put(waiter)
-	writer, err := c.submit(ctx, operations, option, transaction{waiter: waiter})
+	writer, err := c.submit(ctx, operations, option, transaction{waiter: waiter, deadline: deadline})
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -167,7 +181,9 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	if err := wire.CheckSize("idempotency key size in bytes", len(option.idempotencyKey), wire.MaxIdempotencyKeyBytes); err != nil {
 		return nil, err
 	}
-	pending.deadline = c.getWriteDeadline(ctx)
+	if pending.waiter == nil {
+		pending.deadline = c.getWriteDeadline(ctx)
+	}
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return nil, err

@@ -280,7 +280,7 @@ func TestSessionExpiry(t *testing.T) {
 func TestRefusedTransactionFailsAlone(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
+	client := newEndpointClient(t, fake.getAddresses()...)
 	fake.setWriteFault(func(_ *fakeNode, request *shardWrite, apply func() *writeAnswer) *writeAnswer {
 		if bytes.Contains(request.Transactions, []byte("denied")) {
 			return newRefusal(apierror.PermissionDenied)
@@ -297,7 +297,7 @@ func TestRefusedTransactionFailsAlone(t *testing.T) {
 		}
 	}
 	require.ErrorIs(t, client.Flush(t.Context()), ErrPermissionDenied)
-	require.NoError(t, client.Flush(t.Context()))
+	require.ErrorIs(t, client.Close(), ErrPermissionDenied)
 	assert.Equal(t, expected, fake.getAppliedValues())
 }
 
@@ -393,7 +393,8 @@ func TestCredentialErrorsAreNotRetried(t *testing.T) {
 func TestCloseEndsPendingCalls(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{Timeout: time.Second})
+	client, err := New(Config{Endpoints: fake.getAddresses(), Timeout: time.Second})
+	require.NoError(t, err)
 	sent := make(chan struct{}, 1)
 	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
 		wait.Notify(sent)
@@ -409,7 +410,7 @@ func TestCloseEndsPendingCalls(t *testing.T) {
 	require.ErrorIs(t, client.Close(), ErrOutcomeUnknown)
 	require.ErrorIs(t, client.Flush(t.Context()), ErrOutcomeUnknown)
 	require.ErrorIs(t, receive(t, watch), ErrUnavailable)
-	_, err := client.Put(t.Context(), testKey, nil)
+	_, err = client.Put(t.Context(), testKey, nil)
 	require.ErrorIs(t, err, ErrUnavailable)
 	_, err = client.Get(t.Context(), testKey)
 	require.ErrorIs(t, err, ErrUnavailable)
@@ -484,7 +485,7 @@ func TestWriteWhoseTokenIsRevokedBeforeTheFirstResponseHasAnUnknownOutcome(t *te
 func TestCloseCompletesAsynchronousWrites(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
+	client := newEndpointClient(t, fake.getAddresses()...)
 	require.NoError(t, client.PutAsync(t.Context(), testKey, []byte("first"), nil))
 	require.NoError(t, client.PutAsync(t.Context(), testKey, []byte("second"), nil, IfAbsent()))
 	require.ErrorIs(t, client.Close(), ErrConditionFailed)

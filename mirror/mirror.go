@@ -51,7 +51,15 @@ type shardCopy struct {
 // verification. A later call resumes from the verified states. If their cursors are refused, as after a long
 // outage or a restore, only the key ranges that differ are transferred. Calls must not overlap on a shard.
 func (m *Mirror) Follow(ctx context.Context, source *client.Client, shards ...uint32) error {
-	options := client.FollowOptions{Shards: shards, LoadCursors: m.loadCursors, ReuseBytes: true, Concurrency: runtime.GOMAXPROCS(0)}
+	options := client.FollowOptions{Shards: shards, ReuseBytes: true, Concurrency: runtime.GOMAXPROCS(0)}
+	options.LoadCursors = func(ctx context.Context) (map[uint32]client.Cursor, error) {
+		shardCount, err := source.GetShardCount(ctx)
+		if err != nil {
+			return nil, err
+		}
+		m.dropReshardedCopies(shardCount)
+		return m.getCursors(), nil
+	}
 	options.ReadCopy = func(ctx context.Context, shard uint32, keys client.KeyRange) iter.Seq2[client.Record, error] {
 		return func(yield func(client.Record, error) bool) {
 			shardCount, err := source.GetShardCount(ctx)
@@ -71,12 +79,28 @@ func (m *Mirror) Follow(ctx context.Context, source *client.Client, shards ...ui
 	})
 }
 
-func (m *Mirror) loadCursors(context.Context) (map[uint32]client.Cursor, error) {
+// dropReshardedCopies removes the copies that come from a cluster without shardCount shards.
+func (m *Mirror) dropReshardedCopies(shardCount uint32) {
+	hasRemovedShard := false
+	for shard := range m.shards.Range {
+		hasRemovedShard = hasRemovedShard || shard.(uint32) >= shardCount
+	}
+	for shard, loaded := range m.shards.Range {
+		copied := loaded.(*shardCopy)
+		copied.mutex.RLock()
+		if copied.shardCount != shardCount && (copied.shardCount != 0 || hasRemovedShard) {
+			m.shards.CompareAndDelete(shard, copied)
+		}
+		copied.mutex.RUnlock()
+	}
+}
+
+func (m *Mirror) getCursors() map[uint32]client.Cursor {
 	cursors := map[uint32]client.Cursor{}
 	for shard, state := range m.GetStates() {
 		cursors[shard] = state.Cursor
 	}
-	return cursors, nil
+	return cursors
 }
 
 func (m *Mirror) getShard(shard uint32) *shardCopy {
@@ -170,7 +194,8 @@ func (s *shardCopy) commitDiff(batch *client.Batch) error {
 }
 
 // Get returns a copy of the value of key in shard (see client.Client.Locate). It fails
-// with client.ErrNotFound if the key is absent from the verified copy, and with ErrNoCopy if there is none.
+// with client.ErrNotFound if the key is absent from the verified copy, and with ErrNoCopy if there is none,
+// or if key belongs to another shard in the cluster that the copy comes from.
 func (m *Mirror) Get(shard uint32, key []byte) ([]byte, error) {
 	if loaded, found := m.shards.Load(shard); found {
 		copied := loaded.(*shardCopy)
@@ -178,7 +203,7 @@ func (m *Mirror) Get(shard uint32, key []byte) ([]byte, error) {
 		defer copied.mutex.RUnlock()
 		if value, found := copied.values[string(key)]; found {
 			return bytes.Clone(value), nil
-		} else if copied.state.Cursor != "" {
+		} else if copied.state.Cursor != "" && (copied.shardCount == 0 || keyspace.LocateKey(key, copied.shardCount) == shard) {
 			return nil, client.ErrNotFound
 		}
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -29,6 +30,35 @@ type eventIDs struct {
 	shards []uint32 // Sorted.
 	// cursors is parallel to shards, or nil if there are more than maxResumableShardCount.
 	cursors []string
+}
+
+// resolveCursors is resumeCursors, except that the cursors of another cluster need not match shards, since its
+// shard count may differ. The stream refuses them or starts new snapshots.
+func (g *Gateway) resolveCursors(ctx context.Context, shards []uint32, queryCursors []string, lastEventID string) ([]string, error) {
+	cursors, mismatch := resumeCursors(shards, queryCursors, lastEventID)
+	if mismatch == nil {
+		return cursors, nil
+	}
+	cursors = slices.DeleteFunc(strings.SplitN(lastEventID, ",", maxResumableShardCount), func(cursor string) bool { return cursor == "" })
+	if len(cursors) == 0 {
+		return nil, mismatch
+	}
+	var clusterIDs []client.ClusterID
+	for _, cursor := range cursors {
+		info, err := client.ParseCursor(client.Cursor(cursor))
+		if err != nil {
+			return nil, mismatch
+		}
+		clusterIDs = append(clusterIDs, info.ClusterID)
+	}
+	topology, err := g.client.GetTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(clusterIDs, client.ClusterID(topology.ClusterId)) {
+		return nil, mismatch
+	}
+	return cursors, nil
 }
 
 // resumeCursors returns the cursors at which a stream of shards starts: those of lastEventID, which are

@@ -145,6 +145,12 @@ func testManyShardsAreRefused(t *testing.T, f *fixture) {
 	_, batch = f.send(follow+"&allow_resnapshot=true", "", "Last-Event-ID", id).readEvent("")
 	require.Equal(t, true, batch["snapshot_begin"])
 
+	// The shards of another cluster's ID need not be the stream's.
+	foreignID := string((&client.CursorInfo{Shard: 1}).GetCursor())
+	f.send(follow+"&shards=0", "", "Last-Event-ID", foreignID).requireError(410, "resnapshot")
+	_, batch = f.send(follow+"&shards=0&allow_resnapshot=true", "", "Last-Event-ID", foreignID).readEvent("")
+	require.Equal(t, true, batch["snapshot_begin"])
+
 	longFilter := "GET /v1/follow?shards=0,1&prefix=" + strings.Repeat("p", 4000)
 	stream := f.send(longFilter, "")
 	stream.readEvent("")

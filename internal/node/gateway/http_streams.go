@@ -126,7 +126,7 @@ func (g *Gateway) serveWatch(e *httpCall) error {
 	if err != nil {
 		return err
 	}
-	request.Cursors, err = resumeCursors(shards, request.Cursors, e.request.Header.Get("Last-Event-ID"))
+	request.Cursors, err = g.resolveCursors(e.request.Context(), shards, request.Cursors, e.request.Header.Get("Last-Event-ID"))
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func (g *Gateway) serveFollow(e *httpCall) error {
 	}
 	// New snapshots are exact too, but would not continue from the cursors in the query.
 	acceptsSnapshots := request.AllowResnapshot && len(request.Cursors) == 0
-	request.Cursors, err = resumeCursors(shards, request.Cursors, e.request.Header.Get("Last-Event-ID"))
+	request.Cursors, err = g.resolveCursors(e.request.Context(), shards, request.Cursors, e.request.Header.Get("Last-Event-ID"))
 	if err != nil && (!acceptsSnapshots || !errors.Is(err, errNotResumable)) {
 		return err
 	}

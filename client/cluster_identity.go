@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+// censusSampleCount bounds the members that a census asks, and the endpoints that must agree at the first contact.
+const censusSampleCount = 5
+
+// clusterCensus collects the topology answers that are not from the client's current cluster. Another cluster can
+// take over any one address, so a single answer never replaces the current cluster, nor prevails over another answer.
+type clusterCensus struct {
+	endpoints []string // Sorted and distinct.
+	// members is a sample of the addresses of the current cluster's nodes.
+	members    []string
+	candidates []*clusterCandidate
+}
+
+// clusterCandidate is a cluster, and the addresses at which it answered.
+type clusterCandidate struct {
+	topology  *rootdiffv1.Topology
+	addresses []string
+}
+
+func (c *clusterCensus) addAnswer(address string, topology *rootdiffv1.Topology) *clusterCandidate {
+	for _, candidate := range c.candidates {
+		if ClusterID(candidate.topology.ClusterId) == ClusterID(topology.ClusterId) {
+			candidate.addresses = append(candidate.addresses, address)
+			return candidate
+		}
+	}
+	candidate := &clusterCandidate{topology: topology, addresses: []string{address}}
+	c.candidates = append(c.candidates, candidate)
+	return candidate
+}
+
+// appendMembers samples memberAddresses, and appends those that addresses lacks.
+func (c *clusterCensus) appendMembers(addresses, memberAddresses []string) []string {
+	c.members = shuffle(memberAddresses)[:min(len(memberAddresses), censusSampleCount)]
+	for _, address := range c.members {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func countCommonAddresses(addresses, others []string) (count int) {
+	for _, address := range addresses {
+		if slices.Contains(others, address) {
+			count++
+		}
+	}
+	return count
+}
+
+// countEndpoints counts the endpoints at which candidate answered, or which its topology lists as nodes.
+func (c *clusterCensus) countEndpoints(candidate *clusterCandidate) int {
+	addresses := slices.Clone(candidate.addresses)
+	for _, node := range candidate.topology.Nodes {
+		addresses = append(addresses, node.GrpcAddress)
+	}
+	return countCommonAddresses(c.endpoints, addresses)
+}
+
+// hasEndpointQuorum reports whether a first contact can adopt candidate without asking the remaining endpoints.
+func (c *clusterCensus) hasEndpointQuorum(candidate *clusterCandidate) bool {
+	return len(c.candidates) == 1 && (2*c.countEndpoints(candidate) > len(c.endpoints) || len(candidate.addresses) >= censusSampleCount)
+}
+
+// selectFirstCluster returns the cluster with the most endpoints, after all were asked.
+func (c *clusterCensus) selectFirstCluster() (*rootdiffv1.Topology, *Error) {
+	slices.SortFunc(c.candidates, func(first, second *clusterCandidate) int { return c.countEndpoints(second) - c.countEndpoints(first) })
+	best := c.candidates[0]
+	if len(c.candidates) > 1 && c.countEndpoints(c.candidates[1]) == c.countEndpoints(best) {
+		return nil, apierror.New(apierror.Unavailable, "the endpoints belong to different clusters: %v to %x, and %v to %x",
+			best.addresses, best.topology.ClusterId, c.candidates[1].addresses, c.candidates[1].topology.ClusterId)
+	}
+	return best.topology, nil
+}
+
+// selectReplacement returns the cluster that has replaced currentID, none of whose nodes answered. It must have
+// answered at every endpoint, or at most endpoints and most members, and in either case at two or more of them.
+func (c *clusterCensus) selectReplacement(currentID ClusterID) (*rootdiffv1.Topology, *Error) {
+	for _, candidate := range c.candidates {
+		endpointCount, memberCount := countCommonAddresses(c.endpoints, candidate.addresses), countCommonAddresses(c.members, candidate.addresses)
+		if endpointCount >= max(2, len(c.endpoints)) || 2*endpointCount > len(c.endpoints) && memberCount >= max(2, len(c.members)/2+1) {
+			return candidate.topology, nil
+		}
+	}
+	return nil, apierror.New(apierror.Unavailable, "no node of cluster %s answered, and cluster %x answered only at %v; if it is the replacement, create a new client",
+		currentID, c.candidates[0].topology.ClusterId, c.candidates[0].addresses)
+}
+
+// retryOnReplacement repeats a call that failed without an effect on a cluster that has been replaced. An idle
+// client learns of a replacement only through such a call.
+func (c *Client) retryOnReplacement(ctx context.Context, call func() (hasEffect bool, err error)) error {
+	for {
+		cached := c.cluster.Load()
+		hasEffect, err := call()
+		if err == nil || hasEffect || cached == nil {
+			return err
+		}
+		if errors.Is(err, ErrResnapshotRequired) && c.cluster.Load() == cached {
+			// The refused cursor may be newer than the cached topology.
+			c.revalidateCluster(ctx, cached)
+		}
+		if c.cluster.Load() == cached {
+			return err
+		}
+	}
+}
+
+func (c *Client) revalidateCluster(ctx context.Context, cached *cluster) {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	topology, err := c.fetchTopology(ctx, cached.routing.Load().version)
+	if err == nil {
+		c.installTopology(topology)
+	}
+}
