@@ -62,7 +62,7 @@ type Client struct {
 	// cluster is nil until the first topology arrives, and is replaced if the cluster ID changes.
 	cluster     atomic.Pointer[cluster]
 	completions completionQueue
-	// bufferedBytes is the memory charged to writes whose callbacks have not started.
+	// bufferedBytes is the memory charged to writes that are not acknowledged.
 	bufferedBytes atomic.Int64
 	// readAheadBytes is the used part of Config.ReadAheadBytes.
 	readAheadBytes atomic.Int64
@@ -173,9 +173,10 @@ func (c *Client) getConnection(address string) (*grpc.ClientConn, error) {
 }
 
 // resetSilentConnection makes the next request to address dial anew. A handshake in progress is left
-// to finish: on a node that thousands of clients dial at once, restarting it only adds load.
+// to finish: on a node that thousands of clients dial at once, restarting it only adds load. So is a connection that
+// still receives data, whose other streams would lose their partial messages.
 func (c *Client) resetSilentConnection(address string, connection *grpc.ClientConn) {
-	if connection.GetState() == connectivity.Ready {
+	if connection.GetState() == connectivity.Ready && !rpc.HasReceivedWithin(c.pool.GetSocket(address), (exchangeSilenceTicks-1)*monitorInterval) {
 		c.pool.Reset(address, connection)
 	}
 }

@@ -54,9 +54,8 @@ func (o transactionOutcome) interpret() (WriteResult, error) {
 
 // completion is either an applied batch with its outcomes, or one callback with its error.
 type completion struct {
-	batch         *writeBatch
-	result        batchResult
-	bufferedBytes *atomic.Int64
+	batch  *writeBatch
+	result batchResult
 
 	done func(WriteResult, error)
 	err  error
@@ -66,6 +65,9 @@ type completion struct {
 // while there are any, so that a slow callback never delays a stream. The write buffer bounds the
 // batches in it.
 type completionQueue struct {
+	// queuedBytes is the memory charged to acknowledged batches whose callbacks have not started.
+	queuedBytes atomic.Int64
+
 	mutex        sync.Mutex // Guards the fields below.
 	queue, spare []completion
 	isRunning    bool
@@ -106,7 +108,7 @@ func (q *completionQueue) complete(item *completion) {
 		q.invoke(item.done, WriteResult{Shard: item.result.shard}, item.err)
 		return
 	}
-	item.bufferedBytes.Add(-int64(item.batch.chargedBytes))
+	q.queuedBytes.Add(-int64(item.batch.chargedBytes))
 	for pending, outcome := range item.result.iterateOutcomes(item.batch) {
 		if pending.waiter == nil {
 			result, err := outcome.interpret()

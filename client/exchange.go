@@ -286,6 +286,8 @@ func (e *exchange) handleTick(isLate bool) bool {
 		e.silence.Reset()
 	}
 	isSilent := isActive && e.silence.CountTick(limit, isLate, e.getSocket)
+	// On a slow link a message takes longer than limit, and heartbeats queue behind it.
+	isSilent = isSilent && !rpc.HasReceivedWithin(e.getSocket(), time.Duration(limit-1)*monitorInterval)
 	e.mutex.Unlock()
 	if isSilent {
 		e.node.silenceCount.Add(1)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // With FollowOptions.ReadCopy, a shard that would start or resume a snapshot gets a reconciler instead. Its pages
@@ -21,6 +22,8 @@ func (f *follower) replaceSnapshot(shard *followedShard) {
 	}
 	reader := &rangeReader{diffReader: diffReader{cluster: f.cluster, selection: shard.reader.selection, shard: shard.reader.shard}}
 	shard.reconciler = newReconciler(reader, f.options.ReadCopy, shard.cursor, f.handler)
+	// The shard may be unavailable, so its first request reserves little of followBufferBytes.
+	reader.pageBytes = wire.FirstPageBytes
 	shard.reconciler.oldValues = f.options.OldValues
 }
 
@@ -38,8 +41,8 @@ func (f *follower) deliverReconcilerPage(shard *followedShard, call *readCall) {
 	f.handlerCount++
 	var isDone bool
 	f.runUnlocked(func() { isDone, err = r.handlePage(f.ctx, covered) })
-	shard.isHandling, shard.cursor = false, r.cursor
-	f.handlerCount--
+	shard.cursor = r.cursor
+	f.finishHandlerCall(shard)
 	switch {
 	case err != nil:
 		shard.isFailed = true

@@ -51,6 +51,8 @@ type follower struct {
 	// A reload is scheduled after a handler error, and runs while no handler does.
 	isReloadScheduled, isReloadDue, isReloading bool
 	loadFailureCount                            int
+	// reloadBlockerCount counts the running handler calls that began before the reload was due. Others start until those return.
+	reloadBlockerCount int
 	// isNotifying is true while OnHeartbeat or OnError runs.
 	isNotifying bool
 	errors      []error
@@ -75,6 +77,8 @@ type followedShard struct {
 	reservedBytes int
 	// isCallDone is true once call has its result.
 	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
+	// blocksReload is true while the handler call counts in reloadBlockerCount.
+	blocksReload bool
 	// isFailed is true from a handler error until the reload.
 	isFailed                              bool
 	readFailureCount, handlerFailureCount int
@@ -215,6 +219,9 @@ func (f *follower) requestPages() {
 				reader.toKind, reader.to, shard.callDepth = rootExact, shard.latest, shard.depths.GetMinimumAfter(reader.from.Generation)
 			}
 		}
+		if shard.readFailureCount > 0 {
+			reader.pageBytes = wire.FirstPageBytes
+		}
 		// A single pass frees the reservation of an unavailable shard for the others.
 		call := f.cluster.newRead(f.ctx, reader.shard, pagesField)
 		call.isSinglePass, call.onDone = true, func() { f.handleCallDone(shard, call) }
@@ -282,11 +289,11 @@ func (f *follower) runNextJob(w *worker) bool {
 	f.requestPages()
 	hasNotified := f.sendNotifications(w)
 	switch {
-	case f.isReloading || f.isReloadDue && f.handlerCount > 0:
+	case f.isReloading:
 		return hasNotified
-	case f.isReloadDue:
+	case f.isReloadDue && f.handlerCount == 0:
 		f.reloadCursors()
-	case f.ready.isEmpty():
+	case f.ready.isEmpty() || f.isReloadDue && f.reloadBlockerCount == 0:
 		return hasNotified
 	default:
 		shard := f.ready.pop()
@@ -378,8 +385,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	if f.options.ReuseBytes {
 		rpc.RecycleBuffer(call.buffer)
 	}
-	shard.isHandling = false
-	f.handlerCount--
+	f.finishHandlerCall(shard)
 	if err != nil {
 		f.dropCall(shard)
 		f.stopPushes(shard)
@@ -464,8 +470,23 @@ func (f *follower) scheduleReload(err error, subject string, failureCount int) {
 	f.errors = append(f.errors, fmt.Errorf("%s: %w", subject, err))
 	if !f.isReloadScheduled {
 		f.isReloadScheduled = true
-		f.runLater(wait.GetBackoff(failureCount, initialReloadDelay, maxReloadDelay), func() { f.isReloadDue = true })
+		f.runLater(wait.GetBackoff(failureCount, initialReloadDelay, maxReloadDelay), f.markReloadDue)
 	}
+}
+
+func (f *follower) markReloadDue() {
+	f.isReloadDue, f.reloadBlockerCount = true, f.handlerCount
+	for index := range f.shards {
+		f.shards[index].blocksReload = f.shards[index].isHandling
+	}
+}
+
+func (f *follower) finishHandlerCall(shard *followedShard) {
+	if shard.blocksReload {
+		f.reloadBlockerCount--
+	}
+	shard.isHandling, shard.blocksReload = false, false
+	f.handlerCount--
 }
 
 // reloadCursors restarts the failed shards, and those whose stored cursor is not the expected one.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,4 +62,43 @@ func TestMirrorStartsAnewWithFewerShards(t *testing.T) {
 	}
 	followToCurrentRoots(startSingleShard(t))
 	require.Len(t, copied.GetStates(), 1)
+}
+
+func requireBoundedChanges(t *testing.T, changes []client.Change) {
+	byteCount := 0
+	for _, change := range changes {
+		byteCount += len(change.Key) + len(change.Value) + len(change.OldValue)
+	}
+	require.True(t, byteCount <= 2<<20 || len(changes) == 1, "%d changes have %d bytes", len(changes), byteCount)
+}
+
+func TestRangePagesAndReconciledBatchesAreBounded(t *testing.T) {
+	t.Parallel()
+	store, expected, outdated := startSingleShard(t), map[string]string{}, map[string]string{}
+	var ranges []client.KeyRange
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		expected[key+"1"], outdated[key+"1"] = strings.Repeat("n", 900<<10), strings.Repeat("o", 900<<10)
+		ranges = append(ranges, client.KeyRange{AfterKey: []byte(key), EndKey: []byte(key + "2")})
+	}
+	store.putRecords(t, expected)
+	t.Run("ReadRanges", func(t *testing.T) {
+		recordCount := 0
+		require.NoError(t, store.ReadRanges(t.Context(), client.RangeOptions{Ranges: ranges}, func(page *client.RangePage) error {
+			requireBoundedChanges(t, page.Records)
+			recordCount += len(page.Records)
+			return nil
+		}))
+		require.Len(t, expected, recordCount)
+	})
+	t.Run("Follow", func(t *testing.T) {
+		copied := newDatabaseCopy(t, outdated)
+		require.NoError(t, store.Follow(t.Context(), client.FollowOptions{ReadCopy: copied.readRecords, OldValues: true}, func(ctx context.Context, batch *client.Batch) error {
+			requireBoundedChanges(t, batch.Changes)
+			if batch.CaughtUp {
+				return client.StopFollow(nil)
+			}
+			return copied.applyBatch(ctx, batch)
+		}))
+		require.True(t, maps.Equal(expected, copied.records), "the copy differs from the stored records")
+	})
 }

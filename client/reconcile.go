@@ -23,7 +23,7 @@ const (
 	minJudgedRangeCount = 32
 )
 
-// maxReconciledBatchBytes bounds the deletions in one batch. Its other changes come from one page.
+// maxReconciledBatchBytes bounds the deletions and old values that await delivery. The other bytes come from one page.
 var maxReconciledBatchBytes = failpoint.SelectLimit(1<<20, 1<<8)
 
 // CopyReader yields the records that a consumer's copy of shard holds in keys, in ascending order of their bytes.
@@ -97,9 +97,9 @@ type reconciler struct {
 	wasMostlyDifferent         bool
 	isCopyProbed, hasDelivered bool
 	page                       RangePage
-	// batch holds undelivered changes, whose deletions take deletionBytes.
-	batch         []Change
-	deletionBytes int
+	// batch holds undelivered changes, whose deletions and old values take copiedBytes.
+	batch       []Change
+	copiedBytes int
 }
 
 func newReconciler(reader *rangeReader, readCopy CopyReader, cursor Cursor, handler func(context.Context, *Batch) error) *reconciler {
@@ -229,13 +229,13 @@ func (r *reconciler) repairRanges(ctx context.Context, covered []KeyRange) error
 		keys := &covered[index]
 		err := r.visitCopy(ctx, *keys, func(local *Record) bool {
 			records = r.mergeRecord(records, local)
-			return r.deletionBytes < maxReconciledBatchBytes
+			return r.copiedBytes < maxReconciledBatchBytes
 		})
 		if err != nil {
 			return err
 		}
-		if r.deletionBytes >= maxReconciledBatchBytes {
-			// The last change is a deletion, up to which the range is merged.
+		if r.copiedBytes >= maxReconciledBatchBytes {
+			// The range is merged up to the last change.
 			keys.AfterKey = bytes.Clone(r.batch[len(r.batch)-1].Key)
 			if err := r.deliverBatch(ctx, false); err != nil {
 				return err
@@ -273,8 +273,9 @@ func (r *reconciler) mergeRecord(records []Change, local *Record) []Change {
 	if r.oldValues {
 		change.OldValue = bytes.Clone(local.Value)
 	}
+	r.copiedBytes += len(change.OldValue)
 	if change.Kind == ChangeDelete {
-		r.deletionBytes += len(change.Key) + len(change.OldValue) + changeOverheadBytes
+		r.copiedBytes += len(change.Key) + changeOverheadBytes
 	}
 	r.batch = append(r.batch, change)
 	return records
@@ -283,18 +284,35 @@ func (r *reconciler) mergeRecord(records []Change, local *Record) []Change {
 // changeOverheadBytes is the size of a Change without its bytes.
 const changeOverheadBytes = 80
 
+// deliverBatch passes r.batch to the handler, in parts of at most wire.MaxPageBytes or one change.
 func (r *reconciler) deliverBatch(ctx context.Context, isDone bool) error {
-	batch := &Batch{Shard: r.shard, Changes: r.batch, PreviousCursor: r.cursor, Cursor: r.page.Root.Cursor, ReconciliationBegin: !r.hasDelivered,
+	changes, startIndex, byteCount := r.batch, 0, 0
+	r.batch, r.copiedBytes = nil, 0
+	for index, change := range changes {
+		changeBytes := len(change.Key) + len(change.Value) + len(change.OldValue)
+		if index > startIndex && byteCount+changeBytes > wire.MaxPageBytes {
+			if err := r.callHandler(ctx, changes[startIndex:index:index], false); err != nil {
+				return err
+			}
+			startIndex, byteCount = index, 0
+		}
+		byteCount += changeBytes
+	}
+	return r.callHandler(ctx, changes[startIndex:], isDone)
+}
+
+func (r *reconciler) callHandler(ctx context.Context, changes []Change, isDone bool) error {
+	batch := &Batch{Shard: r.shard, Changes: changes, PreviousCursor: r.cursor, Cursor: r.page.Root.Cursor, ReconciliationBegin: !r.hasDelivered,
 		Done: isDone, Position: r.to.Position, Root: r.to.Hash}
 	if !isDone {
-		info := CursorInfo{ClusterID: r.cluster.id, Shard: r.shard, Prefixes: r.selection.prefixes, LastKey: r.batch[len(r.batch)-1].Key,
+		info := CursorInfo{ClusterID: r.cluster.id, Shard: r.shard, Prefixes: r.selection.prefixes, LastKey: changes[len(changes)-1].Key,
 			TargetPosition: r.to.Position, TargetRoot: r.to.Hash, InSnapshot: true, InReconciliation: true}
 		batch.Cursor = info.encode()
 	}
-	if len(r.batch) > 0 {
-		batch.Depth = getMinimumDepth(r.batch)
+	if len(changes) > 0 {
+		batch.Depth = getMinimumDepth(changes)
 	}
-	r.batch, r.deletionBytes, r.hasDelivered = nil, 0, true
+	r.hasDelivered = true
 	cursor := batch.Cursor
 	if err := r.handler(WithCause(ctx, batch.Depth), batch); err != nil {
 		return err

@@ -76,7 +76,7 @@ func (w *shardWriter) hasAsynchronousWrites() bool {
 }
 
 // add queues a valid transaction. It returns false and no error while the buffer is full.
-func (w *shardWriter) add(operations []Operation, option *WriteOption, pending transaction) (bool, error) {
+func (w *shardWriter) add(operations []Operation, option *WriteOption, pending transaction, isFromCallback bool) (bool, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.liveCount == 0 && w.closedError == nil {
@@ -86,7 +86,7 @@ func (w *shardWriter) add(operations []Operation, option *WriteOption, pending t
 	if w.closedError != nil {
 		return false, apierror.New(apierror.Unavailable, "%s", w.closedError.Message)
 	}
-	if w.chargedBytes >= maxShardBufferedBytes || w.cluster.client.bufferedBytes.Load() >= maxBufferedBytes {
+	if !w.hasBufferRoom(operations, pending.waiter == nil && !isFromCallback) {
 		return false, nil
 	}
 	var batch *writeBatch
@@ -253,8 +253,9 @@ func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteRe
 		return
 	}
 	client := w.cluster.client
-	w.chargedBytes -= batch.chargedBytes
-	client.completions.push(completion{batch: batch, result: result, bufferedBytes: &client.bufferedBytes})
+	client.completions.queuedBytes.Add(int64(batch.chargedBytes))
+	w.chargeBytes(-batch.chargedBytes)
+	client.completions.push(completion{batch: batch, result: result})
 }
 
 // dispatchBatches restores the invariants after an event, and continues sending.

@@ -14,12 +14,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// The write buffer's limits. The one per shard keeps an unavailable shard from blocking the others.
-const (
-	maxBufferedBytes      = 64 << 20
-	maxShardBufferedBytes = 16 << 20
-)
-
 // Put stores value under key. It returns once a majority of the shard's replicas has it durably.
 func (c *Client) Put(ctx context.Context, key, value []byte, options ...WriteOption) (WriteResult, error) {
 	option := mergeWriteOptions(ctx, options)
@@ -203,9 +197,14 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	if option.depth > 0 && pending.waiter != nil && !writer.hasAsynchronousWrites() {
 		writer = cluster.getWriter(shard, true)
 	}
+	isFromCallback := false
 	for attempt := 1; ; attempt++ {
-		if isAccepted, err := writer.add(operations, option, pending); isAccepted || err != nil {
+		if isAccepted, err := writer.add(operations, option, pending, isFromCallback); isAccepted || err != nil {
 			return writer, err
+		}
+		if attempt == 1 && isRunningCallback() {
+			isFromCallback = true
+			continue
 		}
 		cause := context.DeadlineExceeded
 		if getMonotonicTime() < pending.deadline {

@@ -66,6 +66,12 @@ func (q *pageQuery) readRanges() (page history.DiffPage, err error) {
 		if err != nil {
 			return history.DiffPage{}, err
 		}
+		// Only the first change of a page may exceed its size.
+		if len(page.Changes) > 0 && len(part.Changes) > request.MaxBytes {
+			rpc.RecycleBuffer(part.Changes)
+			page.Done = false
+			break
+		}
 		if failpoint.IsActive("later_ranges_empty") && q.hashRatio == 0 && len(parts) > 0 {
 			part.Changes, part.ChangeCount = nil, 0
 		}

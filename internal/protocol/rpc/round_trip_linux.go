@@ -29,3 +29,11 @@ func getUnacknowledgedTime(socket syscall.RawConn) (silence time.Duration) {
 	})
 	return silence
 }
+
+func hasReceivedWithin(socket syscall.RawConn, period time.Duration) (hasReceived bool) {
+	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		hasReceived = err == nil && info.Bytes_received > 0 && time.Duration(info.Last_data_recv)*time.Millisecond < period
+	})
+	return hasReceived
+}

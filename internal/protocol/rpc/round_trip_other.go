@@ -10,3 +10,5 @@ import (
 func getMinRoundTripTime(syscall.RawConn) time.Duration { return 0 }
 
 func getUnacknowledgedTime(syscall.RawConn) time.Duration { return 0 }
+
+func hasReceivedWithin(syscall.RawConn, time.Duration) bool { return false }

@@ -48,6 +48,12 @@ func HasUnreadBytes(socket net.Conn) bool {
 	return raw != nil && hasUnreadBytes(raw)
 }
 
+// HasReceivedWithin reports whether data arrived on socket during the last period. It is false if that is unknown, as outside Linux.
+func HasReceivedWithin(socket net.Conn, period time.Duration) bool {
+	raw := getRawSocket(socket)
+	return raw != nil && hasReceivedWithin(raw, period)
+}
+
 // GetRoundTripTime returns the shortest round trip that the kernel has measured on socket, which neither load
 // nor a partition can raise. It is 0 if it is unknown, as outside Linux.
 func GetRoundTripTime(socket net.Conn) time.Duration {
