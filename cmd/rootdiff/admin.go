@@ -32,14 +32,22 @@ import (
 
 // dialAdmin returns a client of the first endpoint that answers, and a function that closes it.
 func (g *globalFlags) dialAdmin() (rootdiffv1.AdminClient, func(), error) {
-	config, err := g.loadClientConfig()
+	connection, err := g.dialEndpoints()
 	if err != nil {
 		return nil, nil, err
+	}
+	return rootdiffv1.NewAdminClient(connection), func() { _ = connection.Close() }, nil
+}
+
+func (g *globalFlags) dialEndpoints() (*grpc.ClientConn, error) {
+	config, err := g.loadClientConfig()
+	if err != nil {
+		return nil, err
 	}
 	var state resolver.State
 	for _, endpoint := range config.Endpoints {
 		if err := rpc.ValidateTokenAddress(endpoint, config.TLS != nil); err != nil && config.Token != "" {
-			return nil, nil, err
+			return nil, err
 		}
 		state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint, ServerName: endpoint})
 	}
@@ -52,11 +60,7 @@ func (g *globalFlags) dialAdmin() (rootdiffv1.AdminClient, func(), error) {
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))
 	}
-	connection, err := grpc.NewClient("endpoints:///", options...)
-	if err != nil {
-		return nil, nil, err
-	}
-	return rootdiffv1.NewAdminClient(connection), func() { _ = connection.Close() }, nil
+	return grpc.NewClient("endpoints:///", options...)
 }
 
 // callAdmin makes an Admin call within --timeout. method is a method expression of rootdiffv1.AdminClient. A node
@@ -65,7 +69,12 @@ func callAdmin[Request, Response any](ctx context.Context, global *globalFlags,
 	method func(rootdiffv1.AdminClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (response Response, firstError error) {
 	ctx, cancel := context.WithTimeout(ctx, global.timeout)
 	defer cancel()
-	for remaining := *global; ; remaining.endpoints = remaining.endpoints[1:] {
+	endpoints, err := global.excludeForeignEndpoints(ctx)
+	if err != nil {
+		return response, err
+	}
+	remaining := *global
+	for remaining.endpoints = endpoints; ; remaining.endpoints = remaining.endpoints[1:] {
 		admin, closeAdmin, err := remaining.dialAdmin()
 		if err != nil {
 			return response, err
