@@ -203,6 +203,7 @@ func TestUnsetAndBareRootsAreResolved(t *testing.T) {
 func TestBadRootsAreRefused(t *testing.T) {
 	runShard(t, Config{}, func(t *testing.T, s *testShard) {
 		expired, older, newer := s.publishKeys(2, 1), s.publishKeys(2, 1), s.publishKeys(2, 1)
+		requireCode(t, apierror.InvalidArgument, s.openConsumer().readPage(&rootdiffv1.PageRead{From: newer, FromIsBare: true, To: older}))
 		s.store.SetHorizon(s.clockMs - 1)
 		invented := &rootdiffv1.Root{Epoch: older.Epoch, Generation: older.Generation, Hash: make([]byte, 32)}
 		future := &rootdiffv1.Root{Epoch: 1, Generation: 99, Hash: newer.Hash}
@@ -210,6 +211,8 @@ func TestBadRootsAreRefused(t *testing.T) {
 		for _, request := range []*rootdiffv1.PageRead{
 			{From: expired, To: newer}, {From: invented, To: newer}, {From: invented, FromIsBare: true, To: newer},
 			{From: future}, {From: older, To: future}, {To: invented}, {To: invented, ToIsBare: true},
+			// The same contents may have occurred in the expired history.
+			{From: newer, FromIsBare: true, To: older},
 		} {
 			s.isCutOff.Store(true)
 			requireCode(t, apierror.Unavailable, consumer.readPage(request))
@@ -217,7 +220,7 @@ func TestBadRootsAreRefused(t *testing.T) {
 			requireCode(t, apierror.Resnapshot, consumer.readPage(request))
 		}
 		for _, request := range []*rootdiffv1.PageRead{
-			{From: newer, To: older}, {From: newer, FromIsBare: true, To: older}, {From: newer, To: older, ToIsBare: true}, {From: &rootdiffv1.Root{}},
+			{From: newer, To: older}, {From: newer, To: older, ToIsBare: true}, {From: &rootdiffv1.Root{}},
 		} {
 			requireCode(t, apierror.InvalidArgument, consumer.readPage(request))
 		}

@@ -197,8 +197,9 @@ func (t *task) resolveBareRoots() error {
 	}
 	if t.request.From != nil && t.request.FromIsBare {
 		from, err := store.FindRoot(diff.From.Hash, diff.To.Position)
-		if errors.Is(err, history.ErrRootNotRetained) && t.isConfirmed {
-			from, err = store.FindRoot(diff.From.Hash, t.current.Position) // Tells backwards from unknown.
+		// A later occurrence proves that the request is reversed only if no earlier one can have expired.
+		if errors.Is(err, history.ErrRootNotRetained) && t.isConfirmed && store.RetainsAllRoots() {
+			from, err = store.FindRoot(diff.From.Hash, t.current.Position)
 		}
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
@@ -35,7 +36,9 @@ func (f machineFactory) Open(group *multiraft.Group) (multiraft.StateMachine, er
 		return f.shards.Open(group)
 	}
 	snapshot := &peerpb.MetadataSnapshot{}
-	if _, err := f.agent.directory.readFile(metadataFileName, snapshot); err != nil {
+	if _, err := f.agent.directory.readFile(metadataFileName, snapshot); diskerror.IsDataLoss(err) {
+		return nil, fmt.Errorf("%w: %w", multiraft.ErrDamaged, err)
+	} else if err != nil {
 		return nil, err
 	}
 	m := &machine{agent: f.agent, group: group, appliedIndex: snapshot.AppliedIndex, state: snapshot.State, consumers: consumerTable{}}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -16,10 +17,13 @@ import (
 //
 // An open that finds no free descriptor is repeated until ctx ends. To its users that is a stalled disk, and not
 // a damaged file or a reason to stop.
+//
+// Every failed fsync stops the node, whatever its caller does with the error: the kernel may have dropped the data.
 type monitoredFS struct {
 	vfs.FS
-	ctx     context.Context
-	monitor *health.Monitor
+	ctx           context.Context
+	monitor       *health.Monitor
+	onSyncFailure func(error)
 }
 
 func (m monitoredFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
@@ -32,7 +36,7 @@ func (m monitoredFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return monitoredFile{file, m.monitor}, nil
+	return monitoredFile{file, m.monitor, m.onSyncFailure}, nil
 }
 
 func (m monitoredFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -73,7 +77,8 @@ func (m monitoredFS) Remove(name string) error {
 
 type monitoredFile struct {
 	vfs.File
-	monitor *health.Monitor
+	monitor       *health.Monitor
+	onSyncFailure func(error)
 }
 
 func (f monitoredFile) ReadAt(data []byte, offset int64) (int, error) {
@@ -93,5 +98,13 @@ func (f monitoredFile) WriteAt(data []byte, offset int64) (byteCount int, _ erro
 	return byteCount, err
 }
 
-func (f monitoredFile) Sync() error     { return measureWrite(f.monitor, f.File.Sync) }
-func (f monitoredFile) SyncData() error { return measureWrite(f.monitor, f.File.SyncData) }
+func (f monitoredFile) Sync() error     { return f.runSync(f.File.Sync) }
+func (f monitoredFile) SyncData() error { return f.runSync(f.File.SyncData) }
+
+func (f monitoredFile) runSync(sync func() error) error {
+	err := measureWrite(f.monitor, sync)
+	if err != nil {
+		f.onSyncFailure(fmt.Errorf("fsync failed: %w", err))
+	}
+	return err
+}

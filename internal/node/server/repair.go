@@ -35,7 +35,7 @@ func (s historyService) Read(stream peerpb.History_ReadServer) error {
 func (n *node) startRepairs() (stop func()) {
 	var receivedBytes atomic.Uint64
 	peers := &historysync.Peers{
-		ClusterID: n.identity.ClusterID[:], Pool: rpc.NewPool(n.dialOptions...), ResolveAddress: n.agent.ResolveAddress,
+		IsDiskExhausted: n.isDiskExhausted, ClusterID: n.identity.ClusterID[:], Pool: rpc.NewPool(n.dialOptions...), ResolveAddress: n.agent.ResolveAddress,
 		ObserveBytes: func(byteCount int) { receivedBytes.Add(uint64(byteCount)) },
 	}
 	n.addCleanup(peers.Pool.Close)

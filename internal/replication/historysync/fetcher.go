@@ -330,3 +330,12 @@ func (f *Fetcher) FetchIdempotencyKeys(ctx context.Context, payload []byte) ([]b
 	answer, err := f.fetchPage(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_IDEMPOTENCY_KEYS, Payload: payload})
 	return answer.GetData(), err
 }
+
+// IsRootUnknown reports whether every source is reachable, and none lists a root between from and target.
+func (f *Fetcher) IsRootUnknown(ctx context.Context, from, target wire.Root) bool {
+	if from == target {
+		return false
+	}
+	_, err := f.fetchRoots(ctx, from, target)
+	return errors.Is(err, ErrUnreadable) && len(f.unreachablePeers) == 0
+}

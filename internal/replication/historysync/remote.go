@@ -10,12 +10,16 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 // answerTimeout is the silence after which a peer counts as unreachable.
 const answerTimeout = 30 * time.Second
+
+// diskPollInterval separates the checks of an open stream for a full disk.
+const diskPollInterval = time.Second
 
 // isCompressed reports whether the data of the answers travels compressed. Files are compressed already.
 func isCompressed(query *peerpb.HistoryQuery) bool {
@@ -66,6 +70,8 @@ type Peers struct {
 	ResolveAddress func(nodeID uint32) (address string, found bool)
 	// ObserveBytes receives the size of each answer.
 	ObserveBytes func(byteCount int)
+	// IsDiskExhausted reports whether this node's writes wait for free space.
+	IsDiskExhausted func() bool
 
 	// nodes maps a node ID to its *peerNode.
 	nodes sync.Map
@@ -125,7 +131,17 @@ func (s *remoteSource) connect() (streamContext context.Context, err error) {
 	}
 	s.connection, err = s.peers.Pool.Get(s.address)
 	streamContext, s.cancelStream = context.WithCancel(rpc.WithClusterID(context.Background(), s.peers.ClusterID))
+	go s.peers.cancelOnFullDisk(streamContext, s.cancelStream)
 	return streamContext, err
+}
+
+// cancelOnFullDisk ends a stream whose reader may wait for space indefinitely. Its source deletes no file until then.
+func (p *Peers) cancelOnFullDisk(streamContext context.Context, cancelStream context.CancelFunc) {
+	for wait.Sleep(streamContext, diskPollInterval) {
+		if p.IsDiskExhausted() {
+			cancelStream()
+		}
+	}
 }
 
 func (s *remoteSource) exchangeMessages(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) (err error) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -25,12 +27,12 @@ type applier struct {
 	transactions   wire.TransactionReader
 }
 
-// classifyError marks corruption as damage, so that the replica is rebuilt instead of stopping the node.
+// classifyError marks corrupt, missing and unreadable files as damage, so that the replica is rebuilt instead of stopping the node.
 func classifyError(shard uint32, err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, history.ErrCorrupt):
+	case errors.Is(err, history.ErrCorrupt), errors.Is(err, fs.ErrNotExist), diskerror.IsDataLoss(err):
 		return fmt.Errorf("shard %d: %w: %w", shard, multiraft.ErrDamaged, err)
 	}
 	return fmt.Errorf("shard %d: %w", shard, err)
@@ -318,7 +320,7 @@ func (r *Replica) startFlush() {
 		case err == nil:
 			deleteGarbage()
 			r.durableIndex.Store(index)
-		case errors.Is(err, history.ErrCorrupt):
+		case errors.Is(err, history.ErrCorrupt), errors.Is(err, fs.ErrNotExist):
 			r.group.ReportDamage(classifyError(r.shard, err))
 		case !errors.Is(err, history.ErrClosed):
 			r.manager.config.OnFatal(fmt.Errorf("shard %d: flush at index %d: %w", r.shard, index, err))

@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
@@ -48,7 +50,7 @@ func (m *Manager) prepareDirectory() error {
 	names, err := filesystem.List(parent)
 	for _, name := range names {
 		if path := filesystem.PathJoin(parent, name); strings.HasSuffix(name, temporarySuffix) {
-			err = errors.Join(err, filesystem.RemoveAll(path))
+			err = errors.Join(err, m.removeGarbage(path))
 		} else if livePath, isRestored := strings.CutSuffix(path, restoredSuffix); isRestored {
 			err = errors.Join(err, m.installSnapshot(livePath))
 		}
@@ -60,7 +62,7 @@ func (m *Manager) prepareDirectory() error {
 func (m *Manager) installSnapshot(livePath string) error {
 	discard := m.retireDirectory
 	if m.hasAllHistory(livePath + restoredSuffix) {
-		discard = m.config.FS.RemoveAll
+		discard = m.removePath
 	}
 	if err := discard(livePath); err != nil {
 		return err
@@ -83,24 +85,47 @@ func (m *Manager) hasDirectory(shard uint32, suffix string) bool {
 }
 
 // installDirectory makes a complete directory the replica's. It leaves the slot in use, so no source opens meanwhile.
+// A failure after the first rename stops the node,
+// because only the next start can tell which of the two directories is in effect.
 func (m *Manager) installDirectory(shard uint32, suffix string) error {
 	m.getSlot(shard).markUsed()
-	if err := m.renameDurably(m.getPath(shard, suffix), m.getPath(shard, restoredSuffix)); err != nil {
+	if err := m.config.FS.Rename(m.getPath(shard, suffix), m.getPath(shard, restoredSuffix)); err != nil {
 		return err
 	}
-	return m.installSnapshot(m.getPath(shard, ""))
+	err := fsync.SyncDirectory(m.config.FS, m.config.Directory)
+	if err == nil {
+		err = m.installSnapshot(m.getPath(shard, ""))
+	}
+	if err != nil {
+		m.config.OnFatal(fmt.Errorf("shard %d: install directory %s: %w", shard, m.getPath(shard, suffix), err))
+	}
+	return err
 }
 
-// removeDirectory deletes a directory atomically, if it exists.
 func (m *Manager) removeDirectory(shard uint32, suffix string) error {
-	garbagePath := m.getPath(shard, suffix+temporarySuffix)
-	if err := m.config.FS.RemoveAll(garbagePath); err != nil {
+	return m.removePath(m.getPath(shard, suffix))
+}
+
+// removePath deletes a directory atomically, if it exists.
+func (m *Manager) removePath(path string) error {
+	garbagePath := path + ".deleted" + temporarySuffix
+	if err := m.config.FS.RemoveAll(garbagePath); diskerror.IsDataLoss(err) {
+		garbagePath = path + "." + rand.Text() + temporarySuffix
+	} else if err != nil {
 		return err
 	}
-	if err := m.renameDurably(m.getPath(shard, suffix), garbagePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := m.renameDurably(path, garbagePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return m.config.FS.RemoveAll(garbagePath)
+	return m.removeGarbage(garbagePath)
+}
+
+// removeGarbage leaves a directory that cannot be listed, which only a check of the filesystem can free.
+func (m *Manager) removeGarbage(path string) error {
+	if err := m.config.FS.RemoveAll(path); !diskerror.IsDataLoss(err) {
+		return err
+	}
+	return nil
 }
 
 // resetDirectory leaves an empty directory.

@@ -183,7 +183,10 @@ func (t *repairTask) openBuilder(ctx context.Context, fetcher *historysync.Fetch
 	if root, found := t.builder.GetRoot(); found {
 		// A copy can be ahead of an open replica, which then flushes again before the next attempt.
 		isAhead := root.Compare(target.Position) > 0
-		if isAhead && t.manager.GetReplica(t.shard) != nil || !isAhead && root.Compare(first.Position) >= 0 && !fetcher.Local.HasExpired(root) {
+		// A copy from a diverged peer ends at a root that no other replica has. The local store can tell only within its own history.
+		isUnusable := root.Compare(first.Position) < 0 || !isAhead && fetcher.Local.HasExpired(root) ||
+			root.Generation < fetcher.Local.PartialSince && fetcher.IsRootUnknown(ctx, root, target)
+		if isAhead && t.manager.GetReplica(t.shard) != nil || !isAhead && !isUnusable {
 			return nil
 		}
 	}

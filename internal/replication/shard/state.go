@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 )
 
@@ -77,7 +78,10 @@ func decodeState(data []byte) (state, error) {
 		return s, nil
 	}
 	s.version = data[0]
-	if s.version < wire.FormatVersion1 || s.version > wire.LatestFormatVersion {
+	if s.version == 0 {
+		return s, fmt.Errorf("%w: the last segment holds the progress of a transfer, so the one with the shard state is missing", history.ErrCorrupt)
+	}
+	if s.version > wire.LatestFormatVersion {
 		return s, fmt.Errorf("shard state has version %d, expected 1 to %d", s.version, wire.LatestFormatVersion)
 	}
 	decoder := wire.NewDecoder(data[1:])
@@ -99,5 +103,8 @@ func decodeState(data []byte) (state, error) {
 	if decoder.Len() > 0 {
 		s.holdSet = readHoldSet(&decoder)
 	}
-	return s, decoder.Err()
+	if err := decoder.Err(); err != nil {
+		return s, fmt.Errorf("%w: shard state: %w", history.ErrCorrupt, err)
+	}
+	return s, nil
 }

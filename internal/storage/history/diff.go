@@ -16,6 +16,8 @@ const (
 	defaultPageBytes = 1 << 20
 	// maxUnchangedKeys bounds the keys that one page examines and finds reverted.
 	maxUnchangedKeys = 16 << 10
+	// maxComparedBytes bounds the values that one page reads to find out whether keys have reverted.
+	maxComparedBytes = 32 << 20
 	// A page that examines minScanKeys keys is probably followed by more.
 	minScanKeys = 768
 	// maxChangeOverheadBytes bounds the tag and the three lengths of a packed change.
@@ -101,6 +103,7 @@ type pageBuilder struct {
 	lastKey        []byte
 	pageBytes      int
 	unchangedCount int
+	comparedBytes  int
 }
 
 var pageBuilderPool = sync.Pool{New: func() any { return new(pageBuilder) }}
@@ -108,7 +111,7 @@ var pageBuilderPool = sync.Pool{New: func() any { return new(pageBuilder) }}
 func (b *pageBuilder) release() {
 	b.plan.reset()
 	b.values.reset()
-	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount = nil, DiffRequest{}, nil, 0, 0
+	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount, b.comparedBytes = nil, DiffRequest{}, nil, 0, 0, 0
 	b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
 	pageBuilderPool.Put(b)
 }
@@ -214,7 +217,7 @@ func (b *pageBuilder) selectChanges() (done bool, err error) {
 }
 
 func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
-	if b.unchangedCount >= maxUnchangedKeys {
+	if b.unchangedCount >= maxUnchangedKeys || b.comparedBytes >= maxComparedBytes {
 		return true, nil
 	}
 	if len(b.changes)+b.unchangedCount == minScanKeys {
@@ -260,6 +263,7 @@ func (b *pageBuilder) compareValues(key []byte, first, second valueRef) (isEqual
 		return false, nil
 	}
 	defer b.values.clearValues()
+	b.comparedBytes += 2 * int(first.size)
 	// Few keys revert. Reading ahead for their old values would read the whole base run.
 	if usage := &b.reader.runUsage; usage.IsScan && !b.request.OldValues {
 		usage.IsScan = false

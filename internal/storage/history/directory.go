@@ -197,7 +197,7 @@ func (e *Environment) readDirectory(directory string, knownFiles map[string]*seg
 		return nil, nil, err
 	}
 	if usesPlaceholders {
-		runs = e.addMissingRuns(directory, runs, loaded.baseNumber)
+		runs = e.addMissingRuns(directory, runs, loaded)
 	}
 	if err := loaded.assembleRuns(runs); err != nil {
 		return nil, nil, err
@@ -270,9 +270,14 @@ func (v *view) assembleRuns(runs []*runFile) error {
 		return err
 	}
 	coveredNumber := v.getMergedNumber()
-	needsRuns := len(v.runs) > 0 || slices.ContainsFunc(v.files, func(file *segmentFile) bool { return file.Version == runFormatVersion })
+	needsRuns := len(v.runs) > 0 || v.dependsOnRuns()
 	if needsRuns && (coveredNumber < v.baseNumber || coveredNumber > v.getDurableNumber()) {
 		return fmt.Errorf("%w: expected the runs to end at a segment from %d to %d, actual %d", ErrCorrupt, v.baseNumber, v.getDurableNumber(), coveredNumber)
 	}
 	return nil
+}
+
+// dependsOnRuns reports whether a compaction has dropped values that only runs hold.
+func (v *view) dependsOnRuns() bool {
+	return slices.ContainsFunc(v.files, func(file *segmentFile) bool { return file.Version == runFormatVersion })
 }

@@ -36,8 +36,11 @@ func (l holdList) startsBefore(generation uint64) bool {
 	return slices.ContainsFunc(l, func(hold Hold) bool { return hold.FromGeneration < generation })
 }
 
-func (l holdList) selectStartingBefore(generation uint64) holdList {
-	return slices.DeleteFunc(slices.Clone(l), func(hold Hold) bool { return hold.FromGeneration >= generation })
+// selectCovering returns the holds that may cover a root before end: those that start before it, and whose limit has not passed it.
+func (l holdList) selectCovering(end *boundary) holdList {
+	return slices.DeleteFunc(slices.Clone(l), func(hold Hold) bool {
+		return hold.FromGeneration >= end.Root.Generation || hold.HorizonMs > end.ClockMs
+	})
 }
 
 // GetHeldBytes returns the size of the expired files that hold may need. Holds share those files. Until

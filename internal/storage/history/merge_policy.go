@@ -76,9 +76,9 @@ func (p *mergePlanner) planRunExpiry() merge {
 		return merge{}
 	}
 	task, oldest := p.makeMerge(expireRuns, 0, count), p.runs[0]
-	task.holds = p.holds.selectStartingBefore(task.last.Root.Generation)
-	// Each expiry copies the held versions, so it waits for a quarter as much new garbage, or for a release.
-	isReleased := len(p.holds.selectStartingBefore(oldest.End.Root.Generation)) < int(oldest.HoldCount)
+	task.holds = p.holds.selectCovering(&task.last)
+	// Each expiry copies the held versions, so it waits for a quarter as much new garbage, or for the end of a hold.
+	isReleased := len(p.holds.selectCovering(&oldest.End)) < int(oldest.HoldCount)
 	heldBytes := uint64(oldest.fileBytes)
 	if oldest.IsExpired && !isReleased && (count == 1 || oldest.RootCount > 0 && task.outputBytes < heldBytes+heldBytes/4) {
 		return merge{}

@@ -1,10 +1,13 @@
 package history
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/maypok86/otter/v2"
 
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -148,6 +151,14 @@ func (r *reader) readCached(key cacheKey, load func() (cacheEntry, error)) (cach
 		environment.cache.Set(key, entry)
 	}
 	return entry, err
+}
+
+// readCachedOnce is readCached for a large entry. Concurrent readers share one load, also if the cache cannot keep it.
+func (r *reader) readCachedOnce(key cacheKey, load func() (cacheEntry, error)) (cacheEntry, error) {
+	key.storeID = r.store.id
+	return r.readCached(key, func() (cacheEntry, error) {
+		return r.store.environment.cache.Get(context.Background(), key, otter.LoaderFunc[cacheKey, cacheEntry](func(context.Context, cacheKey) (cacheEntry, error) { return load() }))
+	})
 }
 
 // ReadNode implements tree.NodeReader for the internal nodes of diffs. It relies on block checksums.

@@ -73,6 +73,8 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 		s.interval.payloadBytes += file.PayloadBytes
 		s.interval.garbageBytes += file.PayloadBytes
 	}
+	// The deleted values lie in earlier files.
+	s.interval.garbageBytes += checkpoint.LiveBytes - min(checkpoint.LiveBytes, s.active.LiveBytes)
 
 	var tail plan
 	from, to := locateBoundary(checkpoint), locatedRoot{point: point{number: s.active.Number}, root: s.active.Root}

@@ -146,6 +146,16 @@ func (s *Store) FindRoot(hash tree.Hash, atOrBefore wire.Position) (root wire.Ro
 	return root, nil
 }
 
+// RetainsAllRoots reports whether it is certain that no root of the shard has expired.
+func (s *Store) RetainsAllRoots() (retainsAll bool) {
+	err := s.read(func(r *reader) error {
+		first, err := r.locateRoot(initialBoundary.Root)
+		retainsAll = first.isCurrent || first.supersededMs >= s.horizonMs.Load()
+		return err
+	})
+	return retainsAll && err == nil
+}
+
 func (r *reader) findLatestHash(hash tree.Hash, limit wire.Position) (located locatedRoot, found bool, err error) {
 	located, found, err = r.findPosition(limit)
 	if found && located.root.Hash != hash {

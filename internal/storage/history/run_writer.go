@@ -11,6 +11,13 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
 
+// A read needs all fences of a run in memory, and each is a whole key, so longer keys get larger groups. The last
+// entry of a group may exceed maxGroupBytes, and must still fit in the block.
+const (
+	groupBytesPerFenceByte = 32
+	maxGroupBytes          = segment.MaxStreamBlockBytes - 2*wire.MaxKeyBytes
+)
+
 // runWriter writes one run. It ends with commit or with output.discard.
 type runWriter struct {
 	output      *pendingFile
@@ -73,7 +80,7 @@ func (w *runWriter) addEntry(r *reader, key []byte, states []keyVersion) error {
 			return err
 		}
 	}
-	if len(w.group) >= w.groupBytes {
+	if len(w.group) >= max(w.groupBytes, min(groupBytesPerFenceByte*len(key), maxGroupBytes)) {
 		w.finishGroup()
 	}
 	return nil

@@ -23,6 +23,8 @@ const (
 	maxScrubPassDelay = time.Minute
 	// scrubFileCostBytes is charged for opening a file, which takes the disk as long as reading that much.
 	scrubFileCostBytes = 128 << 10
+	// maxScrubSpeedup bounds the rate for data that arrives at the end of a pass, as a multiple of that data per period.
+	maxScrubSpeedup = 100
 )
 
 // RecordDamage remembers err if it wraps ErrCorrupt. The store goes on working with whatever it can read.
@@ -107,17 +109,15 @@ func (e *Environment) scrubStores() error {
 	e.mutex.Lock()
 	stores := slices.Collect(maps.Keys(e.stores))
 	e.mutex.Unlock()
-	var costBytes int64
-	for _, store := range stores {
-		for _, task := range store.listScrubTasks() {
-			costBytes += task.Bytes + scrubFileCostBytes
-		}
-	}
-	pacer := &scrubPacer{e, max(float64(costBytes)/(e.config.ScrubPeriod/2).Seconds(), minScrubBytesPerSecond), time.Now()}
+	pacer := &scrubPacer{environment: e, dueAt: time.Now()}
+	deadline := pacer.dueAt.Add(e.config.ScrubPeriod / 2)
 	var passErr error
-	for _, store := range stores {
-		// Short-lived files would be gone by now if they were listed at the start of the pass.
-		for _, task := range store.listScrubTasks() {
+	for index, store := range stores {
+		// Stores grow and replace their files during a pass, so both the files and the rate are determined at each turn.
+		tasks := store.listScrubTasks()
+		remainingTime := max(deadline.Sub(pacer.dueAt), e.config.ScrubPeriod/maxScrubSpeedup)
+		pacer.bytesPerSecond = max(float64(estimateScrubCost(tasks, stores[index+1:]))/remainingTime.Seconds(), minScrubBytesPerSecond)
+		for _, task := range tasks {
 			if err := pacer.waitForBytes(scrubFileCostBytes); err != nil {
 				return err
 			}
@@ -128,6 +128,18 @@ func (e *Environment) scrubStores() error {
 		}
 	}
 	return passErr
+}
+
+// estimateScrubCost returns the bytes that are charged for tasks and for the history of laterStores.
+func estimateScrubCost(tasks []ScrubTask, laterStores []*Store) (costBytes int64) {
+	for _, task := range tasks {
+		costBytes += task.Bytes + scrubFileCostBytes
+	}
+	for _, store := range laterStores {
+		stats := store.Stats()
+		costBytes += stats.DiskBytes + int64(stats.SegmentCount+stats.RunCount)*scrubFileCostBytes
+	}
+	return costBytes
 }
 
 // scrubFile returns an error if it could not tell whether file is intact. It pins no file, so it delays no deletion.

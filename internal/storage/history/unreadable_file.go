@@ -70,8 +70,8 @@ func (e *Environment) addMissingSegments(directory string, files []*segmentFile)
 	return files
 }
 
-// addMissingRuns adds placeholders for the base and for the segments up to lastNumber that no undo or forward run covers.
-func (e *Environment) addMissingRuns(directory string, runs []*runFile, lastNumber uint32) []*runFile {
+// addMissingRuns adds placeholders for the base and for the segments up to the base of loaded that no undo or forward run covers.
+func (e *Environment) addMissingRuns(directory string, runs []*runFile, loaded *view) []*runFile {
 	var baseEnd, undoEnd, coveredNumber uint32
 	firstForwardNumber := uint32(math.MaxUint32)
 	for _, run := range runs {
@@ -109,8 +109,8 @@ func (e *Environment) addMissingRuns(directory string, runs []*runFile, lastNumb
 			coveredNumber = max(coveredNumber, run.End.Number)
 		}
 	}
-	if len(runs) > 0 {
-		fillGap(max(baseEnd, lastNumber))
+	if len(runs) > 0 || loaded.dependsOnRuns() {
+		fillGap(max(baseEnd, loaded.baseNumber))
 	}
 	return runs
 }

@@ -118,7 +118,7 @@ func (log *Log) recoverState() error {
 func (log *Log) listFiles() ([]uint64, error) {
 	names, err := log.config.FS.List(log.config.Directory)
 	if err != nil {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	slices.Sort(names)
 	var numbers []uint64
