@@ -31,14 +31,22 @@ func (a *Agent) WrapMachineFactory(shards multiraft.MachineFactory) multiraft.Ma
 	return machineFactory{a, shards}
 }
 
+// readMetadata returns an empty snapshot if the file does not exist, and multiraft.ErrDamaged if it is unreadable.
+func (d directory) readMetadata() (*peerpb.MetadataSnapshot, error) {
+	snapshot := &peerpb.MetadataSnapshot{}
+	_, err := d.readFile(metadataFileName, snapshot)
+	if diskerror.IsDataLoss(err) {
+		err = fmt.Errorf("%w: %w", multiraft.ErrDamaged, err)
+	}
+	return snapshot, err
+}
+
 func (f machineFactory) Open(group *multiraft.Group) (multiraft.StateMachine, error) {
 	if group.GetID() != multiraft.MetadataGroup {
 		return f.shards.Open(group)
 	}
-	snapshot := &peerpb.MetadataSnapshot{}
-	if _, err := f.agent.directory.readFile(metadataFileName, snapshot); diskerror.IsDataLoss(err) {
-		return nil, fmt.Errorf("%w: %w", multiraft.ErrDamaged, err)
-	} else if err != nil {
+	snapshot, err := f.agent.directory.readMetadata()
+	if err != nil {
 		return nil, err
 	}
 	m := &machine{agent: f.agent, group: group, appliedIndex: snapshot.AppliedIndex, state: snapshot.State, consumers: consumerTable{}}
