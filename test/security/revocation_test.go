@@ -147,7 +147,7 @@ func TestBadRevocationChangesNothing(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(authorityPath, expected[:len(expected)-40], 0o600))
 	_, err = own.getFiles("").Load()
-	assert.ErrorContains(t, err, "only 0 of 1 revocation lists")
+	assert.ErrorContains(t, err, "only 1 of 2 certificates and revocation lists")
 }
 
 func TestConcurrentRevocationsAreAllKept(t *testing.T) {
