@@ -6,3 +6,4 @@
 - **Fix:** every transfer needs a quorum of live voters whose disks are neither exhausted nor hung. From format version 3 heartbeat replies carry that flag.
 - **Test:** `TestLeaderKeepsServingReadsIfNoQuorumCanStoreVotes`.
 - **Cost:** an exhausted leader waits for one round of heartbeats before it hands over. A disk that fills during an election can still block it.
+- **Follow-up:** a full leader that now stayed beside a dead node answered `overloaded`, because only other nodes decided on `disk_full`. `TestScenarioDiskFull` failed, and a full node now decides while it leads.

@@ -107,13 +107,13 @@ func (n *node) checkQuorumSpace(shardIndex uint32, mayUseReserve bool) error {
 
 // checkLiveQuorumSpace returns disk_full if the voters that are live and have space are no quorum, and
 // would be one with fullNodeIDs. Only a leader or a candidate knows which voters are live. A full node
-// does not decide, because the others may have formed a quorum without it.
+// decides only while it leads, because otherwise the others may have formed a quorum without it.
 func (n *node) checkLiveQuorumSpace(shardIndex uint32, fullNodeIDs []uint32) error {
 	ownID, group := n.identity.NodeID, n.host.GetGroup(shardIndex)
-	if group == nil || slices.Contains(fullNodeIDs, ownID) {
+	if group == nil {
 		return nil
 	}
-	if status := group.GetStatus(); !status.Serving || !status.IsLeader && status.Leader != 0 {
+	if status := group.GetStatus(); !status.Serving || !status.IsLeader && (status.Leader != 0 || slices.Contains(fullNodeIDs, ownID)) {
 		return nil
 	}
 	voters := group.GetMembers().Voters
