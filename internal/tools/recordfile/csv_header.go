@@ -168,18 +168,29 @@ func (l *csvLayout) checkNotHeader(row []string, line int64) error {
 			return nil
 		}
 	}
-	matchedIndexes := map[int]bool{}
+	matchedIndexes, matchedNameCount := map[int]bool{}, 0
 	for _, name := range l.names {
 		index := findName(row, name)
 		if name != "" && index >= 0 {
 			matchedIndexes[index] = true
+			matchedNameCount++
 		}
 	}
+	dataCellCount, hasRequiredData := 0, false
+	for index, field := range row {
+		if isFilled(field) && findName(l.names, trimName(field)) < 0 {
+			dataCellCount++
+			hasRequiredData = hasRequiredData || slices.Contains(l.fieldIndexes, index)
+		}
+	}
+	hasSameNames := matchedNameCount == l.countNames() && dataCellCount == 0
 	switch {
-	case len(matchedIndexes) > 1 || !mayFollowTitle && (l.countNames() == 1 || slices.Equal(row, l.names)):
+	case len(matchedIndexes) > 1 && hasSameNames || !mayFollowTitle && (l.countNames() == 1 || slices.Equal(row, l.names)):
 		return errors.New("the row repeats the header; remove it, or import the files one by one")
 	case mayFollowTitle:
 		return fmt.Errorf("both this line and line %d could be the CSV header; choose one with --header-line", l.headerLine)
+	case len(matchedIndexes) > 1 && !l.isHeaderExplicit && (!hasRequiredData || len(matchedIndexes) > dataCellCount):
+		return fmt.Errorf("the row could be the header of another file; import the files one by one, or pass --header-line %d if it is data", l.headerLine)
 	}
 	return nil
 }
