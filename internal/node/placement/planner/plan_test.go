@@ -84,8 +84,9 @@ func (s *simulation) runRound(isFinished func() bool) (isChanged bool) {
 		require.Empty(s.t, subtractIDs(s.voters[index], slices.Concat(group.Nodes, group.Leaving)), "group %d has unlisted members", index)
 		added := subtractIDs(group.Nodes, old.Nodes)
 		for _, id := range added {
-			require.True(s.t, s.getNode(id).canReceive() || index == len(s.Shards) && s.getNode(id).canLead() ||
-				(index == len(s.Shards) || len(subtractIDs(s.voters[index], old.Nodes)) > 0) && slices.Contains(s.voters[index], id), "group %d moves to unfit node %d", index, id)
+			require.True(s.t, s.getNode(id).canReceive() ||
+				index == len(s.Shards) && (slices.Contains(s.voters[index], id) || s.isFallbackVoter(&old, id)) ||
+				index < len(s.Shards) && s.isValidReversal(&old, group, id), "group %d moves to unfit node %d", index, id)
 		}
 		if index < len(s.Shards) {
 			require.Len(s.t, group.Nodes, len(old.Nodes))
@@ -97,6 +98,32 @@ func (s *simulation) runRound(isFinished func() bool) (isChanged bool) {
 	require.LessOrEqual(s.t, startedCount, maxMoves)
 	s.moveCount += startedCount
 	return isChanged || !slices.Equal(relays, s.Relays)
+}
+
+// isFallbackVoter reports whether id may join metadata because the surviving voters and the receivers are too few.
+func (s *simulation) isFallbackVoter(metadata *Group, id uint32) bool {
+	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return n.IsDraining })
+	activeCount := len(nodes)
+	nodes = slices.DeleteFunc(nodes, func(n Node) bool { return n.Health == Dead })
+	requiredCount := CountRequiredVoters(activeCount, activeCount-len(nodes))
+	nodes = slices.DeleteFunc(nodes, func(n Node) bool { return !n.canReceive() && !slices.Contains(metadata.Report.Voters, n.ID) })
+	return len(nodes) < requiredCount && s.getNode(id).canLead() && !slices.Contains(metadata.StalledTargets, id)
+}
+
+// isValidReversal reports whether the change from old to group returns a blocked move, which has no other receiver,
+// to its leaving voter sourceID.
+func (s *simulation) isValidReversal(old, group *Group, sourceID uint32) bool {
+	removed := subtractIDs(old.Nodes, group.Nodes)
+	if len(removed) != 1 || !slices.Contains(old.Leaving, sourceID) || !slices.Contains(old.Report.Voters, sourceID) {
+		return false
+	}
+	source, target := s.getNode(sourceID), s.getNode(removed[0])
+	// In the simulation, a member is caught up exactly if it is a running voter.
+	isLearner := !slices.Contains(old.Report.Voters, target.ID)
+	isBlocked := isLearner && (target.isDown() && !target.IsReconnecting || slices.Contains(old.StalledTargets, target.ID)) ||
+		(isLearner || target.isDown()) && (target.IsDraining || target.IsDiskFull)
+	hasReceiver := slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.canReceive() && !slices.Contains(group.Nodes, n.ID) })
+	return isBlocked && !hasReceiver && (source.Health == Live && !source.IsDraining || isLearner && target.IsDraining)
 }
 
 // converge runs rounds until one changes nothing, and returns their number.
