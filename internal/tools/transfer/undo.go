@@ -64,6 +64,19 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 	if len(targets) == 0 {
 		return nil, nil
 	}
+	targets = append(targets, diff.To)
+	// An intent without an outcome identifies its key only together with the value, which a later step may hold.
+	isWritten := map[string]bool{}
+	if f.unsettledCount > 0 {
+		err := visitDiffSteps(ctx, store, diff, targets, func(change *client.Change) {
+			if f.containsWrite(change) && !f.mayHaveWritten(change.Key) && (!f.Runs[0].IfAbsent || change.Kind == client.ChangeAdd) {
+				isWritten[string(change.Key)] = true
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	foreignChanges, overrides := map[string]client.Change{}, map[string]*client.Operation{}
 	visitChange := func(change *client.Change) {
 		key := string(change.Key)
@@ -74,12 +87,17 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			isCreated := f.hasOutcome(change.Key, recordCreated) && !f.hasOutcome(change.Key, recordReplaced, recordUnknown)
 			overrides[key] = new(invertChange(&client.Change{Kind: change.Kind, Key: []byte(key), Value: change.Value, OldValue: foreign.Value},
 				isCreated || foreign.Kind == client.ChangeDelete))
-		case !isOwn && f.mayHaveWritten(change.Key):
+		case !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
 			foreignChanges[key], overrides[key] = client.Change{Kind: change.Kind, Value: bytes.Clone(change.Value)}, nil
 		}
 	}
+	return overrides, visitDiffSteps(ctx, store, diff, targets, visitChange)
+}
+
+// visitDiffSteps visits the changes from diff.From to the first of targets, and from each of them to the next.
+func visitDiffSteps(ctx context.Context, store *client.Client, diff client.DiffOptions, targets []client.Cursor, visitChange func(*client.Change)) error {
 	diff.OldValues = false
-	for _, target := range append(targets, diff.To) {
+	for _, target := range targets {
 		diff.To = target
 		err := store.Diff(ctx, diff, func(page client.Page) error {
 			for index := range page.Changes {
@@ -88,11 +106,11 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		diff.From = target
 	}
-	return overrides, nil
+	return nil
 }
 
 func (f *UndoFile) mayHaveWritten(key []byte) bool {
