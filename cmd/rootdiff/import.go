@@ -95,7 +95,7 @@ func (r unmodifiedFileReader) Read(buffer []byte) (int, error) {
 var errInputModified = errors.New("the file was modified during the import")
 
 // startImportUndo sets options.Undo and options.undoPath, unless the import has no undo file.
-func startImportUndo(ctx context.Context, command *dataCommand, path string, options *importFlags) error {
+func startImportUndo(ctx context.Context, command *dataCommand, path string, checksum uint64, options *importFlags) error {
 	if options.undoPath == os.DevNull {
 		return nil
 	}
@@ -106,14 +106,15 @@ func startImportUndo(ctx context.Context, command *dataCommand, path string, opt
 	} else if err != nil {
 		return err
 	}
-	run := transfer.UndoRun{Command: fmt.Sprintf("import %q --if-absent=%t", path, options.IfAbsent), IfAbsent: options.IfAbsent, Shards: roots}
+	run := transfer.UndoRun{Command: fmt.Sprintf("import %q %s (checksum %016x)", path, options.FormatFlags(), checksum),
+		IfAbsent: options.IfAbsent, IsStream: options.IsStream, Shards: roots}
 	if options.resume {
 		run.ResumedPath, err = filepath.Abs(path)
 		if err != nil {
 			return err
 		}
 	}
-	options.undoPath, options.Undo, err = command.createUndoFile(options.undoPath, run)
+	options.undoPath, options.Undo, err = command.createUndoFile(ctx, options.undoPath, run)
 	return err
 }
 
@@ -171,7 +172,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		}
 	}
 	progress.clear()
-	if err := startImportUndo(ctx, command, path, options); err != nil {
+	if err := startImportUndo(ctx, command, path, checksum.Sum64(), options); err != nil {
 		return result, err
 	}
 	var reportedCount int64
@@ -196,6 +197,8 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		return result, fmt.Errorf("%w; %d records of its earlier content are imported", err, result.RecordCount)
 	case options.resume:
 		return result, fmt.Errorf("%w; the lines before %d are imported, run the command again to continue", err, result.NextLine)
+	case options.IsStream && options.Undo != nil && command.Flags().Changed("undo-file"):
+		return result, fmt.Errorf("%w; %d records are imported, pass another --undo-file and continue with --start-line %d", err, result.RecordCount, result.NextLine)
 	}
 	return result, fmt.Errorf("%w; %d records are imported, continue with --start-line %d", err, result.RecordCount, result.NextLine)
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -46,7 +47,7 @@ func (c *dataCommand) listCurrentRoots(ctx context.Context) ([]transfer.ShardCur
 
 // createUndoFile starts a run in the undo file of a bulk write, names that file on standard error and returns its path.
 // The writer is nil for os.DevNull.
-func (c *dataCommand) createUndoFile(path string, run transfer.UndoRun) (_ string, _ *transfer.UndoWriter, err error) {
+func (c *dataCommand) createUndoFile(ctx context.Context, path string, run transfer.UndoRun) (_ string, _ *transfer.UndoWriter, err error) {
 	var file *os.File
 	switch path {
 	case "":
@@ -59,9 +60,12 @@ func (c *dataCommand) createUndoFile(path string, run transfer.UndoRun) (_ strin
 	if err != nil {
 		return "", nil, newUsageError("--undo-file: %v", err)
 	}
-	writer, err := transfer.NewUndoWriter(file, run)
+	writer, err := transfer.NewUndoWriter(ctx, c.client, file, run)
 	if err != nil {
 		return "", nil, errors.Join(fmt.Errorf("--undo-file %s: %w", file.Name(), err), file.Close())
+	}
+	if writer.IsContinuation() {
+		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: appending to %s, so an undo also reverts the interrupted runs\n", file.Name())
 	}
 	fmt.Fprintf(c.ErrOrStderr(), "rootdiff: the starting roots are in %[1]s; to revert, run: rootdiff undo %[1]s\n", file.Name())
 	return file.Name(), writer, nil
@@ -106,7 +110,7 @@ func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flag
 			return summary, fmt.Errorf("remove the progress of the reverted import: %w", err)
 		}
 	}
-	undoPath, undoWriter, err := c.createUndoFile(flags.undoPath, rewrite.run)
+	undoPath, undoWriter, err := c.createUndoFile(ctx, flags.undoPath, rewrite.run)
 	if err != nil {
 		return summary, err
 	}
@@ -197,7 +201,7 @@ func deletePrefix(ctx context.Context, command *dataCommand, prefixText string, 
 	if err != nil {
 		return err
 	}
-	job := rewriteJob{Rewrite: transfer.NewPrefixDeletion(command.client, roots, parsed[0]), run: transfer.UndoRun{Command: fmt.Sprintf("del --prefix %q", parsed[0]), Shards: roots}}
+	job := rewriteJob{Rewrite: transfer.NewPrefixDeletion(command.client, roots, parsed[0]), run: transfer.UndoRun{Command: fmt.Sprintf("del --prefix %q", parsed[0]), DeletedPrefixes: parsed, Shards: roots}}
 	return command.runRewrite(ctx, job, flags, "This deletes %d keys.", "deleted")
 }
 
@@ -259,7 +263,12 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			job := rewriteJob{rewrite, transfer.UndoRun{Command: fmt.Sprintf("undo %q", arguments[0]), Shards: currentRoots}, file.Runs}
+			inputRoots := file.Runs[len(file.Runs)-1].Shards
+			if untilPath != "" {
+				inputRoots = slices.Concat(inputRoots, endRoots)
+			}
+			description := fmt.Sprintf("undo %q --prefix=%q (checksum %016x)", arguments[0], prefixes, xxhash.Sum64String(fmt.Sprint(inputRoots)))
+			job := rewriteJob{rewrite, transfer.UndoRun{Command: description, Shards: currentRoots}, file.Runs}
 			return command.runRewrite(ctx, job, &flags, "This reverts %d keys.", "reverted")
 		}),
 	}

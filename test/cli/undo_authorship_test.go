@@ -116,7 +116,7 @@ func TestUndoRestoresWriteAfterTheLastSavedRoot(t *testing.T) {
 	s.runCommand("put", "bulk/000", "earlier")
 	file, err := os.Create(s.getPath("undo"))
 	require.NoError(t, err)
-	writer, err := transfer.NewUndoWriter(file, transfer.UndoRun{Shards: transfer.NewShardCursors(s.listShards())})
+	writer, err := transfer.NewUndoWriter(t.Context(), s.client, file, transfer.UndoRun{Shards: transfer.NewShardCursors(s.listShards())})
 	require.NoError(t, err)
 	s.runCommand("put", "bulk/000", "updated")
 	s.runCommand("put", "bulk/001", "created")

@@ -21,6 +21,12 @@ type importJob struct {
 	Options   string `json:"options"`
 }
 
+// FormatFlags returns the options that determine the write for each input line.
+func (o *ImportOptions) FormatFlags() string {
+	return fmt.Sprintf("--key-template=%q --format=%s --encoding=%s --spaces=%s --header-line=%d --if-absent=%t",
+		o.KeyTemplate, o.Format, o.Encoding, o.Spaces, o.HeaderLine, o.IfAbsent)
+}
+
 // ResumeImport is Import for input that comes from the file at path, whose content has checksum. It records its
 // progress next to that file, and continues where an earlier call stopped until RemoveImportState is called.
 func ResumeImport(ctx context.Context, store *client.Client, input io.Reader, path string, checksum uint64, options ImportOptions) (ImportResult, error) {
@@ -29,8 +35,7 @@ func ResumeImport(ctx context.Context, store *client.Client, input io.Reader, pa
 		return ImportResult{}, err
 	}
 	job := importJob{client.ClusterID(topology.ClusterId).String(), fmt.Sprintf("%016x", checksum),
-		fmt.Sprintf("--key-template=%q --format=%s --encoding=%s --spaces=%s --header-line=%d --if-absent=%t --start-line=%d",
-			options.KeyTemplate, options.Format, options.Encoding, options.Spaces, options.HeaderLine, options.IfAbsent, options.StartLine)}
+		fmt.Sprintf("%s --start-line=%d", options.FormatFlags(), options.StartLine)}
 	statePath, saved := path+stateSuffix, state[importJob, int64]{stateVersion, job, options.StartLine}
 	isResumed, err := saved.load(statePath)
 	if err != nil {

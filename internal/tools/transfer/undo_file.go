@@ -75,12 +75,16 @@ func countFingerprints(sorted []fingerprint, target fingerprint) (count int) {
 
 // UndoRun describes one run of a bulk write.
 type UndoRun struct {
-	// Command identifies the bulk write. Only the same command may continue an interrupted one.
+	// Command identifies the bulk write and its input. Only the same command may continue an interrupted one.
 	Command string `json:"command"`
 	// ResumedPath is the absolute path of the input of ResumeImport, whose progress an undo invalidates.
 	ResumedPath string `json:"resumed_path,omitempty"`
 	// IfAbsent is true if the run can only create keys.
 	IfAbsent bool `json:"if_absent,omitempty"`
+	// IsStream is true if the input is a pipe, whose content Command cannot identify.
+	IsStream bool `json:"is_stream,omitempty"`
+	// DeletedPrefixes is set for a prefix deletion, whose input is the keys with those prefixes.
+	DeletedPrefixes [][]byte `json:"-"`
 	// Shards holds the roots before the run's first write.
 	Shards []ShardCursor `json:"shards"`
 }

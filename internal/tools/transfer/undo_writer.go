@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const headerPrefixFormat = `{"undo_version":%d,"synced_bytes":%20d,`
 // UndoWriter appends one run to an UndoFile. The intent of a write is durable before the write is sent, so the
 // file covers every write after a kill or a power loss. It is safe for concurrent use. A nil UndoWriter records nothing.
 type UndoWriter struct {
+	isContinuation bool
+
 	bufferMutex sync.Mutex
 	buffer      []byte
 
@@ -30,12 +33,12 @@ type UndoWriter struct {
 	err error
 }
 
-// NewUndoWriter starts run in file, which must be empty or hold an unfinished run of the same command and cluster.
-func NewUndoWriter(file *os.File, run UndoRun) (*UndoWriter, error) {
+// NewUndoWriter starts run in file, which must be empty or hold an interrupted bulk write that run continues.
+func NewUndoWriter(ctx context.Context, store *client.Client, file *os.File, run UndoRun) (*UndoWriter, error) {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "the file cannot be locked, as if another command is writing it: %v", err)
 	}
-	validBytes, err := findAppendOffset(file, &run)
+	validBytes, err := findAppendOffset(ctx, store, file, &run)
 	if err != nil {
 		return nil, err
 	}
@@ -46,32 +49,13 @@ func NewUndoWriter(file *os.File, run UndoRun) (*UndoWriter, error) {
 	if err := errors.Join(file.Truncate(validBytes), file.Sync()); err != nil {
 		return nil, err
 	}
-	w := &UndoWriter{file: file, syncedBytes: validBytes}
+	w := &UndoWriter{isContinuation: validBytes > 0, file: file, syncedBytes: validBytes}
 	w.buffer = fmt.Appendf(nil, headerPrefixFormat+"%s\n", undoFileVersion, 0, fields[len("{"):])
 	return w, errors.Join(w.syncRecords(), atomicfile.SyncDirectory(filepath.Dir(file.Name())))
 }
 
-// findAppendOffset returns the offset in file at which run starts.
-func findAppendOffset(file *os.File, run *UndoRun) (int64, error) {
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return 0, err
-	}
-	existing, err := ReadUndoFile(file)
-	if err != nil {
-		return 0, fmt.Errorf("the file exists and cannot be continued: %w", err)
-	}
-	previous := existing.Runs[len(existing.Runs)-1]
-	previousRoot, _ := client.ParseCursor(previous.Shards[0].Cursor) // A malformed cursor has no cluster ID.
-	currentRoot, err := client.ParseCursor(run.Shards[0].Cursor)
-	if err != nil {
-		return 0, err
-	}
-	if existing.isFinished || previous.Command != run.Command || previousRoot.ClusterID != currentRoot.ClusterID {
-		return 0, apierror.New(apierror.InvalidArgument, "the file exists, and is not from an interrupted run of this command on this cluster")
-	}
-	return existing.validBytes, nil
-}
+// IsContinuation reports whether the file holds earlier runs.
+func (w *UndoWriter) IsContinuation() bool { return w.isContinuation }
 
 func (w *UndoWriter) addRecord(kind recordKind, key, value []byte, isDeleted bool) {
 	if w == nil {

@@ -1,0 +1,108 @@
+package cli_test
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
+)
+
+func TestImportOfOtherInputRefusesUndoFile(t *testing.T) {
+	s := newBulkShell(t)
+	arguments := []string{"import", "bulk.csv", "--undo-file=undo"}
+	require.NotZero(t, s.startBulkWrite(arguments...).stopProcess(syscall.SIGTERM))
+	s.expectError(exitUsage, "the file exists", append(arguments, "--key-template=other/${key}")...)
+	original := s.readFile("bulk.csv")
+	s.writeFile("bulk.csv", "key,value\nother/1,imported\n")
+	s.expectError(exitUsage, "the file exists", arguments...)
+	require.Zero(t, s.countKeys("other/"))
+	s.writeFile("bulk.csv", original)
+	s.runCommand(append(arguments, "--start-line=3")...)
+}
+
+func TestPipedImportRefusesUndoFile(t *testing.T) {
+	s := newBulkShell(t)
+	for _, step := range []struct{ input, expected string }{
+		{"key,value\nfirst,1\n,empty key\n", "line 3"},
+		{"key,value\nsecond,2\n", "the file exists"},
+	} {
+		command := s.newCommand("import", "--undo-file=undo")
+		command.Stdin = strings.NewReader(step.input)
+		output, err := command.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), step.expected)
+	}
+	require.Zero(t, s.countKeys("second"))
+}
+
+func TestDeletionOfOtherKeysRefusesUndoFile(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("import", "bulk.csv")
+	arguments := []string{"del", "--prefix=bulk/", "--force", "--undo-file=undo"}
+	require.NotZero(t, s.startBulkWrite(arguments...).stopProcess(syscall.SIGTERM))
+	s.runCommand("del", "--prefix=bulk/", "--force")
+	s.runCommand("put", "bulk/later", "created")
+	s.expectError(exitUsage, "the file exists", arguments...)
+	require.Equal(t, 1, s.countKeys(""))
+}
+
+func TestUndoOfOtherWriteRefusesUndoFile(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("import", "bulk.csv", "--undo-file=undo")
+	arguments := []string{"undo", "undo", "--force", "--undo-file=redo"}
+	require.NotZero(t, s.startBulkWrite(arguments...).stopProcess(syscall.SIGTERM))
+	original := s.readFile("undo")
+	require.NoError(t, os.Remove(s.getPath("undo")))
+	s.runCommand("import", s.writeFile("other.csv", "key,value\nother,1\n"), "--undo-file=undo")
+	s.expectError(exitUsage, "the file exists", arguments...)
+	s.writeFile("undo", original)
+	s.runCommand(arguments...)
+	require.Equal(t, "other\t1\n", s.runCommand("scan"))
+}
+
+func TestUndoUsesCheckpointForWritesWithoutOutcome(t *testing.T) {
+	s := newBulkShell(t)
+	formatRoots := func() string {
+		line, err := json.Marshal(map[string]any{"undo_version": 2, "shards": transfer.NewShardCursors(s.listShards())})
+		require.NoError(t, err)
+		return string(line) + "\n"
+	}
+	s.runCommand("put", "a", "earlier")
+	s.runCommand("put", "b", "imported")
+	content, keys := formatRoots(), []string{"a", "b", "c"}
+	for _, key := range keys {
+		s.runCommand("put", key, "foreign")
+	}
+	content += formatRoots()
+	// The file of a killed import ends with intents.
+	for _, key := range keys {
+		digest := sha256.Sum256(fmt.Appendf(nil, "\x02%simported", key))
+		content += "i" + string(digest[:16])
+		s.runCommand("put", key, "imported")
+	}
+	s.runCommand("undo", s.writeFile("undo", content), "--force")
+	require.Equal(t, "a\tforeign\nb\tforeign\nc\tforeign\n", s.runCommand("scan"))
+}
+
+func TestImportRefusesUndoFileWithUnretainedRoots(t *testing.T) {
+	s := newBulkShell(t)
+	arguments := []string{"import", "bulk.csv", "--undo-file=undo"}
+	require.NotZero(t, s.startBulkWrite(arguments...).stopProcess(syscall.SIGTERM))
+	content := s.readFile("undo")
+	file, err := transfer.ReadUndoFile(strings.NewReader(content))
+	require.NoError(t, err)
+	cursor := file.Runs[0].Shards[0].Cursor
+	info, err := client.ParseCursor(cursor)
+	require.NoError(t, err)
+	info.Root[0]++ // The history lacks this root, as it lacks an expired one.
+	s.writeFile("undo", strings.Replace(content, string(cursor), string(info.GetCursor()), 1))
+	s.expectError(exitUsage, "no longer retained", arguments...)
+}
