@@ -163,5 +163,7 @@ func TestForeignCursorOfAnUnselectedShard(t *testing.T) {
 		require.Equal(t, []uint32{vacatedShard, selectedShard}, snapshotShards)
 		options.AllowResnapshot = false
 		require.NoError(t, client.Follow(t.Context(), options, handleBatch))
+		stopWatch := func(context.Context, []Doorbell) error { return assert.AnError }
+		require.ErrorIs(t, client.Watch(t.Context(), WatchOptions{Cursors: []Cursor{cursors[vacatedShard]}}, stopWatch), assert.AnError)
 	}
 }

@@ -67,9 +67,10 @@ func (c *Client) followClusters(ctx context.Context, options FollowOptions, sele
 		checker := &cursorChecker{cluster: cluster, options: options, selection: selection, handler: handler, replacedCursors: map[Cursor]bool{}}
 		checkedOptions := options
 		if options.LoadCursors != nil {
-			checkedOptions.LoadCursors = checker.loadCursors
+			checkedOptions.LoadCursors, err = checker.loadCursors, nil
+		} else {
+			err = checker.clearVacatedShards(ctx, cursors)
 		}
-		err = checker.clearVacatedShards(ctx, cursors)
 		switch {
 		case err != nil:
 		case options.Group != "":

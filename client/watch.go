@@ -104,7 +104,7 @@ func (c *Client) watchCluster(ctx context.Context, options WatchOptions, handler
 
 func (w *watcher) addCursor(cursor Cursor) error {
 	info, err := w.cluster.parseCursor(cursor)
-	if err != nil {
+	if err != nil || w.cluster.isRemovedShardCursor(string(cursor)) {
 		return err
 	}
 	if err := wire.ValidateShard(info.Shard, w.cluster.shardCount); err != nil {
