@@ -224,7 +224,7 @@ func (n *node) start(ctx context.Context) (err error) {
 // lostLogError.
 func (n *node) openLog(hadIdentity bool) (err error) {
 	n.log, err = raftlog.Open(raftlog.Config{
-		FS: n.fs, Directory: n.getPath(logDirectory), MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity), Logger: n.logger,
+		FS: n.fs, Directory: n.getPath(logDirectory), MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity), Logger: n.logger, IsDiskLow: n.isDiskLow,
 		AttachmentID: cmp.Or(getAttachmentID(n.getPath(logDirectory)), getAttachmentID(n.config.DataDirectory)), IsSoleCopy: n.agent.GetReplicaCount() == 1,
 	})
 	if errors.Is(err, raftlog.ErrDamaged) {

@@ -68,6 +68,8 @@ type Config struct {
 	// make any group a pinning group. A caller of ListPinningGroups can ask for as
 	// little as a quarter of it. The default is 512 MiB.
 	RetentionBytes int64
+	// IsDiskLow, unless nil, reports whether old files must be released even at the cost of a large rewrite.
+	IsDiskLow func() bool
 
 	// ManualSync starts no goroutines: I/O and callbacks happen only inside Sync,
 	// Write and Close. It makes simulations deterministic. It is off by default

@@ -23,7 +23,7 @@ const (
 	// maxRewriteBytes bounds the entries copied forward to release one file. The
 	// copy delays the batches in its frame, so the larger bound applies only once the
 	// log exceeds overdueRetentionFactor times Config.RetentionBytes, as during a slow
-	// replica rebuild. A busy log always exceeds RetentionBytes itself, until the
+	// replica rebuild, or on a low disk. A busy log always exceeds RetentionBytes itself, until the
 	// flushes of its pinning groups have ended.
 	maxRewriteBytes        = 4 << 20
 	maxOverdueRewriteBytes = 64 << 20
@@ -228,7 +228,7 @@ func (log *Log) selectRewrites() []*Group {
 	}
 	retainedBytes := log.getRetainedBytesLocked()
 	limit := int64(maxRewriteBytes)
-	if retainedBytes > overdueRetentionFactor*log.config.RetentionBytes {
+	if retainedBytes > overdueRetentionFactor*log.config.RetentionBytes || log.config.IsDiskLow != nil && log.config.IsDiskLow() {
 		limit = maxOverdueRewriteBytes
 	}
 	if liveBytes > retainedBytes/2 || selectedBytes > min(retainedBytes/16, limit) {

@@ -2,10 +2,12 @@ package raftlog
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestGroupsThatStartTogetherBecomePinningGradually(t *testing.T) {
@@ -42,4 +44,22 @@ func TestRequestedRetentionIsClamped(t *testing.T) {
 		require.Len(t, pinning, 1)
 		require.InEpsilon(t, expectedBytes/1100, lastIndex-pinning[0].Index, 0.1, "requested %d bytes", requestedBytes)
 	}
+}
+
+func TestLowDiskReleasesFilesBehindAGroupThatCannotTruncate(t *testing.T) {
+	config := newTestConfig(vfs.NewMem(), nil)
+	config.MaxFileBytes, config.RetentionBytes, config.IsDiskLow = 16<<20, 512<<20, func() bool { return true }
+	log, data := openLog(t, config), strings.Repeat("v", 1<<20)
+	for index := uint64(1); index <= 120; index++ {
+		var batch Batch
+		entries := []*raftpb.Entry{newEntry(index, 1, data)}
+		if index <= 5 {
+			batch.AppendEntries(1, entries)
+		}
+		batch.AppendEntries(2, entries)
+		batch.Truncate(2, index)
+		require.NoError(t, log.Write(&batch))
+	}
+	require.Less(t, log.Stats().RetainedBytes, int64(100<<20))
+	requireEntryCount(t, log, 5)
 }
