@@ -10,32 +10,40 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // WrapRegistrar returns a registrar whose services count as transfers while they wait for their one request
-// message. A stalled one is estimated as the largest valid write.
-func (b *Budget) WrapRegistrar(inner grpc.ServiceRegistrar) grpc.ServiceRegistrar {
-	return registrar{inner, b}
+// message. That is charged at the size in its header, and refused above maxRequestBytes.
+func (b *Budget) WrapRegistrar(inner grpc.ServiceRegistrar, maxRequestBytes int) grpc.ServiceRegistrar {
+	return registrar{inner, b, maxRequestBytes}
 }
 
 type registrar struct {
-	inner  grpc.ServiceRegistrar
-	budget *Budget
+	inner           grpc.ServiceRegistrar
+	budget          *Budget
+	maxRequestBytes int
+}
+
+func (r registrar) receiveRequest(ctx context.Context, request any) error {
+	return r.budget.receiveRequest(ctx, func(request any) error {
+		return rpc.ReceiveRequest(ctx, streamUpload{r.budget.OpenAccount(ctx, nil)}, r.maxRequestBytes, request)
+	}, request)
 }
 
 func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 	wrapped := *description
 	wrapped.Methods, wrapped.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
 	for index, method := range description.Methods {
-		wrapped.Methods[index].Handler = func(service any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			return method.Handler(service, ctx, func(request any) error { return r.budget.receiveRequest(ctx, receive, request) }, interceptor)
+		wrapped.Methods[index].Handler = func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+			return method.Handler(service, ctx, func(request any) error { return r.receiveRequest(ctx, request) }, interceptor)
 		}
 	}
 	for index, method := range description.Streams {
 		if !method.ClientStreams {
 			wrapped.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
-				return method.Handler(service, singleRequestStream{stream, r.budget})
+				return method.Handler(service, singleRequestStream{stream, r})
 			}
 		}
 	}
@@ -54,7 +62,7 @@ type upload struct {
 type uploadKey struct{}
 
 // NewUploadHandle makes each call of methods reserve memory for its request message, or fail with overloaded, before
-// gRPC reads that. gRPC buffers a message before it reveals its size, so the reservation is that of the largest value.
+// gRPC reads that. Its size is not known yet, so the reservation is that of the largest value.
 // Only a connection's first unfinished call reserves so much: a client may send the headers of a thousand
 // small calls before their messages. Up to a sixteenth of the budget is granted even if it is full, because the
 // charges of stalled readers can exceed their ceiling, and must not refuse a write.
@@ -72,7 +80,7 @@ func (b *Budget) NewUploadHandle(methods ...string) tap.ServerInHandle {
 		if isBusy {
 			u.reservedBytes = laterCallBytes
 		}
-		u.account = b.OpenAccount(ctx, func() int { return wire.MaxBatchBytes - u.reservedBytes })
+		u.account = b.OpenAccount(ctx, nil)
 		u.end = sync.OnceFunc(func() {
 			u.account.Close()
 			totalBytes.Add(-int64(u.reservedBytes))
@@ -98,7 +106,7 @@ func (b *Budget) receiveRequest(ctx context.Context, receive func(any) error, re
 		defer u.stop()
 		defer u.end()
 	} else {
-		u = &upload{account: b.OpenAccount(ctx, func() int { return wire.MaxBatchBytes })}
+		u = &upload{account: b.OpenAccount(ctx, nil)}
 	}
 	u.account.BeginTransfer(0)
 	defer u.account.EndTransfer(0)
@@ -107,9 +115,9 @@ func (b *Budget) receiveRequest(ctx context.Context, receive func(any) error, re
 
 type singleRequestStream struct {
 	grpc.ServerStream
-	budget *Budget
+	registrar registrar
 }
 
 func (s singleRequestStream) RecvMsg(request any) error {
-	return s.budget.receiveRequest(s.Context(), s.ServerStream.RecvMsg, request)
+	return s.registrar.receiveRequest(s.Context(), request)
 }

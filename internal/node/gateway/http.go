@@ -22,6 +22,8 @@ const (
 	contentTypeValue  = "application/octet-stream"
 	// writeChunkBytes is how much a reader must accept within a send timeout.
 	writeChunkBytes = 64 << 10
+	// resetTimeout is how long a write may outlast its deadline before its connection is closed.
+	resetTimeout = time.Second
 )
 
 // httpCall is one HTTP request and its response.
@@ -148,7 +150,16 @@ func (e *httpCall) writeWithTimeout(data []byte, policy sendPolicy) error {
 	e.account.BeginTransfer(cap(data))
 	defer e.account.EndTransfer(cap(data))
 	controller := http.NewResponseController(e.response)
+	// In HTTP/2 the deadline only queues a reset of the stream, which a full socket never sends.
+	disconnect := time.AfterFunc(policy.timeout+resetTimeout, func() {
+		connection := e.account.FindConnection()
+		if connection != nil {
+			_ = connection.Close()
+		}
+	})
+	defer disconnect.Stop()
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		disconnect.Reset(policy.timeout + resetTimeout)
 		if err := controller.SetWriteDeadline(time.Now().Add(policy.timeout)); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -18,6 +19,8 @@ import (
 
 const (
 	bodyReadTimeout = time.Minute
+	// maxListLength bounds the items of a parameter. An empty item takes 1 byte encoded and 16 decoded.
+	maxListLength = 1 << 16
 	// drainTimeout bounds how long an oversized body is discarded before the refusal. Many clients
 	// report a reset connection instead of the response if it closes while they are still sending.
 	drainTimeout = 250 * time.Millisecond
@@ -99,6 +102,11 @@ func (q *query) parseNumber(name, text string, bitSize int) uint64 {
 // takeList accepts both repetition and commas. An empty parameter is an empty list.
 func (q *query) takeList(name string) (items []string) {
 	for _, value := range q.takeAll(name) {
+		err := wire.CheckSize("item count of parameter "+name, len(items)+strings.Count(value, ",")+1, maxListLength)
+		if err != nil {
+			q.err = cmp.Or(q.err, err)
+			return nil
+		}
 		if value != "" {
 			items = append(items, strings.Split(value, ",")...)
 		}

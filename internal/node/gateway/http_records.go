@@ -14,6 +14,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -141,14 +142,28 @@ func (j *jsonOperation) parse() (operation client.Operation, err error) {
 	return operation, err
 }
 
+// skippedValue has size 0, so a slice of it counts the elements of a JSON array without allocating.
+type skippedValue struct{}
+
+func (*skippedValue) UnmarshalJSON([]byte) error { return nil }
+
 func parseBatch(body []byte) ([]client.Operation, error) {
+	var outline struct {
+		Operations []skippedValue `json:"operations"`
+	}
+	err := decodeJSON(body, &outline)
+	if err != nil {
+		return nil, err
+	}
+	err = wire.CheckSize("batch operation count", len(outline.Operations), wire.MaxBatchOperations)
+	if err != nil {
+		return nil, err
+	}
 	var batch struct {
 		Operations []json.RawMessage `json:"operations"`
 	}
-	if err := decodeJSON(body, &batch); err != nil {
-		return nil, err
-	}
-	if err := wire.CheckSize("batch operation count", len(batch.Operations), wire.MaxBatchOperations); err != nil {
+	err = json.Unmarshal(body, &batch)
+	if err != nil {
 		return nil, err
 	}
 	operations := make([]client.Operation, len(batch.Operations))
@@ -184,6 +199,11 @@ func (g *Gateway) serveBatch(e *httpCall) error {
 		return err
 	}
 	if err := e.refuseOtherConditionHeaders("a batch takes conditions in its operations"); err != nil {
+		return err
+	}
+	err = auth.GetPrincipal(e.request.Context()).CheckRight(auth.Write)
+	if err != nil {
+		e.discardBody()
 		return err
 	}
 	body, err := e.readBody("request body", maxBatchBodyBytes)

@@ -15,6 +15,8 @@ import (
 const (
 	// shortReadBytes covers a usual value with its request.
 	shortReadBytes = 8 << 10
+	// rootReadBytes covers the request, the result and the encoding of one shard's root.
+	rootReadBytes = 4 << 10
 	// shortDiffBytes covers a diff that ends with its first page.
 	shortDiffBytes = 2 * wire.FirstPageBytes
 	// longDiffBytes covers the page that is being sent and the next. Those after it, of all diffs, scans and

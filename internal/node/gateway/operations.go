@@ -102,7 +102,15 @@ func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, r
 }
 
 func (g *Gateway) listShards(ctx context.Context, shards []uint32) ([]client.ShardRoot, error) {
-	if err := authorizeShards(ctx, shards); err != nil {
+	selected, err := g.selectShards(ctx, wire.ShardSelection{Shards: shards})
+	if err != nil {
+		return nil, err
+	}
+	account := g.budget.OpenAccount(ctx, nil)
+	defer account.Close()
+	byteCount := len(selected) * rootReadBytes
+	err = account.Reserve(ctx, admission.GetPriority(byteCount), byteCount, readReserveTimeout)
+	if err != nil {
 		return nil, err
 	}
 	return g.client.ListShards(ctx, shards...)

@@ -43,6 +43,9 @@ type listeners struct {
 	feed      struct{ peerpb.RootFeedServer }
 }
 
+// maxHealthRequestBytes bounds a request that needs no credential. It holds only the name of a service.
+const maxHealthRequestBytes = 4 << 10
+
 const drainTimeout = 500 * time.Millisecond
 
 func startListeners(n *node) (_ *listeners, err error) {
@@ -70,6 +73,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 		return cmp.Or(limitedGRPC.FindConnection(local, remote), limitedHTTP.FindConnection(local, remote))
 	}
 	n.budget = admission.NewBudget(admission.BudgetConfig{LimitBytes: n.config.getClientBudgetBytes(), FindConnection: findConnection, Logger: n.logger})
+	httpListener = n.budget.ChargeHeaders(httpListener)
 	publicAPI := gateway.New(gateway.Config{Client: l.client, Budget: n.budget, Scheduler: n.scheduler, Admission: &n.admission, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
@@ -85,9 +89,9 @@ func startListeners(n *node) (_ *listeners, err error) {
 	}
 	l.grpc = grpc.NewServer(options...)
 	l.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	grpc_health_v1.RegisterHealthServer(l.grpc, l.health)
+	grpc_health_v1.RegisterHealthServer(n.budget.WrapRegistrar(l.grpc, maxHealthRequestBytes), l.health)
 	reflection.Register(l.grpc)
-	registrar := n.budget.WrapRegistrar(l.grpc)
+	registrar := n.budget.WrapRegistrar(l.grpc, rpc.MaxMessageBytes)
 	rootdiffv1.RegisterReplicaServer(registrar, &replicaService{node: n})
 	rootdiffv1.RegisterPushServer(registrar, pushService{node: n})
 	peerpb.RegisterTransportServer(l.grpc, &l.transport)
@@ -100,7 +104,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	l.http = &http.Server{
 		Handler: n.newHTTPHandler(authenticator, publicAPI.Handler()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount}, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
-		ConnContext: addPeer,
+		ConnContext: addPeer, ConnState: admission.HandleConnectionState,
 	}
 	go func() { n.fail(fmt.Errorf("gRPC server stopped: %w", l.grpc.Serve(grpcListener))) }()
 	go func() { n.fail(fmt.Errorf("HTTP server stopped: %w", l.http.Serve(httpListener))) }()

@@ -58,6 +58,8 @@ func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescript
 					return 0, err
 				}
 				count += 1 + nestedCount
+			} else if field != nil && field.IsList() && field.Kind() == protoreflect.Uint32Kind {
+				count += 1 + size/4 // A packed list has up to one element per byte, and 4 take the memory of a string.
 			} else if field != nil && field.IsList() {
 				count++
 			}

@@ -48,7 +48,8 @@ func NewServerOptions() []grpc.ServerOption {
 		grpc.StaticStreamWindowSize(WindowBytes),
 		grpc.StaticConnWindowSize(4 * WindowBytes),
 		// Keepalive only frees the connections of vanished clients; failure detection uses heartbeats.
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
+		// Timeout is also the TCP_USER_TIMEOUT, which ends a paused reader, so it equals the send timeout of a data stream.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 2 * time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 	}
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -31,18 +32,58 @@ type transportStream interface {
 // GuardReceives returns a stream whose RecvMsg reports to guard, and otherwise behaves as that of a server
 // with NewServerOptions. It does not call stream.RecvMsg, so it belongs in the server's first interceptor.
 func GuardReceives(stream grpc.ServerStream, guard ReceiveGuard) (grpc.ServerStream, error) {
-	actual := grpc.ServerTransportStreamFromContext(stream.Context())
+	guarded, err := newGuardedStream(stream.Context(), guard, MaxMessageBytes)
+	if err != nil {
+		return nil, err
+	}
+	guarded.ServerStream = stream
+	return guarded, nil
+}
+
+// ReceiveRequest reads the only request of the call with context ctx, and reports to guard. It refuses one above
+// maxBytes before its payload is read. It waits for the end of the client's stream, so gRPC buffers nothing afterwards.
+func ReceiveRequest(ctx context.Context, guard ReceiveGuard, maxBytes int, request any) error {
+	stream, err := newGuardedStream(ctx, guard, maxBytes)
+	if err != nil {
+		return err
+	}
+	err = stream.RecvMsg(request)
+	if errors.Is(err, io.EOF) {
+		return status.Error(codes.Internal, "the call has no request message, expected 1")
+	}
+	if err != nil {
+		return err
+	}
+	byteCount := int(binary.BigEndian.Uint32(stream.header[1:]))
+	err = guard.BeginReceive(byteCount)
+	if err != nil {
+		return err
+	}
+	defer guard.EndReceive(byteCount)
+	err = stream.transport.ReadMessageHeader(stream.header[:])
+	if err == nil {
+		return status.Error(codes.Internal, "the call has several request messages, expected 1")
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func newGuardedStream(ctx context.Context, guard ReceiveGuard, maxBytes int) (*guardedStream, error) {
+	actual := grpc.ServerTransportStreamFromContext(ctx)
 	transport, isReadable := actual.(transportStream)
 	if !isReadable {
 		return nil, status.Errorf(codes.Internal, "gRPC's transport stream %T does not implement rpc.transportStream", actual)
 	}
-	return &guardedStream{ServerStream: stream, transport: transport, guard: guard}, nil
+	return &guardedStream{transport: transport, guard: guard, maxBytes: int64(maxBytes)}, nil
 }
 
 type guardedStream struct {
 	grpc.ServerStream
 	transport transportStream
 	guard     ReceiveGuard
+	maxBytes  int64
 	// header is the compression flag and the big-endian size of a message.
 	header [5]byte
 }
@@ -76,8 +117,8 @@ func (s *guardedStream) readPayload() (mem.BufferSlice, error) {
 		return nil, err
 	}
 	byteCount := binary.BigEndian.Uint32(s.header[1:])
-	if byteCount > MaxMessageBytes {
-		return nil, status.Errorf(codes.ResourceExhausted, "the message has %d bytes, limit is %d", byteCount, MaxMessageBytes)
+	if int64(byteCount) > s.maxBytes {
+		return nil, status.Errorf(codes.ResourceExhausted, "the message has %d bytes, limit is %d", byteCount, s.maxBytes)
 	}
 	err = s.guard.BeginReceive(int(byteCount))
 	if err != nil {
@@ -104,13 +145,13 @@ func (s *guardedStream) decompressPayload(payload mem.BufferSlice) (mem.BufferSl
 		if closer, isCloser := reader.(io.Closer); isCloser {
 			defer closer.Close()
 		}
-		encoded, err = io.ReadAll(io.LimitReader(reader, MaxMessageBytes+1))
+		encoded, err = io.ReadAll(io.LimitReader(reader, s.maxBytes+1))
 	}
 	if err != nil {
 		return nil, status.Errorf(codes.Internal, "decompress the message: %v", err)
 	}
-	if len(encoded) > MaxMessageBytes {
-		return nil, status.Errorf(codes.ResourceExhausted, "the decompressed message exceeds the limit of %d bytes", MaxMessageBytes)
+	if int64(len(encoded)) > s.maxBytes {
+		return nil, status.Errorf(codes.ResourceExhausted, "the decompressed message exceeds the limit of %d bytes", s.maxBytes)
 	}
 	return mem.BufferSlice{mem.SliceBuffer(encoded)}, nil
 }

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
@@ -18,6 +21,8 @@ const (
 	// maxResultBytes bounds the unacknowledged results of all sessions, which every flush stores.
 	maxResultBytes      = 64 << 20
 	resultOverheadBytes = 40
+	// discardIntervalMs bounds how often discardOutcomes sorts the sessions.
+	discardIntervalMs = 250
 )
 
 // Result is the result of a Command. It is immutable.
@@ -118,10 +123,32 @@ func (s *state) executeOnce(command *Command, execute func(transactions []byte) 
 	return result, nil, err
 }
 
+// discardOutcomes empties the results of the least recently used sessions, until all hold half of maxResultBytes. A closed
+// client never acknowledges its last results. The sessions keep their sequences, so a retry is not executed again: it gets
+// a result without outcomes, which a client reports as outcome_unknown and accepts for its fence.
+func (s *state) discardOutcomes() {
+	ids := slices.SortedFunc(maps.Keys(s.sessions), func(first, second SessionID) int {
+		return cmp.Or(cmp.Compare(s.sessions[first].usedClockMs, s.sessions[second].usedClockMs), bytes.Compare(first[:], second[:]))
+	})
+	for _, id := range ids {
+		if s.resultBytes <= maxResultBytes/2 {
+			return
+		}
+		results := s.sessions[id].results
+		for index, result := range results {
+			s.resultBytes -= len(result.Outcomes) + len(result.OwnPositions)
+			results[index] = Result{Position: result.Position}
+		}
+	}
+}
+
 // advanceClock sets the shard clock and expires the records that have outlived wire.SessionLifetime.
 func (s *state) advanceClock(clockMs uint64) {
 	previousMs := s.clockMs
 	s.clockMs = max(previousMs, clockMs)
+	if s.version >= wire.FormatVersion3 && s.resultBytes > maxResultBytes/4*3 && s.clockMs/discardIntervalMs != previousMs/discardIntervalMs {
+		s.discardOutcomes()
+	}
 	if s.clockMs/sweepIntervalMs == previousMs/sweepIntervalMs {
 		return
 	}

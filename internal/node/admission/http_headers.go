@@ -1,0 +1,93 @@
+package admission
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+
+	"google.golang.org/grpc/peer"
+)
+
+const (
+	// unchargedHeaderBytes covers a TLS handshake and usual headers.
+	unchargedHeaderBytes = 16 << 10
+	// headerExpansionFactor is the memory that net/http takes per byte of short header lines.
+	headerExpansionFactor = 24
+)
+
+// ChargeHeaders returns a TCP listener whose connections reserve memory for what they receive between requests, which
+// net/http parses before any credential is checked. A read whose reservation does not fit fails, which closes the
+// connection. The server's ConnState must be HandleConnectionState.
+func (b *Budget) ChargeHeaders(listener net.Listener) net.Listener {
+	return headerListener{listener, b}
+}
+
+type headerListener struct {
+	net.Listener
+	budget *Budget
+}
+
+func (l headerListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &headerConnection{TCPConn: connection.(*net.TCPConn), budget: l.budget}, nil
+}
+
+type headerConnection struct {
+	*net.TCPConn
+	budget *Budget
+
+	mutex       sync.Mutex // Guards the fields below.
+	state       http.ConnState
+	headerBytes int
+	// account is nil until headerBytes exceeds unchargedHeaderBytes. It has one transfer, so it can be evicted.
+	account *Account
+}
+
+func (c *headerConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.TCPConn.Read(buffer)
+	refusal := c.reserveHeaderBytes(byteCount)
+	if refusal != nil {
+		_ = c.Close() // A later read would continue behind the discarded bytes.
+		return 0, refusal
+	}
+	return byteCount, err
+}
+
+func (c *headerConnection) reserveHeaderBytes(byteCount int) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state != http.StateNew && c.state != http.StateIdle {
+		return nil
+	}
+	c.headerBytes += byteCount
+	if c.headerBytes <= unchargedHeaderBytes {
+		return nil
+	}
+	ctx := peer.NewContext(context.Background(), &peer.Peer{Addr: c.RemoteAddr(), LocalAddr: c.LocalAddr()})
+	if c.account == nil {
+		c.account = c.budget.OpenAccount(ctx, nil)
+		c.account.BeginTransfer(0)
+	}
+	return c.account.Reserve(ctx, Bulk, byteCount*headerExpansionFactor, 0)
+}
+
+// HandleConnectionState releases the reservation of a connection of ChargeHeaders once its headers have ended.
+func HandleConnectionState(connection net.Conn, state http.ConnState) {
+	encrypted, isEncrypted := connection.(*tls.Conn)
+	if isEncrypted {
+		connection = encrypted.NetConn()
+	}
+	c := connection.(*headerConnection)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.account != nil {
+		c.account.EndTransfer(0)
+		c.account.Close()
+	}
+	c.state, c.headerBytes, c.account = state, 0, nil
+}
