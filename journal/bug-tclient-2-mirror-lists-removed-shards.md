@@ -1,0 +1,8 @@
+# tclient-2: mirror lists removed shards
+
+- **Found by:** an independent tester of the client fixes (a model).
+- **Symptom:** A running mirror listed removed shards.
+- **Cause:** That of tclient-1.
+- **Fix:** That of tclient-1.
+- **Test:** None yet, so this bug is not finished.
+- **Cost:** None known.
