@@ -333,9 +333,14 @@ func TestFullBufferBlocksAndLargeWritesAreSplit(t *testing.T) {
 	for range maxShardBufferedBytes / len(value) {
 		require.NoError(t, client.PutAsync(t.Context(), testKey, value, nil))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, client.PutAsync(ctx, testKey, value, nil), ErrOverloaded)
+	// The code is overloaded only once the first refusal has arrived.
+	waitUntil(t, "a blocked write reports the refusal", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		err := client.PutAsync(ctx, testKey, value, nil)
+		require.Error(t, err)
+		return apierror.Convert(err).Code == apierror.Overloaded
+	})
 	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
 		return &writeAnswer{Outcomes: []byte{wire.OutcomeChanged}}
 	})
