@@ -22,7 +22,7 @@ const profileDuration = 10 * time.Second
 // phaseSpec describes a period of scheduled load.
 type phaseSpec struct {
 	Name string `json:"name"`
-	// IsSteady is true if no fault or catch-up is under way, so that the sync-capacity bounds apply.
+	// IsSteady is true if no fault or catch-up is under way.
 	IsSteady bool `json:"is_steady"`
 	// HasFault is true if nodes are down, so that a full client buffer may hold up the generator.
 	HasFault bool `json:"has_fault"`

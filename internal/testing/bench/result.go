@@ -2,7 +2,9 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/histogram"
 )
@@ -10,6 +12,8 @@ import (
 const (
 	// syncBoundMs bounds apply p99 and doorbell p99.9 in a run that passes.
 	syncBoundMs = 1000
+	// latestRootBoundSeconds bounds the time from healing until every subscriber has the latest roots.
+	latestRootBoundSeconds = 2
 	// maxGeneratorLagMs bounds the p99 of the generator's lag behind its schedule outside faults.
 	maxGeneratorLagMs = 250
 )
@@ -105,7 +109,7 @@ type Target struct {
 // Result is the report of a run. The rates and latencies at its top level are the main phase's.
 type Result struct {
 	// Passed is true if every answer was right, no write failed, no healthy consumer was
-	// disconnected, and the sync-capacity bounds held in every steady phase. Targets do not affect it.
+	// disconnected, and the promised time bounds held. Targets do not affect it.
 	Passed bool `json:"passed"`
 	// Completed is false if the run broke off or a write failed, so that its figures prove nothing.
 	Completed bool `json:"completed"`
@@ -214,13 +218,21 @@ func (p *PhaseResult) listExceededBounds() (failures []string) {
 		failures = append(failures, fmt.Sprintf("%s: the load generator was saturated, or blocked by a full client buffer: lag p99 %.0f ms, limit %d ms, about %d writes unsent",
 			p.Name, p.GeneratorLag.P99Ms, maxGeneratorLagMs, p.UnsentCount))
 	}
-	if (p.IsSteady || p.IsTrial) && p.ApplyP99Ms >= syncBoundMs {
+	if p.HasFault || p.OverloadRate > 0 {
+		return failures
+	}
+	if p.ApplyP99Ms >= syncBoundMs {
 		failures = append(failures, fmt.Sprintf("%s: apply p99 is %.0f ms, expected under %d", p.Name, p.ApplyP99Ms, syncBoundMs))
 	}
-	if (p.IsSteady || p.IsTrial) && p.Doorbell.P999Ms >= syncBoundMs {
+	if p.Doorbell.P999Ms >= syncBoundMs {
 		failures = append(failures, fmt.Sprintf("%s: doorbell p99.9 is %.0f ms, expected under %d", p.Name, p.Doorbell.P999Ms, syncBoundMs))
 	}
 	return failures
+}
+
+// isLatestRootDetail reports whether the detail with name is a time from healing until the latest roots.
+func isLatestRootDetail(name string) bool {
+	return name == "restart_roots_seconds" || name == "first_doorbells_seconds" || strings.HasSuffix(name, "_latest_root_seconds")
 }
 
 func summarizeMeasurement(m *Measurement) (*Result, error) {
@@ -242,6 +254,10 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 		if !phase.IsTrial {
 			r.Failures = append(r.Failures, phase.listExceededBounds()...)
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Details)) {
+		r.addFailureIf(isLatestRootDetail(name) && r.Details[name] > latestRootBoundSeconds,
+			"%s is %.2f, expected at most %d", name, r.Details[name], latestRootBoundSeconds)
 	}
 	r.Passed = len(r.Failures) == 0
 	r.Targets = slices.DeleteFunc(definition.listTargets(r), func(target Target) bool { return target.isUnmeasured })
