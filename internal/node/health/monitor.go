@@ -22,6 +22,11 @@ const (
 	holdFactor = 4
 	// maxHold is also the healthy time that resets the hold.
 	maxHold = 5 * time.Minute
+	// maxVisibleFaultHold replaces maxHold for a fault that the loss of the work does not hide. The node has then seen
+	// the fault end, and the hold only spaces the handovers.
+	maxVisibleFaultHold = 32 * time.Second
+	// A node that is still slow at visibleFaultAge after its verdict was slow in three periods that followed the verdict.
+	visibleFaultAge = 4 * Period
 )
 
 // Monitor holds one node's verdict. It is safe for concurrent use, and nil is a node that is always healthy.
@@ -43,6 +48,9 @@ type Monitor struct {
 	summary Summary
 	// slowAt is when the node was last slow, and hold how long it stays unhealthy after that.
 	slowAt, hold time.Duration
+	// verdictAt is when the node last became unhealthy, because of verdictResource.
+	verdictAt       time.Duration
+	verdictResource Resource
 	// resourceHolds has the hold of the last verdict on each resource.
 	resourceHolds [ResourceCount]time.Duration
 }
@@ -160,8 +168,12 @@ func (m *Monitor) updateVerdict(problem string, slowResource Resource, now time.
 		}
 		if m.problem.Swap(&problem) == nil {
 			m.hold = min(max(m.resourceHolds[slowResource]*holdFactor, minHold), maxHold)
-			m.resourceHolds[slowResource] = m.hold
+			m.verdictAt, m.verdictResource = now, slowResource
 		}
+		if slowResource == m.verdictResource && (slowResource.isUsedEquallyByFollowers() || now-m.verdictAt >= visibleFaultAge) {
+			m.hold = min(m.hold, maxVisibleFaultHold)
+		}
+		m.resourceHolds[m.verdictResource] = m.hold
 		m.slowAt = now
 		return
 	}

@@ -54,6 +54,9 @@ var resources = [ResourceCount]struct {
 	Writes: {"writing a file takes", 900 * time.Millisecond, queueSlowFactor},
 }
 
+// isUsedEquallyByFollowers reports whether r is a queue that every write passes on every replica.
+func (r Resource) isUsedEquallyByFollowers() bool { return resources[r].factor == queueSlowFactor }
+
 // operationSlotCount operations of a resource can be watched at once. One that finds its slot taken is measured
 // only when it ends; a stalled resource soon holds slots in any case.
 const operationSlotCount = 256
