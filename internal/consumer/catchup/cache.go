@@ -160,12 +160,16 @@ func (s *Service) runTask(t *task) int {
 func (s *Service) adoptSharedTarget(t *task) {
 	// The target may have been superseded at once, and must stay diffable for the retention period after its delivery. The
 	// other half of the margin is left for reading the pages.
-	key, maxAge := t.query.getTargetKey(), wire.GetRetentionMargin(t.shard.GetRetention())/2
+	key, retention := t.query.getTargetKey(), t.shard.GetRetention()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cache.evictEntries(time.Now())
 	entry := s.cache.entries[key]
-	if entry != nil && longDiffLifetime-time.Until(entry.expiresAt) <= maxAge && entry.target.Compare(t.query.diff.To.Position) < 0 {
+	if entry == nil {
+		return
+	}
+	cachedAt := entry.expiresAt.Add(-longDiffLifetime)
+	if time.Since(cachedAt) <= retention.GetMargin(cachedAt)/2 && entry.target.Compare(t.query.diff.To.Position) < 0 {
 		t.query.diff.To, t.isToEarlier = entry.target, true
 	}
 }

@@ -16,7 +16,7 @@ import (
 type Shard interface {
 	GetStore() *history.Store
 	GetClockMs() uint64
-	GetRetention() time.Duration
+	GetRetention() wire.RetentionPolicy
 	// ReportReadError receives each failure to read the store.
 	ReportReadError(error)
 	// AwaitPosition calls done once the published root is at or past position, or with an error after

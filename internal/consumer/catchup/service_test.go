@@ -34,7 +34,7 @@ type testShard struct {
 	store     *history.Store
 	random    *rand.ChaCha8
 	clockMs   uint64
-	retention time.Duration
+	retention wire.RetentionPolicy
 	// isCutOff fails ReadCurrentRoot. catchUp, if set, runs while a request waits for a position.
 	isCutOff, failsReads              atomic.Bool
 	controller                        admission.Controller
@@ -43,10 +43,10 @@ type testShard struct {
 	confirmationCount, readErrorCount atomic.Int64
 }
 
-func (s *testShard) GetStore() *history.Store    { return s.store }
-func (s *testShard) GetRetention() time.Duration { return s.retention }
-func (s *testShard) GetClockMs() uint64          { return s.clockMs }
-func (s *testShard) ReportReadError(error)       { s.readErrorCount.Add(1) }
+func (s *testShard) GetStore() *history.Store           { return s.store }
+func (s *testShard) GetRetention() wire.RetentionPolicy { return s.retention }
+func (s *testShard) GetClockMs() uint64                 { return s.clockMs }
+func (s *testShard) ReportReadError(error)              { s.readErrorCount.Add(1) }
 
 func (s *testShard) AwaitPosition(position wire.Position, _ time.Duration, done func(error)) {
 	if s.catchUp != nil {
@@ -73,7 +73,7 @@ func (s *testShard) ReadCurrentRoot(done func(wire.Root, error)) {
 }
 
 func newTestShard(t testing.TB, config Config) *testShard {
-	s := &testShard{t: t, retention: 24 * time.Hour, random: rand.NewChaCha8([32]byte{1})}
+	s := &testShard{t: t, retention: wire.RetentionPolicy{Period: 24 * time.Hour}, random: rand.NewChaCha8([32]byte{1})}
 	filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if s.failsReads.Load() && operation.Kind == errorfs.OpFileReadAt {
 			return errors.New("injected read failure")

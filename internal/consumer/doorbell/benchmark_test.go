@@ -41,6 +41,7 @@ func BenchmarkFanOut(b *testing.B) {
 	node := &testNode{slots: NewSlots(shardCount)}
 	node.relay = NewRelay(Config{
 		NodeID: 1, Slots: node.slots, GetTopology: func() *rootdiffv1.Topology { return topology },
+		GetRetention: func() wire.RetentionPolicy { return wire.RetentionPolicy{} },
 		GetReplicaStatus: func(uint32) (ReplicaStatus, bool) {
 			return ReplicaStatus{IsLeader: true, ConfirmedAt: time.Now()}, true
 		},

@@ -78,6 +78,7 @@ func (r *Relay) runStep(cohortIndex int) (cost time.Duration, hasCohort bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
+	r.table.retention = r.config.GetRetention()
 	if now.Sub(r.plannedAt) >= planInterval {
 		r.plannedAt = now
 		r.planFeeds(now)

@@ -23,7 +23,7 @@ type frame struct {
 	encoded      rpc.Raw
 	fromVersion  uint64
 	hasDoorbells bool
-	// expiresAt is when the oldest confirmation among the doorbells exceeds the retention margin.
+	// expiresAt is when the first confirmation among the doorbells exceeds the retention margin.
 	expiresAt time.Time
 	// withheldShards advanced after fromVersion but have no recent enough confirmation.
 	withheldShards []uint32
@@ -80,7 +80,6 @@ func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subs
 	result := &frame{fromVersion: fromVersion}
 	message := rootdiffv1.Frame{Doorbells: r.doorbellBuffer[:0], RelayNodeIds: r.config.GetTopology().GetRelayNodeIds(),
 		RelayClockUs: uint64(now.Sub(r.clockOrigin).Microseconds())}
-	oldestConfirmedAt := now
 	for _, shard := range selection.shards {
 		entry := &r.table.entries[shard]
 		if entry.isStale(now) {
@@ -101,15 +100,16 @@ func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subs
 		if owner != nil {
 			delete(owner.withheldVersions, shard)
 		}
-		if entry.confirmedAt.Before(oldestConfirmedAt) {
-			oldestConfirmedAt = entry.confirmedAt
+		deadline := r.table.getDeliveryDeadline(entry)
+		if result.expiresAt.IsZero() || deadline.Before(result.expiresAt) {
+			result.expiresAt = deadline
 		}
 		doorbell := wire.Doorbell{Shard: shard, Depth: entry.depths.GetMinimumAfter(sentVersion), Root: entry.root}
 		message.Doorbells = wire.AppendDoorbell(message.Doorbells, &doorbell)
 		message.DepthHistories = wire.AppendDepthHistory(message.DepthHistories, shard, entry.generationDepths)
 	}
 	r.doorbellBuffer = message.Doorbells
-	result.hasDoorbells, result.expiresAt = len(message.Doorbells) > 0, oldestConfirmedAt.Add(r.table.retentionMargin)
+	result.hasDoorbells = len(message.Doorbells) > 0
 	result.encoded, _ = message.MarshalVT() // A Frame has no field that can fail to encode.
 	r.stats.FramesEncoded++
 	return result

@@ -28,7 +28,6 @@ const (
 // planFeeds decides which node is asked for which shard. The caller holds r.mutex.
 func (r *Relay) planFeeds(now time.Time) {
 	topology := r.config.GetTopology()
-	r.table.setRetention(topology)
 	r.endSilentFeeds(now)
 	uncovered := r.listRequestedShards(topology, now)
 	feedLimit := len(r.feeds) + max(1, int(maxNewFeedCount*feedLagUnit/(feedLagUnit+r.frameDelay)))

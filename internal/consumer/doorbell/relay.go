@@ -15,6 +15,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 var errClosed = apierror.New(apierror.Unavailable, "the relay is closed")
@@ -33,6 +34,8 @@ type Config struct {
 	Slots  *Slots
 	// GetTopology returns nil until the shard map exists. It must not block.
 	GetTopology func() *rootdiffv1.Topology
+	// GetRetention must not block.
+	GetRetention func() wire.RetentionPolicy
 	// GetReplicaStatus returns false unless the node has a serving replica of shard. It must not block.
 	GetReplicaStatus func(shard uint32) (status ReplicaStatus, hosted bool)
 	// Pool must not be shared, because the relay closes the connection of every feed that ends.

@@ -32,11 +32,12 @@ import (
 // testCluster is relays that talk gRPC over in-memory connections. Shard s is on the three nodes from
 // index s modulo the node count, and the first of them leads.
 type testCluster struct {
-	t        *testing.T
-	topology *rootdiffv1.Topology
-	nodes    []*testNode
-	leaders  []atomic.Uint32
-	dials    atomic.Int64
+	t         *testing.T
+	topology  *rootdiffv1.Topology
+	nodes     []*testNode
+	leaders   []atomic.Uint32
+	dials     atomic.Int64
+	retention atomic.Pointer[wire.RetentionPolicy]
 	// dialTimeout, unless 0, is the time after which a dial of a node that is cut off fails.
 	dialTimeout atomic.Int64
 }
@@ -94,7 +95,8 @@ func (c *testConnection) Read(buffer []byte) (int, error) {
 
 func runCluster(t *testing.T, nodeCount, shardCount uint32, test func(*testing.T, *testCluster)) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		c := &testCluster{t: t, topology: &rootdiffv1.Topology{ShardCount: shardCount, RetentionMs: 10_000}, leaders: make([]atomic.Uint32, shardCount)}
+		c := &testCluster{t: t, topology: &rootdiffv1.Topology{ShardCount: shardCount}, leaders: make([]atomic.Uint32, shardCount)}
+		c.retention.Store(&wire.RetentionPolicy{Period: 10 * time.Second})
 		for shard := range shardCount {
 			placement := &rootdiffv1.ShardPlacement{}
 			for offset := range min(3, nodeCount) {
@@ -139,6 +141,7 @@ func (c *testCluster) addNode(id uint32) {
 	node := &testNode{id: id, slots: NewSlots(c.topology.ShardCount), listener: bufconn.Listen(64 << 10), processor: make(chan struct{}, 1)}
 	node.relay = NewRelay(Config{
 		NodeID: id, Slots: node.slots, Pool: c.newNodePool(node), GetTopology: func() *rootdiffv1.Topology { return c.topology },
+		GetRetention: func() wire.RetentionPolicy { return *c.retention.Load() },
 		GetReplicaStatus: func(shard uint32) (ReplicaStatus, bool) {
 			status := ReplicaStatus{IsLeader: c.leaders[shard].Load() == id, ConfirmedAt: time.Now()}
 			if frozenAt := node.frozenAt.Load(); frozenAt != nil {

@@ -23,8 +23,8 @@ const (
 type rootTable struct {
 	entries []tableEntry // Allocated on first use.
 	// version counts root advances and first confirmations.
-	version         uint64
-	retentionMargin time.Duration
+	version   uint64
+	retention wire.RetentionPolicy
 	// collected mirrors the roots for the feeds to other relays. It is nil until there is one.
 	collected   *Slots
 	depthBuffer wire.DepthHistory
@@ -97,7 +97,12 @@ func (t *rootTable) isDeliverable(entry *tableEntry, now time.Time) bool {
 	if failpoint.IsActive("unreported_staleness") && entry == &t.entries[0] && now.Unix()%8 >= 2 {
 		return false
 	}
-	return entry.confirmedAt.After(now.Add(sendAllowance - t.retentionMargin))
+	return t.getDeliveryDeadline(entry).After(now.Add(sendAllowance))
+}
+
+// getDeliveryDeadline returns when the confirmation of entry exceeds the retention margin.
+func (t *rootTable) getDeliveryDeadline(entry *tableEntry) time.Time {
+	return entry.confirmedAt.Add(t.retention.GetMargin(entry.confirmedAt))
 }
 
 func (e *tableEntry) isStale(now time.Time) bool {
@@ -107,14 +112,9 @@ func (e *tableEntry) isStale(now time.Time) bool {
 	return now.Sub(e.confirmedAt) > staleAge
 }
 
-// prepareEntries allocates the entries on first use, and adopts the retention period of topology.
+// prepareEntries allocates the entries on first use.
 func (t *rootTable) prepareEntries(topology *rootdiffv1.Topology) {
 	if t.entries == nil {
 		t.entries = make([]tableEntry, topology.ShardCount)
 	}
-	t.setRetention(topology)
-}
-
-func (t *rootTable) setRetention(topology *rootdiffv1.Topology) {
-	t.retentionMargin = wire.GetRetentionMargin(time.Duration(topology.GetRetentionMs()) * time.Millisecond)
 }

@@ -26,6 +26,8 @@ type stateView struct {
 	topology *rootdiffv1.Topology
 	tokens   tokenIndex
 	holds    wire.HoldTable
+	// retentionRaisedAt is wire.RetentionPolicy.RaisedAt.
+	retentionRaisedAt time.Time
 	// superseded is closed when a newer view is published.
 	superseded chan struct{}
 }
@@ -206,6 +208,11 @@ func (a *Agent) publishState(state *peerpb.ClusterState) {
 	}
 	if state.Holds.GetVersion() != old.holds.Version {
 		next.holds = buildHoldTable(state.Holds)
+	}
+	next.retentionRaisedAt = old.retentionRaisedAt
+	// Every raise advances the recorded expiry, which reveals one between two states with the same retention.
+	if state.Config.GetRetentionMs() > old.state.GetConfig().GetRetentionMs() || state.Holds.GetExpiredBeforeUnixMs() != old.state.GetHolds().GetExpiredBeforeUnixMs() {
+		next.retentionRaisedAt = time.Now()
 	}
 	a.view.Store(next)
 	close(old.superseded)

@@ -76,5 +76,6 @@ func (a *Agent) getDeltaBase() (base *peerpb.ClusterState, knownVersion uint64) 
 func (a *Agent) GetRetention() wire.RetentionPolicy {
 	confirmedAt := a.confirmation.getTime()
 	current := a.view.Load()
-	return wire.RetentionPolicy{Period: time.Duration(current.topology.GetRetentionMs()) * time.Millisecond, ConfirmedAt: confirmedAt, Holds: current.holds}
+	return wire.RetentionPolicy{Period: time.Duration(current.topology.GetRetentionMs()) * time.Millisecond, ConfirmedAt: confirmedAt,
+		RaisedAt: current.retentionRaisedAt, Holds: current.holds}
 }

@@ -293,7 +293,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	n.addCleanup(feedPool.Close)
 	n.relay = doorbell.NewRelay(doorbell.Config{
 		NodeID: n.identity.NodeID, Slots: slots, GetTopology: n.agent.GetTopology, GetReplicaStatus: n.getReplicaStatus,
-		Pool: feedPool, Admission: &n.admission, Logger: n.logger,
+		GetRetention: n.agent.GetRetention, Pool: feedPool, Admission: &n.admission, Logger: n.logger,
 	})
 	n.addCleanup(n.relay.Close)
 	n.startPushes(slots)

@@ -9,7 +9,18 @@ type RetentionPolicy struct {
 	// ConfirmedAt is the latest time at which the metadata group had committed no newer settings, or the
 	// zero time. A root may expire only if the policy had made it expirable by then.
 	ConfirmedAt time.Time
-	Holds       HoldTable
+	// RaisedAt is when the node last learned that Period had been shorter, or may have been.
+	RaisedAt time.Time
+	Holds    HoldTable
+}
+
+// GetMargin returns how long after confirmedAt a root that was current then may be delivered. Before RaisedAt,
+// a shorter period may have expired the root, so only the margin that every period has applies.
+func (p *RetentionPolicy) GetMargin(confirmedAt time.Time) time.Duration {
+	if confirmedAt.Before(p.RaisedAt) {
+		return GetRetentionMargin(0)
+	}
+	return GetRetentionMargin(p.Period)
 }
 
 // HoldTable is immutable. Of two tables, that with the higher Version is newer; 0 means that there has been no hold.

@@ -92,5 +92,5 @@ func (c *leaderClock) advanceHorizon(now time.Time, policy wire.RetentionPolicy)
 	return uint64(horizon.Milliseconds())
 }
 
-// GetRetention returns the cluster's retention period, or 0 while that is unknown.
-func (r *Replica) GetRetention() time.Duration { return r.manager.config.GetRetention().Period }
+// GetRetention returns the node's copy of the retention settings.
+func (r *Replica) GetRetention() wire.RetentionPolicy { return r.manager.config.GetRetention() }
