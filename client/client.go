@@ -63,12 +63,15 @@ type Client struct {
 	cluster     atomic.Pointer[cluster]
 	completions completionQueue
 	// bufferedBytes is the memory charged to writes that are not acknowledged.
-	bufferedBytes atomic.Int64
+	bufferedBytes    atomic.Int64
+	lastWriteOrdinal atomic.Uint64
 	// readAheadBytes is the used part of Config.ReadAheadBytes.
 	readAheadBytes atomic.Int64
 
-	// replacementMutex is held from the swap of cluster until the replaced one's writes have ended. It precedes all other locks.
+	// replacementMutex is held from the swap of cluster until the replaced one's writes have ended or moved. It precedes all other locks.
 	replacementMutex sync.Mutex
+	// isReplacing is true during that time.
+	isReplacing atomic.Bool
 
 	refreshMutex sync.Mutex
 	refreshDone  chan struct{} // Not nil while a refresh runs.
@@ -119,7 +122,7 @@ func (c *Client) Close() error {
 	c.cancel(errClosed)
 	c.refreshMutex.Unlock()
 	if current := c.cluster.Load(); current != nil {
-		current.close(errClosed)
+		c.failWrites(current.close(errClosed), errClosed)
 	}
 	c.pool.Close()
 	return err

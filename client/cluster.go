@@ -64,13 +64,14 @@ func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
 	return c
 }
 
-// close ends every request and subscription with cause.
-func (c *cluster) close(cause *Error) {
+// close ends every request and subscription with cause, except for the asynchronous writes that it returns.
+func (c *cluster) close(cause *Error) (unsent []unsentWrite) {
 	c.cancel(cause)
 	c.monitor.Stop()
 	for writer := range c.iterateWriters {
-		writer.abort()
+		unsent = append(unsent, writer.abort()...)
 	}
+	return unsent
 }
 
 // getError returns nil until the cluster is closed.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,8 +51,13 @@ func TestFlushWaitsForTheWritesOfAReplacedCluster(t *testing.T) {
 	client := newEndpointClient(t, fake.getAddresses()...)
 	replacement, err := startFakeCluster(t, 1).newClient(t, Config{}).GetTopology(t.Context())
 	require.NoError(t, err)
-	fake.setWriteFault(refuseWrites(apierror.Overloaded))
+	var isSent atomic.Bool
+	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
+		isSent.Store(true)
+		return nil
+	})
 	require.NoError(t, client.PutAsync(t.Context(), testKey, nil, nil))
+	waitUntil(t, "the write is sent", isSent.Load)
 
 	// The writer's mutex suspends the replacement between the swap and the abort.
 	replaced := client.cluster.Load()

@@ -130,7 +130,8 @@ func (q *completionQueue) invoke(done func(WriteResult, error), result WriteResu
 	}
 }
 
-// getFailureSeverity ranks write errors, so that an ordinary result hides no failure, and a refusal no unknown outcome.
+// getFailureSeverity ranks write errors, so that one which a program may skip, such as a failed condition or an invalid
+// write, hides no valid write that is lost, and a refusal no unknown outcome.
 func getFailureSeverity(err error) int {
 	switch {
 	case err == nil:
@@ -138,9 +139,11 @@ func getFailureSeverity(err error) int {
 	case errors.Is(err, ErrConditionFailed):
 		return 1
 	case errors.Is(err, ErrOutcomeUnknown):
-		return 3
+		return 4
+	case isPermanent(apierror.Convert(err).Code):
+		return 2
 	}
-	return 2
+	return 3
 }
 
 func (q *completionQueue) getFlushError() error {

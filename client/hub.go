@@ -55,8 +55,8 @@ type subscription struct {
 	// dirty holds the shards with an undelivered doorbell. The oldest of those left its relay at dirtySince.
 	shards, dirty shardSet
 	dirtySince    time.Duration
-	// heldBack holds the shards whose root the hub cached before they were subscribed. It may be arbitrarily
-	// old, so it is not delivered while the shard is stale.
+	// heldBack holds the shards whose root the hub cached before they were subscribed, or which has waited for longer than
+	// the retention margin. It may be arbitrarily old, so it is not delivered while the shard is stale.
 	heldBack       shardSet
 	startTick      int
 	isHeartbeatDue bool
@@ -121,7 +121,7 @@ func (h *doorbellHub) failSubscriptions(err *Error) {
 // markDirty records the latest doorbells of the subscribed ones among shards, which left their relay at builtAt.
 // It works on whole words, because a gateway has thousands of subscriptions.
 func (s *subscription) markDirty(shards shardSet, builtAt time.Duration) {
-	if s.dirty.isEmpty() {
+	if s.dirty.isEmpty() || builtAt < s.dirtySince && s.shards.hasAny(shards) {
 		s.dirtySince = builtAt
 	}
 	for index, word := range shards {
@@ -272,11 +272,24 @@ func (h *doorbellHub) copyConfirmedShards() shardSet {
 func (s *subscription) takeDoorbells(visit func(shard uint32, depths wire.DepthHistory, root *wire.Root)) {
 	s.hub.mutex.RLock()
 	defer s.hub.mutex.RUnlock()
+	s.holdBackOldRoots()
 	roots := s.hub.roots
 	for shard := range s.dirty.iterateShards {
 		visit(shard, s.hub.depths[shard], &roots[shard])
 	}
 	clear(s.dirty)
+}
+
+// holdBackOldRoots withholds the roots that may no longer have the retention period left, as after a pause of the process.
+// The caller holds the read lock.
+func (s *subscription) holdBackOldRoots() {
+	if s.dirty.isEmpty() || getMonotonicTime()-s.dirtySince <= s.hub.cluster.routing.Load().retentionMargin {
+		return
+	}
+	confirmed, _ := s.hub.getConfirmedShards()
+	s.heldBack.addAll(s.dirty)
+	s.dirty.retainAll(confirmed)
+	s.heldBack.removeAll(s.dirty)
 }
 
 // takeHeartbeat returns the subscription's stale shards, in the capacity of buffer, if a heartbeat is due.

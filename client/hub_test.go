@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -57,6 +58,8 @@ func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	newSet := func() shardSet { return newShardSet(shardCount) }
 	hub := &doorbellHub{roots: make([]wire.Root, shardCount), depths: make([]wire.DepthHistory, shardCount), known: newSet(), advanced: newSet()}
+	hub.cluster = new(cluster)
+	hub.cluster.routing.Store(&routingTable{retentionMargin: math.MaxInt64})
 	s := &subscription{hub: hub, shards: newShardSet(shardCount, 0, 63, 64, 69), dirty: newSet(), heldBack: newSet()}
 	var generation uint64
 	takenGenerations := map[uint32]uint64{}

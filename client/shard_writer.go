@@ -79,16 +79,27 @@ func (w *shardWriter) hasAsynchronousWrites() bool {
 func (w *shardWriter) add(operations []Operation, option *WriteOption, pending transaction, isFromCallback bool) (bool, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	err := w.checkOpen()
+	if err != nil || !w.hasBufferRoom(operations, pending.waiter == nil && !isFromCallback) {
+		return false, err
+	}
+	w.enqueue(operations, option, pending)
+	return true, nil
+}
+
+func (w *shardWriter) checkOpen() error {
 	if w.liveCount == 0 && w.closedError == nil {
 		// The writer may be newer than the call of abort.
 		w.closedError = w.cluster.getError()
 	}
 	if w.closedError != nil {
-		return false, apierror.New(apierror.Unavailable, "%s", w.closedError.Message)
+		return apierror.New(apierror.Unavailable, "%s", w.closedError.Message)
 	}
-	if !w.hasBufferRoom(operations, pending.waiter == nil && !isFromCallback) {
-		return false, nil
-	}
+	return nil
+}
+
+// enqueue appends a valid transaction to the queue of an open writer.
+func (w *shardWriter) enqueue(operations []Operation, option *WriteOption, pending transaction) {
 	var batch *writeBatch
 	if len(w.queue) > 0 {
 		batch = w.queue[len(w.queue)-1]
@@ -123,7 +134,6 @@ func (w *shardWriter) add(operations []Operation, option *WriteOption, pending t
 	if w.sibling.isUnsettled {
 		w.sibling.schedule()
 	}
-	return true, nil
 }
 
 func (w *shardWriter) chargeBytes(byteCount int) {

@@ -36,17 +36,19 @@ const (
 
 // routingTable is an immutable, compact form of a topology.
 type routingTable struct {
-	version       uint64
-	formatVersion uint32
-	nodeIDs       []uint32 // Sorted.
-	addresses     []string // Parallel to nodeIDs.
-	relayIDs      []uint32
+	version         uint64
+	formatVersion   uint32
+	retentionMargin time.Duration
+	nodeIDs         []uint32 // Sorted.
+	addresses       []string // Parallel to nodeIDs.
+	relayIDs        []uint32
 	// The replicas of shard s, preferred leader first, are replicaIDs[offsets[s]:offsets[s+1]].
 	replicaIDs, offsets []uint32
 }
 
 func newRoutingTable(topology *rootdiffv1.Topology) *routingTable {
 	table := &routingTable{version: topology.Version, formatVersion: topology.FormatVersion, relayIDs: topology.RelayNodeIds, offsets: make([]uint32, 1, len(topology.Shards)+1)}
+	table.retentionMargin = wire.GetRetentionMargin(time.Duration(topology.RetentionMs) * time.Millisecond)
 	for _, node := range slices.SortedFunc(slices.Values(topology.Nodes), func(a, b *rootdiffv1.Node) int { return cmp.Compare(a.Id, b.Id) }) {
 		table.nodeIDs, table.addresses = append(table.nodeIDs, node.Id), append(table.addresses, node.GrpcAddress)
 	}
@@ -103,10 +105,18 @@ func (c *Client) GetTopology(ctx context.Context) (*rootdiffv1.Topology, error) 
 }
 
 // getCluster returns the current cluster, and waits for the first topology if there is none.
-func (c *Client) getCluster(ctx context.Context) (*cluster, error) {
-	if current := c.cluster.Load(); current != nil {
-		return current, nil
+func (c *Client) getCluster(ctx context.Context) (_ *cluster, err error) {
+	if c.cluster.Load() == nil {
+		err = c.waitForCluster(ctx)
 	}
+	if err != nil {
+		return nil, err
+	}
+	current := c.getSettledCluster()
+	return current, rpc.GetClusterPin(ctx).CheckCluster(current.id[:])
+}
+
+func (c *Client) waitForCluster(ctx context.Context) error {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	var lastError *Error
@@ -114,20 +124,20 @@ func (c *Client) getCluster(ctx context.Context) (*cluster, error) {
 		select {
 		case <-c.refreshTopology():
 		case <-ctx.Done():
-			return nil, newTimeoutError("topology request", lastError, ctx.Err())
+			return newTimeoutError("topology request", lastError, ctx.Err())
 		}
 		c.refreshMutex.Lock()
 		current, err := c.cluster.Load(), c.refreshError
 		c.refreshMutex.Unlock()
 		if current != nil {
-			return current, nil
+			return nil
 		}
 		lastError = err
 		if err != nil && isPermanent(err.Code) {
-			return nil, err
+			return err
 		}
 	}
-	return nil, errClosed
+	return errClosed
 }
 
 // refreshTopology starts a rate-limited refresh unless one runs, and returns a channel that is closed
@@ -171,6 +181,8 @@ func (c *Client) installTopology(topology *rootdiffv1.Topology) {
 	case c.lifetime.Err() != nil:
 	case current == nil || current.id != id:
 		if isComplete {
+			c.isReplacing.Store(true)
+			defer c.isReplacing.Store(false)
 			replaced = c.cluster.Swap(newCluster(c, topology))
 		}
 	case isComplete && topology.Version >= current.routing.Load().version:
@@ -180,7 +192,7 @@ func (c *Client) installTopology(topology *rootdiffv1.Topology) {
 	}
 	c.refreshMutex.Unlock()
 	if replaced != nil {
-		replaced.close(apierror.New(apierror.Resnapshot, "cluster ID changed from %s to %s", replaced.id, id))
+		c.requeueWrites(replaced.close(apierror.New(apierror.Resnapshot, "cluster ID changed from %s to %s", replaced.id, id)))
 	} else if current != nil {
 		// This also runs for an unchanged topology, since getNode may have raced with the last change.
 		current.dropMovedNodes()

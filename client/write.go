@@ -11,6 +11,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -44,15 +45,13 @@ func (c *Client) Batch(ctx context.Context, operations []Operation, options ...W
 // so they should not block. If done is nil, Flush reports a failure.
 func (c *Client) PutAsync(ctx context.Context, key, value []byte, done func(WriteResult, error), options ...WriteOption) error {
 	option := mergeWriteOptions(ctx, options)
-	_, err := c.submit(ctx, []Operation{option.newOperation(OperationPut, key, value)}, &option, transaction{done: done})
-	return err
+	return c.writeAsync(ctx, []Operation{option.newOperation(OperationPut, key, value)}, &option, done)
 }
 
 // DeleteAsync is Delete without waiting; see PutAsync.
 func (c *Client) DeleteAsync(ctx context.Context, key []byte, done func(WriteResult, error), options ...WriteOption) error {
 	option := mergeWriteOptions(ctx, options)
-	_, err := c.submit(ctx, []Operation{option.newOperation(OperationDelete, key, nil)}, &option, transaction{done: done})
-	return err
+	return c.writeAsync(ctx, []Operation{option.newOperation(OperationDelete, key, nil)}, &option, done)
 }
 
 // BatchAsync is Batch without waiting; see PutAsync.
@@ -61,8 +60,15 @@ func (c *Client) BatchAsync(ctx context.Context, operations []Operation, done fu
 	if option.condition != ConditionNone {
 		return errBatchCondition
 	}
-	_, err := c.submit(ctx, operations, &option, transaction{done: done})
-	return err
+	return c.writeAsync(ctx, operations, &option, done)
+}
+
+func (c *Client) writeAsync(ctx context.Context, operations []Operation, option *WriteOption, done func(WriteResult, error)) error {
+	pending := transaction{done: done, deadline: c.getWriteDeadline(ctx), ordinal: c.lastWriteOrdinal.Add(1), isPinned: rpc.GetClusterPin(ctx) != nil}
+	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
+		_, err = c.submit(ctx, operations, option, pending)
+		return false, err
+	})
 }
 
 // Flush waits until every earlier write has ended and its callback has returned, so a callback must not
@@ -82,23 +88,12 @@ func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter)
 			return fmt.Errorf("%w: %w", apierror.New(apierror.OutcomeUnknown, "flush ended with writes pending"), ctx.Err())
 		}
 	}
-	var barriers []chan struct{}
-	c.replacementMutex.Lock()
-	cluster := c.cluster.Load()
-	c.replacementMutex.Unlock()
-	if cluster != nil {
-		for writer := range cluster.iterateWriters {
-			if !isSelected(writer) {
-				continue
+	// A replacement releases the barriers of the writes that it moves.
+	for flushed, cluster := (*cluster)(nil), c.getSettledCluster(); cluster != flushed; flushed, cluster = cluster, c.getSettledCluster() {
+		for _, barrier := range cluster.addBarriers(isSelected) {
+			if err := waitUntilClosed(barrier); err != nil {
+				return err
 			}
-			if barrier := writer.addBarrier(); barrier != nil {
-				barriers = append(barriers, barrier)
-			}
-		}
-	}
-	for _, barrier := range barriers {
-		if err := waitUntilClosed(barrier); err != nil {
-			return err
 		}
 	}
 	drained := make(chan struct{})
@@ -107,6 +102,18 @@ func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter)
 		return err
 	}
 	return c.completions.getFlushError()
+}
+
+func (c *cluster) addBarriers(isSelected func(*shardWriter) bool) (barriers []chan struct{}) {
+	for writer := range c.iterateWriters {
+		if !isSelected(writer) {
+			continue
+		}
+		if barrier := writer.addBarrier(); barrier != nil {
+			barriers = append(barriers, barrier)
+		}
+	}
+	return barriers
 }
 
 var errBatchCondition = apierror.New(apierror.InvalidArgument, "a condition option does not apply to a batch: set Operation.Condition")
@@ -175,21 +182,13 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	if err := wire.CheckSize("idempotency key size in bytes", len(option.idempotencyKey), wire.MaxIdempotencyKeyBytes); err != nil {
 		return nil, err
 	}
-	if pending.waiter == nil {
-		pending.deadline = c.getWriteDeadline(ctx)
-	}
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	shard, err := wire.ValidateTransaction(option.depth, operations, cluster.shardCount)
+	shard, err := cluster.validateWrite(operations, option)
 	if err != nil {
 		return nil, err
-	}
-	// A node would refuse the whole batch, with the other writes in it.
-	if option.condition == wire.ConditionAny && cluster.routing.Load().formatVersion < wire.FormatVersion2 {
-		c.refreshTopology()
-		return nil, apierror.New(apierror.Unavailable, "ReportReplacement needs format version %d, which the cluster reaches once every node is upgraded", wire.FormatVersion2)
 	}
 	writer := cluster.getWriter(shard, false)
 	// An overloaded shard sheds write-backs, which would hold up the outside writes behind them. They
@@ -215,6 +214,17 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 		}
 		return nil, fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "shard %d: the client's write buffer is full", shard), cause)
 	}
+}
+
+// validateWrite returns the shard of a transaction.
+func (c *cluster) validateWrite(operations []Operation, option *WriteOption) (uint32, error) {
+	shard, err := wire.ValidateTransaction(option.depth, operations, c.shardCount)
+	// A node would refuse the whole batch, with the other writes in it.
+	if err == nil && option.condition == wire.ConditionAny && c.routing.Load().formatVersion < wire.FormatVersion2 {
+		c.client.refreshTopology()
+		return 0, apierror.New(apierror.Unavailable, "ReportReplacement needs format version %d, which the cluster reaches once every node is upgraded", wire.FormatVersion2)
+	}
+	return shard, err
 }
 
 // writerPair holds the two sessions of a shard.

@@ -6,3 +6,8 @@
 - **Fix:** acknowledged bytes are counted apart, and limit only asynchronous writes from outside a callback. A callback has no context, so a write that finds the buffer full inspects its stack once. Releasing the bytes for everybody would have left the queue of slow callbacks unbounded.
 - **Test:** `TestCallbackWritesWhileAcknowledgedWritesFillTheBuffer`.
 - **Cost:** None measured.
+
+The inspection was reviewed for a replacement, and there is none. The client sees the same calls from a callback that makes N writes as from a slow callback beside a producer that
+makes N writes. It must admit the first to avoid the deadlock, and block the second to bound its memory, so it has to identify the goroutine. A callback has no context, and Go has
+no other portable identity. Credits per callback deadlock beyond the credit, and admitting writes after a delay leaves the queue unbounded. A callback that waits for a write of
+another goroutine is not recognized; the manual says that callbacks should not block.

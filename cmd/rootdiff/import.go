@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
@@ -39,7 +40,7 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
 			startedAt := time.Now()
-			result, err := runImport(ctx, command, append(arguments, "-")[0], &options)
+			result, err := runImport(rpc.WithClusterPin(ctx), command, append(arguments, "-")[0], &options)
 			switch {
 			case err != nil:
 			case command.isJSON():
