@@ -202,28 +202,28 @@ func TestLeadershipReturnsToPreferredNode(t *testing.T) {
 }
 
 func TestCandidateDoesNotLeadBeforeItsTermIsDurable(t *testing.T) {
-	// The winner depends on the order in which the nodes learn of the kill.
-	var winners []NodeID
 	for seed := range uint64(20) {
-		winners = append(winners, electWithStalledCandidate(t, seed))
-	}
-	require.Contains(t, winners, NodeID(2))
-}
-
-func electWithStalledCandidate(t *testing.T, seed uint64) NodeID {
-	s := newSimulator(t, seed, 5)
-	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3, 4, 5}})
-	s.runFor(time.Second)
-	s.getNode(2).diskStalledUntil = s.now + 300*time.Millisecond
-	s.dropMessage = func(m message) bool {
-		if isRaftMessage(m, pb.MsgApp) && m.from == 2 {
-			require.GreaterOrEqual(t, s.now, s.getNode(2).diskStalledUntil)
+		s := newSimulator(t, seed, 5)
+		s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3, 4, 5}})
+		s.runFor(time.Second)
+		stalledUntil, earlyVoters := s.now+300*time.Millisecond, map[ReplicaID]bool{}
+		s.getNode(2).diskStalledUntil = stalledUntil
+		// The others must learn of the kill first, or they refuse the pre-vote.
+		s.getNode(2).pausedUntil = s.now + 10*s.maxDelay
+		s.dropMessage = func(m message) bool {
+			if isRaftMessage(m, pb.MsgApp) && m.from == 2 {
+				require.GreaterOrEqual(t, s.now, stalledUntil, "seed %d", seed)
+			}
+			if isRaftMessage(m, pb.MsgVoteResp) && !m.body.(raftMessage).GetReject() && s.now < stalledUntil {
+				earlyVoters[m.from] = true
+			}
+			return isRaftMessage(m, pb.MsgPreVote) && m.from != 2
 		}
-		return false
+		s.kill(1)
+		s.write(0, 1)
+		require.EqualValues(t, 2, s.findLeader(0), "seed %d", seed)
+		require.Len(t, earlyVoters, 3, "seed %d: expected a quorum of votes during the stall", seed)
 	}
-	s.kill(1)
-	s.write(0, 1)
-	return s.findLeader(0)
 }
 
 func TestIsolatedReplicasStopConfirmingAndReading(t *testing.T) {

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -13,8 +12,42 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// wasRebuilt reports whether the node's process has received a snapshot, which within the leader's log only a rebuild sends.
-func (s *simulator) wasRebuilt(node NodeID) bool { return s.getStats(node).SnapshotsReceived > 0 }
+// rebuildRecorder records that a snapshot replaced the machine of a damaged replica of group 0.
+type rebuildRecorder struct {
+	MachineFactory
+	process *simulatedProcess
+}
+
+func (f rebuildRecorder) Restore(ctx context.Context, id GroupID, snapshot io.Reader) error {
+	group := f.process.host.GetGroup(id)
+	isDamaged := id == 0 && group != nil && group.replica.damage != nil
+	err := f.MachineFactory.Restore(ctx, id, snapshot)
+	f.process.hasRebuilt = f.process.hasRebuilt || isDamaged && err == nil
+	return err
+}
+
+// wasRebuilt reports whether the node's first replica of group 0 was found damaged and then replaced: in format
+// version 2 by a replica with another ID, and later in place. The snapshot of a lagging replica does not count.
+func (s *simulator) wasRebuilt(node NodeID) bool {
+	r := s.findReplica(node, 0)
+	if r == nil || r.damage != nil {
+		return false
+	}
+	if s.formatVersion < wire.FormatVersion3 {
+		return r.id != ReplicaID(node)
+	}
+	return r.id == ReplicaID(node) && s.getNode(node).process.hasRebuilt
+}
+
+// requireRebuild requires a rebuild of the node's replica of group 0, or else that it has its first ID and machine.
+func (s *simulator) requireRebuild(node NodeID, isExpected bool) {
+	s.t.Helper()
+	require.Equal(s.t, isExpected, s.wasRebuilt(node), "rebuild of node %d", node)
+	if !isExpected {
+		require.EqualValues(s.t, node, s.findReplica(node, 0).id)
+		require.Zero(s.t, s.getStats(node).SnapshotsReceived)
+	}
+}
 
 func TestRebuildToleratesTheLossOfAnotherDisk(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
@@ -99,18 +132,6 @@ func TestUnprovenReplicaReleasesFlushedEntriesOnALowDisk(t *testing.T) {
 	require.Less(t, node.process.log.Stats().RetainedBytes, node.logSpaceBytes)
 	s.start(3)
 	s.verifyConvergence()
-}
-
-// Until an upgrade is complete, a rebuild removes the replica and adds a new one.
-func TestSimulationInFormatVersion2(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/4; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			f := newFaultSchedule(t, seed)
-			f.formatVersion = wire.FormatVersion2
-			f.injectFaultsAndVerify()
-		})
-	}
 }
 
 // restoreRecorder records the durable index that a snapshot of group 0 replaces.

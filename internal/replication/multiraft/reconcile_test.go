@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func (s *simulator) getStats(node NodeID) Stats { return s.getNode(node).process.host.Stats() }
@@ -101,7 +103,7 @@ func TestMachineOutsideLogIsRebuilt(t *testing.T) {
 			s.getNode(2).machines.images[0] = machineImage{Index: index}
 			s.start(2)
 			s.verifyConvergence()
-			require.True(t, s.wasRebuilt(2))
+			s.requireRebuild(2, true)
 		})
 	}
 }
@@ -141,7 +143,7 @@ func TestScenarioCrashMidApply(t *testing.T) {
 			require.False(t, s.getStatus(node).Serving)
 			s.verifyConvergence()
 			for _, r := range s.listReplicas(0) {
-				require.Equal(t, r.id.GetNodeID() == node, s.wasRebuilt(r.id.GetNodeID()))
+				s.requireRebuild(r.id.GetNodeID(), r.id.GetNodeID() == node)
 			}
 		})
 	}
@@ -167,13 +169,21 @@ func TestLogStaysBounded(t *testing.T) {
 	s.kill(3)
 	s.findReplica(2, 1).group.ReportDamage(errors.New("bad checksum"))
 	s.startLoad(2 * time.Millisecond)
+	var violation error
 	for range 100 {
 		s.runFor(200 * time.Millisecond)
-		for _, node := range []NodeID{1, 2} {
-			require.Less(t, s.getNode(node).process.log.Stats().RetainedBytes, 2*s.maxLogBytes)
+		require.Less(t, s.getNode(1).process.log.Stats().RetainedBytes, 2*s.maxLogBytes)
+		retainedBytes := s.getNode(2).process.log.Stats().RetainedBytes
+		if retainedBytes >= 2*s.maxLogBytes {
+			violation = fmt.Errorf("the log of node 2 retains %d bytes, expected less than %d", retainedBytes, 2*s.maxLogBytes)
 		}
 	}
 	require.Greater(t, int64(s.getNode(1).process.log.Stats().WrittenBytes), 4*s.maxLogBytes)
+	if s.formatVersion < wire.FormatVersion3 {
+		knownbug.ExpectFailure(t, "checks-1", violation)
+	} else {
+		require.NoError(t, violation)
+	}
 }
 
 func TestScenarioEndlessRebuild(t *testing.T) {

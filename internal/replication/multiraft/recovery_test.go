@@ -146,7 +146,7 @@ func TestScenarioPowerLossAndDamage(t *testing.T) {
 				s.start(node.id)
 			}
 			s.verifyConvergence()
-			require.Equal(t, isDamaged, s.wasRebuilt(1))
+			s.requireRebuild(1, isDamaged)
 		})
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func TestLeadershipAvoidsIncompleteHistory(t *testing.T) {
@@ -43,12 +45,15 @@ func TestReplicaIsKeptWhileNoOtherHasAllHistory(t *testing.T) {
 				s.runFor(5 * time.Millisecond)
 			}
 			require.False(t, kept.isClosed)
+			s.requireRebuild(3, false)
 			for _, node := range []NodeID{1, 2, 4} {
 				if r := s.findReplica(node, 0); r != nil {
 					r.group.SetHistoryProblem("")
 				}
 			}
-			s.runUntil(15*time.Second, "the replacement", func() bool { return kept.isClosed || s.wasRebuilt(3) })
+			isRebuiltInPlace := name == "damaged" && s.formatVersion >= wire.FormatVersion3
+			s.runUntil(15*time.Second, "the replacement", func() bool { return kept.isClosed || isRebuiltInPlace && s.wasRebuilt(3) })
+			require.Equal(t, !isRebuiltInPlace, kept.isClosed)
 			s.verifyConvergence()
 		})
 	}

@@ -104,7 +104,7 @@ func TestMachineAheadOfLogIsRebuiltEvenIfTheLogGrowsBeforeItOpens(t *testing.T) 
 	s.longTaskDuration = 0
 	s.runFor(time.Minute)
 	s.verifyConvergence()
-	require.True(t, s.wasRebuilt(2))
+	s.requireRebuild(2, true)
 }
 
 // Faults and new entries arrive while machines open and replay.

@@ -20,7 +20,6 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -114,12 +113,13 @@ type simulatedProcess struct {
 	deadlines         map[*worker]time.Duration
 	isSyncPending     bool
 	areWorkersBlocked bool
+	hasRebuilt        bool
 }
 
 func newSimulator(t *testing.T, seed uint64, nodeCount int) *simulator {
 	s := &simulator{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), maxDelay: time.Millisecond, snapshotDuration: 20 * time.Millisecond,
-		blockedLinks: map[[2]NodeID]bool{}, linkBusyUntil: map[[3]uint32]time.Duration{}, formatVersion: wire.LatestFormatVersion,
+		blockedLinks: map[[2]NodeID]bool{}, linkBusyUntil: map[[3]uint32]time.Duration{}, formatVersion: selectFormatVersion(t),
 	}
 	s.checker = checker{simulator: s, histories: map[GroupID]*groupHistory{}}
 	for index := range nodeCount {
@@ -208,6 +208,7 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 	if s.wrapMachines != nil {
 		config.Machines = s.wrapMachines(node)
 	}
+	config.Machines = rebuildRecorder{config.Machines, p}
 	if s.isBusy {
 		config.Admission, node.machines.isDeferring = new(admission.Controller), true
 		p.reportQueueing(config.Admission)
