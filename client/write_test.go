@@ -324,6 +324,17 @@ func TestShedWriteBackDoesNotBlockOutsideWrites(t *testing.T) {
 	assert.Equal(t, []string{"outside", "write-back"}, fake.getAppliedValues())
 }
 
+// waitObservingContext calls onWait whenever a caller prepares to wait for its end.
+type waitObservingContext struct {
+	context.Context
+	onWait func()
+}
+
+func (c waitObservingContext) Done() <-chan struct{} {
+	c.onWait()
+	return c.Context.Done()
+}
+
 func TestFullBufferBlocksAndLargeWritesAreSplit(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
@@ -333,14 +344,13 @@ func TestFullBufferBlocksAndLargeWritesAreSplit(t *testing.T) {
 	for range maxShardBufferedBytes / len(value) {
 		require.NoError(t, client.PutAsync(t.Context(), testKey, value, nil))
 	}
-	// The code is overloaded only once the first refusal has arrived.
-	waitUntil(t, "a blocked write reports the refusal", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		defer cancel()
-		err := client.PutAsync(ctx, testKey, value, nil)
-		require.Error(t, err)
-		return apierror.Convert(err).Code == apierror.Overloaded
-	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// A timeout that starts earlier could expire before the write has reached the buffer.
+	startTimeout := sync.OnceFunc(func() { time.AfterFunc(50*time.Millisecond, cancel) })
+	err := client.PutAsync(waitObservingContext{ctx, startTimeout}, testKey, value, nil)
+	require.ErrorIs(t, err, ErrOverloaded)
+	require.ErrorIs(t, err, context.Canceled)
 	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
 		return &writeAnswer{Outcomes: []byte{wire.OutcomeChanged}}
 	})
