@@ -20,6 +20,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/security/trust"
 )
 
@@ -68,7 +71,7 @@ const defaultBackdating = 24 * time.Hour
 type validity struct{ backdating, lifetime time.Duration }
 
 func createAuthority(directory string, period validity) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fsync.CreateDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	template := &x509.Certificate{
