@@ -3,6 +3,6 @@
 - **Found by:** an independent tester of the command line (a model).
 - **Symptom:** `undo` reverted another writer's change to a key that the command had skipped.
 - **Cause:** The record of an intended write counted as proof of authorship.
-- **Fix:** Version 2 of the undo file also records outcomes; a skipped, unchanged, refused or unsent write cancels its intent. After a kill, the writes in flight have no outcome and still count as the command's.
-- **Test:** `TestUndoKeepsKeysThatTheImportSkipped`, `TestDeletePrefixAndItsUndoKeepConcurrentChanges`.
+- **Fix:** Version 2 of the undo file also records outcomes; a skipped, unchanged, refused or unsent write cancels its intent. After a kill, the writes in flight have no outcome and still count as the command's. No fix exists for that: a key has no author, so an applied write and another writer's equal one leave the same history. Leaving such keys alone would make every undo of a killed command partial.
+- **Test:** `TestUndoKeepsKeysThatTheImportSkipped`, `TestDeletePrefixAndItsUndoKeepConcurrentChanges`; `TestUndoKeepsForeignWriteThatEqualsAnUnsentOne` is an expected failure.
 - **Cost:** 34 bytes per write instead of 16.

@@ -2,7 +2,8 @@
 
 - **Found by:** an independent tester of the command line (a model).
 - **Symptom:** `undo` lost a value that another writer stored during an import, which then overwrote it.
-- **Cause:** Only the starting roots were saved.
-- **Fix:** **Partial.** The import saves the roots of the shards that it writes every second, and `undo` restores the value from them. A value from the last second is in no saved root: if it created the key, `undo` names the key and exits with 4; an update is still lost silently. More roots cannot close that window, since the history holds only published roots and both writes can lie between two. Only a read and a conditional write per record, with the old values in the undo file, would close it. That was not tried: the file would be as large as the replaced data, and a busy key could stall the import indefinitely.
-- **Test:** `TestUndoRestoresConcurrentWritesThatTheImportOverwrote`, `TestUndoRestoresWriteAfterTheLastSavedRoot` (the second is an expected failure).
-- **Cost:** One `ListShards` per second of import, which needs every shard; `undo` reads a longer import's changes twice.
+- **Cause:** Only the starting roots were saved, and the import's writes had no condition.
+- **Fix:** The import saves the roots of the shards that it writes every second. It reads each key at the last saved root and makes that state the write's condition; after a conflict it saves a new root and repeats. So a saved root holds every replaced value, and `undo` restores it.
+- **What remains:** A key that changes during each of 16 attempts is overwritten without a condition, and `undo` names it and exits with 4. A writer in a tight loop on one key caused that in 3 of 3 runs. Retrying without a bound would stall the import, and a write's result cannot carry the old value, since results are replicated state of bounded size. In format version 1 the cluster has no range reads, so the last second is still missed there.
+- **Test:** `TestUndoRestoresConcurrentWritesThatTheImportOverwrote`, `TestUndoRestoresWriteAfterTheLastSavedRoot`, `TestImportWithUndoFileReplacesAdjacentKeys`; `TestUndoRestoresKeyThatChangesContinuously` is an expected failure.
+- **Cost:** An import of 500,000 records into 512 shards took 2.2-2.5 s instead of 1.2-1.3 s (two runs each on a busy machine). `--undo-file /dev/null` avoids the reads. One `ListShards` per second of import needs every shard, and `undo` reads a longer import's changes twice.

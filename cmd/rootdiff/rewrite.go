@@ -157,7 +157,7 @@ func (c *dataCommand) runRewrite(ctx context.Context, rewrite rewriteJob, flags 
 	case err != nil:
 		return fmt.Errorf("%w; %s at least %d keys, run the command again to continue", err, pastVerb, summary.ChangedCount)
 	case summary.unrestorableCount > 0:
-		return apierror.New(apierror.ConditionFailed, "%s %d keys; %d others keep the imported value, because another writer created them during the import and the starting roots lack that value",
+		return apierror.New(apierror.ConditionFailed, "%s %d keys; %d others keep the imported value, because other writers changed them continuously during the import and no saved root holds their previous value",
 			pastVerb, summary.ChangedCount, summary.unrestorableCount)
 	case isEmpty:
 		summary.UndoPath = ""

@@ -122,16 +122,8 @@ func TestUndoRestoresWriteAfterTheLastSavedRoot(t *testing.T) {
 	s.runCommand("put", "bulk/001", "created")
 	_, err = transfer.Import(t.Context(), s.client, strings.NewReader(s.readFile("bulk.csv")), transfer.ImportOptions{Undo: writer})
 	require.NoError(t, errors.Join(err, writer.Close(true)))
-	output, err := s.newCommand("undo", "undo", "--force").CombinedOutput()
-	if s.runCommand("get", "bulk/001") != "created\n" {
-		require.Error(t, err)
-		require.Contains(t, string(output), "not reverted: bulk/001")
-	}
-	var violation error
-	if s.runCommand("get", "bulk/000") != "updated\n" {
-		violation = errors.New("undo gave bulk/000 its value from before the concurrent update")
-	}
-	knownbug.ExpectRace(t, "cli-21", violation)
+	s.runCommand("undo", "undo", "--force")
+	require.Equal(t, "bulk/000\tupdated\nbulk/001\tcreated\n", s.runCommand("scan"))
 }
 
 func TestUndoReadsFileOfVersion1(t *testing.T) {

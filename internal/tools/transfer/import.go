@@ -29,8 +29,7 @@ const (
 // maxQueuedGroups bounds the issued groups behind the oldest unacknowledged one.
 const maxQueuedGroups = 2
 
-// checkpointInterval bounds the age of the last saved root of a shard at a write to it. An undo cannot restore a
-// value that another writer stored after that root.
+// checkpointInterval bounds the age of the last saved root of a shard at the first attempt of a write to it.
 const checkpointInterval = time.Second
 
 const issuerCount = 4
@@ -81,6 +80,8 @@ type importer struct {
 	fail       func(error)
 	issued     chan<- *writeGroup
 	hasWritten atomic.Bool
+	// isConditional is true if each write requires its key's state at the last saved root.
+	isConditional bool
 
 	mutex sync.Mutex // Guards the fields below.
 	// group is not issued yet. entriesByShard holds its records, in file order.
@@ -134,7 +135,8 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 	})
 
 	writer := importer{store: store, option: option, ifAbsent: options.IfAbsent, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
-		entriesByShard: make([][]*recordfile.Entry, topology.ShardCount), listedAt: time.Now()}
+		entriesByShard: make([][]*recordfile.Entry, topology.ShardCount), listedAt: time.Now(),
+		isConditional: options.Undo != nil && !options.IfAbsent && topology.FormatVersion >= wire.FormatVersion2}
 	readDone := make(chan struct{})
 	go func() {
 		defer close(issued)
@@ -216,6 +218,9 @@ func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
 	if err := i.saveCheckpoint(ctx); err != nil {
 		return err
 	}
+	if i.isConditional {
+		return i.writeConditionally(ctx, group)
+	}
 	i.visitEntries(func(entry *recordfile.Entry) { i.undo.addRecord(recordIntent, entry.Key, entry.Value, false) })
 	if err := i.undo.syncRecords(); err != nil {
 		return err
@@ -266,16 +271,22 @@ func (i *importer) skipRepeatedKeys(group *writeGroup) {
 	group.skippedCount.Add(group.recordCount - int64(len(isSeen)))
 }
 
-// visitEntries visits each shard's records in file order. It works in parallel, because one goroutine that hashes
-// and issues every record limits the import.
+// visitEntries visits each shard's records in file order.
 func (i *importer) visitEntries(visit func(*recordfile.Entry)) {
+	visitShardItems(i.entriesByShard, func(_ int, entries []*recordfile.Entry) {
+		for _, entry := range entries {
+			visit(entry)
+		}
+	})
+}
+
+// visitShardItems works in parallel, because one goroutine that hashes and issues every record limits the import.
+func visitShardItems[Item any](itemsByShard [][]Item, visit func(shard int, items []Item)) {
 	var issuers sync.WaitGroup
-	for shards := range slices.Chunk(i.entriesByShard, len(i.entriesByShard)/issuerCount+1) {
+	for firstShard := range issuerCount {
 		issuers.Go(func() {
-			for _, entries := range shards {
-				for _, entry := range entries {
-					visit(entry)
-				}
+			for shard := firstShard; shard < len(itemsByShard); shard += issuerCount {
+				visit(shard, itemsByShard[shard])
 			}
 		})
 	}
@@ -297,6 +308,10 @@ func (i *importer) finishWrite(group *writeGroup, entry *recordfile.Entry, resul
 	case i.option != client.WriteOption{}: // Without an option, a replacement is not reported.
 		outcome = recordCreated
 	}
+	i.recordOutcome(entry, outcome, result, err)
+}
+
+func (i *importer) recordOutcome(entry *recordfile.Entry, outcome recordKind, result client.WriteResult, err error) {
 	if mayHaveChanged(result, err) {
 		i.hasWritten.Store(true)
 		i.undo.addRecord(outcome, entry.Key, nil, false)

@@ -22,25 +22,22 @@ const rewriteShardConcurrency = 16
 type Rewrite struct {
 	store        *client.Client
 	diffs        []client.DiffOptions
-	getOperation func(*client.Change) (client.Operation, selection)
-	// findOverrides, if set, returns writes by key that take the place of those derived from a diff. A nil one is no write.
-	findOverrides func(context.Context, client.DiffOptions) (map[string]*client.Operation, error)
+	getOperation func(*client.Change) (_ client.Operation, isSelected bool)
+	// findOverrides, if set, returns writes by key that take the place of those derived from a diff.
+	findOverrides func(context.Context, client.DiffOptions) (map[string]override, error)
 }
 
-// selection says whether a change leads to a write.
-type selection uint8
-
-const (
-	changeSelected selection = iota
-	changeIgnored
-	// changeUnrestorable overwrote a value that no saved root holds.
-	changeUnrestorable
-)
+type override struct {
+	// operation is nil for no write.
+	operation *client.Operation
+	// isUnrestorable is true if the import overwrote a state that no saved root holds.
+	isUnrestorable bool
+}
 
 // NewPrefixDeletion deletes the keys that have prefix at roots, unless they have changed since: an undo could not restore such a change.
 func NewPrefixDeletion(store *client.Client, roots []ShardCursor, prefix []byte) *Rewrite {
-	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) (client.Operation, selection) {
-		return client.Operation{Kind: client.OperationDelete, Key: change.Key, Condition: client.ConditionValueHash, ValueHash: tree.HashValue(change.Value)}, changeSelected
+	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) (client.Operation, bool) {
+		return client.Operation{Kind: client.OperationDelete, Key: change.Key, Condition: client.ConditionValueHash, ValueHash: tree.HashValue(change.Value)}, true
 	}}
 	for _, root := range roots {
 		rewrite.diffs = append(rewrite.diffs, client.DiffOptions{Shard: root.Shard, To: root.Cursor, Prefixes: [][]byte{prefix}})
@@ -68,7 +65,7 @@ func (r *Rewrite) visitShards(ctx context.Context, newVisitor func(client.DiffOp
 }
 
 func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, newVisitor func(client.DiffOptions) operationVisitor, onUnrestorable func(key []byte)) (err error) {
-	var overrides map[string]*client.Operation
+	var overrides map[string]override
 	if r.findOverrides != nil {
 		overrides, err = r.findOverrides(ctx, options)
 		if err != nil {
@@ -76,9 +73,11 @@ func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, ne
 		}
 	}
 	var operations []client.Operation
-	for _, operation := range overrides {
-		if operation != nil {
-			operations = append(operations, *operation)
+	for key, override := range overrides {
+		if override.isUnrestorable {
+			onUnrestorable([]byte(key))
+		} else if override.operation != nil {
+			operations = append(operations, *override.operation)
 		}
 	}
 	slices.SortFunc(operations, func(left, right client.Operation) int { return bytes.Compare(left.Key, right.Key) })
@@ -89,14 +88,10 @@ func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, ne
 	return r.store.Diff(ctx, options, func(page client.Page) error {
 		operations = operations[:0]
 		for index := range page.Changes {
-			operation, selected := r.getOperation(&page.Changes[index])
+			operation, isSelected := r.getOperation(&page.Changes[index])
 			_, isOverridden := overrides[string(operation.Key)]
-			switch {
-			case isOverridden:
-			case selected == changeSelected:
+			if isSelected && !isOverridden {
 				operations = append(operations, operation)
-			case selected == changeUnrestorable:
-				onUnrestorable(operation.Key)
 			}
 		}
 		return visit(ctx, operations)
@@ -112,7 +107,7 @@ type RewriteOptions struct {
 	// OnProgress is called concurrently with the number of writes that have just ended.
 	OnProgress func(writeCount int)
 	// OnUnrestorable is called concurrently with each key that an undo leaves alone because the import overwrote
-	// a value that another writer had created after the starting roots.
+	// a state that no saved root holds.
 	OnUnrestorable func(key []byte)
 }
 

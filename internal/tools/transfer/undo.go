@@ -17,9 +17,9 @@ func NewUndo(store *client.Client, file *UndoFile, endRoots []ShardCursor, prefi
 	if !slices.EqualFunc(startRoots, endRoots, func(start, end ShardCursor) bool { return start.Shard == end.Shard }) {
 		return nil, apierror.New(apierror.InvalidArgument, "the earlier roots list %d shards and the later ones %d, expected the same shards in the same order", len(startRoots), len(endRoots))
 	}
-	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) (client.Operation, selection) {
-		return invertChange(change, file.hasOutcome(change.Key, recordCreated)), file.selectChange(change)
-	}, findOverrides: func(ctx context.Context, diff client.DiffOptions) (map[string]*client.Operation, error) {
+	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) (client.Operation, bool) {
+		return invertChange(change, file.hasOutcome(change.Key, recordCreated)), file.isOwnChange(change)
+	}, findOverrides: func(ctx context.Context, diff client.DiffOptions) (map[string]override, error) {
 		return file.findOverwrittenChanges(ctx, store, diff)
 	}}
 	for index, start := range startRoots {
@@ -28,21 +28,8 @@ func NewUndo(store *client.Client, file *UndoFile, endRoots []ShardCursor, prefi
 	return rewrite, nil
 }
 
-func (f *UndoFile) selectChange(change *client.Change) selection {
-	isAdded := change.Kind == client.ChangeAdd
-	switch {
-	case !f.HasFingerprints():
-		return changeSelected
-	case !f.containsWrite(change):
-		return changeIgnored
-	case f.hasOutcome(change.Key, recordCreated):
-		return changeSelected
-	case f.Runs[0].IfAbsent && !isAdded:
-		return changeIgnored
-	case isAdded && f.unsettledCount == 0 && f.hasOutcome(change.Key, recordReplaced) && !f.hasOutcome(change.Key, recordUnknown):
-		return changeUnrestorable
-	}
-	return changeSelected
+func (f *UndoFile) isOwnChange(change *client.Change) bool {
+	return !f.HasFingerprints() || f.containsWrite(change) && (!f.Runs[0].IfAbsent || change.Kind == client.ChangeAdd || f.hasOutcome(change.Key, recordCreated))
 }
 
 // invertChange deletes a key that the command created, even if the earlier root has it: another writer deleted it in between.
@@ -58,8 +45,8 @@ func invertChange(change *client.Change, isCreated bool) client.Operation {
 }
 
 // findOverwrittenChanges reads diff in steps, from one saved root to the next. For each key that another writer changed and
-// the command then overwrote, it returns the write that restores that change, or nil if the key has changed again.
-func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Client, diff client.DiffOptions) (map[string]*client.Operation, error) {
+// the command then overwrote, it returns the write that restores that change, or none if the key has changed again.
+func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Client, diff client.DiffOptions) (map[string]override, error) {
 	targets := f.listCursorsBefore(diff.Shard, diff.To)
 	if len(targets) == 0 {
 		return nil, nil
@@ -77,18 +64,20 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			return nil, err
 		}
 	}
-	foreignChanges, overrides := map[string]client.Change{}, map[string]*client.Operation{}
+	foreignChanges, overrides := map[string]client.Change{}, map[string]override{}
 	visitChange := func(change *client.Change) {
 		key := string(change.Key)
 		foreign, hasForeignChange := foreignChanges[key]
 		isOwn := f.containsWrite(change)
 		switch {
+		case isOwn && f.hasOutcome(change.Key, recordUnsaved):
+			overrides[key] = override{isUnrestorable: true}
 		case isOwn && hasForeignChange:
 			isCreated := f.hasOutcome(change.Key, recordCreated) && !f.hasOutcome(change.Key, recordReplaced, recordUnknown)
-			overrides[key] = new(invertChange(&client.Change{Kind: change.Kind, Key: []byte(key), Value: change.Value, OldValue: foreign.Value},
-				isCreated || foreign.Kind == client.ChangeDelete))
+			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: change.Kind, Key: []byte(key), Value: change.Value, OldValue: foreign.Value},
+				isCreated || foreign.Kind == client.ChangeDelete))}
 		case !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
-			foreignChanges[key], overrides[key] = client.Change{Kind: change.Kind, Value: bytes.Clone(change.Value)}, nil
+			foreignChanges[key], overrides[key] = client.Change{Kind: change.Kind, Value: bytes.Clone(change.Value)}, override{}
 		}
 	}
 	return overrides, visitDiffSteps(ctx, store, diff, targets, visitChange)

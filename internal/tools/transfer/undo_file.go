@@ -28,6 +28,8 @@ const (
 	recordCreated  recordKind = 'c'
 	recordReplaced recordKind = 'r'
 	recordUnknown  recordKind = 'u'
+	// recordUnsaved precedes a write whose key may have a state that no saved root holds. It identifies the key with an empty value.
+	recordUnsaved recordKind = 's'
 	// recordFinished ends the file of a command that succeeded.
 	recordFinished recordKind = 'f'
 	// recordHeader is the first byte of the JSON line of an UndoRun or a checkpoint.
@@ -165,7 +167,7 @@ func ReadUndoFile(input io.ReadSeeker) (*UndoFile, error) {
 		slices.SortFunc(outcomes, compareFingerprints)
 		file.unsettledCount -= len(outcomes)
 	}
-	file.unsettledCount += len(file.sortedIntents) - len(file.sortedNotApplied)
+	file.unsettledCount += len(file.sortedIntents) - len(file.sortedNotApplied) + len(file.sortedOutcomes[recordUnsaved])
 	return file, nil
 }
 
@@ -205,7 +207,7 @@ func (f *UndoFile) readRecord(reader *bufio.Reader) error {
 		f.sortedIntents = append(f.sortedIntents, digest)
 	case recordNotApplied:
 		f.sortedNotApplied = append(f.sortedNotApplied, digest)
-	case recordCreated, recordReplaced, recordUnknown:
+	case recordCreated, recordReplaced, recordUnknown, recordUnsaved:
 		f.sortedOutcomes[kind] = append(f.sortedOutcomes[kind], digest)
 	case recordFinished:
 		f.isFinished = true

@@ -22,6 +22,8 @@ const headerPrefixFormat = `{"undo_version":%d,"synced_bytes":%20d,`
 // file covers every write after a kill or a power loss. It is safe for concurrent use. A nil UndoWriter records nothing.
 type UndoWriter struct {
 	isContinuation bool
+	// savedCursors holds each shard's last saved root. It must not be read during addCheckpoint.
+	savedCursors map[uint32]client.Cursor
 
 	bufferMutex sync.Mutex
 	buffer      []byte
@@ -49,7 +51,8 @@ func NewUndoWriter(ctx context.Context, store *client.Client, file *os.File, run
 	if err := errors.Join(file.Truncate(validBytes), file.Sync()); err != nil {
 		return nil, err
 	}
-	w := &UndoWriter{isContinuation: validBytes > 0, file: file, syncedBytes: validBytes}
+	w := &UndoWriter{isContinuation: validBytes > 0, file: file, syncedBytes: validBytes, savedCursors: map[uint32]client.Cursor{}}
+	w.setSavedCursors(run.Shards)
 	w.buffer = fmt.Appendf(nil, headerPrefixFormat+"%s\n", undoFileVersion, 0, fields[len("{"):])
 	return w, errors.Join(w.syncRecords(), atomicfile.SyncDirectory(filepath.Dir(file.Name())))
 }
@@ -71,7 +74,14 @@ func (w *UndoWriter) addOperationRecord(kind recordKind, operation *client.Opera
 	w.addRecord(kind, operation.Key, operation.Value, operation.Kind == client.OperationDelete)
 }
 
+func (w *UndoWriter) setSavedCursors(shards []ShardCursor) {
+	for _, shard := range shards {
+		w.savedCursors[shard.Shard] = shard.Cursor
+	}
+}
+
 func (w *UndoWriter) addCheckpoint(shards []ShardCursor) error {
+	w.setSavedCursors(shards)
 	line, err := json.Marshal(checkpoint{shards})
 	w.bufferMutex.Lock()
 	defer w.bufferMutex.Unlock()
