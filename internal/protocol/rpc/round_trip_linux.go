@@ -30,6 +30,14 @@ func getUnacknowledgedTime(socket syscall.RawConn) (silence time.Duration) {
 	return silence
 }
 
+func isDelivering(socket syscall.RawConn) (hasProgress bool) {
+	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		hasProgress = err == nil && info.Unacked > 0 && info.Retransmits < 2 && time.Duration(info.Last_ack_recv)*time.Millisecond < time.Second
+	})
+	return hasProgress
+}
+
 func hasReceivedWithin(socket syscall.RawConn, period time.Duration) (hasReceived bool) {
 	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)

@@ -11,4 +11,6 @@ func getMinRoundTripTime(syscall.RawConn) time.Duration { return 0 }
 
 func getUnacknowledgedTime(syscall.RawConn) time.Duration { return 0 }
 
+func isDelivering(syscall.RawConn) bool { return false }
+
 func hasReceivedWithin(syscall.RawConn, time.Duration) bool { return false }

@@ -72,6 +72,13 @@ func GetUnacknowledgedTime(socket net.Conn) time.Duration {
 	return 0
 }
 
+// IsDelivering reports whether socket has data in flight that the network is carrying: the peer's kernel has answered
+// within a second, and no segment has timed out twice. It is false if that is unknown, as outside Linux.
+func IsDelivering(socket net.Conn) bool {
+	raw := getRawSocket(socket)
+	return raw != nil && isDelivering(raw)
+}
+
 // GetMinTimeout returns the lower bound of a timeout on socket. The first response on a new connection takes
 // four round trips: for TCP, TLS, HTTP/2 and the request.
 func GetMinTimeout(socket net.Conn) time.Duration { return 5 * GetRoundTripTime(socket) }

@@ -15,6 +15,7 @@
 //     replacement if the old stream answers first. Each false alarm doubles the
 //     timeout for a while, so a busy machine causes no reconnect storm.
 //   - When the Control link loses a peer, the Bulk link dials a replacement too.
+//   - Neither rule replaces a Bulk stream while the network carries the bytes that it waits for.
 //   - Connection attempts overlap, one every 200 ms, so one starts soon after a
 //     partition heals. They slow down while the peer's kernel accepts connections
 //     that its process does not answer, and while many share the node's dial limiter.

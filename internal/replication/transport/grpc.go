@@ -65,8 +65,9 @@ type GRPC struct {
 	processID    uint64
 	streamNumber atomic.Uint64
 	counters     counters
-	// getUnacknowledgedTime is rpc.GetUnacknowledgedTime, except in tests without a kernel.
+	// These are the functions of package rpc, except in tests without a kernel.
 	getUnacknowledgedTime func(net.Conn) time.Duration
+	isDelivering          func(net.Conn) bool
 
 	// lifetime is cancelled by Close.
 	lifetime context.Context
@@ -97,7 +98,7 @@ func NewGRPC(config Config) *GRPC {
 	if config.Dial == nil {
 		config.Dial = rpc.NewDialer(nil)
 	}
-	t := &GRPC{config: config, processID: rand.Uint64(), peers: map[NodeID]*peer{}, getUnacknowledgedTime: rpc.GetUnacknowledgedTime}
+	t := &GRPC{config: config, processID: rand.Uint64(), peers: map[NodeID]*peer{}, getUnacknowledgedTime: rpc.GetUnacknowledgedTime, isDelivering: rpc.IsDelivering}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t
 }

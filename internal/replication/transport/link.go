@@ -217,6 +217,10 @@ func (s *supervisor) watchSession() bool {
 	for {
 		select {
 		case <-s.suspectSignal:
+			// If the delivery stops, the probe times out.
+			if session.hasOutstandingProbe() && s.isDeliveringBulk() {
+				continue
+			}
 			s.isSuspect = true
 			session.checkProgress() // Discards the acknowledgements of earlier probes.
 			return true
@@ -236,7 +240,7 @@ func (s *supervisor) watchSession() bool {
 			return false
 		}
 		timeoutTicks, waiting := session.checkProgress()
-		if !waiting {
+		if !waiting || s.isDeliveringBulk() {
 			silence.Reset()
 		} else if silence.CountTick(s.getRaisedTimeoutTicks(timeoutTicks, silence.TickCount)+1, false, func() net.Conn { return session.connection.socket }) {
 			s.transport.counters.stalledStreams.Add(1)
@@ -256,6 +260,11 @@ func (s *supervisor) watchSession() bool {
 			setTicksPerWake(min(1+int(config.IdleTimeout/tickInterval/10), maxTicksPerWake))
 		}
 	}
+}
+
+// isDeliveringBulk reports whether a Bulk session waits only for a slow network. A replacement would restart its message.
+func (s *supervisor) isDeliveringBulk() bool {
+	return s.class == Bulk && s.transport.isDelivering(s.current.connection.socket)
 }
 
 // getRaisedTimeoutTicks applies the backoff, which is for a slow peer or network, only while TCP delivers bytes.
