@@ -82,7 +82,8 @@ type machineHandle struct {
 	// StateMachine is set by the queue. The worker uses it only in state machineOpen.
 	StateMachine
 	// These belong to the queue. isFailed is set once an entry could not be read or applied.
-	isFailed, isLeader bool
+	isFailed, isLeader  bool
+	isMaintenanceQueued atomic.Bool
 	// closing is done before Close, which then waits on snapshotMutex for WriteSnapshot calls.
 	closing       context.Context
 	beginClosing  context.CancelFunc
@@ -290,8 +291,12 @@ func (r *replica) callApply(handle *machineHandle, entries []Entry) {
 		r.group.appliedIndex.Store(lastIndex)
 		return
 	}
+	r.failMachine(handle, fmt.Errorf("group %d: apply entries [%d, %d]: %w", r.slot.id, firstIndex, lastIndex, err))
+}
+
+// failMachine runs on the machine queue.
+func (r *replica) failMachine(handle *machineHandle, err error) {
 	handle.isFailed = true
-	err = fmt.Errorf("group %d: apply entries [%d, %d]: %w", r.slot.id, firstIndex, lastIndex, err)
 	if errors.Is(err, ErrDamaged) {
 		r.group.ReportDamage(err)
 	} else {

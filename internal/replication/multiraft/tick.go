@@ -87,6 +87,7 @@ func (r *replica) tick() {
 	}
 	r.tickDeferredApply()
 	r.tickReads()
+	r.tickMaintenance()
 }
 
 func (w *worker) getOldestWriteTicks() int64 {

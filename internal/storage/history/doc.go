@@ -25,7 +25,7 @@
 //
 // # Concurrency
 //
-// Lookup, Prepare, Stage, Put, Delete, Publish, ShouldFlush, Flush and Close are the writer side:
+// Lookup, Prepare, Stage, Put, Delete, Publish, AdvanceCheckpoint, ShouldFlush, Flush and Close are the writer side:
 // one goroutine at a time may call them. All other methods may be called from any goroutine. Diffs read an immutable
 // view and take no lock that the writer uses. Get and GetWithProof share a mutex with the writer,
 // and release it for I/O.

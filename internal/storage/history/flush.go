@@ -70,6 +70,7 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 			return 0, s.err
 		}
 		sealed.IsCheckpoint, sealed.RootLocator, s.interval = true, root.Locator, interval{startedAt: time.Now()}
+		s.updatePendingCheckpoint()
 	}
 	s.environment.unflushedBytes.Add(sealed.getMemoryBytes() - s.active.getMemoryBytes())
 	s.startMemtable(sealed.boundary)

@@ -122,7 +122,9 @@ func (s *Store) ShouldFlush() bool {
 	}
 	active, limits := &s.active, &s.environment.policy
 	if len(active.sets) == 0 {
-		return false
+		// Only the steps of a checkpoint fill a memtable without a publish.
+		return s.interval.checkpoint.isStarted && (active.getMemoryBytes() >= limits.maxMemtableBytes ||
+			active.records.Len() > 0 && s.environment.getUnflushedBudget().isExceeded())
 	}
 	memoryBytes, unflushed := float64(active.getMemoryBytes()), s.environment.getUnflushedBudget()
 	// Sealed memtables do not count, or every store would flush until the first flushes had ended.

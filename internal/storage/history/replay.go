@@ -105,6 +105,7 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 		return fmt.Errorf("%w: expected root %s, actual %s", ErrCorrupt, expected, actual)
 	}
 	s.isReplaying = false
+	s.updatePendingCheckpoint()
 	if s.active.records.Len() > 0 {
 		s.flushEvictedNodes(state)
 	}

@@ -26,6 +26,8 @@ type Store struct {
 	runningFlushCount atomic.Int32
 	mergeBacklogBytes atomic.Int64 // as of the last maintenance interval
 
+	hasPendingCheckpoint atomic.Bool
+
 	listOwnerScrubTasks atomic.Pointer[func() []ScrubTask]
 
 	// These fields belong to the writer.
