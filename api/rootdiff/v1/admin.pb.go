@@ -147,7 +147,7 @@ func (x *ClusterConfig) GetRepairGraceMs() uint64 {
 
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero fields default to 512 shards, 3 replicas, 24 hours and 60 seconds.
+	// Zero fields default to 512 shards, 3 replicas, 24 hours and 15 minutes.
 	Config *ClusterConfig `protobuf:"bytes,1,opt,name=config,proto3" json:"config,omitempty"`
 	// Shards are placed once this many nodes have joined. 0 means the replica count.
 	NodeCount uint32 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
@@ -610,7 +610,8 @@ type StatusResponse struct {
 	// Hexadecimal.
 	ClusterId string         `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Config    *ClusterConfig `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
-	// True if the metadata group and every shard have a leader and all their replicas are current.
+	// True if the metadata group and every shard can commit and all their replicas are current, no node is
+	// unhealthy, and no disk is full.
 	IsHealthy bool `protobuf:"varint,3,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
 	// Problems of the cluster as a whole.
 	Problems             []string       `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
