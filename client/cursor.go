@@ -31,6 +31,8 @@ type CursorInfo struct {
 	Root     tree.Hash
 	// Prefixes is the filter of the diff that returned the cursor; empty means all keys.
 	Prefixes [][]byte
+	// ArePrefixesHashed is true if that filter exceeds 16 KiB. Prefixes then holds opaque hashes; use CoversFilter.
+	ArePrefixesHashed bool
 	// LastKey is set in the middle of a diff: the keys up to it are at the target already.
 	LastKey        []byte
 	TargetPosition Position
@@ -48,6 +50,7 @@ const (
 	cursorFlagMidDiff          = 1
 	cursorFlagInSnapshot       = 2
 	cursorFlagInReconciliation = 4
+	cursorFlagHashedPrefixes   = 8
 )
 
 var (
@@ -79,7 +82,8 @@ func (info *CursorInfo) GetSourceCursor() Cursor {
 	if info.InSnapshot {
 		return ""
 	}
-	return (&CursorInfo{ClusterID: info.ClusterID, Shard: info.Shard, Position: info.Position, Root: info.Root, Prefixes: info.Prefixes}).encode()
+	return (&CursorInfo{ClusterID: info.ClusterID, Shard: info.Shard, Position: info.Position, Root: info.Root, Prefixes: info.Prefixes,
+		ArePrefixesHashed: info.ArePrefixesHashed}).encode()
 }
 
 // GetCursor is the inverse of ParseCursor.
@@ -106,6 +110,9 @@ func (info *CursorInfo) encode() Cursor {
 		if info.InSnapshot && info.InReconciliation {
 			flags |= cursorFlagInReconciliation
 		}
+	}
+	if info.ArePrefixesHashed && len(info.Prefixes) > 0 {
+		flags |= cursorFlagHashedPrefixes
 	}
 	data := append(append(make([]byte, 0, 96), flags), info.ClusterID[:]...)
 	data = appendRoot(binary.AppendUvarint(data, uint64(info.Shard)), info.Position, &info.Root)
@@ -144,6 +151,7 @@ func ParseCursor(cursor Cursor) (CursorInfo, error) {
 	for range min(decoder.ReadUvarint(), wire.MaxPrefixCount) {
 		info.Prefixes = append(info.Prefixes, decoder.ReadBytes())
 	}
+	info.ArePrefixesHashed = flags&cursorFlagHashedPrefixes != 0
 	if flags&cursorFlagMidDiff != 0 {
 		info.TargetPosition, info.TargetRoot = readRoot(&decoder)
 		info.LastKey, info.InSnapshot = slices.Clip(decoder.ReadBytes()), flags&cursorFlagInSnapshot != 0

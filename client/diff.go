@@ -27,6 +27,7 @@ const (
 // diffSelection says what a diff returns.
 type diffSelection struct {
 	prefixes            [][]byte // Normalized.
+	prefixHashes        [][]byte // See hashLongFilter.
 	keysOnly, oldValues bool
 	// ranges and hashRatio are as in RangeOptions, and set only by a rangeReader.
 	ranges    []KeyRange
@@ -38,6 +39,7 @@ func newDiffSelection(prefixes [][]byte, keysOnly, oldValues bool) (*diffSelecti
 	for index, prefix := range selection.prefixes {
 		selection.prefixes[index] = bytes.Clone(prefix)
 	}
+	selection.prefixHashes = hashLongFilter(selection.prefixes)
 	return selection, wire.ValidatePrefixes(prefixes)
 }
 
@@ -103,9 +105,9 @@ func (r *diffReader) seek(cursor Cursor) (isTooNarrow bool, err error) {
 	if info.InReconciliation {
 		return false, apierror.New(apierror.Resnapshot, "shard %d: the cursor is from an unfinished reconciliation; reconcile again or start from a snapshot", r.shard)
 	}
-	if !keyspace.CoversFilter(info.Prefixes, r.selection.prefixes) {
-		return true, apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the requested prefixes %q; start a new snapshot",
-			r.shard, info.Prefixes, r.selection.prefixes)
+	if !r.selection.isCoveredBy(&info) {
+		return true, apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %s, which do not cover the requested prefixes %q; start a new snapshot",
+			r.shard, info.describePrefixes(), r.selection.prefixes)
 	}
 	if !info.InSnapshot {
 		r.fromKind, r.from = rootExact, wire.Root{Position: info.Position, Hash: info.Root}
@@ -121,8 +123,9 @@ func (r *diffReader) isMidDiff() bool { return len(r.lastKey) > 0 }
 
 // getCursor requires that a page has been read.
 func (r *diffReader) getCursor() Cursor {
-	info := CursorInfo{ClusterID: r.cluster.id, Shard: r.shard, Position: r.from.Position, Root: r.from.Hash, Prefixes: r.selection.prefixes,
-		LastKey: r.lastKey, TargetPosition: r.to.Position, TargetRoot: r.to.Hash, InSnapshot: r.fromKind == rootUnset}
+	info := r.cluster.newCursorInfo(r.shard, r.selection)
+	info.Position, info.Root, info.LastKey = r.from.Position, r.from.Hash, r.lastKey
+	info.TargetPosition, info.TargetRoot, info.InSnapshot = r.to.Position, r.to.Hash, r.fromKind == rootUnset
 	return info.encode()
 }
 

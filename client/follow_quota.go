@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 // A Follow inside a node has an rpc.PageQuota, to which it charges each page from before its request until
@@ -13,7 +14,8 @@ import (
 type shardQuota struct {
 	// quotaBytes is what the shard's call has reserved.
 	quotaBytes int
-	// discardedPageBytes is the size of the last page if that exceeded the quota, so that its repeat fits.
+	// discardedPageBytes is the charge of the last page if that exceeded the quota, so that its repeat fits. It is also set
+	// by an oversized page in the middle of a diff, which a similar one usually follows.
 	discardedPageBytes int
 }
 
@@ -38,13 +40,19 @@ func (f *follower) settleQuota(shard *followedShard, page *rootdiffv1.PageReadRe
 	if f.quota == nil || page == nil {
 		return true
 	}
-	if excessBytes := len(page.Changes) - shard.quotaBytes; excessBytes <= 0 {
+	byteCount := f.quota.GetChargeBytes(page.Changes)
+	excessBytes := byteCount - shard.quotaBytes
+	if excessBytes <= 0 {
 		f.quota.Release(-excessBytes)
 	} else if !f.quota.GrowPage(excessBytes) {
-		shard.discardedPageBytes = len(page.Changes)
+		shard.discardedPageBytes = byteCount
+		rpc.RecycleBuffer(shard.call.buffer)
 		return false
 	}
-	shard.quotaBytes = len(page.Changes)
+	shard.quotaBytes = byteCount
+	if !page.Done && page.ChangeCount == 1 {
+		shard.discardedPageBytes = byteCount
+	}
 	if shard.call.buffer == nil {
 		// The page would keep its whole message in memory, which has the pages of other consumers.
 		shard.call.result = proto.CloneOf(page)

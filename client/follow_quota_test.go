@@ -20,6 +20,8 @@ func (q *strictQuota) RequestPage(_ bool, byteCount int, _ chan struct{}) bool {
 	return true
 }
 
+func (q *strictQuota) GetChargeBytes(changes []byte) int { return len(changes) }
+
 func (q *strictQuota) GrowPage(int) bool     { q.discardCount.Add(1); return false }
 func (q *strictQuota) Release(byteCount int) { q.heldBytes.Add(int64(-byteCount)) }
 

@@ -85,7 +85,8 @@ func (c *cursorChecker) clearVacatedShards(ctx context.Context, cursors map[uint
 
 // clearShard delivers an empty snapshot of a vacated shard or, with ReadCopy, an empty reconciliation.
 func (c *cursorChecker) clearShard(ctx context.Context, shard uint32, cursor Cursor) error {
-	info := CursorInfo{ClusterID: c.cluster.id, Shard: shard, Root: tree.EmptyRoot(), Prefixes: c.selection.prefixes}
+	info := c.cluster.newCursorInfo(shard, c.selection)
+	info.Root = tree.EmptyRoot()
 	isSnapshot := c.options.ReadCopy == nil
 	if !isSnapshot {
 		// visitCopy refuses a key of another shard, which every selected key is until the consumer has moved its rows.

@@ -233,6 +233,9 @@ func (m *groupMember) followShards(ctx context.Context, selection *diffSelection
 		if m.options.StoreCursors && !m.hasContinuousLease() {
 			return StopFollow(errLeaseExpired)
 		}
+		if m.options.StoreCursors {
+			batch.PreviousCursor = m.cluster.hashCursorPrefixes(batch.PreviousCursor, selection)
+		}
 		return m.handleBatch(handlerContext, batch, handler)
 	})
 	return f.run(ctx, selection, cursors)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 
@@ -16,9 +17,21 @@ func newMalformedPageError(shard uint32, reason any) *Error {
 	return apierror.New(apierror.Internal, "shard %d: malformed diff page: %v", shard, reason)
 }
 
+// decodingSlots has one element per page between its arrival and the point at which its call accounts for its size. A
+// small message can hold many pages of 2 MiB, so a stream's receiver waits for a slot.
+var decodingSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // finishPage decompresses page, applies the call's encoder and ends the call. It runs on a goroutine of its
-// own, so the pages of a long diff are processed in parallel as they arrive.
+// own, so the pages of a long diff are processed in parallel as they arrive. It releases an element of decodingSlots.
 func (r *readCall) finishPage(page *rootdiffv1.PageReadResult) {
+	hasSlot := true
+	releaseSlot := func() {
+		if hasSlot {
+			<-decodingSlots
+		}
+		hasSlot = false
+	}
+	defer releaseSlot()
 	if page.IsCompressed {
 		changes, err := wire.DecompressChanges(page.Changes, rpc.TakeBuffer)
 		if err != nil {
@@ -29,6 +42,7 @@ func (r *readCall) finishPage(page *rootdiffv1.PageReadResult) {
 		page.Changes, page.IsCompressed, r.buffer = changes, false, changes
 	}
 	if r.encoder != nil {
+		releaseSlot() // The encoder is the caller's code, and may block.
 		var err *Error
 		r.encoded, err = r.encoder.encodePage(r.shard, page)
 		if err != nil {

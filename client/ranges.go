@@ -144,7 +144,8 @@ func (c *Client) openRangeReader(ctx context.Context, shard uint32, prefixes [][
 }
 
 func (r *rangeReader) getTargetRoot() ShardRoot {
-	info := CursorInfo{ClusterID: r.cluster.id, Shard: r.shard, Position: r.to.Position, Root: r.to.Hash, Prefixes: r.selection.prefixes}
+	info := r.cluster.newCursorInfo(r.shard, r.selection)
+	info.Position, info.Root = r.to.Position, r.to.Hash
 	return ShardRoot{Shard: r.shard, Position: r.to.Position, Root: r.to.Hash, Cursor: info.encode()}
 }
 

@@ -177,6 +177,7 @@ func (r *readCall) handleResult(result readResult) {
 		r.cluster.setFallbackReplica(fallbackKey{r.shard, r.getLane()}, r.nodeID)
 	}
 	if isPage && (page.IsCompressed || r.encoder != nil) {
+		decodingSlots <- struct{}{}
 		go r.finishPage(page)
 		return
 	}

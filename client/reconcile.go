@@ -305,8 +305,9 @@ func (r *reconciler) callHandler(ctx context.Context, changes []Change, isDone b
 	batch := &Batch{Shard: r.shard, Changes: changes, PreviousCursor: r.cursor, Cursor: r.page.Root.Cursor, ReconciliationBegin: !r.hasDelivered,
 		Done: isDone, Position: r.to.Position, Root: r.to.Hash}
 	if !isDone {
-		info := CursorInfo{ClusterID: r.cluster.id, Shard: r.shard, Prefixes: r.selection.prefixes, LastKey: changes[len(changes)-1].Key,
-			TargetPosition: r.to.Position, TargetRoot: r.to.Hash, InSnapshot: true, InReconciliation: true}
+		info := r.cluster.newCursorInfo(r.shard, r.selection)
+		info.LastKey, info.TargetPosition, info.TargetRoot = changes[len(changes)-1].Key, r.to.Position, r.to.Hash
+		info.InSnapshot, info.InReconciliation = true, true
 		batch.Cursor = info.encode()
 	}
 	if len(changes) > 0 {

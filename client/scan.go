@@ -86,6 +86,12 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 	})
 	for recordCount := uint64(1); len(merger) > 0; recordCount++ {
 		scanner := merger[0].scanner
+		if scanner.lacksValue {
+			err := scanner.readMissingValue()
+			if err != nil {
+				return err
+			}
+		}
 		if !yield(Record{Key: scanner.change.Key, Value: scanner.change.Value}, nil) || recordCount == options.Limit {
 			return nil
 		}
@@ -111,6 +117,7 @@ type scanState struct {
 	shardCount, bufferBytes int
 	pageChanges             uint32
 	isLong                  bool
+	excess                  scanExcess
 }
 
 // growBuffer enlarges the pages of a scan of many shards that has turned out to be long, with up to half of the
@@ -133,8 +140,12 @@ type shardScanner struct {
 	pageCount int
 	// buffer holds changes, if it can be recycled.
 	buffer []byte
-	// call is the request for the next page, or nil after the last.
-	call *readCall
+	// root is the root of the page in changes. excessBytes and lacksValue are those of its scanPage.
+	root        wire.Root
+	excessBytes int
+	lacksValue  bool
+	// next is the request for the next page, or nil after the last.
+	next *scanPage
 }
 
 func (s *shardScanner) startPage() {
@@ -146,8 +157,12 @@ func (s *shardScanner) startPage() {
 	if s.pageCount > 2 && !s.isLong {
 		s.growBuffer(s.reader.cluster.client)
 	}
-	pageBytes := uint32(min(s.bufferBytes/s.shardCount, wire.FullPageBytes))
-	s.call = s.reader.startPage(s.reader.cluster.newRead(s.ctx, s.reader.shard, pagesField), pageBytes, s.pageChanges)
+	shareBytes, pageChanges := s.bufferBytes/s.shardCount, s.pageChanges
+	if pageChanges == 0 && shareBytes < wire.RangeBytes {
+		pageChanges = maxLimitedPageChanges // Without a limit, the snapshot could be split into pages of wire.RangeBytes.
+	}
+	s.next = s.newScanPage(shareBytes)
+	s.reader.startPage(s.next.call, uint32(min(shareBytes, wire.FullPageBytes)), pageChanges)
 }
 
 // readNext sets s.change, or returns false at the end of the shard.
@@ -162,7 +177,13 @@ func (s *shardScanner) readNext() (bool, error) {
 		if err := s.changes.Err(); err != nil {
 			return false, s.reader.newMalformedPageError(err)
 		}
-		if s.call == nil {
+		s.releaseExcess(s.excessBytes)
+		s.change, s.changes, s.uncachedBytes, s.excessBytes = Change{}, wire.ChangeReader{}, nil, 0
+		if s.options.ReuseBytes {
+			rpc.RecycleBuffer(s.buffer)
+			s.buffer = nil
+		}
+		if s.next == nil {
 			return false, nil
 		}
 		if err := s.takePage(); err != nil {
@@ -173,18 +194,19 @@ func (s *shardScanner) readNext() (bool, error) {
 }
 
 func (s *shardScanner) takePage() error {
-	page, err := s.reader.cluster.client.waitForPage(s.ctx, s.call)
+	page, err := s.reader.cluster.client.waitForPage(s.ctx, s.next.call)
 	if err != nil {
 		return err
 	}
-	if _, err := s.reader.consumePage(page); err != nil {
+	s.root, err = s.reader.consumePage(page)
+	if err != nil {
 		return err
 	}
 	if s.options.ReuseBytes {
-		rpc.RecycleBuffer(s.buffer)
-		s.buffer = s.call.buffer
+		s.buffer = s.next.call.buffer
 	}
-	s.call, s.changes, s.uncachedBytes = nil, wire.NewChangeReader(page.Changes), page.Changes
+	s.excessBytes, s.lacksValue = s.next.excessBytes, s.next.lacksValue
+	s.next, s.changes, s.uncachedBytes = nil, wire.NewChangeReader(page.Changes), page.Changes
 	if !page.Done {
 		s.startPage()
 	}

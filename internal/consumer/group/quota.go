@@ -100,7 +100,7 @@ func replacePrefixes(cursor string, prefixes [][]byte) string {
 	if err != nil {
 		return ""
 	}
-	info.Prefixes = prefixes
+	info.Prefixes, info.ArePrefixesHashed = prefixes, false
 	return string(info.GetCursor())
 }
 

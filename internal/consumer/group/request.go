@@ -127,7 +127,9 @@ func validateCursor(cursor string, prefixes [][]byte, topology *rootdiffv1.Topol
 		return 0, err
 	case info.ClusterID != client.ClusterID(topology.ClusterId):
 		return 0, apierror.New(apierror.Resnapshot, "shard %d: cursor belongs to another cluster: expected cluster %x, actual %s", info.Shard, topology.ClusterId, info.ClusterID)
-	case !keyspace.CoversFilter(info.Prefixes, prefixes):
+	case info.ArePrefixesHashed && !info.CoversFilter(prefixes):
+		return 0, apierror.New(apierror.InvalidArgument, "shard %d: the cursor's prefixes do not cover the group's prefixes %q", info.Shard, prefixes)
+	case !info.ArePrefixesHashed && !info.CoversFilter(prefixes):
 		return 0, apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the group's prefixes %q", info.Shard, info.Prefixes, prefixes)
 	case len(info.LastKey) > 0 && !keyspace.MatchesKey(prefixes, info.LastKey):
 		// Stored cursors reach members that may read only the group's prefixes.

@@ -15,14 +15,15 @@ import (
 // Account is what one request or stream holds of a Budget. It is safe for concurrent use.
 type Account struct {
 	budget        *Budget
+	ctx           context.Context
 	peer          *peer.Peer
 	estimateBytes func() int
 	connection    net.Conn // Used only by the budget's checks.
 
 	// The remaining fields are guarded by Budget.mutex.
-	// reservedBytes includes residentBytes.
-	reservedBytes, residentBytes int
-	isClosed                     bool
+	// reservedBytes includes residentBytes and guaranteedBytes.
+	reservedBytes, residentBytes, guaranteedBytes int
+	isClosed                                      bool
 	// request is the last RequestBytes that failed. Once granted, it counts in reservedBytes.
 	request *waiter
 	transferState
@@ -32,7 +33,7 @@ type Account struct {
 // to apply. estimateBytes, which may be nil, returns what the request holds without having reserved it.
 func (b *Budget) OpenAccount(ctx context.Context, estimateBytes func() int) *Account {
 	client, _ := peer.FromContext(ctx)
-	return &Account{budget: b, peer: client, estimateBytes: estimateBytes}
+	return &Account{budget: b, ctx: ctx, peer: client, estimateBytes: estimateBytes}
 }
 
 // FindConnection returns the TCP connection of the account's request, or nil.
@@ -60,8 +61,14 @@ func (a *Account) addReservedBytes(deltaBytes int) {
 		return
 	}
 	a.reservedBytes += deltaBytes
+	a.addGuaranteedBytes(max(min(deltaBytes, 0), -a.guaranteedBytes))
 	invariants.Assertf(a.reservedBytes >= 0, "an account's reserved bytes are %d", a.reservedBytes)
 	a.budget.addUsedBytes(int64(deltaBytes))
+}
+
+func (a *Account) addGuaranteedBytes(deltaBytes int) {
+	a.guaranteedBytes += deltaBytes
+	a.budget.guaranteedBytes += int64(deltaBytes)
 }
 
 func (a *Account) newWaiter(priority Priority, byteCount int) waiter {
@@ -136,6 +143,27 @@ func (a *Account) Reserve(ctx context.Context, priority Priority, byteCount int,
 	return apierror.New(apierror.Overloaded, "the request needs %d bytes, and this node holds %d for its clients; limit is %d", byteCount, b.stats.UsedBytes, b.getCeilingBytes(priority))
 }
 
+// ReserveRequest is Reserve for the message or body of a request. Charges can fill the budget beyond any ceiling, so
+// it succeeds regardless while the requests that it has so granted hold an eighth of the budget, or for Bulk a sixteenth.
+func (a *Account) ReserveRequest(ctx context.Context, priority Priority, byteCount int, timeout time.Duration) error {
+	b := a.budget
+	shareBytes := b.config.LimitBytes / 8
+	if priority == Bulk {
+		shareBytes /= 2
+	}
+	b.mutex.Lock()
+	isGuaranteed := !a.isClosed && b.guaranteedBytes+int64(byteCount) <= shareBytes
+	if isGuaranteed {
+		a.addReservedBytes(byteCount)
+		a.addGuaranteedBytes(byteCount)
+	}
+	b.mutex.Unlock()
+	if isGuaranteed {
+		return nil
+	}
+	return a.Reserve(ctx, priority, byteCount, timeout)
+}
+
 // ReserveResident reserves bytes that an idle stream keeps until Close. No eviction frees those, so it fails
 // with overloaded at once if they would exceed half of the budget.
 func (a *Account) ReserveResident(byteCount int) error {
@@ -171,7 +199,7 @@ func getPagePriority(isLive bool) Priority {
 	return Bulk
 }
 
-// RequestPage implements rpc.PageQuota.
+// RequestPage is as in rpc.PageQuota.
 func (a *Account) RequestPage(isLive bool, byteCount int, wake chan struct{}) bool {
 	priority := getPagePriority(isLive)
 	a.budget.mutex.Lock()
@@ -191,7 +219,7 @@ func (a *Account) RequestPage(isLive bool, byteCount int, wake chan struct{}) bo
 	return false
 }
 
-// GrowPage implements rpc.PageQuota. A refusal wastes the read, so it passes the waiters, and the usual
+// GrowPage is as in rpc.PageQuota. A refusal wastes the read, so it passes the waiters, and the usual
 // excess of one small change is Interactive.
 func (a *Account) GrowPage(byteCount int) bool {
 	a.budget.mutex.Lock()

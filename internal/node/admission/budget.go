@@ -72,6 +72,8 @@ type Budget struct {
 	estimatedBytes int64
 	// residentBytes is the part of stats.UsedBytes that ReserveResident has reserved.
 	residentBytes int64
+	// guaranteedBytes is the part of stats.UsedBytes that ReserveRequest has granted without a check for room.
+	guaranteedBytes int64
 	// incompleteBytes is the size of the messages that a streamUpload has begun and not ended.
 	incompleteBytes int64
 	waiters         waiterHeap

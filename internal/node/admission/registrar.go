@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -15,21 +16,31 @@ import (
 )
 
 // WrapRegistrar returns a registrar whose services count as transfers while they wait for their one request
-// message. That is charged at the size in its header, and refused above maxRequestBytes.
-func (b *Budget) WrapRegistrar(inner grpc.ServiceRegistrar, maxRequestBytes int) grpc.ServiceRegistrar {
-	return registrar{inner, b, maxRequestBytes}
+// message. That is charged at the size in its header, and refused above maxRequestBytes. A large one then stays
+// reserved until its handler returns, unless its method begins with peerPrefix: the cluster's own work never yields.
+func (b *Budget) WrapRegistrar(inner grpc.ServiceRegistrar, maxRequestBytes int, peerPrefix string) grpc.ServiceRegistrar {
+	return registrar{inner, b, maxRequestBytes, peerPrefix}
 }
 
 type registrar struct {
 	inner           grpc.ServiceRegistrar
 	budget          *Budget
 	maxRequestBytes int
+	peerPrefix      string
 }
 
-func (r registrar) receiveRequest(ctx context.Context, request any) error {
-	return r.budget.receiveRequest(ctx, func(request any) error {
-		return rpc.ReceiveRequest(ctx, streamUpload{r.budget.OpenAccount(ctx, nil)}, r.maxRequestBytes, request)
+// receiveRequest calls reserve with the memory of a large request, unless its handler reserves that itself, as a write's does.
+func (r registrar) receiveRequest(ctx context.Context, request any, reserve func(byteCount int) error) error {
+	var byteCount int
+	err := r.budget.receiveRequest(ctx, func(request any) (err error) {
+		byteCount, err = rpc.ReceiveRequest(ctx, streamUpload{r.budget.OpenAccount(ctx, nil)}, r.maxRequestBytes, request)
+		return err
 	}, request)
+	method, _ := grpc.Method(ctx)
+	if err != nil || byteCount <= maxUntrackedMessageBytes || ctx.Value(uploadKey{}) != nil || strings.HasPrefix(method, r.peerPrefix) {
+		return err
+	}
+	return reserve(byteCount)
 }
 
 func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
@@ -37,13 +48,26 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 	wrapped.Methods, wrapped.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
 	for index, method := range description.Methods {
 		wrapped.Methods[index].Handler = func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			return method.Handler(service, ctx, func(request any) error { return r.receiveRequest(ctx, request) }, interceptor)
+			var account *Account
+			defer func() {
+				if account != nil {
+					account.Close()
+				}
+			}()
+			return method.Handler(service, ctx, func(request any) error {
+				return r.receiveRequest(ctx, request, func(byteCount int) error {
+					account = r.budget.OpenAccount(ctx, nil)
+					return account.ReserveRequest(ctx, GetPriority(byteCount), byteCount, 0) // It is in memory, so it must not wait.
+				})
+			}, interceptor)
 		}
 	}
 	for index, method := range description.Streams {
 		if !method.ClientStreams {
 			wrapped.Streams[index].Handler = func(service any, stream grpc.ServerStream) error {
-				return method.Handler(service, singleRequestStream{stream, r})
+				account := r.budget.OpenAccount(stream.Context(), nil)
+				defer account.Close()
+				return method.Handler(service, singleRequestStream{stream, r, account})
 			}
 		}
 	}
@@ -116,8 +140,10 @@ func (b *Budget) receiveRequest(ctx context.Context, receive func(any) error, re
 type singleRequestStream struct {
 	grpc.ServerStream
 	registrar registrar
+	// account holds the request as resident bytes, since a stream may wait or idle for any time.
+	account *Account
 }
 
 func (s singleRequestStream) RecvMsg(request any) error {
-	return s.registrar.receiveRequest(s.Context(), request)
+	return s.registrar.receiveRequest(s.Context(), request, s.account.ReserveResident)
 }

@@ -13,7 +13,7 @@ import (
 const maxUntrackedMessageBytes = StreamOverheadBytes
 
 // NewStreamUploadInterceptor makes each large message that a client's stream receives a transfer, from its
-// header to its last byte. An idle stream has none. It must be the server's first stream interceptor. The
+// header to its last byte. An idle stream has none. No interceptor that wraps RecvMsg may precede it. The
 // streams between nodes, whose methods begin with peerPrefix, are left alone: replication never yields.
 func (b *Budget) NewStreamUploadInterceptor(peerPrefix string) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -82,7 +84,10 @@ type trackedMessage struct {
 	message   any
 	onSent    func()
 	heldBytes int
+	hasEnded  atomic.Bool
 }
+
+func (m *trackedMessage) GetContext() context.Context { return m.account.ctx }
 
 func (m *trackedMessage) GetMessage() any { return m.message }
 
@@ -91,8 +96,16 @@ func (m *trackedMessage) HandleEncoding(byteCount int) {
 	m.account.BeginTransfer(m.heldBytes)
 }
 
+func (m *trackedMessage) HandleCancellation() { m.endTransfer() }
+
+func (m *trackedMessage) endTransfer() {
+	if !m.hasEnded.Swap(true) {
+		m.account.EndTransfer(m.heldBytes)
+	}
+}
+
 func (m *trackedMessage) HandleRelease() {
-	m.account.EndTransfer(m.heldBytes)
+	m.endTransfer()
 	if m.onSent != nil {
 		m.onSent()
 	}

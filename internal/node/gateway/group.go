@@ -74,7 +74,8 @@ func (g *Gateway) serveGroupFollow(e *httpCall, request *rootdiffv1.FollowReques
 }
 
 func (g *Gateway) serveConfirm(e *httpCall) error {
-	if err := e.readForm(); err != nil {
+	_, err := e.readForm()
+	if err != nil {
 		return err
 	}
 	confirmation := client.Confirmation{Group: e.query.takeString("group"), Prefixes: e.query.takePrefixes(), Member: e.query.takeString("member")}

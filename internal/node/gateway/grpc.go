@@ -56,7 +56,7 @@ func (s storeServer) Batch(ctx context.Context, request *rootdiffv1.BatchRequest
 	defer account.Close()
 	// The request is already in memory, so it must not wait.
 	byteCount := proto.Size(request)
-	if err := account.Reserve(ctx, admission.GetPriority(byteCount), byteCount, 0); err != nil {
+	if err := account.ReserveRequest(ctx, admission.GetPriority(byteCount), byteCount, 0); err != nil {
 		return nil, err
 	}
 	result, err := s.gateway.writeOperations(ctx, operations, request.Options)
@@ -158,7 +158,7 @@ func (s storeServer) Diff(request *rootdiffv1.DiffRequest, stream grpc.ServerStr
 	encode := func(changes []client.Change) []byte {
 		return diffFields.appendChanges(bulkencode.GrowForChanges(nil, changes), changes, request.UseColumns)
 	}
-	return convertError(s.gateway.readDiff(stream.Context(), account, request, encode, func(page client.Page) error {
+	return convertError(s.gateway.readDiff(stream.Context(), account, request, false, encode, func(page client.Page) error {
 		response := &rootdiffv1.DiffResponse{Cursor: string(page.Cursor), Done: page.Done}
 		if page.Done {
 			response.Root = page.Root[:]

@@ -94,7 +94,10 @@ func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request)
 		e.writeJSON(http.StatusMethodNotAllowed, jsonform.AppendError(nil, newInvalidArgument("method is %s, expected %s", request.Method, methods)))
 		return
 	}
-	err := e.query.addEncoded(request.URL.RawQuery)
+	err := e.reserveParameters(getHeaderBytes(request))
+	if err == nil {
+		err = e.query.addEncoded(request.URL.RawQuery)
+	}
 	if err == nil {
 		err = handler(g, e)
 	}

@@ -158,7 +158,7 @@ func (e *httpCall) receiveBody(maxBytes int) (body []byte, err error) {
 	}
 	for ; err == nil && len(body) < maxBytes; stepBytes = len(body) {
 		stepBytes = min(stepBytes, maxBytes-len(body))
-		if err := e.account.Reserve(e.request.Context(), admission.GetPriority(len(body)+stepBytes), stepBytes, writeReserveTimeout); err != nil {
+		if err := e.account.ReserveRequest(e.request.Context(), admission.GetPriority(len(body)+stepBytes), stepBytes, writeReserveTimeout); err != nil {
 			e.discardBody()
 			return nil, err
 		}

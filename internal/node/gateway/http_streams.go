@@ -63,26 +63,35 @@ func (g *Gateway) serveDiff(e *httpCall) error {
 			return append(jsonform.AppendChange(buffer, change, fields), '\n')
 		})
 	}
-	return g.readDiff(e.request.Context(), e.account, request, encode, func(page client.Page) error {
+	return g.readDiff(e.request.Context(), e.account, request, true, encode, func(page client.Page) error {
 		return e.writeLines(append(jsonform.AppendPageEnd(page.Encoded, &page), '\n'))
 	})
 }
 
-// readForm adds the form-encoded body of a POST to the query.
-func (e *httpCall) readForm() error {
+// readForm adds the form-encoded body of a POST to the query. It returns the bytes that stay reserved for that.
+func (e *httpCall) readForm() (reservedBytes int, _ error) {
 	if e.request.Method != http.MethodPost {
-		return nil
+		return 0, nil
 	}
 	body, err := e.readBody("request body", maxFormBytes)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	defer e.account.Release(cap(body)) // The stream reserves what it keeps of the form.
 	form := strings.TrimSpace(string(body))
 	if strings.HasPrefix(form, "{") {
-		return newInvalidArgument("request body is JSON, expected form-encoded parameters such as cursor=A&cursor=B")
+		return 0, newInvalidArgument("request body is JSON, expected form-encoded parameters such as cursor=A&cursor=B")
 	}
-	return e.query.addEncoded(form)
+	return cap(body), e.query.addEncoded(form)
+}
+
+// readStreamForm is readForm for a request that may idle for any time.
+func (e *httpCall) readStreamForm() error {
+	byteCount, err := e.readForm()
+	if err != nil {
+		return err
+	}
+	e.account.Release(byteCount)
+	return e.reserveParameters(byteCount)
 }
 
 // selectShards returns the shards of a watch or follow.
@@ -102,6 +111,7 @@ func endEvent(buffer []byte) []byte { return append(buffer, '\n', '\n') }
 func (e *httpCall) newEventSink(policy sendPolicy) streamSink {
 	return streamSink{
 		account: e.account,
+		isJSON:  true,
 		appendHeartbeat: func(buffer []byte, heartbeat *rootdiffv1.Heartbeat) []byte {
 			return endEvent(jsonform.AppendHeartbeat(append(buffer, "event: heartbeat\ndata: "...), heartbeat.StaleShards, heartbeat.ElapsedMs))
 		},
@@ -115,7 +125,7 @@ func (e *httpCall) newEventSink(policy sendPolicy) streamSink {
 }
 
 func (g *Gateway) serveWatch(e *httpCall) error {
-	if err := e.readForm(); err != nil {
+	if err := e.readStreamForm(); err != nil {
 		return err
 	}
 	request := &rootdiffv1.WatchRequest{Shards: e.query.takeShards(), Cursors: e.query.takeList("cursor")}
@@ -148,7 +158,7 @@ func (g *Gateway) serveWatch(e *httpCall) error {
 }
 
 func (g *Gateway) serveFollow(e *httpCall) error {
-	if err := e.readForm(); err != nil {
+	if err := e.readStreamForm(); err != nil {
 		return err
 	}
 	q := &e.query

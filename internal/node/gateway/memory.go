@@ -2,11 +2,16 @@ package gateway
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
+	"net/http"
+	"sync"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -26,8 +31,15 @@ const (
 	oneShardScanBytes = 2 * longDiffBytes
 	// allShardScanBytes covers two pages of every shard.
 	allShardScanBytes = 32 << 20
-	// streamBytesPerShard covers the state of a watch or follow.
+	// streamBytesPerShard covers the state of a watch or follow, with cursors that have up to shortFilterBytes of prefixes.
 	streamBytesPerShard = 384
+	shortFilterBytes    = 64
+	// groupCursorCount is the number of cursors that a group's member keeps per shard.
+	groupCursorCount = 3
+	// maxEscapeFactor is the size of a control character in JSON.
+	maxEscapeFactor = 6
+	// headerFieldBytes covers the parsed form of an HTTP header field, without its text.
+	headerFieldBytes = 128
 
 	// maxPendingWriteBytes keeps the writes to unavailable shards, which no eviction ends, from filling the budget.
 	maxPendingWriteBytes = 256 << 20
@@ -42,23 +54,30 @@ const (
 var errReservationTooSmall = errors.New("the reservation is too small")
 
 // readWithinBudget reserves byteCount bytes and calls read. Once read knows its size it calls grow, and returns
-// the error of that. The reservation lasts until account closes.
+// the error of that, which every later call returns too. grow is safe for concurrent use until read returns. The reservation lasts until account closes.
 func readWithinBudget(ctx context.Context, account *admission.Account, priority admission.Priority, byteCount int, timeout time.Duration, read func(grow func(totalBytes int) error) error) error {
 	for {
 		if err := account.Reserve(ctx, priority, byteCount, timeout); err != nil {
 			return err
 		}
-		reservedBytes := byteCount
+		var (
+			mutex         sync.Mutex // Guards the variables of grow.
+			refusal       error
+			reservedBytes = byteCount
+		)
 		err := read(func(totalBytes int) error {
-			if totalBytes <= reservedBytes {
-				return nil
+			mutex.Lock()
+			defer mutex.Unlock()
+			if refusal != nil || totalBytes <= reservedBytes {
+				return refusal
 			}
 			priority, byteCount = admission.GetPriority(totalBytes), totalBytes
-			if !account.TryReserve(priority, totalBytes-reservedBytes) {
-				return errReservationTooSmall
+			if account.TryReserve(priority, totalBytes-reservedBytes) {
+				reservedBytes = totalBytes
+			} else {
+				refusal = errReservationTooSmall
 			}
-			reservedBytes = totalBytes
-			return nil
+			return refusal
 		})
 		if !errors.Is(err, errReservationTooSmall) {
 			return err
@@ -75,11 +94,75 @@ func getDiffBytes(page *client.Page) int {
 	return max(2*len(page.Encoded), longDiffBytes)
 }
 
-// reserveStream charges the state of a watch or follow whose request takes requestBytes.
-func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account, selection wire.ShardSelection, requestBytes int) error {
+// pageQuota charges a follow's pages to its account.
+type pageQuota struct {
+	*admission.Account
+	isJSON bool
+}
+
+// GetChargeBytes implements rpc.PageQuota. The encoding of a page replaces it without a reservation, so a page of
+// control characters counts at their escaped size.
+func (q pageQuota) GetChargeBytes(changes []byte) int {
+	if !q.isJSON {
+		return len(changes)
+	}
+	return max(len(changes), countEscapedBytes(changes))
+}
+
+// estimateEncodedBytes looks for control characters only in the single change that may exceed the size of a page.
+func estimateEncodedBytes(changes []client.Change, isJSON bool) int {
+	byteCount := bulkencode.EstimateChanges(changes)
+	if isJSON && len(changes) == 1 {
+		byteCount = max(byteCount, countEscapedBytes(changes[0].Value)+countEscapedBytes(changes[0].OldValue))
+	}
+	return byteCount
+}
+
+func countEscapedBytes(data []byte) (byteCount int) {
+	for _, character := range data {
+		if character < ' ' {
+			byteCount += maxEscapeFactor
+		}
+	}
+	return byteCount
+}
+
+// reserveStream charges the state of a watch or follow that keeps cursorCount cursors per shard.
+func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account, selection wire.ShardSelection, cursorCount int) error {
 	shards, err := g.selectShards(ctx, selection)
 	if err != nil {
 		return err
 	}
-	return account.ReserveResident(admission.StreamOverheadBytes + len(shards)*streamBytesPerShard + requestBytes)
+	prefixBytes := keyspace.SumPrefixBytes(selection.Prefixes)
+	cursorPrefixBytes := prefixBytes
+	if prefixBytes > wire.MaxCursorPrefixBytes {
+		topology, err := g.client.GetTopology(ctx)
+		if err != nil {
+			return err
+		}
+		if topology.FormatVersion >= wire.FormatVersion3 {
+			cursorPrefixBytes = wire.MaxCursorPrefixBytes
+		}
+	}
+	shardBytes := streamBytesPerShard + cursorCount*base64.RawURLEncoding.EncodedLen(max(cursorPrefixBytes+2*len(selection.Prefixes)-shortFilterBytes, 0))
+	return account.ReserveResident(admission.StreamOverheadBytes + len(shards)*shardBytes + prefixBytes)
+}
+
+// reserveParameters charges what an HTTP request keeps of its headers or form for as long as it runs.
+func (e *httpCall) reserveParameters(byteCount int) error {
+	if byteCount <= admission.StreamOverheadBytes {
+		return nil
+	}
+	return e.account.ReserveResident(byteCount)
+}
+
+// getHeaderBytes counts the URI twice, since its parameters are decoded into copies.
+func getHeaderBytes(request *http.Request) int {
+	byteCount := 2 * len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			byteCount += headerFieldBytes + len(name) + len(value)
+		}
+	}
+	return byteCount
 }

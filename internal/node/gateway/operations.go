@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"google.golang.org/protobuf/proto"
-
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
@@ -131,21 +129,22 @@ func (g *Gateway) locateKey(ctx context.Context, key []byte) (uint32, error) {
 }
 
 // authorizeCursor checks the filter inside a cursor. A cursor without one, between two diffs, only
-// names a root, as does a bare root; the client refuses whatever else does not parse.
+// names a root, as does a bare root; the client refuses whatever else does not parse. Hashed prefixes cannot be
+// checked, and need not be: the request's own filter selects the keys.
 func authorizeCursor(principal auth.Principal, cursor client.Cursor) error {
 	info, err := client.ParseCursor(cursor)
-	if err != nil || len(info.Prefixes) == 0 && len(info.LastKey) == 0 {
+	if err != nil || info.ArePrefixesHashed || len(info.Prefixes) == 0 && len(info.LastKey) == 0 {
 		return nil
 	}
 	return principal.CheckFilter(auth.Read, info.Prefixes)
 }
 
 // readDiff passes handle the pages that encode has encoded, as client.DiffOptions.Encode.
-func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, request *rootdiffv1.DiffRequest, encode func([]client.Change) []byte, handle func(client.Page) error) error {
+func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, request *rootdiffv1.DiffRequest, isJSON bool, encode func([]client.Change) []byte, handle func(client.Page) error) error {
 	principal := auth.GetPrincipal(ctx)
 	options := client.DiffOptions{
 		Shard: request.Shard, From: client.Cursor(request.From), To: client.Cursor(request.To),
-		Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, Encode: encode,
+		Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
 	}
 	if err := principal.CheckFilter(auth.Read, options.Prefixes); err != nil {
 		return err
@@ -159,6 +158,13 @@ func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, requ
 	}
 	meter := bulkMeter{scheduler: g.scheduler}
 	return readWithinBudget(ctx, account, priority, shortDiffBytes, admission.NoTimeout, func(grow func(int) error) error {
+		// A page is not encoded without the memory for that. After one such page the handler gets the error too.
+		options.Encode = func(changes []client.Change) []byte {
+			if grow(estimateEncodedBytes(changes, isJSON)) != nil {
+				return nil
+			}
+			return encode(changes)
+		}
 		return g.client.Diff(ctx, options, func(page client.Page) error {
 			if err := grow(getDiffBytes(&page)); err != nil {
 				return err
@@ -191,7 +197,7 @@ func indexCursors(cursors []string) (map[uint32]client.Cursor, error) {
 }
 
 func (g *Gateway) watchRoots(ctx context.Context, request *rootdiffv1.WatchRequest, sink streamSink, encode func([]byte, []client.Doorbell) []byte) error {
-	if err := g.reserveStream(ctx, sink.account, wire.ShardSelection{Shards: request.Shards}, proto.Size(request)); err != nil {
+	if err := g.reserveStream(ctx, sink.account, wire.ShardSelection{Shards: request.Shards}, 1); err != nil {
 		return err
 	}
 	cursors, err := indexCursors(request.Cursors)
@@ -220,12 +226,14 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 	if err := principal.CheckFilter(auth.Read, request.Prefixes); err != nil {
 		return err
 	}
+	cursorCount := 1
 	if request.Group != "" {
+		cursorCount = groupCursorCount
 		if err := principal.CheckGroup(request.Group, request.Prefixes); err != nil {
 			return err
 		}
 	}
-	if err := g.reserveStream(ctx, sink.account, getFollowedShards(request), proto.Size(request)); err != nil {
+	if err := g.reserveStream(ctx, sink.account, getFollowedShards(request), cursorCount); err != nil {
 		return err
 	}
 	cursors, err := indexCursors(request.Cursors)
@@ -256,7 +264,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			}
 		}
 		meter := bulkMeter{scheduler: g.scheduler}
-		return g.client.Follow(rpc.WithPageQuota(ctx, sink.account), options, func(ctx context.Context, batch *client.Batch) error {
+		return g.client.Follow(rpc.WithPageQuota(ctx, pageQuota{sink.account, sink.isJSON}), options, func(ctx context.Context, batch *client.Batch) error {
 			if !batch.CaughtUp || batch.SnapshotEnd {
 				if err := meter.admitChanges(ctx, batch.Changes); err != nil {
 					return client.StopFollow(err)

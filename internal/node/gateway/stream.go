@@ -45,6 +45,7 @@ func newSlowReaderError(timeout time.Duration) error {
 type streamSink struct {
 	// account is charged for the stream's state and its unsent messages.
 	account         *admission.Account
+	isJSON          bool
 	appendHeartbeat func(buffer []byte, heartbeat *rootdiffv1.Heartbeat) []byte
 	// appendAssignment is set for a Follow.
 	appendAssignment func(buffer []byte, assignment *rootdiffv1.Assignment) []byte

@@ -30,17 +30,8 @@ const (
 
 func (n *node) newLimitOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.MaxConcurrentStreams(maxStreamCount), grpc.MaxHeaderListSize(maxGRPCHeaderBytes), grpc.ChainUnaryInterceptor(n.trackResponse),
+		grpc.MaxConcurrentStreams(maxStreamCount), grpc.MaxHeaderListSize(maxGRPCHeaderBytes), grpc.ChainUnaryInterceptor(n.budget.TrackResponse),
 	}
-}
-
-// trackResponse counts the response of a unary call, such as a value of 1 MiB, until it is written.
-func (n *node) trackResponse(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	response, err := handler(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return n.budget.OpenAccount(ctx, nil).TrackMessage(response, nil), nil
 }
 
 // getDescriptorShare returns maxCount, or eighths/8 of the process's descriptors if that is less, so that no

@@ -80,18 +80,18 @@ func startListeners(n *node) (_ *listeners, err error) {
 	}
 
 	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)
-	trackUploads := grpc.ChainStreamInterceptor(n.budget.NewStreamUploadInterceptor(auth.PeerMethodPrefix))
-	// trackUploads replaces RecvMsg, so the authenticator must wrap its stream to check for a revoked token.
-	options := slices.Concat(rpc.NewServerOptions(), []grpc.ServerOption{trackUploads}, n.newLimitOptions(), authenticator.NewServerOptions(reserveUpload), n.newStartupInterceptors())
+	trackStreams := grpc.ChainStreamInterceptor(n.budget.NewResponseInterceptor(auth.PeerMethodPrefix), n.budget.NewStreamUploadInterceptor(auth.PeerMethodPrefix))
+	// trackStreams replaces SendMsg and RecvMsg, so the authenticator must wrap its stream to check for a revoked token.
+	options := slices.Concat(rpc.NewServerOptions(), []grpc.ServerOption{trackStreams}, n.newLimitOptions(), authenticator.NewServerOptions(reserveUpload), n.newStartupInterceptors())
 	if n.certificates != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
 		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())
 	}
 	l.grpc = grpc.NewServer(options...)
 	l.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	grpc_health_v1.RegisterHealthServer(n.budget.WrapRegistrar(l.grpc, maxHealthRequestBytes), l.health)
+	grpc_health_v1.RegisterHealthServer(n.budget.WrapRegistrar(l.grpc, maxHealthRequestBytes, auth.PeerMethodPrefix), l.health)
 	reflection.Register(l.grpc)
-	registrar := n.budget.WrapRegistrar(l.grpc, rpc.MaxMessageBytes)
+	registrar := n.budget.WrapRegistrar(l.grpc, rpc.MaxMessageBytes, auth.PeerMethodPrefix)
 	rootdiffv1.RegisterReplicaServer(registrar, &replicaService{node: n})
 	rootdiffv1.RegisterPushServer(registrar, pushService{node: n})
 	peerpb.RegisterTransportServer(l.grpc, &l.transport)

@@ -11,6 +11,7 @@ import (
 
 const (
 	// A scan is encoded in chunks of about chunkBytes, of which at most pendingChunkCount wait to be written.
+	// A larger chunk, which ends with a large value, counts as several.
 	chunkBytes        = 256 << 10
 	pendingChunkCount = 4
 	// A batch is encoded in up to parallelPartCount parts of at least minPartChangeCount changes.
@@ -27,14 +28,19 @@ func estimateBytes(payloadBytes, itemCount int) int {
 	return payloadBytes + payloadBytes/3 + itemCount*itemOverheadBytes + pageOverheadBytes
 }
 
-// GrowForChanges returns buffer with room for an encoding of changes. It may move the content to a buffer for
-// rpc.RecycleBuffer.
-func GrowForChanges(buffer []byte, changes []client.Change) []byte {
+// EstimateChanges returns a size that usually holds the encoding of changes.
+func EstimateChanges(changes []client.Change) int {
 	payloadBytes := 0
 	for index := range changes {
 		payloadBytes += len(changes[index].Key) + len(changes[index].Value) + len(changes[index].OldValue)
 	}
-	byteCount := len(buffer) + estimateBytes(payloadBytes, len(changes))
+	return estimateBytes(payloadBytes, len(changes))
+}
+
+// GrowForChanges returns buffer with room for an encoding of changes. It may move the content to a buffer for
+// rpc.RecycleBuffer.
+func GrowForChanges(buffer []byte, changes []client.Change) []byte {
+	byteCount := len(buffer) + EstimateChanges(changes)
 	if byteCount <= cap(buffer) {
 		return buffer
 	}
@@ -82,18 +88,25 @@ type RecordEncoder struct {
 	Write func(chunk []byte) error
 }
 
+type pendingChunk struct {
+	encoded    chan []byte
+	chunkCount int
+}
+
 // WriteRecords encodes and writes records, which must stay valid after their iteration. If they end with an
 // error, it writes those before it first.
 func (e RecordEncoder) WriteRecords(records iter.Seq2[client.Record, error]) (recordCount uint64, err error) {
 	var (
-		pending      []chan []byte
+		pending      []pendingChunk
+		pendingCount int
 		fields       [][]byte // Alternating keys and values.
 		payloadBytes int
 		readErr      error
 	)
 	writePending := func(remainingCount int) error {
-		for ; len(pending) > remainingCount; pending = pending[1:] {
-			if err := e.Write(<-pending[0]); err != nil {
+		for ; pendingCount > remainingCount; pending = pending[1:] {
+			pendingCount -= pending[0].chunkCount
+			if err := e.Write(<-pending[0].encoded); err != nil {
 				return err
 			}
 		}
@@ -111,7 +124,9 @@ func (e RecordEncoder) WriteRecords(records iter.Seq2[client.Record, error]) (re
 		}
 		encoded := make(chan []byte, 1)
 		go func(fields [][]byte, payloadBytes int) { encoded <- e.encodeChunk(fields, payloadBytes) }(fields, payloadBytes)
-		pending, fields, payloadBytes = append(pending, encoded), make([][]byte, 0, len(fields)*9/8), 0
+		chunk := pendingChunk{encoded, max(payloadBytes/chunkBytes, 1)}
+		pendingCount += chunk.chunkCount
+		pending, fields, payloadBytes = append(pending, chunk), make([][]byte, 0, len(fields)*9/8), 0
 		if err := writePending(pendingChunkCount); err != nil {
 			return recordCount, err
 		}

@@ -49,6 +49,14 @@ func NormalizePrefixes(prefixes [][]byte) [][]byte {
 	return disjoint
 }
 
+// SumPrefixBytes returns the size of all prefixes of filter.
+func SumPrefixBytes(filter [][]byte) (byteCount int) {
+	for _, prefix := range filter {
+		byteCount += len(prefix)
+	}
+	return byteCount
+}
+
 // MatchesKey reports whether key passes filter. An empty filter matches every key.
 func MatchesKey(filter [][]byte, key []byte) bool {
 	return len(filter) == 0 || slices.ContainsFunc(filter, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })

@@ -6,6 +6,8 @@ import "context"
 type PageQuota interface {
 	// RequestPage reserves byteCount bytes. If it returns false, wake gets a signal once a repeat succeeds.
 	RequestPage(isLive bool, byteCount int, wake chan struct{}) bool
+	// GetChargeBytes returns what a page with these packed changes counts as.
+	GetChargeBytes(changes []byte) int
 	// GrowPage reserves byteCount more bytes for a page that has arrived. If it returns false, the page
 	// must be discarded.
 	GrowPage(byteCount int) bool

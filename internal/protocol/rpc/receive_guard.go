@@ -42,41 +42,45 @@ func GuardReceives(stream grpc.ServerStream, guard ReceiveGuard) (grpc.ServerStr
 
 // ReceiveRequest reads the only request of the call with context ctx, and reports to guard. It refuses one above
 // maxBytes before its payload is read. It waits for the end of the client's stream, so gRPC buffers nothing afterwards.
-func ReceiveRequest(ctx context.Context, guard ReceiveGuard, maxBytes int, request any) error {
+// It returns the size of the request after decompression.
+func ReceiveRequest(ctx context.Context, guard ReceiveGuard, maxBytes int, request any) (heldBytes int, _ error) {
 	stream, err := newGuardedStream(ctx, guard, maxBytes)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	err = stream.RecvMsg(request)
+	heldBytes, err = stream.receiveMessage(request)
 	if errors.Is(err, io.EOF) {
-		return status.Error(codes.Internal, "the call has no request message, expected 1")
+		return 0, status.Error(codes.Internal, "the call has no request message, expected 1")
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	byteCount := int(binary.BigEndian.Uint32(stream.header[1:]))
-	err = guard.BeginReceive(byteCount)
+	err = guard.BeginReceive(heldBytes)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	defer guard.EndReceive(byteCount)
+	defer guard.EndReceive(heldBytes)
 	err = stream.transport.ReadMessageHeader(stream.header[:])
 	if err == nil {
-		return status.Error(codes.Internal, "the call has several request messages, expected 1")
+		return 0, status.Error(codes.Internal, "the call has several request messages, expected 1")
 	}
 	if errors.Is(err, io.EOF) {
-		return nil
+		return heldBytes, nil
 	}
-	return err
+	return 0, err
 }
 
 func newGuardedStream(ctx context.Context, guard ReceiveGuard, maxBytes int) (*guardedStream, error) {
 	actual := grpc.ServerTransportStreamFromContext(ctx)
 	transport, isReadable := actual.(transportStream)
 	if !isReadable {
-		return nil, status.Errorf(codes.Internal, "gRPC's transport stream %T does not implement rpc.transportStream", actual)
+		return nil, newTransportStreamError(actual)
 	}
 	return &guardedStream{transport: transport, guard: guard, maxBytes: int64(maxBytes)}, nil
+}
+
+func newTransportStreamError(actual grpc.ServerTransportStream) error {
+	return status.Errorf(codes.Internal, "gRPC's transport stream %T does not implement rpc.transportStream", actual)
 }
 
 type guardedStream struct {
@@ -89,26 +93,34 @@ type guardedStream struct {
 }
 
 func (s *guardedStream) RecvMsg(message any) error {
+	_, err := s.receiveMessage(message)
+	return err
+}
+
+// receiveMessage returns the size of the encoding, which the decoded message refers to.
+func (s *guardedStream) receiveMessage(message any) (encodedBytes int, _ error) {
 	payload, err := s.readPayload()
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return status.Error(codes.Internal, err.Error())
+		return 0, status.Error(codes.Internal, err.Error())
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer payload.Free()
 	encoded := payload
 	if s.header[0] != 0 {
+		compressionSlots <- struct{}{}
+		defer func() { <-compressionSlots }()
 		encoded, err = s.decompressPayload(payload)
 		if err != nil {
-			return err
+			return 0, err
 		}
 	}
 	err = codec{maxNestedCount: maxNestedMessageCount}.Unmarshal(encoded, message)
 	if err != nil {
-		return status.Errorf(codes.Internal, "decode the message: %v", err)
+		return 0, status.Errorf(codes.Internal, "decode the message: %v", err)
 	}
-	return nil
+	return encoded.Len(), nil
 }
 
 func (s *guardedStream) readPayload() (mem.BufferSlice, error) {
