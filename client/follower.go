@@ -48,11 +48,9 @@ type follower struct {
 	callCount, handlerCount int
 	pushedShardCount        int
 	window                  readWindow
-	// A reload is scheduled after a handler error, and runs while no handler does.
+	// A reload is scheduled after a handler error; see follow_reload.go.
 	isReloadScheduled, isReloadDue, isReloading bool
 	loadFailureCount                            int
-	// reloadBlockerCount counts the running handler calls that began before the reload was due. Others start until those return.
-	reloadBlockerCount int
 	// isNotifying is true while OnHeartbeat or OnError runs.
 	isNotifying bool
 	errors      []error
@@ -77,9 +75,9 @@ type followedShard struct {
 	reservedBytes int
 	// isCallDone is true once call has its result.
 	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
-	// blocksReload is true while the handler call counts in reloadBlockerCount.
-	blocksReload bool
-	// isFailed is true from a handler error until the reload.
+	// handledCursors has the cursors that the consumer may have stored during the running handler call or reload.
+	handledCursors []Cursor
+	// isFailed is true from a handler error, or a reload that contradicts the handler, until the next reload.
 	isFailed                              bool
 	readFailureCount, handlerFailureCount int
 
@@ -289,11 +287,12 @@ func (f *follower) runNextJob(w *worker) bool {
 	f.requestPages()
 	hasNotified := f.sendNotifications(w)
 	switch {
-	case f.isReloading:
+	// A consumer that defers its batches may discard those of every shard at a reload, which must then run alone.
+	case f.options.DeferConfirmation && (f.isReloading || f.isReloadDue && f.handlerCount > 0):
 		return hasNotified
-	case f.isReloadDue && f.handlerCount == 0:
+	case f.isReloadDue:
 		f.reloadCursors()
-	case f.ready.isEmpty() || f.isReloadDue && f.reloadBlockerCount == 0:
+	case f.ready.isEmpty():
 		return hasNotified
 	default:
 		shard := f.ready.pop()
@@ -375,8 +374,8 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	startedAt := getMonotonicTime()
 	f.window.recordPage(startedAt, len(page.Changes))
 	shard.markBehind(startedAt - time.Duration(page.FromAgeMs)*time.Millisecond)
-	shard.isHandling, shard.readFailureCount = true, 0
-	f.handlerCount++
+	f.startHandlerCall(shard)
+	shard.addHandledCursor(cursor)
 	f.enqueueShard(shard)
 	f.requestPages()
 
@@ -387,9 +386,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	}
 	f.finishHandlerCall(shard)
 	if err != nil {
-		f.dropCall(shard)
-		f.stopPushes(shard)
-		shard.isFailed = true
+		f.stopShard(shard)
 		shard.handlerFailureCount++
 		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", reader.shard), shard.handlerFailureCount)
 		return
@@ -398,7 +395,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	if page.Done {
 		shard.recordStoredDiff(target.Position, startedAt)
 	}
-	if isShortLiveDiff {
+	if isShortLiveDiff && !shard.isFailed {
 		f.startPushes(shard, call, startedAt)
 	}
 	f.enqueueShard(shard)
@@ -454,62 +451,4 @@ func (f *follower) retryRead(shard *followedShard) {
 		shard.isBackingOff = false
 		f.enqueueShard(shard)
 	})
-}
-
-// scheduleReload ends Follow if err cannot or must not be retried.
-func (f *follower) scheduleReload(err error, subject string, failureCount int) {
-	if stop, isStop := errors.AsType[stopError](err); isStop {
-		f.cancel(stop.error)
-		return
-	}
-	// A redelivered change has the same depth, so its write-back would be refused again.
-	if f.options.LoadCursors == nil || errors.Is(err, ErrWriteLoop) {
-		f.cancel(err)
-		return
-	}
-	f.errors = append(f.errors, fmt.Errorf("%s: %w", subject, err))
-	if !f.isReloadScheduled {
-		f.isReloadScheduled = true
-		f.runLater(wait.GetBackoff(failureCount, initialReloadDelay, maxReloadDelay), f.markReloadDue)
-	}
-}
-
-func (f *follower) markReloadDue() {
-	f.isReloadDue, f.reloadBlockerCount = true, f.handlerCount
-	for index := range f.shards {
-		f.shards[index].blocksReload = f.shards[index].isHandling
-	}
-}
-
-func (f *follower) finishHandlerCall(shard *followedShard) {
-	if shard.blocksReload {
-		f.reloadBlockerCount--
-	}
-	shard.isHandling, shard.blocksReload = false, false
-	f.handlerCount--
-}
-
-// reloadCursors restarts the failed shards, and those whose stored cursor is not the expected one.
-func (f *follower) reloadCursors() {
-	var (
-		cursors map[uint32]Cursor
-		err     error
-	)
-	f.isReloading = true
-	f.runUnlocked(func() { cursors, err = f.options.LoadCursors(f.ctx) })
-	f.isReloadScheduled, f.isReloadDue, f.isReloading = false, false, false
-	if err != nil {
-		f.loadFailureCount++
-		f.scheduleReload(err, "load cursors", f.loadFailureCount)
-		return
-	}
-	f.loadFailureCount = 0
-	for index, shardID := range f.shardIDs {
-		if shard := &f.shards[index]; shard.isFailed || shard.cursor != cursors[shardID] {
-			if err := f.resetShard(shard, cursors[shardID]); err != nil {
-				f.cancel(err)
-				return
-			}
-		}
-	}
 }

@@ -4,5 +4,5 @@
 - **Symptom:** A partitioned follow ended after a restore to fewer shards.
 - **Cause:** The fix of client-2 cleared shards from outdated cursors in memory.
 - **Fix:** With `LoadCursors`, only loaded cursors are used.
-- **Test:** None yet, so this bug is not finished.
+- **Test:** `TestRunningFollowLoadsItsCursorsBeforeItClearsRemovedShards`.
 - **Cost:** None known.

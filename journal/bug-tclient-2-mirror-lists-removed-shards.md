@@ -4,5 +4,5 @@
 - **Symptom:** A running mirror listed removed shards.
 - **Cause:** That of tclient-1.
 - **Fix:** That of tclient-1.
-- **Test:** None yet, so this bug is not finished.
+- **Test:** `TestRunningMirrorDropsTheShardsOfAReplacedCluster`.
 - **Cost:** None known.
