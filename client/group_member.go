@@ -132,6 +132,11 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.
 		Shards:        slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.assignedShards, m.followedShards)))),
 		StoresCursors: m.options.StoreCursors, NeedsLeases: hasAllCursors, RequestId: m.firstRequestID + uint64(m.assignmentCount), FinalReceipts: m.finalReceipts.listReceipts()}
 	heartbeat.Cursors, endedLeaseCount = m.leases.ListReceipts(hasAllCursors)
+	// Before format version 3 no lease is ever settled, so each would cause a rewind.
+	mayHaveLostShards := m.needsRestart || !time.Now().Before(m.leaseEnd) || !slices.Equal(m.assignedShards, m.followedShards)
+	if m.options.StoreCursors && mayHaveLostShards && len(m.followedShards) > 0 && m.cluster.routing.Load().formatVersion >= wire.FormatVersion3 {
+		heartbeat.OpenLeases = m.leases.ListActiveLeases()
+	}
 	for shard, cursor := range m.cursors {
 		if cursor != "" && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {
 			heartbeat.Cursors = append(heartbeat.Cursors, string(cursor))
@@ -290,20 +295,30 @@ func (m *groupMember) loadCursors(ctx context.Context) (map[uint32]Cursor, error
 		}
 		return cursors, nil
 	}
+	m.mutex.Lock()
+	earlierCursors := maps.Clone(m.cursors)
+	m.mutex.Unlock()
 	cursors, err := m.options.LoadCursors(ctx)
 	if err != nil {
 		return nil, err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	loaded := map[uint32]Cursor{}
 	for _, shard := range m.followedShards {
 		// With deferred confirmation the stored cursor of a kept shard trails the batches that were passed on.
-		if !m.options.DeferConfirmation || m.hasFailedBatch || m.cursors[shard] == "" {
+		if m.options.DeferConfirmation && !m.hasFailedBatch && m.cursors[shard] != "" {
+			loaded[shard] = m.cursors[shard]
+			continue
+		}
+		loaded[shard] = cursors[shard]
+		// A batch that was handled during the load may be newer than it.
+		if m.cursors[shard] == earlierCursors[shard] {
 			m.cursors[shard] = cursors[shard]
 		}
 	}
 	m.hasFailedBatch = false
-	return maps.Clone(m.cursors), nil
+	return loaded, nil
 }
 
 // validateGroup refuses invalid names, and options that contradict the presence or absence of a group.

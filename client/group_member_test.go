@@ -11,7 +11,9 @@ import (
 )
 
 func TestRenewalOfExpiredLeaseRestartsFollower(t *testing.T) {
-	member := newGroupMember(nil, &FollowOptions{Group: "billing", StoreCursors: true}, nil)
+	owner := new(cluster)
+	owner.routing.Store(new(routingTable))
+	member := newGroupMember(owner, &FollowOptions{Group: "billing", StoreCursors: true}, nil)
 	renewLease := func(age time.Duration) {
 		heartbeat, endedLeaseCount := member.buildHeartbeat(true)
 		member.adoptAssignment(heartbeat, endedLeaseCount, &rootdiffv1.GroupAssignment{Shards: []uint32{0}, Leases: []*rootdiffv1.ShardLease{{Id: 1}}}, time.Now().Add(-age))

@@ -3,10 +3,12 @@
 - **Found by:** A developer of the project (a model), from the design; an independent tester (a model) reproduced it.
 - **Symptom:** The shared copy kept an older value than the store.
 - **Cause:** Only the member's own receipt caused the repair.
-- **Fix:** A node knows which batches it has sent. When a gRPC or HTTP stream ends, it reports the unconfirmed ones, and the coordinator rewinds. That fixes the reported
-  case. It stays open for a Go member, for a batch that is applied after its stream has ended or half of the retention has passed, and if the node cannot reach the
-  coordinator then. The coordinator now lists the leases that never reported, but it receives the same messages from a member that died at the takeover and from one that
-  wakes at any later time, applies its batch and dies. Whenever it makes its last rewind, the batch can follow it. Only rewinding for ever would cover that, after every
-  crash, against the promise that a crash repeats 2 s. That was rejected by this argument and not built.
-- **Test:** `TestUnconfirmedLateBatchOfStreamIsRepaired/disconnect`; expected failure: `TestLateBatchOfMemberThatDiesSilentlyIsRepaired`.
-- **Cost:** A stream that ends without confirming a batch of a moved shard repeats that shard's changes since the move.
+- **Fix:** When a gRPC or HTTP stream ends, its node reports the unconfirmed batches, and the coordinator rewinds. A member or node that has lost a shard also names the unsettled
+  lease in each heartbeat. If those heartbeats stop for 2 s before the lease is settled, the coordinator rewinds too. That covers a Go member that returns and dies inside or just
+  after its handler, and a node that dies with its member's batch outstanding.
+- **Open:** A member that applies the batch and dies without one heartbeat arriving, because it is quicker than that or stays cut off. The coordinator knows that the lease never
+  reported, but receives exactly the same messages from a member that died at the takeover. Any schedule of rewinds for such leases either ends, and the batch can follow its last
+  rewind, or repeats events for ever after every crash, against the promise that a crash repeats 2 s. Only a condition in the consumer's database can refuse the batch.
+- **Tests:** `TestUnconfirmedLateBatchOfStreamIsRepaired/disconnect`, `TestLateBatchOfMemberThatReturnsAndDiesIsRepaired`, `TestLateBatchOfGoMemberThatDiesAfterItsReturnIsRepaired`;
+  expected failure: `TestLateBatchOfMemberThatDiesSilentlyIsRepaired`.
+- **Cost:** Such a rewind repeats the shard's changes since the takeover, also if the member had applied nothing. It needs format version 3.

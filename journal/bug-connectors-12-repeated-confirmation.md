@@ -5,4 +5,6 @@
 - **Cause:** A shard remembered only its last 16 leases, and took any other receipt for a late batch.
 - **Fix:** Members report each lease's final batch count. A shard lists the unsettled leases only, so it recognizes any number of settled ones. A receipt that keeps being
   repeated is evicted last. A first repeat after more than 16 unsettled leases still rewinds, which is the safe direction.
-- **Test:** `TestRepeatedConfirmationNeverRewinds`, `TestSettledLeaseIsRecognizedAfterAnyNumberOfHandovers`.
+- **Open:** A killed member's lease never settles, so telling its repeat from a late batch needs one batch count per crash, for ever, in replicated memory. Any bound evicts some. Ignoring
+  an evicted lease's receipt would leave a late batch unrepaired, which is worse than a repeat.
+- **Test:** `TestRepeatedConfirmationNeverRewinds`, `TestSettledLeaseIsRecognizedAfterAnyNumberOfHandovers`; expected failure: `TestFirstRepeatAfterManyCrashesDoesNotRewind`.

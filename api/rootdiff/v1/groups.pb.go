@@ -156,7 +156,10 @@ type GroupHeartbeat struct {
 	// The consumer has disconnected, and may have died between applying and confirming a batch of final_receipts.
 	IsDisconnected bool `protobuf:"varint,13,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
 	// Set between nodes: the name of the sender's credential, or empty if that has the admin right.
-	Credential    string `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
+	Credential string `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
+	// With stores_cursors: the shard and id of each lease that may have ended, and under which the member may still be applying a batch.
+	// If it falls silent before it has settled one, the shard is rewound.
+	OpenLeases    []*ShardLease `protobuf:"bytes,15,rep,name=open_leases,json=openLeases,proto3" json:"open_leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +290,13 @@ func (x *GroupHeartbeat) GetCredential() string {
 		return x.Credential
 	}
 	return ""
+}
+
+func (x *GroupHeartbeat) GetOpenLeases() []*ShardLease {
+	if x != nil {
+		return x.OpenLeases
+	}
+	return nil
 }
 
 type GroupAssignment struct {
@@ -441,7 +451,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x18\n" +
 	"\acursors\x18\x03 \x03(\tR\acursors\x12\x16\n" +
 	"\x06member\x18\x04 \x01(\tR\x06member\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xd7\x03\n" +
+	"\x16ConfirmCursorsResponse\"\x91\x04\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -461,7 +471,9 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x0fis_disconnected\x18\r \x01(\bR\x0eisDisconnected\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x0e \x01(\tR\n" +
-	"credential\"\xb5\x01\n" +
+	"credential\x128\n" +
+	"\vopen_leases\x18\x0f \x03(\v2\x17.rootdiff.v1.ShardLeaseR\n" +
+	"openLeases\"\xb5\x01\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +
@@ -498,16 +510,17 @@ var file_api_rootdiff_v1_groups_proto_goTypes = []any{
 	(*ShardLease)(nil),             // 4: rootdiff.v1.ShardLease
 }
 var file_api_rootdiff_v1_groups_proto_depIdxs = []int32{
-	4, // 0: rootdiff.v1.GroupAssignment.leases:type_name -> rootdiff.v1.ShardLease
-	0, // 1: rootdiff.v1.Groups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
-	2, // 2: rootdiff.v1.Groups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
-	1, // 3: rootdiff.v1.Groups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
-	3, // 4: rootdiff.v1.Groups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: rootdiff.v1.GroupHeartbeat.open_leases:type_name -> rootdiff.v1.ShardLease
+	4, // 1: rootdiff.v1.GroupAssignment.leases:type_name -> rootdiff.v1.ShardLease
+	0, // 2: rootdiff.v1.Groups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
+	2, // 3: rootdiff.v1.Groups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
+	1, // 4: rootdiff.v1.Groups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
+	3, // 5: rootdiff.v1.Groups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_groups_proto_init() }

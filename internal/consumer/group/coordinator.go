@@ -49,6 +49,8 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 	for index, heartbeat := range heartbeats {
 		groups[index], results[index].Err = c.recordHeartbeat(heartbeat, shardCount, now)
 	}
+	// A rewind that may be needless must not lead to a root that expires before it is read.
+	oldestRewind := now.Add(-c.Retention / 2)
 	isPlanned := map[*group]bool{}
 	for index, heartbeat := range heartbeats {
 		g := groups[index]
@@ -59,12 +61,12 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 		if !isPlanned[g] && g.renewedAt.Equal(now) {
 			isPlanned[g] = true
 			g.planTargets(now)
+			g.rewindSilentLeases(now, oldestRewind)
 		}
 		assignment := &rootdiffv1.GroupAssignment{NextHeartbeatMs: g.getNextHeartbeatMs(now)}
 		for _, text := range heartbeat.FinalReceipts {
 			receipt, _ := wire.ParseReceipt(text) // ValidateHeartbeat has parsed it.
-			// A rewind that may be needless must not lead to a root that expires before it is read.
-			if g.recordFinalReceipt(receipt, heartbeat.IsDisconnected, now.Add(-c.Retention/2)) {
+			if g.recordFinalReceipt(receipt, heartbeat.IsDisconnected, oldestRewind) {
 				assignment.ConfirmedReceipts = append(assignment.ConfirmedReceipts, text)
 			}
 		}
@@ -86,6 +88,7 @@ func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shar
 	}
 	leaseStart := g.getLeaseStart(heartbeat, now)
 	g.contactAt = now
+	g.recordOpenLeases(heartbeat, now)
 	for _, cursor := range heartbeat.Cursors {
 		if wire.IsReceipt(cursor) {
 			receipt, _ := wire.ParseReceipt(cursor) // ValidateHeartbeat has parsed it.

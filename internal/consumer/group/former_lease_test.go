@@ -2,7 +2,6 @@ package group
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // leaseHarness is a group with stored cursors and one shard.
@@ -91,24 +89,4 @@ func TestRecordSizeDoesNotDependOnPrefixes(t *testing.T) {
 	h.confirmReceipt(wire.Receipt{LeaseID: h.startMember().Id, BatchCount: 1, Cursor: wideCursor}.String())
 	require.Equal(t, buildCursor(3), h.startMember().Cursor)
 	require.Less(t, proto.Size(h.saved), 1000)
-}
-
-func TestLateBatchOfMemberThatDiesSilentlyIsRepaired(t *testing.T) {
-	m := &copyModel{T: t, now: time.Unix(1e9, 0), roots: make([]modelContents, 1)}
-	paused := &modelMember{id: "paused", requestID: 1}
-	m.coordinator, m.members = NewCoordinator(nil, m.now), []*modelMember{paused}
-	m.settle()
-	m.roots = append(m.roots, modelContents{1})
-	m.readBatch(paused)
-	m.roots, m.members = append(m.roots, modelContents{2}), []*modelMember{{id: "successor", requestID: 1000}}
-	m.settle()
-	require.Equal(t, modelContents{2}, m.copied)
-
-	m.applyBatch(paused)
-	m.settle()
-	var violation error
-	if m.copied[0] != 2 {
-		violation = fmt.Errorf("expected the value 2 in the shared copy, actual %d", m.copied[0])
-	}
-	knownbug.ExpectFailure(t, "K1", violation)
 }

@@ -35,11 +35,13 @@ type group struct {
 	hasDeparture bool
 	// keepAlives has the last confirmation of each member that names itself in them, for the duration of a lease.
 	keepAlives map[string]time.Time
+	// openLeases has the last heartbeat that named each.
+	openLeases map[openLease]time.Time
 }
 
 func newGroup(shards []uint32, saved *peerpb.ConsumerRecord, quota *quota, credential string) *group {
 	g := &group{membership: newMembership(shards), progress: make([]*peerpb.GroupProgress, len(shards)), keepAlives: map[string]time.Time{},
-		unsavedIndexes: map[int]bool{}, hasSavedRecord: saved != nil, grantRequestIDs: make([]uint64, len(shards)),
+		openLeases: map[openLease]time.Time{}, unsavedIndexes: map[int]bool{}, hasSavedRecord: saved != nil, grantRequestIDs: make([]uint64, len(shards)),
 		quota: quota, credential: credential, extraBytes: sumExtraBytes(saved.GetProgress()...)}
 	copy(g.progress, saved.GetProgress())
 	for index, progress := range g.progress {

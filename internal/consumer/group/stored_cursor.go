@@ -29,7 +29,7 @@ import (
 //     repeats a confirmation, so that is replicated before its answer.
 //
 // None of this depends on a clock. What remains is a member that applies a batch late and never confirms it. A proxy reports
-// such batches when its consumer disconnects; see recordFinalReceipt.
+// such batches when its consumer disconnects (see recordFinalReceipt), and open_lease.go covers a member that returns before it dies.
 
 // grantLease returns the lease of a shard that heartbeat's member owns, or nil if the member does not need it.
 func (g *group) grantLease(heartbeat *rootdiffv1.GroupHeartbeat, index int, now time.Time) *rootdiffv1.ShardLease {

@@ -32,6 +32,14 @@ func (t *LeaseTable) ListReceipts(includesActive bool) (receipts []string, ended
 	return receipts, len(t.ended)
 }
 
+// ListActiveLeases returns the shard and ID of each lease that the member reads with.
+func (t *LeaseTable) ListActiveLeases() (leases []*rootdiffv1.ShardLease) {
+	for shard, receipt := range t.active {
+		leases = append(leases, &rootdiffv1.ShardLease{Shard: shard, Id: receipt.LeaseID})
+	}
+	return leases
+}
+
 // AdoptLeases takes the answer to a heartbeat that had endedCount from ListReceipts. It reports whether a shard that the
 // member reads has a new lease or was rewound, so that the member must stop and call ActivateLeases.
 func (t *LeaseTable) AdoptLeases(leases []*rootdiffv1.ShardLease, endedCount int) (needsRestart bool) {

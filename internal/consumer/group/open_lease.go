@@ -1,0 +1,53 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// A member that has lost a shard names the unsettled lease in its heartbeats. That proves that it has outlived the takeover, so
+// the successor's first diff does not cover its batches. If it then falls silent, it may have died between a batch and its report.
+
+// openLease identifies a former lease of the shard at index.
+type openLease struct {
+	index int
+	id    uint64
+}
+
+// recordOpenLeases notes that the sender of heartbeat may still apply batches of the former leases that it names.
+func (g *group) recordOpenLeases(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) {
+	recordLease := func(shard uint32, id uint64) {
+		index, found := slices.BinarySearch(g.shards, shard)
+		switch {
+		case !found:
+		case heartbeat.IsDisconnected:
+			delete(g.openLeases, openLease{index, id}) // recordFinalReceipt rewinds.
+		case copyFormerLease(g.progress[index], id).EndedUnixMs != 0:
+			g.openLeases[openLease{index, id}] = now
+		}
+	}
+	for _, lease := range heartbeat.OpenLeases {
+		recordLease(lease.Shard, lease.Id)
+	}
+	for _, text := range heartbeat.FinalReceipts {
+		receipt, _ := wire.ParseReceipt(text) // ValidateHeartbeat has parsed it.
+		recordLease(receipt.Shard, receipt.LeaseID)
+	}
+}
+
+// rewindSilentLeases repairs the unsettled leases that no heartbeat names any more, unless they ended before oldestRewind.
+func (g *group) rewindSilentLeases(now, oldestRewind time.Time) {
+	for lease, namedAt := range g.openLeases {
+		if now.Sub(namedAt) < wire.GroupLeaseDuration || now.Before(g.waitUntil) {
+			continue
+		}
+		delete(g.openLeases, lease)
+		former := copyFormerLease(g.progress[lease.index], lease.id)
+		if !isSettled(former) && former.EndedUnixMs > max(oldestRewind.UnixMilli(), 0) {
+			g.rewindCursor(lease.index, former.SafeCursor)
+		}
+	}
+}
