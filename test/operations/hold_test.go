@@ -91,8 +91,13 @@ func TestHeldCursorsOutliveRetentionRestartsAndRebuilds(t *testing.T) {
 		data.addVersion(1000)
 	}
 	data.waitForExpiry(unheldVersion)
+	// A hold does not postpone that. The limit is that of roots_expire: the retention, its margin and 3 s.
 	expiredVersion := data.versions[len(data.versions)-1]
-	data.waitForExpiry(expiredVersion)
+	data.addVersion(1000)
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		data.addVersion(1000)
+	}
+	require.Empty(t, data.dropExpiredRoots(expiredVersion).roots, "roots of held shards outlived the retention")
 	data.versions = []archiveVersion{searchVersion, billingVersion}
 	data.verifyDiffs()
 	assert.Positive(t, c.sumMetric("rootdiff_cluster_max_held_bytes"))

@@ -36,7 +36,9 @@ type programs struct{ released, current string }
 
 func buildPrograms(t *testing.T) programs {
 	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", releasedCommit+"^{commit}").Run() != nil {
-		t.Skipf("the Git history lacks the released commit %s", releasedCommit)
+		output, err := exec.CommandContext(t.Context(), "git", "rev-parse", "--is-shallow-repository").CombinedOutput()
+		require.Equal(t, "true\n", string(output), "the Git history lacks the released commit %s: %v", releasedCommit, err)
+		t.Skipf("this shallow clone lacks the released commit %s; run git fetch --unshallow", releasedCommit)
 	}
 	directory := t.TempDir()
 	built := programs{filepath.Join(directory, "released"), filepath.Join(directory, "current")}

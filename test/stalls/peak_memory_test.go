@@ -28,6 +28,9 @@ import (
 // slowClientCount clients would hold three times the node's memory limit.
 const slowClientCount = 3 * memoryLimitBytes / wire.MaxValueBytes
 
+// maxExecutableBytes bounds the resident pages of the program, which the memory limit does not count.
+const maxExecutableBytes = 64 << 20
+
 // encodeIncompleteGRPCMessage returns what a gRPC client of method has sent just before the end of a message of 1 MiB.
 func (f *fixture) encodeIncompleteGRPCMessage(t *testing.T, method string) []byte {
 	topology, err := rootdiffv1.NewReplicaClient(f.dialGRPC(t)).GetTopology(t.Context(), &rootdiffv1.GetTopologyRequest{})
@@ -64,10 +67,14 @@ func sendAndStall(ctx context.Context, t *testing.T, address string, request []b
 	return clients.Wait
 }
 
-// readUsedHeapBytes returns the heap in use, or the resident memory if that is less. goheap.AdviseHugePages
-// briefly allocates a whole memory limit without touching it, which counts only in the first.
-func (f *fixture) readUsedHeapBytes(t *testing.T) int {
-	return min(f.readNumber(t, "/metrics", "go_memstats_heap_inuse_bytes"), f.readNumber(t, "/metrics", "process_resident_memory_bytes"))
+// readMemory returns the heap in use and the resident memory. heapBytes omits the memory limit that
+// goheap.AdviseHugePages briefly allocates and never touches.
+func (f *fixture) readMemory(t *testing.T) (heapBytes, residentBytes int) {
+	heapBytes, residentBytes = f.readNumber(t, "/metrics", "go_memstats_heap_inuse_bytes"), f.readNumber(t, "/metrics", "process_resident_memory_bytes")
+	if heapBytes > max(residentBytes, memoryLimitBytes) {
+		return heapBytes - memoryLimitBytes, residentBytes
+	}
+	return heapBytes, residentBytes
 }
 
 func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
@@ -91,7 +98,7 @@ func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 			ctx, disconnect := context.WithCancel(t.Context())
 			defer sendAndStall(ctx, t, address, request, slowClientCount)()
 			defer disconnect()
-			var peakBytes int
+			var peakBytes, peakResidentBytes int
 			for index := range 30 {
 				if index == 20 {
 					f.requireSmallDiff(t)
@@ -100,11 +107,13 @@ func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 					require.NoError(t, err)
 					disconnect()
 				}
-				peakBytes = max(peakBytes, f.readUsedHeapBytes(t))
+				heapBytes, residentBytes := f.readMemory(t)
+				peakBytes, peakResidentBytes = max(peakBytes, heapBytes), max(peakResidentBytes, residentBytes)
 				time.Sleep(100 * time.Millisecond)
 			}
-			t.Logf("the heap reached %d MiB", peakBytes>>20)
+			t.Logf("the heap reached %d MiB, and the resident memory %d MiB", peakBytes>>20, peakResidentBytes>>20)
 			require.Less(t, peakBytes, memoryLimitBytes*5/4)
+			require.Less(t, peakResidentBytes, memoryLimitBytes*5/4+maxExecutableBytes)
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
 				assert.Zero(t, f.readNumber(t, "/metrics", "rootdiff_client_memory_bytes"))
 			}, time.Minute, 50*time.Millisecond)

@@ -94,9 +94,14 @@ func TestRelayAsksLeadersWhenCollectorIsSilent(t *testing.T) {
 }
 
 func TestCutOffRelayRecoversThroughCollectorsWithinOneConnectTimeout(t *testing.T) {
-	const nodeCount, shardCount, dialTimeout = 300, 290, 400 * time.Millisecond
+	testCutOffRelayRecovery(t, 300, idleTimeout+time.Second, 2500*time.Millisecond, 2700*time.Millisecond)
+}
+
+func testCutOffRelayRecovery(t *testing.T, nodeCount uint32, interval time.Duration, outages ...time.Duration) {
+	const dialTimeout = 400 * time.Millisecond
+	shardCount := nodeCount - 10
 	runCluster(t, nodeCount, shardCount, func(t *testing.T, c *testCluster) {
-		c.topology.RelayNodeIds = []uint32{297, 298, 299, 300}
+		c.topology.RelayNodeIds = []uint32{nodeCount - 3, nodeCount - 2, nodeCount - 1, nodeCount}
 		c.dialTimeout.Store(int64(dialTimeout))
 		subscriber := c.subscribe(nodeCount)
 		setCutOff := func(isCutOff bool) {
@@ -105,11 +110,11 @@ func TestCutOffRelayRecoversThroughCollectorsWithinOneConnectTimeout(t *testing.
 			}
 		}
 		// The outages end in different phases of the retry intervals.
-		for index, outage := range []time.Duration{2500 * time.Millisecond, 2700 * time.Millisecond} {
-			time.Sleep(idleTimeout + time.Second)
+		for index, outage := range outages {
+			time.Sleep(interval)
 			setCutOff(true)
 			expected := map[uint32]uint64{}
-			for shard := range uint32(shardCount) {
+			for shard := range shardCount {
 				expected[shard] = uint64(index + 2)
 			}
 			c.publishAll(uint64(index+2), 0)

@@ -38,3 +38,23 @@ func TestDiffFromTheEndOfABulkLoadSkipsItsKeys(t *testing.T) {
 	require.Equal(t, changedKeyCount+3, total.ChangeCount)
 	require.Less(t, total.ChangeEntriesRead, 100*total.ChangeCount)
 }
+
+// TestMergedDiffWorkGrowsSlowerThanWrites changes the same 200 keys with ten times the writes. A diff reads each key
+// once per run, so its work follows the number of runs.
+func TestMergedDiffWorkGrowsSlowerThanWrites(t *testing.T) {
+	t.Parallel()
+	measure := func(segmentCount int) DiffPage {
+		w := newMergingWorkload(t, vfs.NewMem(), 5000)
+		w.keyCount = 200
+		w.writeAndMerge(3, writesPerRoot)
+		from := w.getRoot(0)
+		w.writeAndMerge(segmentCount, 1500)
+		total := w.sumPages(DiffRequest{From: &from, To: w.getRoot(0), OldValues: true})
+		require.Equal(t, w.keyCount, total.ChangeCount)
+		t.Logf("%d segments: %+v", segmentCount, total)
+		return total
+	}
+	baseline, moreWrites := measure(18), measure(180)
+	require.Less(t, moreWrites.BytesRead, baseline.BytesRead*5/2)
+	require.Less(t, moreWrites.ChangeEntriesRead, baseline.ChangeEntriesRead*6)
+}

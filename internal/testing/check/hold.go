@@ -109,10 +109,14 @@ func validateHold(m *model, verdict *Verdict) {
 		return
 	}
 	var oldestAge time.Duration
+	expiredTargetCount := 0
 	heldDiffs := slices.DeleteFunc(slices.Clone(m.Diffs), func(diff *Diff) bool { return !diff.IsHeld })
 	for index, diff := range heldDiffs {
 		age := diff.Call - m.Hold.StoppedAt
 		isRefusalValid := diff.hasExpiredTarget(m.Retention) && isRepeatedToLaterTarget(diff, heldDiffs[index+1:])
+		if isRefusalValid {
+			expiredTargetCount++
+		}
 		if diff.IsRefused && !isRefusalValid {
 			verdict.addViolation("%s was refused %s after its held consumer stopped: %s", diff, age, diff.Error)
 		} else if len(diff.Targets) > 0 {
@@ -126,7 +130,8 @@ func validateHold(m *model, verdict *Verdict) {
 			}
 		}
 	}
-	verdict.Summary = fmt.Sprintf("%d diffs from held roots past the retention of %s, up to %.1f s old", verdict.CheckedCount, m.Retention, oldestAge.Seconds())
+	verdict.Summary = fmt.Sprintf("%d diffs from held roots past the retention of %s, up to %.1f s old; %d refused after their target expired",
+		verdict.CheckedCount, m.Retention, oldestAge.Seconds(), expiredTargetCount)
 }
 
 // isRepeatedToLaterTarget reports whether refused was repeated at once, and its source was then served with a later
