@@ -5,7 +5,9 @@ import "github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 var _ multiraft.MaintainedMachine = (*Replica)(nil)
 
 // NeedsMaintenance implements multiraft.MaintainedMachine.
-func (r *Replica) NeedsMaintenance() bool { return r.store.HasPendingCheckpoint() }
+func (r *Replica) NeedsMaintenance() bool {
+	return r.store.HasPendingCheckpoint() || r.store.HasExcessReplayWork()
+}
 
 // RunMaintenanceStep implements multiraft.MaintainedMachine. With unpublished writes, the next publish takes the step.
 func (r *Replica) RunMaintenanceStep() error {

@@ -83,8 +83,11 @@ type Environment struct {
 	stop                                                              chan struct{}
 	maintenance                                                       sync.WaitGroup
 
-	storeCount, treeBytes, unflushedBytes        atomic.Int64
-	cacheHits, cacheMisses, bytesWritten         atomic.Uint64
+	storeCount, treeBytes, unflushedBytes atomic.Int64
+	cacheHits, cacheMisses, bytesWritten  atomic.Uint64
+	// replayWork is the sum of the stores' own.
+	replayWork atomic.Int64
+
 	flushCount, checkpointCount, compactionCount atomic.Uint64
 	mergeCount                                   atomic.Uint64
 	reservedDiskBytes                            atomic.Int64 // for the outputs of running merges

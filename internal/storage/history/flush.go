@@ -73,6 +73,7 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 		s.updatePendingCheckpoint()
 	}
 	s.environment.unflushedBytes.Add(sealed.getMemoryBytes() - s.active.getMemoryBytes())
+	s.clearReplayWork()
 	s.startMemtable(sealed.boundary)
 	s.updateView(func(next *view) { next.sealed, next.active = append(slices.Clip(next.sealed), &sealed), s.active })
 	s.reportTreeBytes()

@@ -13,6 +13,10 @@ type policy struct {
 	maxMemtableRoots int
 	maxMemtableAgeMs uint64
 
+	// While the stores' replay work exceeds maxReplayWork, those above their share flush memtables of minReplayWorkAge.
+	maxReplayWork    int64
+	minReplayWorkAge time.Duration
+
 	// A flush is a checkpoint when the segments since the last one reach one of these limits, which
 	// bound the edges of a diff and the work of a restart, or are checkpointRatio times as large as
 	// the dirty nodes. The number of segments is scaled by the same random factor.
@@ -75,6 +79,8 @@ var defaultPolicy = policy{
 	maxMemtableBytes:        24 << 20,
 	maxMemtableRoots:        failpoint.SelectLimit(8192, 24),
 	maxMemtableAgeMs:        600_000,
+	maxReplayWork:           1 << 19,
+	minReplayWorkAge:        6 * time.Second,
 	maxIntervalChanges:      1 << 20,
 	maxIntervalSegments:     failpoint.SelectLimit(24, 4),
 	checkpointRatio:         failpoint.SelectLimit[uint64](8, 1000),
@@ -134,6 +140,7 @@ func (s *Store) ShouldFlush() bool {
 		float64(len(active.sets)) >= s.flushJitter*float64(limits.maxMemtableRoots) ||
 		ageMs >= s.flushJitter*float64(limits.maxMemtableAgeMs) ||
 		ageMs >= s.flushJitter*float64(limits.minMemtableAgeMs) && s.hasManyChangesPerKey() ||
+		s.HasExcessReplayWork() ||
 		unflushed.isExceeded() && memoryBytes >= 2*s.flushJitter*float64(unflushed.shareBytes)
 }
 

@@ -67,6 +67,7 @@ func (s *Store) publishRoot(previous wire.Root, position wire.Position, clockMs 
 	active.Root, active.ClockMs = wire.Root{Position: position, Hash: s.tree.Root()}, supersededMs
 	s.updateView(func(next *view) { next.active = *active })
 
+	s.addReplayWork(len(s.staging.edits))
 	minimumDepth = s.staging.minimumDepth
 	s.releaseStaging()
 	return active.Root, minimumDepth, nil

@@ -27,6 +27,9 @@ type Store struct {
 	mergeBacklogBytes atomic.Int64 // as of the last maintenance interval
 
 	hasPendingCheckpoint atomic.Bool
+	// replayWork is that of the active memtable, whose first publish was at replayWorkStartedAt.
+	replayWork          atomic.Int64
+	replayWorkStartedAt atomic.Pointer[time.Time]
 
 	listOwnerScrubTasks atomic.Pointer[func() []ScrubTask]
 
@@ -126,6 +129,7 @@ func (s *Store) Close() error {
 	s.mutex.Unlock()
 
 	last := s.view.Load()
+	s.clearReplayWork()
 	s.environment.unflushedBytes.Add(-s.active.getMemoryBytes())
 	for _, table := range last.sealed {
 		if table.Number > last.getDurableNumber() {
