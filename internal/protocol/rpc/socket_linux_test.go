@@ -76,6 +76,7 @@ func installResolver(ipAddresses ...[4]byte) {
 		if size, err := server.Read(query); err != nil || message.Unpack(query[lengthBytes:size]) != nil {
 			return
 		}
+		holdAnswer(message.Questions[0].Name.String())
 		message.Response, message.Authoritative = true, true
 		if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
 			for _, ipAddress := range ipAddresses {
