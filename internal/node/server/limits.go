@@ -4,15 +4,21 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
 
 // The limits of each listener. docs/api.md states them.
@@ -44,16 +50,44 @@ func getDescriptorShare(maxCount, eighths int) int {
 	return int(min(uint64(maxCount), limit.Cur/8*uint64(eighths)))
 }
 
-// limitConnections reports its refusals to monitor, which may be nil.
-func limitConnections(listener net.Listener, descriptorEighths int, monitor *health.Monitor, logger *slog.Logger) *rpc.LimitedListener {
-	maxCount := getDescriptorShare(maxConnectionCount, descriptorEighths)
+// limitConnections reports its refusals to monitor, which may be nil. A port that isShared with other nodes accepts an eighth more.
+func limitConnections(listener net.Listener, descriptorEighths int, isShared bool, monitor *health.Monitor, logger *slog.Logger) *rpc.LimitedListener {
+	maxCount, spareCount := getDescriptorShare(maxConnectionCount, descriptorEighths), 0
+	if isShared {
+		spareCount = maxCount / 8
+	}
 	warning := rate.Sometimes{Interval: time.Minute}
-	return rpc.LimitConnections(listener, maxCount, func() {
+	return rpc.LimitIdentifiedConnections(listener, maxCount, spareCount, func() {
 		monitor.Observe(health.Connections, health.Period)
 		warning.Do(func() {
 			logger.Warn("refusing connections above the limit", "address", listener.Addr(), "limit", maxCount)
 		})
 	})
+}
+
+// nodeUserAgent marks a node's connections where no certificate does.
+const nodeUserAgent = "rootdiff-node"
+
+// newConnectionHandle identifies the connection of each authenticated call to listener. A health check needs no credential.
+func newConnectionHandle(listener *rpc.LimitedListener) tap.ServerInHandle {
+	return func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		sender, _ := peer.FromContext(ctx)
+		isNode := isNodeCall(sender, call)
+		if !isNode && strings.HasPrefix(call.FullMethodName, auth.HealthMethodPrefix) || listener.IdentifyConnection(sender.Addr, isNode) {
+			return ctx, nil
+		}
+		return ctx, apierror.New(apierror.Unavailable, "this node has reached its limit of connections")
+	}
+}
+
+func isNodeCall(sender *peer.Peer, call *tap.Info) bool {
+	encrypted, isEncrypted := sender.AuthInfo.(credentials.TLSInfo)
+	if isEncrypted {
+		chains := encrypted.State.VerifiedChains
+		return len(chains) > 0 && certificate.HasRole(chains[0][0], certificate.RoleNode)
+	}
+	agents := call.Header["user-agent"]
+	return strings.HasPrefix(call.FullMethodName, auth.PeerMethodPrefix) || len(agents) > 0 && strings.HasPrefix(agents[0], nodeUserAgent+" ")
 }
 
 // getClientBudgetBytes returns the limit of what the node holds for its clients. Most of a large limit belongs to the trees.

@@ -67,7 +67,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	if err != nil {
 		return nil, err
 	}
-	limitedGRPC, limitedHTTP := limitConnections(grpcListener, 5, n.health, n.logger), limitConnections(httpListener, 2, nil, n.logger)
+	limitedGRPC, limitedHTTP := limitConnections(grpcListener, 5, true, n.health, n.logger), limitConnections(httpListener, 2, false, nil, n.logger)
 	grpcListener, httpListener = limitedGRPC, limitedHTTP
 	findConnection := func(local, remote net.Addr) net.Conn {
 		return cmp.Or(limitedGRPC.FindConnection(local, remote), limitedHTTP.FindConnection(local, remote))
@@ -82,7 +82,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)
 	trackStreams := grpc.ChainStreamInterceptor(n.budget.NewResponseInterceptor(auth.PeerMethodPrefix), n.budget.NewStreamUploadInterceptor(auth.PeerMethodPrefix))
 	// trackStreams replaces SendMsg and RecvMsg, so the authenticator must wrap its stream to check for a revoked token.
-	options := slices.Concat(rpc.NewServerOptions(), []grpc.ServerOption{trackStreams}, n.newLimitOptions(), authenticator.NewServerOptions(reserveUpload), n.newStartupInterceptors())
+	options := slices.Concat(rpc.NewServerOptions(), []grpc.ServerOption{trackStreams}, n.newLimitOptions(), authenticator.NewServerOptions(newConnectionHandle(limitedGRPC), reserveUpload), n.newStartupInterceptors())
 	if n.certificates != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
 		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())

@@ -160,7 +160,7 @@ func (n *node) getPath(name string) string { return filepath.Join(n.config.DataD
 
 func (n *node) start(ctx context.Context) (err error) {
 	config := &n.config
-	n.dialOptions = []grpc.DialOption{rpc.WithDialer(rpc.NewDialer(config.SourceAddress)), rpc.WithDialLimiter(&n.dialLimiter)}
+	n.dialOptions = []grpc.DialOption{rpc.WithDialer(rpc.NewDialer(config.SourceAddress)), rpc.WithDialLimiter(&n.dialLimiter), grpc.WithUserAgent(nodeUserAgent)}
 	if !config.TLS.IsEmpty() {
 		n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost())
 		if err != nil {

@@ -1,7 +1,7 @@
 package rpc
 
 import (
-	"maps"
+	"container/list"
 	"net"
 	"sync"
 	"syscall"
@@ -18,21 +18,37 @@ func IsClosed(connection net.Conn) bool {
 // LimitConnections returns a TCP listener that calls onRefusal and closes a new connection while
 // maxCount others are open.
 func LimitConnections(listener net.Listener, maxCount int, onRefusal func()) *LimitedListener {
-	return &LimitedListener{Listener: listener, maxCount: maxCount, onRefusal: onRefusal, connections: map[addressPair]net.Conn{}}
+	return LimitIdentifiedConnections(listener, maxCount, 0, onRefusal)
+}
+
+// LimitIdentifiedConnections is LimitConnections for a port that nodes share with clients. Nothing tells them apart when
+// they connect, so it accepts spareCount more connections, and IdentifyConnection applies maxCount to clients. When those
+// are used up too, a new connection replaces the oldest one that is not identified.
+func LimitIdentifiedConnections(listener net.Listener, maxCount, spareCount int, onRefusal func()) *LimitedListener {
+	return &LimitedListener{Listener: listener, maxCount: maxCount, spareCount: spareCount, onRefusal: onRefusal,
+		connections: map[addressPair]net.Conn{}, unidentified: map[net.Addr]*list.Element{}}
 }
 
 type addressPair struct{ local, remote string }
 
+func getAddressPair(connection net.Conn) addressPair {
+	return addressPair{connection.LocalAddr().String(), connection.RemoteAddr().String()}
+}
+
 // LimitedListener is the listener of LimitConnections.
 type LimitedListener struct {
 	net.Listener
-	maxCount  int
-	onRefusal func()
+	maxCount, spareCount int
+	onRefusal            func()
 
 	mutex sync.Mutex // Guards the fields below.
 	// connections holds every open connection. Closed ones are removed when its length reaches pruneCount.
 	connections map[addressPair]net.Conn
 	pruneCount  int
+	// unidentifiedQueue has those of connections that await IdentifyConnection, oldest first, and unidentified
+	// their elements by the identity of RemoteAddr.
+	unidentifiedQueue list.List
+	unidentified      map[net.Addr]*list.Element
 }
 
 func (l *LimitedListener) Accept() (net.Conn, error) {
@@ -41,27 +57,89 @@ func (l *LimitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.addConnection(connection) {
+		excess := l.addConnection(connection)
+		if excess == connection {
+			l.onRefusal()
+		}
+		if excess != nil {
+			_ = excess.Close()
+		}
+		if excess != connection {
 			limitRetransmissionBackoff(connection)
 			return connection, nil
 		}
-		l.onRefusal()
-		_ = connection.Close()
 	}
 }
 
-func (l *LimitedListener) addConnection(connection net.Conn) (isAdded bool) {
+// addConnection returns the connection to close, which may be connection itself, or nil.
+func (l *LimitedListener) addConnection(connection net.Conn) (excess net.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.connections) >= l.pruneCount {
-		maps.DeleteFunc(l.connections, func(_ addressPair, connection net.Conn) bool { return IsClosed(connection) })
-		l.pruneCount = min(2*len(l.connections), l.maxCount)
+		l.pruneConnections()
 	}
-	if len(l.connections) >= l.maxCount {
-		return false
+	if len(l.connections) >= l.maxCount+l.spareCount {
+		oldest := l.unidentifiedQueue.Front()
+		if oldest == nil {
+			return connection
+		}
+		excess = oldest.Value.(net.Conn)
+		l.removeConnection(excess)
 	}
-	l.connections[addressPair{connection.LocalAddr().String(), connection.RemoteAddr().String()}] = connection
-	return true
+	addresses := getAddressPair(connection)
+	closed := l.connections[addresses]
+	if closed != nil {
+		l.removeConnection(closed)
+	}
+	l.connections[addresses] = connection
+	if l.spareCount > 0 {
+		l.unidentified[connection.RemoteAddr()] = l.unidentifiedQueue.PushBack(connection)
+	}
+	return excess
+}
+
+// pruneConnections requires the mutex, as do removeConnection and takeUnidentified.
+func (l *LimitedListener) pruneConnections() {
+	for _, connection := range l.connections {
+		if IsClosed(connection) {
+			l.removeConnection(connection)
+		}
+	}
+	l.pruneCount = min(2*len(l.connections), l.maxCount+l.spareCount)
+}
+
+func (l *LimitedListener) removeConnection(connection net.Conn) {
+	l.takeUnidentified(connection.RemoteAddr())
+	delete(l.connections, getAddressPair(connection))
+}
+
+// takeUnidentified removes a connection from the queue. It returns nil if that is not there.
+func (l *LimitedListener) takeUnidentified(remote net.Addr) net.Conn {
+	element := l.unidentified[remote]
+	if element == nil {
+		return nil
+	}
+	delete(l.unidentified, remote)
+	return l.unidentifiedQueue.Remove(element).(net.Conn)
+}
+
+// IdentifyConnection records an authenticated request on the connection whose RemoteAddr returned remote. If that is a
+// client's first, and maxCount others are identified, it closes the connection and returns false.
+func (l *LimitedListener) IdentifyConnection(remote net.Addr, isNode bool) (isOpen bool) {
+	l.mutex.Lock()
+	connection := l.takeUnidentified(remote)
+	isAboveLimit := func() bool { return len(l.connections)-len(l.unidentified) > l.maxCount }
+	isOpen = connection == nil || isNode || !isAboveLimit()
+	if !isOpen {
+		l.pruneConnections()
+		isOpen = !isAboveLimit()
+	}
+	l.mutex.Unlock()
+	if !isOpen {
+		l.onRefusal()
+		_ = connection.Close()
+	}
+	return isOpen
 }
 
 // FindConnection returns the accepted connection with these addresses, which may be closed, or nil.

@@ -18,8 +18,9 @@ import (
 
 const (
 	// PeerMethodPrefix begins the names of the methods that only nodes may call.
-	PeerMethodPrefix   = "/rootdiff.peer."
-	healthMethodPrefix = "/grpc.health."
+	PeerMethodPrefix = "/rootdiff.peer."
+	// HealthMethodPrefix begins the names of the methods that need no credential.
+	HealthMethodPrefix = "/grpc.health."
 )
 
 // NewServerOptions returns interceptors that authenticate every call but health checks, and that
@@ -41,7 +42,7 @@ func getAuthorization(ctx context.Context) string {
 }
 
 func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (context.Context, context.CancelFunc, error) {
-	if strings.HasPrefix(method, healthMethodPrefix) {
+	if strings.HasPrefix(method, HealthMethodPrefix) {
 		return ctx, func() {}, nil
 	}
 	var connection *tls.ConnectionState
