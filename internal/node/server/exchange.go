@@ -113,6 +113,9 @@ func (e *exchangeHandler) submitWrite(request *rootdiffv1.ShardWrite) {
 		return
 	}
 	write.Done = complete
+	if e.principal.Rights&auth.Admin == 0 {
+		write.TokenName = e.principal.Name
+	}
 	replica.Propose(write)
 }
 

@@ -133,6 +133,7 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 		r.appliedVersion.Store(uint32(r.version))
 	}
 	r.advanceClock(header.clockMs)
+	r.sessionCount.Store(int64(len(r.sessions)))
 	r.applyRetention(header)
 
 	own, _ := entry.Context.(*proposal)

@@ -44,6 +44,8 @@ type Write struct {
 	IsWriteBack bool
 	// NeedsVersion2 is wire.TransactionReader.NeedsVersion2 of any transaction.
 	NeedsVersion2 bool
+	// TokenName, unless empty, limits the sessions of the write's sender to a share of the shard's.
+	TokenName string
 	// Done is called once, with a result or a refusal. It must not block.
 	Done func(Result, *apierror.Error)
 }
@@ -68,6 +70,7 @@ type proposer struct {
 	queue        []Write
 	proposals    []*proposal
 	pendingBytes int
+	sessionQuota sessionQuota
 
 	clock leaderClock
 	// proposedAt is the time of the last proposal, or else of the start of the term.
@@ -135,6 +138,12 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	if len(p.proposals) > 0 {
 		if delay := time.Since(p.proposals[0].proposedAt); delay > delayLimit {
 			return false, apierror.New(apierror.Overloaded, "shard %d has a write pending for %s, limit is %s", p.replica.shard, delay.Round(time.Millisecond), delayLimit)
+		}
+	}
+	if write.TokenName != "" {
+		refusal = p.sessionQuota.admitSession(write.TokenName, write.Session, int(p.replica.sessionCount.Load()), time.Now())
+		if refusal != nil {
+			return false, refusal
 		}
 	}
 	p.addPendingBytes(write.getSize())

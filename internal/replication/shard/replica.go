@@ -38,6 +38,8 @@ type Replica struct {
 	isDurableStateUnreadable atomic.Bool
 	// appliedVersion is a copy of the state's version.
 	appliedVersion atomic.Uint32
+	// sessionCount is the number of the state's sessions before its last entry.
+	sessionCount atomic.Int64
 }
 
 // GetStore returns the shard's keys and history. Callers may use its reader side only.
