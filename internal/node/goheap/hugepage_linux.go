@@ -1,6 +1,7 @@
 package goheap
 
 import (
+	"os"
 	"runtime/debug"
 	"strings"
 	"unsafe"
@@ -15,14 +16,24 @@ func AdviseHugePages(byteCount int64) {
 	runWhenHeapIsLarge(func() { adviseHeapGrowth(byteCount) })
 }
 
+// overcommitPath is a variable for tests.
+var overcommitPath = "/proc/sys/vm/overcommit_memory"
+
+// isOvercommitStrict reports whether all processes share one limit of mapped memory. No trial then proves that the next
+// mapping fits, and the reservation would count against that limit for the life of the process.
+func isOvercommitStrict() bool {
+	mode, _ := os.ReadFile(overcommitPath) // Without the file, the trial mapping decides.
+	return strings.TrimSpace(string(mode)) == "2"
+}
+
 func adviseHeapGrowth(byteCount int64) {
 	var system unix.Sysinfo_t
-	if unix.Sysinfo(&system) != nil {
+	if isOvercommitStrict() || unix.Sysinfo(&system) != nil {
 		return
 	}
 	// The kernel refuses a mapping that is larger than the machine's memory.
 	byteCount = min(byteCount, int64(system.Totalram)*int64(system.Unit)/2)
-	// With vm.overcommit_memory=2, RLIMIT_DATA or RLIMIT_AS it refuses smaller ones too, which is fatal in
+	// With RLIMIT_DATA or RLIMIT_AS it refuses smaller ones too, which is fatal in
 	// the runtime. The trial mapping is an eighth larger, for the runtime's metadata.
 	trialMapping, err := unix.Mmap(-1, 0, int(byteCount/8*9), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil || unix.Munmap(trialMapping) != nil {
