@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -30,10 +31,19 @@ var exitCodesByError = map[apierror.Code]int{
 	apierror.PermissionDenied: 8,
 }
 
-func getExitCode(err error) int {
+// certificateAlertPattern matches the TLS alerts with which a node refuses a client's certificate. gRPC reports them as unavailable.
+var certificateAlertPattern = regexp.MustCompile(`remote error: tls: [a-z ]*certificate`)
+
+// getErrorCode returns "" if err has no code.
+func getErrorCode(err error) apierror.Code {
 	code, _ := errors.AsType[apierror.Code](err)
-	return max(exitCodesByError[code], 1)
+	if code == apierror.Unavailable && certificateAlertPattern.MatchString(err.Error()) {
+		return apierror.Unauthenticated
+	}
+	return code
 }
+
+func getExitCode(err error) int { return max(exitCodesByError[getErrorCode(err)], 1) }
 
 // connectionHints holds remedies for a failed connection, whose cause gRPC reports only as text. The first match applies.
 var connectionHints = []struct{ cause, hint string }{
@@ -74,7 +84,7 @@ func printError(output io.Writer, err error, isJSON bool) {
 		// The whole chain is the message, since a wrapper may say how to resume.
 		code, message := apierror.Code("failed"), err.Error()
 		if found, ok := errors.AsType[apierror.Code](err); ok {
-			code, message = found, strings.Replace(message, string(found)+": ", "", 1)
+			code, message = getErrorCode(err), strings.Replace(message, string(found)+": ", "", 1)
 		}
 		_ = writeJSON(output, struct {
 			Code    apierror.Code `json:"code"`

@@ -54,10 +54,11 @@ type Agent struct {
 	host   atomic.Pointer[multiraft.Host] // nil before Start.
 	leader atomic.Pointer[leader]         // Set while this node leads the metadata group.
 	// leaderID is the metadata leader that answered the last Sync, or 0.
-	leaderID       atomic.Uint32
-	lastSyncedAt   atomic.Pointer[time.Time]
-	hostVersion    atomic.Uint64 // The last state version that was handed to the host.
-	isBootstrapped atomic.Bool
+	leaderID           atomic.Uint32
+	lastSyncedAt       atomic.Pointer[time.Time]
+	savedTokensVersion atomic.Uint64 // That of the tokens in the membership file, or 0 until this process has saved it.
+	hostVersion        atomic.Uint64 // The last state version that was handed to the host.
+	isBootstrapped     atomic.Bool
 	// storedFormatVersion is the format version in which this process has written both membership files, or 0.
 	storedFormatVersion atomic.Uint32
 	rates               rateTracker

@@ -30,6 +30,7 @@ func (a *Agent) runApplyLoop() {
 				saved = state
 			}
 		}
+		a.savedTokensVersion.Store(saved.GetTokens().GetVersion())
 		if a.ctx.Err() != nil {
 			if isSaveDue {
 				return

@@ -133,18 +133,19 @@ func (l *leader) awaitDistribution(ctx context.Context) (unconfirmedIDs []uint32
 	defer cancel()
 	state := l.agent.getState()
 	members := listMembers(state)
+	isUnconfirmed := func(h heartbeat) bool { return h.knownVersion < state.Version || h.report.GetHasUnsavedTokens() }
 	isPending := func(record *peerpb.NodeRecord) bool {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		h, found := l.heartbeats[record.Node.Id]
-		return !found || h.knownVersion < state.Version && !h.isDisconnected && time.Since(h.receivedAt) < livenessTimeout
+		return !found || isUnconfirmed(h) && !h.isDisconnected && time.Since(h.receivedAt) < livenessTimeout
 	}
 	for slices.ContainsFunc(members, isPending) && l.ctx.Err() == nil && wait.Sleep(ctx, 5*time.Millisecond) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, record := range members {
-		if l.heartbeats[record.Node.Id].knownVersion < state.Version {
+		if isUnconfirmed(l.heartbeats[record.Node.Id]) {
 			unconfirmedIDs = append(unconfirmedIDs, record.Node.Id)
 		}
 	}

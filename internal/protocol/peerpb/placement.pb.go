@@ -2265,8 +2265,10 @@ type NodeReport struct {
 	HealthProblem string `protobuf:"bytes,21,opt,name=health_problem,json=healthProblem,proto3" json:"health_problem,omitempty"`
 	// Those of NodeTarget.probed_node_ids that did not answer.
 	UnreachableNodeIds []uint32 `protobuf:"varint,25,rep,packed,name=unreachable_node_ids,json=unreachableNodeIds,proto3" json:"unreachable_node_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// True while a restart would lose the node's latest change of the tokens.
+	HasUnsavedTokens bool `protobuf:"varint,40,opt,name=has_unsaved_tokens,json=hasUnsavedTokens,proto3" json:"has_unsaved_tokens,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2388,6 +2390,13 @@ func (x *NodeReport) GetUnreachableNodeIds() []uint32 {
 		return x.UnreachableNodeIds
 	}
 	return nil
+}
+
+func (x *NodeReport) GetHasUnsavedTokens() bool {
+	if x != nil {
+		return x.HasUnsavedTokens
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -2762,7 +2771,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xa3\x05\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xd1\x05\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -2780,7 +2789,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v1.NodeReport.HeldBytesEntryR\theldBytes\x12%\n" +
 	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x120\n" +
-	"\x14unreachable_node_ids\x18\x19 \x03(\rR\x12unreachableNodeIds\x1a<\n" +
+	"\x14unreachable_node_ids\x18\x19 \x03(\rR\x12unreachableNodeIds\x12,\n" +
+	"\x12has_unsaved_tokens\x18( \x01(\bR\x10hasUnsavedTokens\x1a<\n" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x03\n" +
