@@ -1,7 +1,9 @@
-# K4 (open): stop witnesses need clock rates within 12%
+# K4: stop witnesses needed clock rates within 12%
 
 - **Found by:** the design of restart recovery (a model).
 - **Symptom:** in the simulation, both clocks of the only witness stand still while the node waits out the token and commits with the other peer. The node's disk is then restored, that peer dies, and the witness confirms the disk. Acknowledged writes are overwritten.
 - **Cause:** the token's expiry is the only thing that tells an unreachable witness that the node may have run.
-- **Fix:** none without giving up the expiry or the witnesses. A witness that got no message and saw no time pass has the same state as before a first start, and so has the restored disk. Without the expiry, K11's wait would never end after the loss of the witnesses; without witnesses, every planned reboot beside a dead node would stall.
-- **Test:** `TestWitnessWithStoppedClocksDoesNotConfirmARestoredDisk`, an expected failure.
+- **Fix:** the node logs the wall time of its stop, and accepts no confirmation 10 minutes later. A run that waited out the token has used up that time on the node's own clock, whatever the witnesses' clocks did.
+- **Test:** `TestWitnessWithStoppedClocksDoesNotConfirmARestoredDisk`.
+- **Cost:** if the node's wall clock jumps forward during its reboot, it waits for all voters as if it had no witnesses.
+- **Remains, with no fix:** the node's wall clock is set back together with its disk, and the witnesses' clocks stood still too. Every disk, memory and clock that is left then equals that of a first start. `TestRestoredDiskIsNotConfirmedIfItsOwnClockIsSetBackToo` expects that failure.

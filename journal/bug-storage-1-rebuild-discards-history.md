@@ -12,11 +12,12 @@
 | Place | What makes it safe |
 |---|---|
 | `multiraft.truncateLogs` | The local state machine has flushed those entries |
-| `multiraft.installSnapshot`, after a restore | The new state is durable, and the old log's applied roots were flushed first |
-| `multiraft.handleLogReset` | The leader has flushed past the whole log. Its files are not verified |
+| `multiraft.installSnapshot`, after a restore | The new state is durable. The old log's applied roots were flushed first or, in a rebuild, have just been read from the peers |
+| `multiraft.handleLogReset` | Only before format version 3. The leader has flushed past the whole log, but its files are not verified |
 | Raft's overwriting of a log's tail | Those entries were never committed |
 | `raftlog.releaseFiles` | The file has no live entry, and the records that say so are durable |
-| `replica.remove` and `Manager.Destroy`, after a move | Every desired node has all history, and a new one verified it while writing it. Or the replica is a learner of this term, filled from the voters |
+| `replica.remove` and `Manager.Destroy`, after a move | Every desired node has all history, and a new one verified it while writing it. Every other removal retires the files, unless they have diverged |
+| `releaseFormerShard` | A member that has reached the retired stores' last roots has just verified every file |
 | `Manager.Retire` | It deletes only unfinished replacements |
 | `Manager.installSnapshot` | The replacement has all history: verified copies, replayed roots, or links to the same files. Otherwise the old store is retired |
 | `releaseRetiredStoresIfComplete` | The live store is newer, complete, current and without known damage |
@@ -26,9 +27,14 @@
 | Expiry | The horizon and the holds are replicated |
 | `quarantineData` | It only renames |
 
+## Gaps of the first fix
+
+- **A rebuild dropped the entries since the last flush.** It now first reads those change sets from the peers, and otherwise fails, so that the replica repairs itself and applies its log. A damaged replica behind the leader's log gets such a snapshot too, and no longer a reset of its log. Tests: `TestRebuildKeepsTheLastReadableCopyOfAnUnflushedValue`, `TestDamagedReplicaBehindTheLeadersLogKeepsItsUnflushedEntries`.
+- **A cancelled move deleted its target, and a move before format version 3 a source that was down or damaged.** Such a node now retires its files, announces them to the members, and deletes them after one has verified its own. That also frees retired files that used to stay for good. Tests: `TestFormerMemberKeepsTheLastReadableCopyOfAValue`, `TestCancelledMoveRetiresItsTarget`, `TestMoveInFormatVersion2RetiresASourceThatWasDown`.
+- **Cost:** those removals transfer the shard's files once more. A damaged replica behind the leader's log stores no entries until its snapshot is installed.
+
 ## What remains
 
-- Before format version 3, a leaving voter that is down or damaged, and a diverged replica, still delete their files without verification.
-- A rebuilt replica drops the entries between its last flush and the snapshot before it has copied that history. They are lost if that part is unreadable on every other replica.
-- If a node's replica is removed for re-creation and the shard then moves elsewhere, its retired files stay until the node hosts that shard again.
-- A move that is cancelled after its target was promoted deletes the target's copy without verifying the original replicas again.
+- Before format version 3, a rebuild or a reset still drops a damaged replica's unflushed entries. The released leaders remove the replica or reset its log, and the released followers accept nothing else. `TestDamagedReplicaKeepsItsUnflushedEntriesInFormatVersion2` expects that failure.
+- A removed replica keeps no entries that it cannot flush: if it is damaged, on a low disk, or between two publishes.
+- A diverged store is never a source, since its roots cannot be told from the right ones.

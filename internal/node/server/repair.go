@@ -28,7 +28,20 @@ func (s historyService) Read(stream peerpb.History_ReadServer) error {
 	if err := rpc.CheckClusterID(stream.Context(), s.node.identity.ClusterID[:]); err != nil {
 		return err
 	}
-	return historysync.Serve(stream, s.node.shards.OpenSource)
+	return historysync.Serve(stream, func(query *peerpb.HistoryQuery) (*historysync.LocalSource, error) {
+		if query.FormerMemberId != 0 {
+			s.node.shards.RecordFormerMember(query.Shard, query.FormerMemberId)
+		}
+		return s.node.shards.OpenSource(query.Shard)
+	})
+}
+
+func (n *node) listDesiredNodes(shardIndex uint32) []uint32 {
+	shards := n.agent.GetTopology().GetShards()
+	if int(shardIndex) >= len(shards) {
+		return nil
+	}
+	return shards[shardIndex].GetNodeIds()
 }
 
 // startRepairs must precede the first opening of a replica. The caller must call stop before it closes the host.
@@ -44,7 +57,7 @@ func (n *node) startRepairs() (stop func()) {
 		emitCounter(output, "history_received_bytes", receivedBytes.Load(), "Bytes of state and history fetched from other replicas.")
 	}))
 	return n.shards.StartRepairs(shard.RepairConfig{
-		NodeID: n.identity.NodeID, NewPeerSource: peers.NewSource, BytesPerSecond: n.config.RepairBytesPerSecond,
+		NodeID: n.identity.NodeID, NewPeerSource: peers.NewSource, ListDesiredNodes: n.listDesiredNodes, BytesPerSecond: n.config.RepairBytesPerSecond,
 		SpanBytes: int(min(n.config.MemoryLimitBytes/spanMemoryDivisor, maxSpanBytes)), Yield: n.scheduler.Yield, IsDiskLow: n.isDiskLow, Logger: n.logger,
 	})
 }

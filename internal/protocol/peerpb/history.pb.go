@@ -109,8 +109,10 @@ type HistoryQuery struct {
 	AfterGeneration uint64       `protobuf:"varint,6,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	File            *HistoryFile `protobuf:"bytes,7,opt,name=file,proto3" json:"file,omitempty"`
 	Payload         []byte       `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender, if it is no member and still has retired files of the shard. Repairs then read those too.
+	FormerMemberId uint32 `protobuf:"varint,9,opt,name=former_member_id,json=formerMemberId,proto3" json:"former_member_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryQuery) Reset() {
@@ -197,6 +199,13 @@ func (x *HistoryQuery) GetPayload() []byte {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *HistoryQuery) GetFormerMemberId() uint32 {
+	if x != nil {
+		return x.FormerMemberId
+	}
+	return 0
 }
 
 type HistoryFile struct {
@@ -361,7 +370,7 @@ var File_internal_protocol_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\xfe\x03\n" +
+	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\xa8\x04\n" +
 	"\fHistoryQuery\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.rootdiff.peer.v1.HistoryQuery.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -370,7 +379,8 @@ const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\tafter_key\x18\x05 \x01(\fR\bafterKey\x12)\n" +
 	"\x10after_generation\x18\x06 \x01(\x04R\x0fafterGeneration\x121\n" +
 	"\x04file\x18\a \x01(\v2\x1d.rootdiff.peer.v1.HistoryFileR\x04file\x12\x18\n" +
-	"\apayload\x18\b \x01(\fR\apayload\"\xbf\x01\n" +
+	"\apayload\x18\b \x01(\fR\apayload\x12(\n" +
+	"\x10former_member_id\x18\t \x01(\rR\x0eformerMemberId\"\xbf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_FIRST_ROOT\x10\x01\x12\x0e\n" +

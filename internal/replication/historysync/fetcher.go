@@ -38,6 +38,8 @@ type Fetcher struct {
 	SpanBytes int
 	// Pace is called with the size of each page before the next is read. It may be nil.
 	Pace func(ctx context.Context, byteCount int) error
+	// FormerMemberID is that of each query.
+	FormerMemberID uint32
 
 	// keepsExpiredRoots suits a single source, which can supply every root that it lists.
 	keepsExpiredRoots bool
@@ -83,6 +85,7 @@ func (f *Fetcher) querySource(ctx context.Context, source Source, query *peerpb.
 // streamAnswers is Source.Query, and also returns the error in the last answer. It records whether source is reachable.
 func (f *Fetcher) streamAnswers(ctx context.Context, source Source, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) error {
 	var refusal string
+	query.FormerMemberId = f.FormerMemberID
 	err := source.Query(ctx, query, func(answer *peerpb.HistoryAnswer) error {
 		refusal = answer.Error
 		return receive(answer)

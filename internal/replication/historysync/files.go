@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -108,44 +107,6 @@ func (f *Fetcher) CopyStateFiles(ctx context.Context, environment *history.Envir
 	return offer.PartialSince, environment.CompleteStateFiles(directory)
 }
 
-// VerifyPeerFiles succeeds if one peer has all history, and has verified every file of its last flush during the call.
-// That flush must have reached generation.
-func (f *Fetcher) VerifyPeerFiles(ctx context.Context, generation uint64) error {
-	offers, err := f.listBestOffers(ctx, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_FILES}, nil)
-	if err != nil {
-		return err
-	}
-	// A peer offers its state files for a target only if its last flush is not past that.
-	offers = slices.DeleteFunc(offers, func(offer fileOffer) bool {
-		if generation == 0 {
-			return len(offer.Files) == 0
-		}
-		previous := wire.Root{Position: wire.Position{Generation: generation - 1}}
-		answer, _ := f.querySource(ctx, offer.source, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_STATE_FILES, To: previous.ToProto()})
-		return answer.GetError() == ""
-	})
-	if len(offers) == 0 {
-		return ErrNoIntactPeer
-	}
-	// The offer omits the segment files if there are runs. Both lists are of the same frozen store.
-	source, lastRoot := offers[0].source, wire.Root{Position: wire.Position{Generation: math.MaxUint64}}
-	state, err := f.querySource(ctx, source, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_STATE_FILES, To: lastRoot.ToProto()})
-	if err != nil {
-		return err
-	}
-	isVerified := map[history.FileInfo]bool{}
-	for _, file := range slices.Concat(offers[0].Files, state.Files) {
-		if isVerified[parseFile(file)] {
-			continue
-		}
-		if err := f.copyFile(ctx, source, file, io.Discard); err != nil {
-			return fmt.Errorf("verify file %s: %w", file.Name, err)
-		}
-		isVerified[parseFile(file)] = true
-	}
-	return nil
-}
-
 // listBestOffers returns the offers that have the most bytes in common with the present files, at least one.
 func (f *Fetcher) listBestOffers(ctx context.Context, query *peerpb.HistoryQuery, isPresent map[history.FileInfo]bool) (best []fileOffer, _ error) {
 	var bestBytes int64
@@ -189,13 +150,17 @@ func acquireFirstPermit(ctx context.Context, offers []fileOffer) (_ fileOffer, r
 	}
 }
 
-func (f *Fetcher) copyOffer(ctx context.Context, environment *history.Environment, directory string, offer fileOffer, isPresent map[history.FileInfo]bool) error {
-	// An open stream would keep a peer from deleting files for as long as the copy lasts.
+// closeSourcesExcept precedes a long read of kept. An open stream would keep a peer from deleting files meanwhile.
+func (f *Fetcher) closeSourcesExcept(kept Source) {
 	for _, source := range slices.Concat(f.Peers, f.unreachablePeers) {
-		if source != offer.source {
+		if source != kept {
 			source.Close()
 		}
 	}
+}
+
+func (f *Fetcher) copyOffer(ctx context.Context, environment *history.Environment, directory string, offer fileOffer, isPresent map[history.FileInfo]bool) error {
+	f.closeSourcesExcept(offer.source)
 	var keptNames []string
 	for _, file := range offer.Files {
 		if isPresent[parseFile(file)] {

@@ -27,12 +27,12 @@ func isCompressed(query *peerpb.HistoryQuery) bool {
 }
 
 // Serve implements the History service. The store stays frozen until the stream ends.
-func Serve(stream peerpb.History_ReadServer, openSource func(shard uint32) (*LocalSource, error)) error {
+func Serve(stream peerpb.History_ReadServer, openSource func(firstQuery *peerpb.HistoryQuery) (*LocalSource, error)) error {
 	query, err := stream.Recv()
 	if err != nil {
 		return err
 	}
-	source, err := openSource(query.Shard)
+	source, err := openSource(query)
 	if err != nil {
 		return err
 	}

@@ -112,12 +112,13 @@ type MachineFactory interface {
 	// Restore replaces the group's state with the one that the output of WriteSnapshot holds or names,
 	// atomically and durably. It changes nothing if a read fails. The machine is closed before and opened
 	// after. ctx ends when the replica closes, and not with the sender's connection or leadership.
-	// If the replica is damaged, the result must not depend on its old state.
+	// If the replica is damaged, the result must not depend on its old state. Its unflushed entries then leave
+	// the log, so Restore fails unless another replica can read what they wrote.
 	Restore(ctx context.Context, group GroupID, snapshot io.Reader) error
-	// Retire is Destroy for a replica that a new one on this node replaces. The next Open finds an empty
+	// Retire is Destroy for a replica without a verified successor. The next Open finds an empty
 	// machine, but the factory keeps what the other replicas may be unable to read.
 	Retire(group GroupID) error
-	// Destroy durably deletes the state of a closed machine, if there is any.
+	// Destroy durably deletes the state of a closed machine, if there is any. It keeps what Retire has kept.
 	Destroy(group GroupID) error
 }
 

@@ -78,10 +78,13 @@ func (r *replica) tickFollower() {
 	switch {
 	case r.silentTicks >= unclaimedTimeoutTicks && !r.configuration.isMember(r.id):
 		// Promotion requires a durable configuration that has the replica, so this one is no voter.
-		r.remove()
+		r.remove(false)
 		return
 	case r.proof != proofComplete:
 		r.tickRecovery()
+	case r.silentTicks >= successorTimeoutTicks && r.canDropSuccessor():
+		r.dropSuccessor()
+		return
 	case r.silentTicks%leaderlessPollTicks == 0:
 		r.pollPeers(0)
 	}

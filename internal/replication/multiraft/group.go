@@ -99,6 +99,12 @@ func (g *Group) GetStatus() Status {
 	return status
 }
 
+// GetFirstLogIndex returns the index of the first entry that the log has or will have.
+func (g *Group) GetFirstLogIndex() uint64 {
+	index, _ := g.worker.host.config.Log.GetGroup(g.id).FirstIndex()
+	return index
+}
+
 // GetMembers returns the latest configuration that this replica knows to be committed.
 func (g *Group) GetMembers() Members {
 	configuration := g.configuration.Load()

@@ -120,7 +120,7 @@ func (r *replica) adoptConfiguration(next *configuration) {
 		r.updatePeers()
 	}
 	if !next.isMember(r.id) {
-		r.remove()
+		r.remove(r.hasVerifiedSuccessor(previous))
 		return
 	}
 	if r.node != nil {

@@ -25,6 +25,8 @@ const (
 	// soleVoterDelayTicks gives a leader time to contact a replica whose old
 	// configuration names no other voter, under Config.TrustSoleVoter.
 	soleVoterDelayTicks = ticksPerSecond
+	// wallClockTermMs converts the wall clock to a term, which fits the 40 bits of a doorbell's epoch for 3,000 years.
+	wallClockTermMs = 100
 )
 
 // recovery is the state of step 2.
@@ -195,6 +197,10 @@ func (r *replica) finishPolling() {
 	}
 	if r.proof == proofPolling {
 		r.term, r.vote = max(r.term, r.recovery.highestTerm)+1, uint64(r.id)
+		// No peer knows the terms that a sole voter has forgotten. Terms rise more slowly than the wall clock.
+		if r.isSoleVoter() {
+			r.term = max(r.term, uint64(max(r.worker.host.scheduler.getWallTime().UnixMilli(), 0))/wallClockTermMs)
+		}
 		r.saveHardState()
 	}
 	r.proof, r.recovery = proofCatchingUp, nil

@@ -5,8 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
+
+// getWallTime omits clockOffset, which changes with each start.
+func (p *simulatedProcess) getWallTime() time.Time {
+	return time.Unix(1_000_000, 0).Add(p.simulator.now)
+}
 
 // The stop of node 2 begins within jointStopInterval of node 3's, and ends after it.
 func TestSlowStopOfAClusterTakesNoWitnesses(t *testing.T) {
@@ -43,8 +50,16 @@ func TestMajorityServesWhileTheWitnessIsDown(t *testing.T) {
 	knownbug.ExpectFailure(t, "K11", s.checkWritable())
 }
 
-// Both clocks of node 1 stand still while the token expires on node 2, which then commits with node 3.
 func TestWitnessWithStoppedClocksDoesNotConfirmARestoredDisk(t *testing.T) {
+	require.NoError(t, checkRestoredDiskBesideStoppedClocks(t, false))
+}
+
+func TestRestoredDiskIsNotConfirmedIfItsOwnClockIsSetBackToo(t *testing.T) {
+	knownbug.ExpectFailure(t, "K4", checkRestoredDiskBesideStoppedClocks(t, true))
+}
+
+// checkRestoredDiskBesideStoppedClocks stops both clocks of node 1 while the token expires on node 2, which then commits with node 3.
+func checkRestoredDiskBesideStoppedClocks(t *testing.T, setsOwnClockBack bool) error {
 	shortenTokenLifetime(t)
 	s := newThreeReplicaSimulator(t, 3)
 	disk := stopBesideDeadNode(s)
@@ -61,10 +76,12 @@ func TestWitnessWithStoppedClocksDoesNotConfirmARestoredDisk(t *testing.T) {
 	// With Raft messages, nodes 1 and 2 would go on to overwrite those writes, which ends the simulation.
 	s.dropMessage = func(m message) bool { return m.body.getKind() == kindRaft }
 	s.reboot(2)
-	s.runFor(time.Second)
-	var violation error
-	if s.findReplica(2, 0).proof == proofComplete {
-		violation = errors.New("a disk that lacks acknowledged writes counts as current")
+	if setsOwnClockBack {
+		s.getNode(2).process.host.witness.claimed.stoppedAtUnixMs += uint64(pause.Milliseconds())
 	}
-	knownbug.ExpectFailure(t, "K4", violation)
+	s.runFor(time.Second)
+	if s.findReplica(2, 0).proof == proofComplete {
+		return errors.New("a disk that lacks acknowledged writes counts as current")
+	}
+	return nil
 }

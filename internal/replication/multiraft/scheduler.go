@@ -14,6 +14,8 @@ import (
 // except stop, and none calls back synchronously.
 type scheduler interface {
 	getTime() time.Time
+	// getWallTime is comparable between the runs of a node, unless its clock has been set.
+	getWallTime() time.Time
 	// wakeWorker has the worker's runRound called soon, and again at each deadline that it returns.
 	wakeWorker(*worker)
 	// runQueue has the queue's takeTasks and runTasks called once.
@@ -37,6 +39,8 @@ func newLiveScheduler(transport transport.Transport) *liveScheduler {
 	s.applyPool = newApplyPool(s.goroutines.Go)
 	return s
 }
+
+func (*liveScheduler) getWallTime() time.Time { return time.Now() }
 
 func (s *liveScheduler) start(workers []*worker) {
 	for _, w := range workers {

@@ -40,7 +40,7 @@ func (w *worker) restartGroup(id GroupID, record replicaRecord, onRestarted func
 	hardState := log.GetHardState()
 	if record.isRemoved {
 		slot.tombstone = &tombstone{hardState.GetTerm(), record.configuration}
-		w.discardMachine(slot, record.expectsSuccessor(), onRestarted)
+		w.discardMachine(slot, !record.isDiverged, onRestarted)
 		return
 	}
 	r := w.addReplica(slot, record)
@@ -99,10 +99,14 @@ func (w *worker) addReplica(slot *groupSlot, record replicaRecord) *replica {
 	return r
 }
 
-// remove deletes a replica that is in no configuration from r.configuration on.
-func (r *replica) remove() {
+// remove deletes a replica that is in no configuration from r.configuration on. Its state is retired unless isDisposable.
+func (r *replica) remove(isDisposable bool) {
 	w := r.worker
 	r.logger.Info("deleting a replica that is not a member", "configuration_index", r.configuration.entry.index)
+	isDiskLow := w.host.config.IsDiskLow != nil && w.host.config.IsDiskLow()
+	if !isDisposable && !isDiskLow {
+		r.requestFlush()
+	}
 	r.close()
 	r.slot.replica, r.slot.tombstone = nil, &tombstone{r.term, r.configuration}
 	w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(other *replica) bool { return other == r })
@@ -111,17 +115,20 @@ func (r *replica) remove() {
 	w.batch.Remove(r.slot.id)
 	w.batch.SetMetadata(r.slot.id, (&replicaRecord{id: r.id, isRemoved: true, isDiverged: r.isDiverged, configuration: r.configuration}).encode())
 	w.batch.SetHardState(r.slot.id, &pb.HardState{Term: new(r.term)})
-	w.discardMachine(r.slot, r.expectsSuccessor(), func() {})
+	w.discardMachine(r.slot, !isDisposable && !r.isDiverged, func() {})
 }
 
-// expectsSuccessor reports whether a removed replica's state is a source for a new replica on the same node.
-func (r *replicaRecord) expectsSuccessor() bool {
-	return !r.isDiverged && slices.Contains(r.configuration.desired.nodes, r.id.GetNodeID())
+// hasVerifiedSuccessor reports whether the removal of the replica, after the configuration previous, has completed a
+// move. From format version 3 on, the voter that joined last has then copied all history, and verified it while doing so.
+func (r *replica) hasVerifiedSuccessor(previous *configuration) bool {
+	next, newest := r.configuration, previous.voters[len(previous.voters)-1]
+	return r.hasFormatVersion3() && previous.isVoter(r.id) && len(previous.voters) > len(next.desired.nodes) && next.isVoter(newest) &&
+		slices.Contains(next.desired.nodes, newest.GetNodeID()) && !slices.Contains(next.desired.nodes, r.id.GetNodeID())
 }
 
-func (w *worker) discardMachine(slot *groupSlot, expectsSuccessor bool, onDestroyed func()) {
+func (w *worker) discardMachine(slot *groupSlot, isRetired bool, onDestroyed func()) {
 	discard := w.host.config.Machines.Destroy
-	if expectsSuccessor {
+	if isRetired {
 		discard = w.host.config.Machines.Retire
 	}
 	slot.queue.pushLong(func() {

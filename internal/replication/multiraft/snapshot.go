@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
@@ -19,6 +20,8 @@ const (
 	maxSendingSnapshots   = 8
 	maxReceivingSnapshots = 16
 	snapshotRetryTicks    = ticksPerSecond / 4
+	// rebuildRetryTicks applies if both the leader and the receiver lack history. Each snapshot interrupts the receiver's repair.
+	rebuildRetryTicks = 10 * ticksPerSecond
 	// snapshotTrailerBytes is the padded size of the trailer that ends a snapshot's body.
 	snapshotTrailerBytes = 1024
 	snapshotBufferBytes  = 256 << 10
@@ -75,12 +78,18 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 	if p == nil || p.isReceivingSnapshot {
 		return
 	}
-	if term, err := r.log.Term(minimumIndex); err == nil && p.reply.flags&flagDamaged != 0 {
+	// A logReset discards entries that only the peers' unverified files replace, whereas Restore can refuse to.
+	isDamaged := p.reply.flags&flagDamaged != 0
+	term, err := r.log.Term(minimumIndex)
+	switch {
+	case isDamaged && err == nil && !r.hasFormatVersion3():
 		r.send(to, &logReset{snapshotTrailer{entryID{term, minimumIndex}, r.configuration}})
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFinish)
-		return
+	case isDamaged && r.configuration.isLearner(to) && !slices.Contains(r.getDesiredNodes(), to.GetNodeID()):
+		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+	default:
+		r.startSnapshot(p, minimumIndex)
 	}
-	r.startSnapshot(p, minimumIndex)
 }
 
 // startSnapshot reports the result to Raft, which ignores it unless it has requested a snapshot.
@@ -107,6 +116,9 @@ func (r *replica) startSnapshot(p *peer, minimumIndex uint64) {
 		}
 		w.post(func() {
 			p.isReceivingSnapshot, p.snapshotRetryTick = false, w.tickCount+snapshotRetryTicks
+			if p.reply.flags&flagDamaged != 0 && !r.hasCompleteHistory() {
+				p.snapshotRetryTick = w.tickCount + rebuildRetryTicks
+			}
 			if r.findPeer(to) == p {
 				r.node.ReportSnapshot(uint64(to), status)
 			}

@@ -24,6 +24,7 @@ import (
 //  3. A start from a log with a token takes no part in Raft until one witness has answered or the token has expired,
 //     with or without a marker. A witness confirms a token to the first process that asks before it expires, and to no other.
 //  4. If all witnesses confirm it, no earlier start from this disk has got past step 3, so the disk is current.
+//     An earlier start that waited for the expiry also shows on the node's own wall clock, however the witnesses' clocks ran.
 //
 // Step 3 is the price: the node waits for a witness even if other peers are up. No protocol avoids that. If the node
 // could continue with either of two peers, the second could not tell a first start from a copy of the disk that
@@ -68,6 +69,12 @@ type witness struct {
 type stopProof struct {
 	token     uint64
 	witnesses []witness
+	// stoppedAtUnixMs is 0 in the record of an earlier release.
+	stoppedAtUnixMs uint64
+}
+
+func (p stopProof) hasExpired(wallTime time.Time) bool {
+	return p.stoppedAtUnixMs != 0 && wallTime.Sub(time.UnixMilli(int64(p.stoppedAtUnixMs))) >= tokenLifetime
 }
 
 func (p stopProof) appendTo(buffer []byte) []byte {
@@ -78,7 +85,7 @@ func (p stopProof) appendTo(buffer []byte) []byte {
 	for _, w := range p.witnesses {
 		buffer = wire.AppendUvarints(buffer, uint64(w.node), w.processID)
 	}
-	return buffer
+	return wire.AppendUvarints(buffer, p.stoppedAtUnixMs)
 }
 
 func readStopProof(decoder *wire.Decoder) (proof stopProof) {
@@ -87,6 +94,9 @@ func readStopProof(decoder *wire.Decoder) (proof stopProof) {
 		for range readCount(decoder) {
 			proof.witnesses = append(proof.witnesses, witness{NodeID(decoder.ReadUvarint()), decoder.ReadUvarint()})
 		}
+	}
+	if decoder.Len() > 0 {
+		proof.stoppedAtUnixMs = decoder.ReadUvarint()
 	}
 	return proof
 }
@@ -138,7 +148,7 @@ type witnessState struct {
 }
 
 func (s *witnessState) initialize(processID uint64, claimed stopProof, records map[GroupID]replicaRecord) {
-	s.processID, s.claimed, s.restartedGroups = processID, stopProof{claimed.token, slices.Clone(claimed.witnesses)}, records
+	s.processID, s.claimed, s.restartedGroups = processID, stopProof{claimed.token, slices.Clone(claimed.witnesses), claimed.stoppedAtUnixMs}, records
 	s.tokens, s.announcedAt = map[uint64]*witnessedToken{}, map[NodeID]time.Time{}
 	s.isHeld.Store(claimed.token != 0)
 	s.isAsking.Store(claimed.token != 0)
@@ -206,7 +216,7 @@ func (w *worker) handleTokenReply(from NodeID, m *tokenReply) {
 	// A restarted witness has forgotten any earlier claim, and may have received a delayed announcement.
 	s.isRefuted = s.isRefuted || m.claimantID != s.processID || m.senderID != s.claimed.witnesses[index].processID
 	s.claimed.witnesses = slices.Delete(s.claimed.witnesses, index, index+1)
-	if len(s.claimed.witnesses) == 0 && !s.isRefuted {
+	if len(s.claimed.witnesses) == 0 && !s.isRefuted && !s.claimed.hasExpired(h.scheduler.getWallTime()) {
 		h.config.Logger.Info("the witnesses of the last stop confirm that the disk is current")
 		h.visitAllReplicas(func(r *replica) {
 			if r.proof == proofPolling && s.restartedGroups[r.slot.id].id == r.id {
@@ -306,7 +316,7 @@ func (h *Host) recordStop() error {
 		}
 	}
 	record := h.getRecord()
-	record.stopProof = stopProof{s.processID, s.candidates[:min(len(s.candidates), maxWitnessCount)]}
+	record.stopProof = stopProof{s.processID, s.candidates[:min(len(s.candidates), maxWitnessCount)], uint64(h.scheduler.getWallTime().UnixMilli())}
 	var batch raftlog.Batch
 	batch.SetNodeMetadata(record.encode())
 	return h.config.Log.Write(&batch)

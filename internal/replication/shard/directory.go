@@ -141,7 +141,7 @@ func (m *Manager) Destroy(shard multiraft.GroupID) error {
 	if err := m.removeReplacements(shard); err != nil {
 		return err
 	}
-	return classifyError(shard, errors.Join(m.removeDirectory(shard, retiredSuffix), m.removeDirectory(shard, "")))
+	return classifyError(shard, m.removeDirectory(shard, ""))
 }
 
 // Retire implements multiraft.MachineFactory.
@@ -149,6 +149,9 @@ func (m *Manager) Retire(shard multiraft.GroupID) error {
 	if err := m.removeReplacements(shard); err != nil {
 		return err
 	}
+	slot := m.getSlot(shard)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
 	return classifyError(shard, m.retireDirectory(m.getPath(shard, "")))
 }
 

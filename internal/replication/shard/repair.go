@@ -41,6 +41,8 @@ type RepairConfig struct {
 	NodeID uint32
 	// NewPeerSource returns the source of another node's replica.
 	NewPeerSource func(nodeID, shard uint32) historysync.Source
+	// ListDesiredNodes returns the nodes that should host a shard.
+	ListDesiredNodes func(shard uint32) []uint32
 	// BytesPerSecond limits what the repairs of a node read, together.
 	BytesPerSecond int64
 	// SpanBytes is historysync.Fetcher.SpanBytes.
@@ -67,6 +69,8 @@ type repairs struct {
 type repairSlot struct {
 	// reopenedAt belongs to the running repair.
 	reopenedAt time.Time
+	// formerMembers maps a node ID to the time.Time of its last RecordFormerMember.
+	formerMembers sync.Map
 
 	mutex sync.Mutex // Guards the fields below. It is held while a closed store is opened for reading.
 	// group is nil before the first Open, and after Destroy.
@@ -209,6 +213,10 @@ func (m *Manager) newFetcher(shard uint32, nodeIDs []uint32) *historysync.Fetche
 	return fetcher
 }
 
+func (r *repairs) limitRate(ctx context.Context, byteCount int) error {
+	return r.limiter.WaitN(ctx, min(byteCount, r.limiter.Burst()))
+}
+
 // newPacer returns a function that delays a repair to the rate limit and to the node's load, and ends it before it fills the disk.
 func (m *Manager) newPacer() func(ctx context.Context, byteCount int) error {
 	repairs, resumedAt := &m.repairs, time.Now()
@@ -217,7 +225,7 @@ func (m *Manager) newPacer() func(ctx context.Context, byteCount int) error {
 			return errDiskLow
 		}
 		repairs.config.Yield(ctx, time.Since(resumedAt))
-		err := repairs.limiter.WaitN(ctx, min(byteCount, repairs.limiter.Burst()))
+		err := repairs.limitRate(ctx, byteCount)
 		resumedAt = time.Now()
 		return err
 	}
@@ -238,6 +246,7 @@ func (m *Manager) StartRepairs(config RepairConfig) (stop func()) {
 		}
 	})
 	tasks.Go(func() { m.releaseRetiredStoresWhileDiskLow(ctx) })
+	tasks.Go(func() { m.releaseFormerShardsUntilStopped(ctx) })
 	return func() {
 		cancel()
 		tasks.Wait()

@@ -146,7 +146,7 @@ func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
 		}
 		return err
 	}
-	fetcher := t.manager.newFetcher(t.shard, listMemberNodes(t.group))
+	fetcher := t.manager.newFetcher(t.shard, t.manager.getSlot(t.shard).addFormerMembers(listMemberNodes(t.group)))
 	defer fetcher.Close()
 	source.Fallbacks = t.manager.openRetiredSources(t.shard)
 	fetcher.Local, fetcher.Pace = source, t.manager.newPacer()

@@ -10,13 +10,15 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
 // A peer that reports no damage may only not have read its files yet. A store whose replacement lacks history is
 // therefore retired and not deleted: it is never written or served again, but remains a source for the repairs of all
-// replicas. It is deleted once another copy of all history has been verified: this node's, or on a low disk a peer's.
+// replicas. It is deleted once another copy of all history has been verified: this node's, or else a peer's if the disk is low
+// or the shard has left the node.
 
 const (
 	// divergedMarkerName is an empty file in a store whose last roots are wrong. Such a store is no source.
@@ -137,4 +139,29 @@ func (t *fetchTask) releaseDamagedStoreIfDiskLow(ctx context.Context, _ int) err
 		return fmt.Errorf("%w, and no peer's copy is verified: %w", errDiskLow, err)
 	}
 	return m.removeDirectory(t.shard, "")
+}
+
+// verifyUnflushedChanges precedes a rebuild, after which the entries since the last flush leave the log. While the
+// log has them, a repair can still produce their versions on this node.
+func (t *fetchTask) verifyUnflushedChanges(ctx context.Context, group *multiraft.Group) error {
+	root, appliedIndex, found := t.manager.findLastFlush(t.shard)
+	if !found || group == nil || group.GetStatus().IsDiverged || group.GetFirstLogIndex() > appliedIndex+1 {
+		return nil
+	}
+	if err := t.fetcher.VerifyChanges(ctx, root, t.reference.Root); err != nil {
+		return fmt.Errorf("keep the log entries after index %d, since no peer's copy is verified: %w", appliedIndex, err)
+	}
+	return nil
+}
+
+// findLastFlush returns false if the closed store has no readable state to which entries could be applied.
+func (m *Manager) findLastFlush(shard uint32) (root wire.Root, appliedIndex uint64, found bool) {
+	source, err := m.openClosedSource(m.getPath(shard, ""))
+	if err != nil {
+		return root, 0, false
+	}
+	defer source.Close()
+	root, data, err := source.ReadDurableState()
+	durable, decodeErr := decodeState(data)
+	return root, durable.appliedIndex, err == nil && decodeErr == nil
 }

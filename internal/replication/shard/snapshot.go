@@ -152,6 +152,9 @@ func (m *Manager) restoreReference(ctx context.Context, shard uint32, input io.R
 	defer task.fetcher.Close()
 	task.isRebuild = m.getSlot(shard).getStatus().IsDamaged
 	if task.isRebuild {
+		if err := task.verifyUnflushedChanges(ctx, m.getSlot(shard).getGroup()); err != nil {
+			return err
+		}
 		task.fetcher.Pace = task.releaseDamagedStoreIfDiskLow
 	}
 	if err := task.run(ctx); err != nil {

@@ -1,0 +1,106 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// destroyRecorder records the nodes that delete a state without retiring it.
+type destroyRecorder struct {
+	*testFactory
+	node           NodeID
+	destroyedNodes *[]NodeID
+}
+
+func (f destroyRecorder) Destroy(id GroupID) error {
+	*f.destroyedNodes = append(*f.destroyedNodes, f.node)
+	return f.testFactory.Destroy(id)
+}
+
+// startMoveToPartialVoter returns once node 4, which is to replace node 3, votes with partial history.
+func startMoveToPartialVoter(t *testing.T, formatVersion uint32) (s *simulator, destroyedNodes *[]NodeID) {
+	s, destroyedNodes = newSimulator(t, 1, 4), new([]NodeID)
+	s.formatVersion = formatVersion
+	s.wrapMachines = func(node *simulatedNode) MachineFactory {
+		return destroyRecorder{node.machines, node.id, destroyedNodes}
+	}
+	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+	s.write(0, 40)
+	s.setDesiredNodes(0, 1, 2, 4)
+	s.runUntil(5*time.Second, "a replica on node 4", func() bool { return s.findReplica(4, 0) != nil })
+	s.findReplica(4, 0).group.SetHistoryProblem("partial")
+	s.runUntil(5*time.Second, "a promotion", func() bool { return s.getStatus(4).Serving })
+	return s, destroyedNodes
+}
+
+func TestCompletedMoveDeletesItsSource(t *testing.T) {
+	s, destroyedNodes := startMoveToPartialVoter(t, wire.FormatVersion3)
+	s.findReplica(4, 0).group.SetHistoryProblem("")
+	s.verifyConvergence()
+	require.Equal(t, []NodeID{3}, *destroyedNodes)
+}
+
+func TestCancelledMoveRetiresItsTarget(t *testing.T) {
+	s, destroyedNodes := startMoveToPartialVoter(t, wire.FormatVersion3)
+	s.setDesiredNodes(0, 1, 2, 3)
+	s.verifyConvergence()
+	s.kill(4)
+	s.start(4)
+	s.runFor(time.Second)
+	require.Empty(t, *destroyedNodes)
+}
+
+func TestMoveInFormatVersion2RetiresASourceThatWasDown(t *testing.T) {
+	s, destroyedNodes := startMoveToPartialVoter(t, wire.FormatVersion2)
+	s.kill(3)
+	s.waitUntilHealthy()
+	s.start(3)
+	s.verifyConvergence()
+	require.Empty(t, *destroyedNodes)
+}
+
+// unverifiedRestoreFactory fails as Restore does if no peer can read the versions of the unflushed entries.
+type unverifiedRestoreFactory struct{ *testFactory }
+
+func (unverifiedRestoreFactory) Restore(context.Context, GroupID, io.Reader) error {
+	return errors.New("no peer's copy is verified")
+}
+
+// checkDamagedReplicaKeepsItsLog returns node 3 damaged, with unflushed entries, and behind the leader's log.
+func checkDamagedReplicaKeepsItsLog(t *testing.T, formatVersion uint32) error {
+	s := newSmallLogSimulator(t)
+	s.formatVersion = formatVersion
+	s.getNode(3).machines.flushInterval = 1 << 40
+	s.write(0, 5)
+	s.runFor(100 * time.Millisecond)
+	unflushedIndex := s.findReplica(3, 0).commitIndex
+	s.kill(3)
+	require.Less(t, s.getNode(3).machines.images[0].Index, unflushedIndex)
+	stopLoad := s.startLoad(time.Millisecond)
+	s.runFor(5 * time.Second)
+	stopLoad()
+	require.Greater(t, s.findReplica(1, 0).getBaseIndex(), unflushedIndex)
+
+	s.getNode(3).machines.corrupt[0] = true
+	s.wrapMachines = func(node *simulatedNode) MachineFactory { return unverifiedRestoreFactory{node.machines} }
+	s.start(3)
+	s.runFor(5 * time.Second)
+	_, err := s.getNode(3).process.log.GetGroup(0).Entries(unflushedIndex, unflushedIndex+1, 0)
+	return err
+}
+
+func TestDamagedReplicaBehindTheLeadersLogKeepsItsUnflushedEntries(t *testing.T) {
+	require.NoError(t, checkDamagedReplicaKeepsItsLog(t, wire.FormatVersion3))
+}
+
+func TestDamagedReplicaKeepsItsUnflushedEntriesInFormatVersion2(t *testing.T) {
+	knownbug.ExpectFailure(t, "storage-1", checkDamagedReplicaKeepsItsLog(t, wire.FormatVersion2))
+}

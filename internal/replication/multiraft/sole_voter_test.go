@@ -1,0 +1,125 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// startSoleReplicaMove returns at the first instant of a move from node 1 to node 2 at which condition holds for node 1.
+func startSoleReplicaMove(t *testing.T, condition func(source *replica) bool) *simulator {
+	s := newSimulator(t, 1, 2)
+	s.bootstrap(map[GroupID][]NodeID{0: {1}})
+	s.write(0, 40)
+	s.setDesiredNodes(0, 2)
+	for deadline := s.now + 30*time.Second; !condition(s.findReplica(1, 0)); s.runFor(50 * time.Microsecond) {
+		require.Less(t, s.now, deadline)
+	}
+	return s
+}
+
+func TestSoleReplicaSurvivesTheLossOfItsSuccessorDuringTheHandover(t *testing.T) {
+	for name, condition := range map[string]func(*replica) bool{
+		"after the promotion": func(r *replica) bool { return len(r.configuration.voters) == 2 },
+		"after the transfer":  func(r *replica) bool { return r.leader == r.configuration.findReplica(2) && r.leader != 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSoleReplicaMove(t, condition)
+			s.wipeDisk(2)
+			s.write(0, 3)
+			s.start(2)
+			s.verifyConvergence()
+		})
+	}
+}
+
+// The source cannot tell whether its removal was committed, after which the successor acknowledges writes alone.
+func TestSoleReplicaSurvivesTheLossOfItsSuccessorAfterStoringItsOwnRemoval(t *testing.T) {
+	s := startSoleReplicaMove(t, func(r *replica) bool {
+		return slices.ContainsFunc(r.pendingConfigurations, func(pending *configuration) bool { return !pending.isMember(r.id) })
+	})
+	s.wipeDisk(2)
+	var violation error
+	if !s.tryWrite(0, 20*time.Second) {
+		violation = errors.New("the intact source acknowledges no write")
+	}
+	knownbug.ExpectFailure(t, "replication-9", violation)
+}
+
+func TestLastOfThreeReplicasAcknowledgesNoWrite(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.wipeDisk(3)
+	s.start(3)
+	s.runUntil(5*time.Second, "two voters", func() bool { return len(s.findReplica(1, 0).configuration.voters) == 2 })
+	s.kill(2)
+	s.kill(3)
+	require.False(t, s.tryWrite(0, 20*time.Second))
+}
+
+// Each fault outlasts successorTimeoutTicks, and begins while the group has two voters.
+func TestSimulationOfASoleReplicaThatMoves(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulator(t, seed, 3)
+			s.bootstrap(map[GroupID][]NodeID{0: {1}})
+			stopLoad := s.startLoad(40 * time.Millisecond)
+			for range 6 {
+				s.setDesiredNodes(0, NodeID(1+s.random.IntN(3)))
+				for deadline := s.now + 3*time.Second; s.now < deadline; s.runFor(time.Millisecond) {
+					if slices.ContainsFunc(s.listReplicas(0), func(r *replica) bool { return len(r.configuration.voters) == 2 }) {
+						break
+					}
+				}
+				s.runFor(s.drawDuration(300 * time.Millisecond))
+				node, duration := s.nodes[s.random.IntN(3)], 5*time.Second+s.drawDuration(3*time.Second)
+				switch s.random.IntN(4) {
+				case 0:
+					s.kill(node.id)
+				case 1:
+					s.isolate(node.id)
+				case 2:
+					node.pausedUntil = s.now + duration
+				case 3:
+					s.blockedLinks[[2]NodeID{node.id, node.id%3 + 1}] = true
+				}
+				s.runFor(duration)
+				s.heal()
+				s.start(node.id)
+				restarted := NodeID(1 + s.random.IntN(3))
+				s.kill(restarted)
+				s.start(restarted)
+			}
+			stopLoad()
+			s.verifyConvergence()
+		})
+	}
+}
+
+func TestSoleVoterRepeatsNoTermAfterARollback(t *testing.T) {
+	s := newSimulator(t, 1, 1)
+	s.bootstrap(map[GroupID][]NodeID{0: {1}})
+	s.write(0, 3)
+	image := s.copyDisk(1)
+	for range 2 {
+		for range 5 {
+			s.kill(1)
+			s.start(1)
+			s.write(0, 1)
+		}
+		s.runFor(time.Second)
+		lastTerm := s.getStatus(1).Term
+		s.replaceDisk(1, image)
+		s.reboot(1)
+		// The checker would report the entries that the rollback has lost.
+		s.getHistory(0).digests, s.getHistory(0).times, s.divergedNode = nil, nil, 1
+		s.runUntil(5*time.Second, "a leader", func() bool { return s.findLeader(0) == 1 })
+		require.Greater(t, s.getStatus(1).Term, lastTerm)
+	}
+}
