@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
@@ -99,7 +98,7 @@ func New(config Config) (*Client, error) {
 	}
 	options := []grpc.DialOption{grpc.WithIdleTimeout(idleConnectionTimeout)}
 	if config.TLS != nil {
-		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
+		options = append(options, grpc.WithTransportCredentials(rpc.NewClientCredentials(config.TLS)))
 	}
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))

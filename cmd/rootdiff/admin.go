@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
@@ -55,7 +54,7 @@ func (g *globalFlags) dialEndpoints() (*grpc.ClientConn, error) {
 	endpoints.InitialState(state)
 	options := append(rpc.NewDialOptions(), grpc.WithResolvers(endpoints), grpc.WithChainUnaryInterceptor(placement.ReportUnknownOutcome))
 	if config.TLS != nil {
-		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)))
+		options = append(options, grpc.WithTransportCredentials(rpc.NewClientCredentials(config.TLS)))
 	}
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))

@@ -15,7 +15,7 @@ func TestRevokedCertificateExitsAsUnauthenticated(t *testing.T) {
 	n.start(t, credential{files: certificates.getFiles("")})
 	flags := append(formatFlags(certificates.getFiles("operator")), "--endpoints", n.GRPCAddress, "--timeout", "2s", "-o", "json")
 	for _, arguments := range [][]string{{"status"}, {"get", "key"}, {"put", "key", "value"}} {
-		// The node's reset of the connection can overtake its alert, and a busy machine can miss the timeout.
+		// A busy machine can miss the timeout.
 		waitUntil(t, func(collect *assert.CollectT) {
 			output, exitCode := runCommand(t, slices.Concat(arguments, flags)...)
 			assert.Equal(collect, 8, exitCode, output)

@@ -15,6 +15,8 @@ const (
 	unchargedHeaderBytes = 16 << 10
 	// headerExpansionFactor is the memory that net/http takes per byte of short header lines.
 	headerExpansionFactor = 24
+	// headerFieldBytes covers the parsed form of a header field, without its text.
+	headerFieldBytes = 128
 )
 
 // ChargeHeaders returns a TCP listener whose connections reserve memory for what they receive between requests, which
@@ -90,4 +92,31 @@ func HandleConnectionState(connection net.Conn, state http.ConnState) {
 		c.account.Close()
 	}
 	c.state, c.headerBytes, c.account = state, 0, nil
+}
+
+// GetHeaderBytes returns the memory of a request's parsed headers. The URI counts twice, since it is decoded into copies.
+func GetHeaderBytes(request *http.Request) int {
+	byteCount := 2*len(request.RequestURI) + len(request.Host) + len(request.Method)
+	for name, values := range request.Header {
+		for _, value := range values {
+			byteCount += headerFieldBytes + len(name) + len(value)
+		}
+	}
+	return byteCount
+}
+
+// TrackLargeHeaders makes the end of a response a transfer of its request's headers, if those are large. net/http keeps them
+// until the client has accepted the response, also a refusal, and an HTTP/2 connection has many such requests.
+func (b *Budget) TrackLargeHeaders(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		next.ServeHTTP(response, request)
+		byteCount := GetHeaderBytes(request)
+		if byteCount <= unchargedHeaderBytes {
+			return
+		}
+		account := b.OpenAccount(request.Context(), nil)
+		account.BeginTransfer(byteCount)
+		defer account.EndTransfer(byteCount)
+		_ = http.NewResponseController(response).Flush() // Nothing can be reported to a reader that is gone.
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -32,10 +33,10 @@ type registrar struct {
 // receiveRequest calls reserve with the memory of a large request, unless its handler reserves that itself, as a write's does.
 func (r registrar) receiveRequest(ctx context.Context, request any, reserve func(byteCount int) error) error {
 	var byteCount int
-	err := r.budget.receiveRequest(ctx, func(request any) (err error) {
-		byteCount, err = rpc.ReceiveRequest(ctx, streamUpload{r.budget.OpenAccount(ctx, nil)}, r.maxRequestBytes, request)
+	err := r.budget.receiveRequest(ctx, func(account *Account) (err error) {
+		byteCount, err = rpc.ReceiveRequest(ctx, streamUpload{account}, r.maxRequestBytes, request)
 		return err
-	}, request)
+	})
 	method, _ := grpc.Method(ctx)
 	if err != nil || byteCount <= maxUntrackedMessageBytes || ctx.Value(uploadKey{}) != nil || strings.HasPrefix(method, r.peerPrefix) {
 		return err
@@ -124,7 +125,8 @@ func (b *Budget) NewUploadHandle(methods ...string) tap.ServerInHandle {
 	}
 }
 
-func (b *Budget) receiveRequest(ctx context.Context, receive func(any) error, request any) error {
+// receiveRequest calls receive as an upload. An eviction ends only its call, so that the client knows that the request had no effect.
+func (b *Budget) receiveRequest(ctx context.Context, receive func(*Account) error) (err error) {
 	u, found := ctx.Value(uploadKey{}).(*upload)
 	if found {
 		defer u.stop()
@@ -132,10 +134,14 @@ func (b *Budget) receiveRequest(ctx context.Context, receive func(any) error, re
 	} else {
 		u = &upload{account: b.OpenAccount(ctx, nil)}
 	}
-	u.account.BeginTransfer(0)
-	defer u.account.EndTransfer(0)
-	return receive(request)
+	isEvicted := u.account.RunUpload(func() { err = receive(u.account) }, func() { go rpc.EndCall(ctx, errUploadEvicted) })
+	if isEvicted {
+		return errUploadEvicted
+	}
+	return err
 }
+
+var errUploadEvicted = apierror.New(apierror.Overloaded, "the request message stalled while this node was short of memory")
 
 type singleRequestStream struct {
 	grpc.ServerStream

@@ -28,7 +28,7 @@ func TestFullBudgetAdmitsASixteenthOfItInUploads(t *testing.T) {
 	_, err = beginUpload()
 	require.ErrorIs(t, err, apierror.Overloaded)
 
-	require.NoError(t, budget.receiveRequest(first, func(any) error { return nil }, nil))
+	require.NoError(t, budget.receiveRequest(first, func(*Account) error { return nil }))
 	_, err = beginUpload()
 	require.NoError(t, err)
 }

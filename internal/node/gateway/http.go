@@ -94,7 +94,7 @@ func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request)
 		e.writeJSON(http.StatusMethodNotAllowed, jsonform.AppendError(nil, newInvalidArgument("method is %s, expected %s", request.Method, methods)))
 		return
 	}
-	err := e.reserveParameters(getHeaderBytes(request))
+	err := e.reserveParameters(admission.GetHeaderBytes(request))
 	if err == nil {
 		err = e.query.addEncoded(request.URL.RawQuery)
 	}

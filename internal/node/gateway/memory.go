@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
-	"net/http"
 	"sync"
 	"time"
 
@@ -38,8 +37,6 @@ const (
 	groupCursorCount = 3
 	// maxEscapeFactor is the size of a control character in JSON.
 	maxEscapeFactor = 6
-	// headerFieldBytes covers the parsed form of an HTTP header field, without its text.
-	headerFieldBytes = 128
 
 	// maxPendingWriteBytes keeps the writes to unavailable shards, which no eviction ends, from filling the budget.
 	maxPendingWriteBytes = 256 << 20
@@ -154,15 +151,4 @@ func (e *httpCall) reserveParameters(byteCount int) error {
 		return nil
 	}
 	return e.account.ReserveResident(byteCount)
-}
-
-// getHeaderBytes counts the URI twice, since its parameters are decoded into copies.
-func getHeaderBytes(request *http.Request) int {
-	byteCount := 2 * len(request.RequestURI)
-	for name, values := range request.Header {
-		for _, value := range values {
-			byteCount += headerFieldBytes + len(name) + len(value)
-		}
-	}
-	return byteCount
 }

@@ -102,7 +102,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	peerpb.RegisterHistoryServer(l.grpc, historyService{node: n})
 
 	l.http = &http.Server{
-		Handler: n.newHTTPHandler(authenticator, publicAPI.Handler()), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler: n.budget.TrackLargeHeaders(n.newHTTPHandler(authenticator, publicAPI.Handler())), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount}, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 		ConnContext: addPeer, ConnState: admission.HandleConnectionState,
 	}

@@ -27,6 +27,7 @@ type transportStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(byteCount int) (mem.BufferSlice, error)
 	RecvCompress() string
+	WriteStatus(*status.Status) error
 }
 
 // GuardReceives returns a stream whose RecvMsg reports to guard, and otherwise behaves as that of a server
@@ -68,6 +69,14 @@ func ReceiveRequest(ctx context.Context, guard ReceiveGuard, maxBytes int, reque
 		return heldBytes, nil
 	}
 	return 0, err
+}
+
+// EndCall answers the call with context ctx with err while its handler runs, which interrupts ReceiveRequest.
+func EndCall(ctx context.Context, err error) {
+	transport, isWritable := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	if isWritable {
+		_ = transport.WriteStatus(status.Convert(err)) // It fails only if the connection is closed.
+	}
 }
 
 func newGuardedStream(ctx context.Context, guard ReceiveGuard, maxBytes int) (*guardedStream, error) {

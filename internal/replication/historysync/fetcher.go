@@ -206,10 +206,18 @@ type changeSet struct {
 	depths []uint8
 }
 
+// halve drops the later change sets. It copies the others, whose versions would keep every page in memory.
 func (s *span) halve() {
 	count := len(s.changes) / 2
 	clear(s.changes[count:])
-	s.roots, s.changes, s.byteCount = s.roots[:count+1], s.changes[:count], s.byteCount/2
+	s.roots, s.changes, s.byteCount = s.roots[:count+1], s.changes[:count], 0
+	for _, set := range s.changes {
+		for index := range set.writes {
+			write := &set.writes[index]
+			write.Key, write.Value = bytes.Clone(write.Key), bytes.Clone(write.Value)
+			s.byteCount += len(write.Key) + len(write.Value) + versionOverheadBytes
+		}
+	}
 }
 
 // takeCompleteKeys removes and returns the keys of the only change set except its last, of which more versions may follow.
