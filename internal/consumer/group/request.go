@@ -59,6 +59,12 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 			return nil, err
 		}
 	}
+	if len(heartbeat.OpenLeases) > int(topology.ShardCount) {
+		return nil, apierror.New(apierror.InvalidArgument, "the heartbeat has %d open leases, expected at most %d", len(heartbeat.OpenLeases), topology.ShardCount)
+	}
+	for _, lease := range heartbeat.OpenLeases {
+		valid.OpenLeases = append(valid.OpenLeases, &rootdiffv1.ShardLease{Shard: lease.Shard, Id: lease.Id})
+	}
 	for _, receipt := range heartbeat.FinalReceipts {
 		_, err := validateReceipt(receipt, valid.Prefixes, topology)
 		if err != nil {
