@@ -16,6 +16,8 @@ import (
 type Shard interface {
 	GetStore() *history.Store
 	GetClockMs() uint64
+	// GetAgeMs returns a lower bound of the real time since the shard clock, which stops during a slow commit, was at stampMs.
+	GetAgeMs(stampMs uint64) uint64
 	GetRetention() wire.RetentionPolicy
 	// ReportReadError receives each failure to read the store.
 	ReportReadError(error)

@@ -34,6 +34,7 @@ type testShard struct {
 	store     *history.Store
 	random    *rand.ChaCha8
 	clockMs   uint64
+	ageMs     uint64
 	retention wire.RetentionPolicy
 	// isCutOff fails ReadCurrentRoot. catchUp, if set, runs while a request waits for a position.
 	isCutOff, failsReads              atomic.Bool
@@ -45,6 +46,7 @@ type testShard struct {
 
 func (s *testShard) GetStore() *history.Store           { return s.store }
 func (s *testShard) GetRetention() wire.RetentionPolicy { return s.retention }
+func (s *testShard) GetAgeMs(uint64) uint64             { return s.ageMs }
 func (s *testShard) GetClockMs() uint64                 { return s.clockMs }
 func (s *testShard) ReportReadError(error)              { s.readErrorCount.Add(1) }
 

@@ -240,7 +240,9 @@ func (t *task) complete(entry *cacheEntry, err error) {
 			result.Depth = uint32(t.consumer.service.config.GetMinimumDepth(t.request.Shard, t.query.diff.From.Generation))
 		}
 	}
-	result.FromAgeMs = t.getFromAgeMs(&page.DiffPage)
+	if page.FromSupersededClockMs != 0 {
+		result.FromAgeMs = max(t.getFromAgeMs(&page.DiffPage), t.shard.GetAgeMs(page.FromSupersededClockMs))
+	}
 	if t.class == bulk {
 		result.BulkServiceUs = uint64(max(time.Since(t.receivedAt).Microseconds(), 1))
 	}

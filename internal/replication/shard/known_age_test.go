@@ -5,18 +5,53 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
-// A cursor's reported age is the difference between two readings of the shard clock.
+const slowCommitDelay = 300 * time.Millisecond
+
+// commitSlowly returns a replica, and a stamp after which its shard clock has stood still for slowCommitDelay.
+func commitSlowly(t *testing.T) (f *fixture, stampMs uint64) {
+	f = newFixture(t)
+	f.execute(newCommand(1, 1, newPut("k", "first")))
+	stampMs = f.replica.clockMs
+	time.Sleep(slowCommitDelay + 2*clockLossStep)
+	f.execute(newCommand(1, 2, newPut("k", "second")))
+	return f, stampMs
+}
+
 func TestCursorAgeIncludesSlowCommits(t *testing.T) {
-	const commitDelay = 5 * time.Second
-	startedAt := time.Now()
-	clock := leaderClock{updatedAt: startedAt}
-	clock.advanceTo(startedAt.Add(commitDelay), []*proposal{{}})
-	var violation error
-	if clock.value < commitDelay {
-		violation = fmt.Errorf("expected an age of %s, actual %s", commitDelay, clock.value)
+	f, stampMs := commitSlowly(t)
+	require.GreaterOrEqual(t, f.replica.GetAgeMs(stampMs), uint64(slowCommitDelay.Milliseconds()))
+}
+
+func TestClockLossesDateEachStamp(t *testing.T) {
+	var losses clockLosses
+	now, stampedAt := time.Now(), map[uint64]time.Time{}
+	for clockMs := uint64(1000); clockMs < 100_000; clockMs += 10 {
+		now = now.Add(10 * time.Millisecond)
+		if clockMs%7000 == 0 {
+			now = now.Add(5 * time.Second)
+		}
+		losses, stampedAt[clockMs] = losses.addSample(clockMs, now), now
 	}
-	knownbug.ExpectFailure(t, "K6", violation)
+	require.Less(t, len(losses), 20)
+	for clockMs, expected := range stampedAt {
+		require.WithinRange(t, now.Add(-losses.getAge(clockMs, now)), expected, expected.Add(2*clockLossStep))
+	}
+}
+
+func TestCursorAgeIncludesSlowCommitsBeforeARestart(t *testing.T) {
+	f, stampMs := commitSlowly(t)
+	f.flush()
+	require.NoError(t, f.replica.Close())
+	f.openAsLeader()
+	var violation error
+	if age := time.Duration(f.replica.GetAgeMs(stampMs)) * time.Millisecond; age < slowCommitDelay {
+		violation = fmt.Errorf("expected an age of at least %s, actual %s", slowCommitDelay, age)
+	}
+	// A slow restart adds to the age.
+	knownbug.ExpectRace(t, "K6", violation)
 }
