@@ -36,8 +36,10 @@ var (
 
 // pendingRequest is a read, or an attempt of a write batch, that was sent and is not answered.
 type pendingRequest struct {
-	read            *readCall
-	writer          *shardWriter
+	read   *readCall
+	writer *shardWriter
+	// batch is for register, whose caller holds the mutex of writer.
+	batch           *writeBatch
 	byteCount       int
 	sentAt, timeout time.Duration
 }
@@ -58,6 +60,7 @@ type exchange struct {
 	queuedReads   []*readCall
 	pending       map[uint64]pendingRequest
 	window        writeWindow
+	upload        uploadProgress
 	slot          sendSlot
 	silence       rpc.SilenceDetector
 	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
@@ -103,6 +106,8 @@ func (e *exchange) register(id uint64, request pendingRequest) *Error {
 		if request.writer != nil {
 			e.window.timeout = request.timeout
 			e.window.recordSend(request.sentAt, request.byteCount)
+			e.upload.sentBytes += uint64(request.byteCount)
+			request.batch.uploadEndBytes = e.upload.sentBytes
 		}
 	}
 	return e.err
@@ -114,6 +119,9 @@ func (e *exchange) runSender(ctx context.Context) {
 		e.fail(convertStreamError(e.node.address, err), false)
 		return
 	}
+	e.mutex.Lock()
+	e.upload.acknowledgedBytes = rpc.GetAcknowledgedBytes(e.getSocket())
+	e.mutex.Unlock()
 	go e.runReceiver(stream)
 	var (
 		reads   []*readCall
@@ -284,6 +292,9 @@ func (e *exchange) handleTick(isLate bool) bool {
 	} else {
 		e.idleTickCount++
 		e.silence.Reset()
+	}
+	if e.upload.isPending() {
+		e.upload.recordAcknowledgedBytes(rpc.GetAcknowledgedBytes(e.getSocket()), getMonotonicTime())
 	}
 	isSilent := isActive && e.silence.CountTick(limit, isLate, e.getSocket)
 	// On a slow link a message takes longer than limit, and heartbeats queue behind it.

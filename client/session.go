@@ -235,7 +235,7 @@ func (w *shardWriter) handleTick(now time.Duration) {
 	if !w.isAwaited() {
 		return
 	}
-	if slices.ContainsFunc(w.queue, func(batch *writeBatch) bool { return batch.attemptID != 0 && now-batch.sentAt > attemptTimeout }) {
+	if w.hasOverdueAttempt(now) {
 		w.failAllAttempts(apierror.New(apierror.Unavailable, "node %d did not answer within %s", w.nodeID, attemptTimeout), true)
 	}
 	if w.isScheduled && w.stream != nil {

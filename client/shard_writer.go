@@ -199,7 +199,7 @@ func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *roo
 	w.refuseLateWrites(now, earliestDeadline)
 	for batch := w.getNextBatch(); batch != nil && len(buffer) < messageBytes; batch = w.getNextBatch() {
 		id := w.cluster.lastRequestID.Add(1)
-		attempt := pendingRequest{writer: w, byteCount: len(batch.data), sentAt: now, timeout: batch.earliestDeadline - batch.createdAt}
+		attempt := pendingRequest{writer: w, batch: batch, byteCount: len(batch.data), sentAt: now, timeout: batch.earliestDeadline - batch.createdAt}
 		if err := stream.register(id, attempt); err != nil {
 			w.startDrain(err)
 			break

@@ -51,7 +51,9 @@ type writeBatch struct {
 	firstSentAt time.Time
 	// attemptID is the request ID of the attempt in flight, or 0.
 	attemptID uint64
-	sentAt    time.Duration
+	// sentAt is when the attempt was sent, or its upload last advanced. uploadEndBytes is its end in the stream's uploadProgress.
+	sentAt         time.Duration
+	uploadEndBytes uint64
 	// mayApply is true if an attempt ended without a certain refusal.
 	mayApply bool
 	// err is the failure of the last attempt.

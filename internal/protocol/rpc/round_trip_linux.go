@@ -45,3 +45,13 @@ func hasReceivedWithin(socket syscall.RawConn, period time.Duration) (hasReceive
 	})
 	return hasReceived
 }
+
+func getAcknowledgedBytes(socket syscall.RawConn) (byteCount uint64) {
+	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			byteCount = info.Bytes_acked
+		}
+	})
+	return byteCount
+}

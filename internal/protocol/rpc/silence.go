@@ -79,6 +79,15 @@ func IsDelivering(socket net.Conn) bool {
 	return raw != nil && isDelivering(raw)
 }
 
+// GetAcknowledgedBytes returns how many sent bytes the peer's kernel has received, or 0 if that is unknown, as outside Linux.
+func GetAcknowledgedBytes(socket net.Conn) uint64 {
+	raw := getRawSocket(socket)
+	if raw == nil {
+		return 0
+	}
+	return getAcknowledgedBytes(raw)
+}
+
 // GetMinTimeout returns the lower bound of a timeout on socket. The first response on a new connection takes
 // four round trips: for TCP, TLS, HTTP/2 and the request.
 func GetMinTimeout(socket net.Conn) time.Duration { return 5 * GetRoundTripTime(socket) }
