@@ -18,8 +18,6 @@ const (
 	// relaySilenceTimeout is shorter, because a half-dead node may fall silent just before it would report its verdict.
 	// It exceeds parentHedgeDelay by a heartbeat interval, so a silence of most nodes is noticed first.
 	relaySilenceTimeout = 3 * time.Second
-	// A node with less than 1/lowDiskDivisor of its disk free receives no replicas.
-	lowDiskDivisor = 20
 )
 
 // heartbeat is a node's latest report to this leader.
@@ -145,7 +143,7 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 		node := planner.Node{
 			ID: id, Zone: record.Node.Zone, Host: host, IsDraining: record.State != nodeActive,
 			Health:    h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond),
-			IsDiskLow: h.report.GetFreeDiskBytes() < h.report.GetTotalDiskBytes()/lowDiskDivisor, IsDiskFull: h.report.GetIsDiskFull(),
+			IsDiskLow: isDiskLow(h.report), LacksCopySpace: lacksCopySpace(h.report), IsDiskFull: h.report.GetIsDiskFull(),
 			IsUnhealthy: h.report.GetHealthProblem() != "",
 		}
 		if node.Health == planner.Live && now.Sub(h.receivedAt) < parentHedgeDelay {
@@ -192,6 +190,14 @@ func describeGroup(record *peerpb.PlacementRecord, observed groupObservation) pl
 	return group
 }
 
+// computeMeanPeakRate gives a new leader the peak from before its term.
+func computeMeanPeakRate(shards []*peerpb.PlacementRecord, observations map[multiraft.GroupID]groupObservation) (meanRate float64) {
+	for _, record := range shards {
+		meanRate += observations[record.Group].peakWriteRate / float64(len(shards))
+	}
+	return meanRate
+}
+
 // planRound is one round of the controller.
 func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
 	cluster := &planner.Cluster{Nodes: l.describeNodes(d.ClusterState, now), Relays: d.RelayNodeIds}
@@ -220,7 +226,7 @@ func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
 		cluster.Shards[shard] = describeGroup(record, observations[record.Group])
 	}
 
-	cluster.PeakMeanWriteRate = l.peakMeanWriteRate
+	cluster.PeakMeanWriteRate = max(l.peakMeanWriteRate, computeMeanPeakRate(d.Shards, observations))
 	cluster.UpdatePeakRate(now.Sub(l.plannedAt))
 	l.peakMeanWriteRate, l.plannedAt = cluster.PeakMeanWriteRate, now
 	moves.markUnreachableNodes(cluster, time.Duration(d.Config.RepairGraceMs)*time.Millisecond)

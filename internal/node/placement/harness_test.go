@@ -51,6 +51,8 @@ type testNode struct {
 	fs            *vfs.MemFS
 	// reachableAddresses, unless nil, lists the only addresses that the next start can dial.
 	reachableAddresses []string
+	// getLoad, unless nil, is Config.GetLoad at the next start.
+	getLoad func() Load
 
 	agent *Agent
 	host  atomic.Pointer[multiraft.Host]
@@ -247,11 +249,15 @@ func (n *testNode) start() *testNode {
 		return c.faults.dial(ctx, ownAddress, address, c.dial)
 	}
 	dialOptions := []grpc.DialOption{grpc.WithContextDialer(dial)}
+	getLoad := n.getLoad
+	if getLoad == nil {
+		getLoad = func() Load { return Load{} }
+	}
 	agent, err := NewAgent(Config{
 		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Zone: n.zone, JoinAddresses: n.seeds,
 		DialOptions:  []grpc.DialOption{grpc.WithContextDialer(c.faults.meterDialer(ownAddress, dial))},
 		GetHeldBytes: func(uint32, uint64, uint64) uint64 { return 0 },
-		GetLoad:      func() Load { return Load{} }, OnFatal: onFatal, Logger: logger,
+		GetLoad:      getLoad, OnFatal: onFatal, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	n.agent, n.failures = agent, failures

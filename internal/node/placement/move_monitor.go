@@ -110,7 +110,7 @@ func (m *moveMonitor) markStalledMoves(cluster *planner.Cluster, reports nodeRep
 				continue
 			}
 			isVoter := slices.Contains(group.Report.Voters, id)
-			if reports[id].IsDiskFull && len(group.Leaving) > 0 && (!isVoter || slices.Contains(group.Report.Incomplete, id)) {
+			if (reports[id].IsDiskFull || lacksCopySpace(reports[id])) && len(group.Leaving) > 0 && (!isVoter || slices.Contains(group.Report.Incomplete, id)) {
 				failedAt[id] = now
 			}
 			if isVoter {

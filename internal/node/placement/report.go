@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -32,6 +33,7 @@ const (
 type shardRate struct {
 	writeCount uint64
 	rate       float64
+	peakRate   float64
 	samples    [rateSampleCount]float64
 }
 
@@ -48,7 +50,8 @@ type rateTracker struct {
 func (t *rateTracker) update(now time.Time, getLoad func() Load) (Load, map[uint32]shardRate) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	elapsed := now.Sub(t.updatedAt).Seconds()
+	interval := now.Sub(t.updatedAt)
+	elapsed := interval.Seconds()
 	if elapsed < heartbeatInterval.Seconds()/2 {
 		return t.load, t.shards
 	}
@@ -64,7 +67,7 @@ func (t *rateTracker) update(now time.Time, getLoad func() Load) (Load, map[uint
 		if found && count >= rate.writeCount {
 			rate.rate += smoothing * (float64(count-rate.writeCount)/elapsed - rate.rate)
 		}
-		rate.writeCount = count
+		rate.writeCount, rate.peakRate = count, max(rate.rate, planner.DecayPeakRate(rate.peakRate, interval))
 		if isSampleDue {
 			copy(rate.samples[1:], rate.samples[:])
 			rate.samples[0] = rate.rate
@@ -107,7 +110,7 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 		status, rate := group.GetStatus(), rates[group.GetID()]
 		replica := &peerpb.ReplicaReport{
 			Group: group.GetID(), Term: status.Term, IsLeader: status.IsLeader, StalledReason: status.StalledReason,
-			WriteRate: float32(rate.rate), SustainedWriteRate: float32(rate.getSustainedRate()),
+			WriteRate: float32(rate.rate), SustainedWriteRate: float32(rate.getSustainedRate()), PeakWriteRate: float32(rate.peakRate),
 		}
 		replica.HistoryProblem = status.HistoryProblem
 		// A learner never campaigns, so it remembers a leader that has fallen silent.
@@ -203,6 +206,7 @@ type groupObservation struct {
 	leaderID                      uint32
 	leaderStateVersion            uint64
 	writeRate, sustainedWriteRate float64
+	peakWriteRate                 float64
 	stalledReasons                map[uint32]string // By node ID.
 	historyProblems               map[uint32]string // By node ID.
 	// servingIDs lists the nodes that reported a replica that serves and knows a leader.
@@ -226,6 +230,7 @@ func indexReports(reports nodeReports) map[multiraft.GroupID]groupObservation {
 			// A new replica has not seen the earlier writes, so the highest rate is the right one.
 			observed.writeRate = max(observed.writeRate, float64(replica.WriteRate))
 			observed.sustainedWriteRate = max(observed.sustainedWriteRate, float64(replica.SustainedWriteRate))
+			observed.peakWriteRate = max(observed.peakWriteRate, float64(replica.PeakWriteRate))
 			if replica.StalledReason != "" {
 				if observed.stalledReasons == nil {
 					observed.stalledReasons = map[uint32]string{}

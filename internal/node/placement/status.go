@@ -68,13 +68,15 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 			status.CaughtUpNodeIds = append(status.CaughtUpNodeIds, id)
 		}
 	}
+	// A leaving voter stands in only for a desired node that has no vote yet.
+	isLaggingVoter := func(id uint32) bool { return slices.Contains(observed.leader.Voters, id) && !observed.isCurrent(id) }
 	if observed.leader == nil {
 		status.Problems = []string{"no leader"}
 	} else if observed.leader.CommitProblem != "" {
 		status.Problems = []string{observed.leader.CommitProblem}
 	} else if len(status.CaughtUpNodeIds) <= len(observed.leader.Voters)/2 {
 		status.Problems = []string{"no quorum of current voters"}
-	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) && len(observed.historyProblems) == 0 {
+	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) && len(observed.historyProblems) == 0 && !slices.ContainsFunc(status.NodeIds, isLaggingVoter) {
 		return status
 	}
 	for _, id := range listHosts(record) {
@@ -135,8 +137,8 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		if report.GetIsDiskFull() {
 			hasFailingNode = true
 			addProblem("the disk of node %d is full", node.Id)
-		} else if report.GetFreeDiskBytes() < report.GetTotalDiskBytes()/lowDiskDivisor {
-			addProblem("node %d has less than %d%% of its disk free and receives no replicas", node.Id, 100/lowDiskDivisor)
+		} else if isDiskLow(report) {
+			addProblem("node %d has only %d%% of its disk free and receives no replicas", node.Id, 100*report.FreeDiskBytes/report.TotalDiskBytes)
 		}
 	}
 	stalledShardCount := 0

@@ -2422,6 +2422,8 @@ type ReplicaReport struct {
 	IsLeaderless bool `protobuf:"varint,18,opt,name=is_leaderless,json=isLeaderless,proto3" json:"is_leaderless,omitempty"`
 	// From the leader only: why the group commits nothing.
 	CommitProblem string `protobuf:"bytes,19,opt,name=commit_problem,json=commitProblem,proto3" json:"commit_problem,omitempty"`
+	// The highest write_rate, which decays over minutes.
+	PeakWriteRate float32 `protobuf:"fixed32,20,opt,name=peak_write_rate,json=peakWriteRate,proto3" json:"peak_write_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2559,6 +2561,13 @@ func (x *ReplicaReport) GetCommitProblem() string {
 		return x.CommitProblem
 	}
 	return ""
+}
+
+func (x *ReplicaReport) GetPeakWriteRate() float32 {
+	if x != nil {
+		return x.PeakWriteRate
+	}
+	return 0
 }
 
 var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
@@ -2793,7 +2802,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x12has_unsaved_tokens\x18( \x01(\bR\x10hasUnsavedTokens\x1a<\n" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2814,7 +2823,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"generation\x12'\n" +
 	"\x0fhistory_problem\x18\x0f \x01(\tR\x0ehistoryProblem\x12#\n" +
 	"\ris_leaderless\x18\x12 \x01(\bR\fisLeaderless\x12%\n" +
-	"\x0ecommit_problem\x18\x13 \x01(\tR\rcommitProblem2\xa6\x05\n" +
+	"\x0ecommit_problem\x18\x13 \x01(\tR\rcommitProblem\x12&\n" +
+	"\x0fpeak_write_rate\x18\x14 \x01(\x02R\rpeakWriteRate2\xa6\x05\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +

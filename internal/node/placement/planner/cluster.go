@@ -34,6 +34,8 @@ type Node struct {
 	IsReconnecting bool
 	// IsDiskLow keeps new replicas away; IsDiskFull also moves leaders away.
 	IsDiskLow, IsDiskFull bool
+	// LacksCopySpace is true if a new replica on the node cannot fetch its history.
+	LacksCopySpace bool
 	// IsUnhealthy takes the relay role away, and keeps new roles away. The node hands its leaderships over by itself,
 	// and stays their preferred leader.
 	IsUnhealthy bool

@@ -117,11 +117,15 @@ func computeMeanRate(shards []Group, getRate func(*Group) float64) float64 {
 	return totalRate / float64(max(len(shards), 1))
 }
 
+// DecayPeakRate returns what remains of a peak rate after elapsed.
+func DecayPeakRate(rate float64, elapsed time.Duration) float64 {
+	return rate * math.Exp(-elapsed.Seconds()/peakTimeConstant.Seconds())
+}
+
 // UpdatePeakRate lets PeakMeanWriteRate decay for elapsed, and raises it to the shards' mean current rate. The mean of
 // the sustained rates would be near 0 after a pause that all shards but a few have shared, and those would count as hot.
 func (c *Cluster) UpdatePeakRate(elapsed time.Duration) {
-	decayedRate := c.PeakMeanWriteRate * math.Exp(-elapsed.Seconds()/peakTimeConstant.Seconds())
-	c.PeakMeanWriteRate = max(decayedRate, computeMeanRate(c.Shards, func(g *Group) float64 { return max(g.WriteRate, g.SustainedWriteRate) }))
+	c.PeakMeanWriteRate = max(DecayPeakRate(c.PeakMeanWriteRate, elapsed), computeMeanRate(c.Shards, func(g *Group) float64 { return max(g.WriteRate, g.SustainedWriteRate) }))
 }
 
 func computeWeights(shards []Group, leastMeanRate float64, getRate func(*Group) float64) []float64 {

@@ -62,6 +62,9 @@ func blocksMove(group *Group, node *nodeLoad) bool {
 	if !slices.Contains(group.Report.Voters, node.ID) && (node.isDown() && !node.IsReconnecting || slices.Contains(group.StalledTargets, node.ID)) {
 		return true
 	}
+	if node.LacksCopySpace && (!slices.Contains(group.Report.Voters, node.ID) || slices.Contains(group.Report.Incomplete, node.ID)) {
+		return true
+	}
 	isComplete := slices.Contains(group.Report.CaughtUp, node.ID) && !slices.Contains(group.Report.Incomplete, node.ID)
 	return !isComplete && (node.IsDraining || node.IsDiskFull)
 }

@@ -1,0 +1,19 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMoveToTargetWithoutCopySpaceIsAbandoned(t *testing.T) {
+	s := newSimulation(t, 3, 1, 8, 3)
+	s.converge()
+	s.addNodes(1, 1)
+	s.runRound(func() bool { return false })
+	require.NotZero(t, s.moveCount)
+	s.getNode(4).IsDiskLow, s.getNode(4).LacksCopySpace = true, true
+	s.runRound(func() bool { return false })
+	replicaCounts, _ := s.countLoads()
+	require.Equal(t, []int{8, 8, 8, 0}, replicaCounts)
+}

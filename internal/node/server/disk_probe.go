@@ -1,0 +1,33 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+)
+
+const (
+	diskProbeFileName = "PROBE"
+	diskProbeInterval = 5 * time.Second
+)
+
+// runDiskProbes syncs one byte periodically until ctx ends. The health monitor sees only calls in progress, and an idle
+// node makes no other. filesystem must be a monitoredFS, which measures the calls and acts on a failed sync.
+func runDiskProbes(ctx context.Context, filesystem vfs.FS, directory string) {
+	for wait.Sleep(ctx, diskProbeInterval) {
+		_ = probeDisk(filesystem, filesystem.PathJoin(directory, diskProbeFileName)) // A full disk has its own check.
+	}
+}
+
+func probeDisk(filesystem vfs.FS, path string) error {
+	file, err := filesystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{0}, 0)
+	return errors.Join(err, file.SyncData(), file.Close())
+}
