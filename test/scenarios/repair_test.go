@@ -68,8 +68,12 @@ func waitForMerges(c *Cluster) {
 
 // damageValues flips a bit in every copy that a node's files have of values. Random values are stored raw.
 func damageValues(c *Cluster, index int, values [][]byte) {
+	damageFileValues(c, listShardFiles(c, index), values)
+}
+
+func damageFileValues(c *Cluster, paths []string, values [][]byte) {
 	damagedCount := 0
-	for _, path := range listShardFiles(c, index) {
+	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		require.NoError(c.t, err)
 		for _, value := range values {
@@ -169,10 +173,14 @@ func TestDamagedLeaderDoesNotBlockARebuild(t *testing.T) {
 
 func TestScrubFindsDamageInTheLogOfARunningNode(t *testing.T) {
 	c := startParallel(t, localcluster.Config{ShardCount: 1, ExtraArguments: []string{"--scrub-period", "2s"}})
-	c.PutKeys("parcel/", 100, 1024)
+	c.PutKeys("parcel/0/", 20, 4096)
+	c.VerifyReplicas()
+	// After a restart the entries are not in memory, so the damaged one has no copy on the node.
+	c.Kill(1)
+	c.StartNodes(1)
 	c.VerifyReplicas()
 	directory := c.Nodes()[1].DataDirectory
-	flipBit(t, filepath.Join(directory, "log", "0000000000000001.log"), 200)
+	damageFileValues(c, []string{filepath.Join(directory, "log", "0000000000000001.log")}, readRoundValues(c, 1, 10))
 	WaitUntil(t, Timeout, func() error {
 		if paths, _ := filepath.Glob(filepath.Join(directory, "damaged-*")); len(paths) != 1 {
 			return fmt.Errorf("expected one directory of moved files, actual %v", paths)

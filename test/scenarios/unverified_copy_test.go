@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
@@ -76,4 +77,25 @@ func TestFormerMemberKeepsTheLastReadableCopyOfAValue(t *testing.T) {
 		return nil
 	})
 	require.Equal(t, expected, c.WaitForDiff(members[0], 0, nil, root, nil))
+}
+
+// A value is intact only in the shard's files on a node that has lost its log.
+func TestNodeThatLostItsLogKeepsTheLastReadableCopyOfAValue(t *testing.T) {
+	c := startParallel(t, localcluster.Config{ShardCount: 1})
+	c.PutKeys("parcel/0/", 20, 8<<10)
+	values, roots := readRoundValues(c, 1, 10), []wire.Root{*convertRoot(c.ListRoots()[0])}
+	c.PutKeys("parcel/0/", 20, 8)
+	c.VerifyReplicas()
+	for index := range c.Nodes() {
+		require.NoError(t, c.Terminate(index))
+		c.StartNodes(index)
+		c.WaitUntilHealthy()
+	}
+	require.NoError(t, c.Terminate(2))
+	damageValues(c, 0, values)
+	damageValues(c, 1, values)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Nodes()[2].DataDirectory, "log")))
+	c.StartNodes(2)
+	c.WaitForDiff(2, 0, nil, &roots[0], nil)
+	verifyAllHistory(c, roots)
 }

@@ -108,6 +108,16 @@ func (m *Monitor) Begin(resource Resource, now time.Time) Operation {
 	return operation
 }
 
+// GetLongestWait returns the age of the oldest operation of resource that has not ended, or 0. It takes no lock.
+func (m *Monitor) GetLongestWait(resource Resource, now time.Time) (longest time.Duration) {
+	for index := range m.meters[resource].startTimes {
+		if startedAt := m.meters[resource].startTimes[index].Load(); startedAt != 0 {
+			longest = max(longest, m.convertTime(now)-time.Duration(startedAt))
+		}
+	}
+	return longest
+}
+
 // End must be called once.
 func (o Operation) End(now time.Time) {
 	if o.slot != nil {

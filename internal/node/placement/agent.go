@@ -67,6 +67,10 @@ type Agent struct {
 	tokenLease    tokenLease
 	confirmation  stateConfirmation
 
+	// ScrubFiles reports to the writers of the files through these.
+	membershipDamaged     chan struct{}
+	isMetadataFileDamaged atomic.Bool
+
 	heartbeatQueue heartbeatQueue
 	groupQueue     groupQueue
 	leaderCalls    leaderCalls
@@ -83,7 +87,7 @@ func NewAgent(config Config) (*Agent, error) {
 	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithChainUnaryInterceptor(ReportUnknownOutcome))
 	a := &Agent{
 		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(), leaderCalls: leaderCalls{started: make(chan struct{}, 1)},
-		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{},
+		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{}, membershipDamaged: make(chan struct{}, 1),
 	}
 	if err := a.directory.create(); err != nil {
 		return nil, err

@@ -55,6 +55,8 @@ func (a *Agent) runApplyLoop() {
 		a.hostVersion.Store(state.Version)
 		select {
 		case <-current.superseded:
+		case <-a.membershipDamaged:
+			saved, isSaveDue = nil, true
 		case <-saveTimer:
 			saveTimer, isSaveDue = nil, true
 		case <-a.ctx.Done():

@@ -190,7 +190,7 @@ func (m *machine) GetDurableIndex() uint64 { return m.durableIndex.Load() }
 // RequestFlush only logs a failure: the entries stay in the Raft log until a later flush succeeds.
 func (m *machine) RequestFlush() {
 	snapshot := m.takeSnapshot()
-	if snapshot.AppliedIndex == m.durableIndex.Load() {
+	if !m.agent.isMetadataFileDamaged.Swap(false) && snapshot.AppliedIndex == m.durableIndex.Load() {
 		return
 	}
 	if err := m.agent.directory.writeFiles(getFormatVersion(snapshot.State), snapshot, metadataFileName); err != nil {

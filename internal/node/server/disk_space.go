@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +43,14 @@ func (n *node) isDiskLow() bool {
 // isDiskExhausted reports whether a write waits for space, or the next is likely to.
 func (n *node) isDiskExhausted() bool {
 	return n.fs.waiterCount.Load() > 0 || n.fullDisks.hasNoFreeSpace.Load()
+}
+
+// isFileOfRemovedReplica lets such a replica close on a full disk, which the deletion of its files then frees.
+func (n *node) isFileOfRemovedReplica(path string) bool {
+	name, isShardFile := strings.CutPrefix(path, n.getPath(shardsDirectory)+string(filepath.Separator))
+	var shardIndex uint32
+	_, err := fmt.Sscanf(name, "%d", &shardIndex)
+	return isShardFile && err == nil && hasEnded(n.gates.started) && n.host.GetGroup(shardIndex) == nil
 }
 
 // fullDisks records which of this node and its shard peers are short of space. A shard refuses writes
@@ -90,6 +101,10 @@ func (n *node) checkQuorumSpace(shardIndex uint32, mayUseReserve bool) error {
 		return nil
 	}
 	nodeIDs, now := n.agent.GetTopology().Shards[shardIndex].NodeIds, time.Now()
+	// During a move, the quorum is not that of the desired nodes.
+	if group := n.host.GetGroup(shardIndex); group != nil {
+		nodeIDs = group.GetMembers().Voters
+	}
 	var fullNodeIDs []uint32
 	for _, id := range nodeIDs {
 		if disk := (*disks)[id]; now.Before(disk.expiresAt) && (disk.isExhausted || !mayUseReserve) {
@@ -135,6 +150,17 @@ func (n *node) checkLiveQuorumSpace(shardIndex uint32, fullNodeIDs []uint32) err
 		shardIndex, voters, downNodeIDs, fullNodeIDs)
 }
 
+// getFreeBytes omits what expiry needs, so a shorter retention can always free a disk that history has filled.
+func (n *node) getFreeBytes(usage vfs.DiskUsage) uint64 {
+	return usage.AvailBytes - min(n.history.EstimateExpiryBytes(), usage.TotalBytes/4, maxReserveBytes, usage.AvailBytes)
+}
+
+// getWritableBytes returns the free space above the reserve.
+func (n *node) getWritableBytes(usage vfs.DiskUsage) uint64 {
+	freeBytes := n.getFreeBytes(usage)
+	return freeBytes - min(getReserveBytes(&usage), freeBytes)
+}
+
 // measureDiskSpace updates diskUsage and isDiskFull.
 func (n *node) measureDiskSpace() {
 	usage, err := n.fs.GetDiskUsage(n.config.DataDirectory)
@@ -142,8 +168,7 @@ func (n *node) measureDiskSpace() {
 		n.fail(err)
 	}
 	n.fullDisks.hasNoFreeSpace.Store(usage.AvailBytes < minFreeBytes)
-	// What expiry needs does not count as free, so a shorter retention can always free a disk that history has filled.
-	usage.AvailBytes -= min(n.history.EstimateExpiryBytes(), usage.TotalBytes/4, maxReserveBytes, usage.AvailBytes)
+	usage.AvailBytes = n.getFreeBytes(usage)
 	n.diskUsage.Store(&usage)
 	isFull := usage.AvailBytes < getReserveBytes(&usage) || n.fs.waiterCount.Load() > 0
 	if n.isDiskFull.Swap(isFull) != isFull {
@@ -158,8 +183,8 @@ func (n *node) reportFullDisk(ctx context.Context) {
 	n.fullDisks.recordFullDisk(report)
 	peerIDs := map[uint32]bool{}
 	for _, placement := range n.agent.GetTopology().GetShards() {
-		if slices.Contains(placement.NodeIds, ownID) {
-			for _, id := range slices.Concat(placement.NodeIds, placement.LeavingNodeIds) {
+		if nodeIDs := slices.Concat(placement.NodeIds, placement.LeavingNodeIds); slices.Contains(nodeIDs, ownID) {
+			for _, id := range nodeIDs {
 				peerIDs[id] = true
 			}
 		}

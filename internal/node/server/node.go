@@ -109,6 +109,7 @@ func runNode(parent context.Context, config Config) (err error) {
 	defer fail(nil)
 	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), health: health.NewMonitor(time.Now())}
 	n.fs = newWaitingFS(ctx, monitoredFS{vfs.Default, ctx, n.health, fail}, config.Logger)
+	n.fs.isAbandoned = n.isFileOfRemovedReplica
 	n.scheduler = admission.NewScheduler(ctx, &n.admission, runtime.GOMAXPROCS(0))
 	defer func() {
 		n.isStopping.Store(true)
@@ -228,13 +229,13 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 		AttachmentID: cmp.Or(getAttachmentID(n.getPath(logDirectory)), getAttachmentID(n.config.DataDirectory)), IsSoleCopy: n.agent.GetReplicaCount() == 1,
 	})
 	if errors.Is(err, raftlog.ErrDamaged) {
-		return n.newLostLogError(err)
+		return n.newLostLogError(err, hadIdentity)
 	} else if err != nil {
 		return err
 	}
 	n.addCloser(n.log)
 	if state := n.log.GetDiskState(); hadIdentity == (state == raftlog.Empty) {
-		return n.newLostLogError(fmt.Errorf("the write-ahead log (%s) and the node's identity (present: %t) do not belong together", state, hadIdentity))
+		return n.newLostLogError(fmt.Errorf("the write-ahead log (%s) and the node's identity (present: %t) do not belong together", state, hadIdentity), hadIdentity)
 	}
 	return nil
 }
@@ -243,7 +244,7 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	historyConfig := n.config.getHistoryConfig()
 	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
-	historyConfig.ScrubPeriod, historyConfig.IsDiskLow = n.config.ScrubPeriod, n.isDiskLow
+	historyConfig.ScrubPeriod, historyConfig.IsDiskLow, historyConfig.GetWritableBytes = n.config.ScrubPeriod, n.isDiskLow, n.getWritableBytes
 	historyConfig.GetFormatVersion = func() uint32 { return n.agent.GetTopology().GetFormatVersion() }
 	historyConfig.Yield, historyConfig.MaxOpenFiles = n.scheduler.Yield, getDescriptorShare(maxOpenFileCount, 2)
 	n.history = history.NewEnvironment(historyConfig)

@@ -9,7 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
@@ -20,17 +23,19 @@ const maxRejoinAddresses = 8
 type lostLogError struct {
 	cause         error
 	peerAddresses []string
+	// hadIdentity is true if the shards' files are known to belong to the node's cluster.
+	hadIdentity bool
 }
 
 func (e *lostLogError) Error() string { return e.cause.Error() }
 
 // newLostLogError returns a lostLogError if other replicas can rebuild this node, and else a plain error.
-func (n *node) newLostLogError(cause error) error {
+func (n *node) newLostLogError(cause error, hadIdentity bool) error {
 	topology := n.agent.GetTopology()
 	if topology.GetReplicaCount() == 1 {
 		return fmt.Errorf("%w, and the cluster has no other replica; restore a backup", cause)
 	}
-	lost := &lostLogError{cause: cause}
+	lost := &lostLogError{cause: cause, hadIdentity: hadIdentity}
 	for _, peer := range topology.GetNodes() {
 		if peer.Id != n.identity.NodeID && len(lost.peerAddresses) < maxRejoinAddresses {
 			lost.peerAddresses = append(lost.peerAddresses, peer.GrpcAddress)
@@ -70,7 +75,7 @@ func (n *node) handleLogFailure(err error) {
 	n.fail(err)
 }
 
-// runLogScrub verifies the log twice per scrub period, since an idle node keeps the same file for months. The first
+// runLogScrub verifies the log and the placement's files twice per scrub period, since an idle node keeps the same file for months. The first
 // pass follows the start, which has read only the indexes of the older files.
 func (n *node) runLogScrub(ctx context.Context) {
 	const fileInterval, maxStartDelay = 100 * time.Millisecond, time.Minute
@@ -84,6 +89,7 @@ func (n *node) runLogScrub(ctx context.Context) {
 		}
 		delay = fileInterval
 		if number == 0 {
+			n.agent.ScrubFiles()
 			delay = max(n.config.ScrubPeriod/2, fileInterval)
 		}
 	}
@@ -102,6 +108,13 @@ func quarantineData(config Config, lost *lostLogError) error {
 		if err := os.Rename(filepath.Join(config.DataDirectory, name), filepath.Join(destination, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
+	}
+	if !lost.hadIdentity {
+		return nil
+	}
+	// Whatever could not be linked is still in destination.
+	if err := shard.LinkAsRetired(vfs.Default, filepath.Join(destination, shardsDirectory), filepath.Join(config.DataDirectory, shardsDirectory)); err != nil {
+		config.Logger.Warn("some of the moved files are no source for repairs", "error", err)
 	}
 	return nil
 }

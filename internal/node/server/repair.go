@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
@@ -44,11 +45,20 @@ func (n *node) listDesiredNodes(shardIndex uint32) []uint32 {
 	return shards[shardIndex].GetNodeIds()
 }
 
+// hungDiskTimeout is the duration of one file operation from which the node's transfers release their sources.
+const hungDiskTimeout = 10 * time.Second
+
+// isDiskBlocked reports whether a transfer to this node may wait for its disk indefinitely.
+func (n *node) isDiskBlocked() bool {
+	now := time.Now()
+	return n.isDiskExhausted() || max(n.health.GetLongestWait(health.Writes, now), n.health.GetLongestWait(health.Files, now)) >= hungDiskTimeout
+}
+
 // startRepairs must precede the first opening of a replica. The caller must call stop before it closes the host.
 func (n *node) startRepairs() (stop func()) {
 	var receivedBytes atomic.Uint64
 	peers := &historysync.Peers{
-		IsDiskExhausted: n.isDiskExhausted, ClusterID: n.identity.ClusterID[:], Pool: rpc.NewPool(n.dialOptions...), ResolveAddress: n.agent.ResolveAddress,
+		IsDiskExhausted: n.isDiskBlocked, ClusterID: n.identity.ClusterID[:], Pool: rpc.NewPool(n.dialOptions...), ResolveAddress: n.agent.ResolveAddress,
 		ObserveBytes: func(byteCount int) { receivedBytes.Add(uint64(byteCount)) },
 	}
 	n.addCleanup(peers.Pool.Close)
@@ -59,6 +69,7 @@ func (n *node) startRepairs() (stop func()) {
 	return n.shards.StartRepairs(shard.RepairConfig{
 		NodeID: n.identity.NodeID, NewPeerSource: peers.NewSource, ListDesiredNodes: n.listDesiredNodes, BytesPerSecond: n.config.RepairBytesPerSecond,
 		SpanBytes: int(min(n.config.MemoryLimitBytes/spanMemoryDivisor, maxSpanBytes)), Yield: n.scheduler.Yield, IsDiskLow: n.isDiskLow, Logger: n.logger,
+		IsSoleCopy: n.agent.GetReplicaCount() == 1,
 	})
 }
 

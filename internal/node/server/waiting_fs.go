@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -26,7 +27,11 @@ type waitingFS struct {
 	// waiterCount is the number of operations that wait. blocked gets a signal when one begins to.
 	waiterCount atomic.Int32
 	blocked     chan struct{}
+	// isAbandoned may be nil. Once it is true for a file, its creation and its writes stop waiting, and fail with errAbandoned.
+	isAbandoned func(path string) bool
 }
+
+var errAbandoned = fmt.Errorf("%w: the disk is full, and the file is no longer needed", os.ErrNotExist)
 
 func newWaitingFS(ctx context.Context, inner vfs.FS, logger *slog.Logger) *waitingFS {
 	return &waitingFS{FS: inner, ctx: ctx, logger: logger, blocked: make(chan struct{}, 1)}
@@ -54,20 +59,30 @@ func (w *waitingFS) retryOperation(operation func() error) error {
 	return err
 }
 
-func (w *waitingFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
+func (w *waitingFS) retryFileOperation(path string, operation func() error) error {
+	return w.retryOperation(func() error {
+		err := operation()
+		if isOutOfSpace(err) && w.isAbandoned != nil && w.isAbandoned(path) {
+			return errAbandoned
+		}
+		return err
+	})
+}
+
+func (w *waitingFS) openFile(path string, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	if err := w.retryOperation(func() (err error) { file, err = open(); return err }); err != nil {
+	if err := w.retryFileOperation(path, func() (err error) { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return waitingFile{file, w}, nil
+	return waitingFile{file, w, path}, nil
 }
 
 func (w *waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return w.openFile(func() (vfs.File, error) { return w.FS.Create(name, category) })
+	return w.openFile(name, func() (vfs.File, error) { return w.FS.Create(name, category) })
 }
 
 func (w *waitingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return w.openFile(func() (vfs.File, error) { return w.FS.OpenReadWrite(name, category, options...) })
+	return w.openFile(name, func() (vfs.File, error) { return w.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (w *waitingFS) Rename(oldName, newName string) error {
@@ -80,11 +95,12 @@ func (w *waitingFS) MkdirAll(directory string, mode os.FileMode) error {
 
 type waitingFile struct {
 	vfs.File
-	fs *waitingFS
+	fs   *waitingFS
+	path string
 }
 
 func (f waitingFile) Write(data []byte) (writtenBytes int, err error) {
-	err = f.fs.retryOperation(func() error {
+	err = f.fs.retryFileOperation(f.path, func() error {
 		count, err := f.File.Write(data[writtenBytes:])
 		writtenBytes += count
 		return err
@@ -93,6 +109,6 @@ func (f waitingFile) Write(data []byte) (writtenBytes int, err error) {
 }
 
 func (f waitingFile) WriteAt(data []byte, offset int64) (writtenBytes int, err error) {
-	err = f.fs.retryOperation(func() (err error) { writtenBytes, err = f.File.WriteAt(data, offset); return err })
+	err = f.fs.retryFileOperation(f.path, func() (err error) { writtenBytes, err = f.File.WriteAt(data, offset); return err })
 	return writtenBytes, err
 }

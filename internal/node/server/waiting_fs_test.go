@@ -34,7 +34,7 @@ func TestWaitingFileResumesWritesAndNeverRepeatsSync(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	inner, fs := &fullFile{}, newWaitingFS(ctx, vfs.NewMem(), slog.New(slog.DiscardHandler))
-	file := waitingFile{inner, fs}
+	file := waitingFile{File: inner, fs: fs}
 
 	writtenBytes, err := file.Write([]byte("abc"))
 	require.NoError(t, err)

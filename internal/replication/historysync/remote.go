@@ -70,7 +70,7 @@ type Peers struct {
 	ResolveAddress func(nodeID uint32) (address string, found bool)
 	// ObserveBytes receives the size of each answer.
 	ObserveBytes func(byteCount int)
-	// IsDiskExhausted reports whether this node's writes wait for free space.
+	// IsDiskExhausted reports whether this node's writes wait for free space, or for a disk that hangs.
 	IsDiskExhausted func() bool
 
 	// nodes maps a node ID to its *peerNode.

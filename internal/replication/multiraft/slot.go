@@ -118,12 +118,15 @@ func (r *replica) remove(isDisposable bool) {
 	w.discardMachine(r.slot, !isDisposable && !r.isDiverged, func() {})
 }
 
-// hasVerifiedSuccessor reports whether the removal of the replica, after the configuration previous, has completed a
-// move. From format version 3 on, the voter that joined last has then copied all history, and verified it while doing so.
+// hasVerifiedSuccessor reports whether the removal of the replica, whose last configuration as a member was previous, has
+// completed a move. From format version 3 on, a later voter has then copied all history, and verified it while doing so.
 func (r *replica) hasVerifiedSuccessor(previous *configuration) bool {
-	next, newest := r.configuration, previous.voters[len(previous.voters)-1]
-	return r.hasFormatVersion3() && previous.isVoter(r.id) && len(previous.voters) > len(next.desired.nodes) && next.isVoter(newest) &&
-		slices.Contains(next.desired.nodes, newest.GetNodeID()) && !slices.Contains(next.desired.nodes, r.id.GetNodeID())
+	desired := r.configuration.desired.nodes
+	// Voters are in the order of their promotion.
+	earlierVoters := previous.voters[:min(len(previous.voters), len(desired))]
+	return r.hasFormatVersion3() && !slices.Contains(desired, r.id.GetNodeID()) && slices.ContainsFunc(r.configuration.voters, func(id ReplicaID) bool {
+		return !slices.Contains(earlierVoters, id) && slices.Contains(desired, id.GetNodeID())
+	})
 }
 
 func (w *worker) discardMachine(slot *groupSlot, isRetired bool, onDestroyed func()) {

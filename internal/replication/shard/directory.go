@@ -150,8 +150,8 @@ func (m *Manager) Retire(shard multiraft.GroupID) error {
 		return err
 	}
 	slot := m.getSlot(shard)
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
+	slot.markUsed()
+	defer slot.markUnused()
 	return classifyError(shard, m.retireDirectory(m.getPath(shard, "")))
 }
 

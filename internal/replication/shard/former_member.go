@@ -86,7 +86,7 @@ func (m *Manager) releaseFormerShard(ctx context.Context, shard uint32) error {
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	currentNames, err := m.config.FS.List(m.getPath(shard, retiredSuffix))
-	if err != nil || slot.group != nil || len(currentNames) != len(names) {
+	if err != nil || slot.group != nil || slot.isInUse || len(currentNames) != len(names) {
 		return multiraft.ErrBusy
 	}
 	return m.removeDirectory(shard, retiredSuffix)

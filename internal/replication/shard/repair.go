@@ -43,6 +43,8 @@ type RepairConfig struct {
 	NewPeerSource func(nodeID, shard uint32) historysync.Source
 	// ListDesiredNodes returns the nodes that should host a shard.
 	ListDesiredNodes func(shard uint32) []uint32
+	// IsSoleCopy is true if each shard has one replica.
+	IsSoleCopy bool
 	// BytesPerSecond limits what the repairs of a node read, together.
 	BytesPerSecond int64
 	// SpanBytes is historysync.Fetcher.SpanBytes.
@@ -235,6 +237,7 @@ func (m *Manager) newPacer() func(ctx context.Context, byteCount int) error {
 func (m *Manager) StartRepairs(config RepairConfig) (stop func()) {
 	const burstBytes = 4 << 20
 	m.repairs.config, m.repairs.limiter = config, rate.NewLimiter(rate.Limit(config.BytesPerSecond), burstBytes)
+	m.idempotency.StoresRunsTwice = config.IsSoleCopy
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	permits := semaphore.NewWeighted(maxConcurrentRepairs)

@@ -57,6 +57,10 @@ func (t *repairTask) run(ctx context.Context, permits *semaphore.Weighted) (err 
 	}
 	defer permits.Release(t.permitCount)
 	defer func() { err = errors.Join(err, t.closeBuilder()) }()
+	// Each round continues from the root at which the previous one ended, however long that took.
+	if replica := t.manager.GetReplica(t.shard); replica != nil {
+		defer replica.store.PinHistory()()
+	}
 	if err := t.copyFilesIfPartial(ctx); err != nil {
 		return err
 	}

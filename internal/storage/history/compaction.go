@@ -20,7 +20,7 @@ const nodeBytesPerKey = 48
 // findDueBase returns the checkpoint up to which a compaction is due, or nil.
 func (s *Store) findDueBase(current *view) *segmentFile {
 	limits, mergedNumber := &s.environment.policy, current.getMergedNumber()
-	horizonMs, holds := s.getRetention()
+	horizonMs, holds := s.getStoredRetention()
 	files := current.files[:sort.Search(len(current.files), func(index int) bool {
 		end := &current.files[index].End
 		if mergedNumber > 0 {

@@ -58,6 +58,8 @@ type Config struct {
 	GetFormatVersion func() uint32
 	// IsDiskLow makes expiry free smaller amounts of garbage. Default: false.
 	IsDiskLow func() bool
+	// GetWritableBytes returns how much of a disk's free space may be used before the node refuses writes. Default: all of it.
+	GetWritableBytes func(vfs.DiskUsage) uint64
 	// Yield is called by merges after every few milliseconds of work, and may delay them. Default: no delay.
 	Yield func(ctx context.Context, worked time.Duration)
 	// Logger receives background failures. Default: discard.
@@ -162,6 +164,9 @@ func newEnvironment(config Config, limits policy) *Environment {
 	}
 	if config.IsDiskLow == nil {
 		config.IsDiskLow = func() bool { return false }
+	}
+	if config.GetWritableBytes == nil {
+		config.GetWritableBytes = func(usage vfs.DiskUsage) uint64 { return usage.AvailBytes }
 	}
 	compactionSlotCount := max(minConcurrentCompactions, runtime.GOMAXPROCS(0)/processorsPerCompaction)
 	environment := &Environment{

@@ -25,6 +25,22 @@ func (s *Store) getRetention() (horizonMs uint64, holds holdList) {
 	return horizonMs, holds
 }
 
+// PinHistory keeps the roots that are retained now readable through Freeze, until release is called or the disk is
+// low. They still expire for every other reader. One pin may exist at a time.
+func (s *Store) PinHistory() (release func()) {
+	s.pinnedHorizonMs.Store(new(s.horizonMs.Load()))
+	return func() { s.pinnedHorizonMs.Store(nil) }
+}
+
+// getStoredRetention is getRetention for the merges and compactions, which discard what has expired.
+func (s *Store) getStoredRetention() (horizonMs uint64, holds holdList) {
+	horizonMs, holds = s.getRetention()
+	if pinned := s.pinnedHorizonMs.Load(); pinned != nil && !s.environment.config.IsDiskLow() {
+		horizonMs = min(horizonMs, *pinned)
+	}
+	return horizonMs, holds
+}
+
 func (l holdList) containsRoot(generation, supersededMs uint64) bool {
 	return slices.ContainsFunc(l, func(hold Hold) bool {
 		return hold.FromGeneration <= generation && generation <= hold.ToGeneration && supersededMs >= hold.HorizonMs

@@ -111,8 +111,8 @@ func (s *Store) postponeIfDamaged(kind mergeKind, err error) error {
 }
 
 // A merge must leave a fraction of the disk free, and at most maxDiskMarginBytes. Expiry and merges of segments
-// free space, so they may use the reserve at which a node refuses writes. The large merges of runs may not, or
-// their temporary files would make it refuse.
+// free space, so they may use the reserve at which a node refuses writes, the latter only once it does refuse. The large
+// merges of runs may not, or their temporary files would make it refuse.
 const (
 	expiryMarginDivisor, segmentMarginDivisor, runMarginDivisor = 256, 32, 16
 	maxDiskMarginBytes                                          = 5 << 30
@@ -141,6 +141,9 @@ func (e *Environment) reserveDiskSpace(directory string, task *merge) bool {
 		marginBytes = min(usage.TotalBytes/expiryMarginDivisor, maxDiskMarginBytes)
 	case task.kind == mergeSegments:
 		marginBytes = min(usage.TotalBytes/segmentMarginDivisor, maxDiskMarginBytes)
+		if writableBytes := e.config.GetWritableBytes(usage); writableBytes > 0 {
+			marginBytes = max(marginBytes, usage.AvailBytes-writableBytes)
+		}
 	default:
 		marginBytes = min(usage.TotalBytes/runMarginDivisor, maxDiskMarginBytes) + e.EstimateExpiryBytes()
 	}

@@ -41,7 +41,7 @@ func (s *Store) listDueMerges(current *view) (due []merge) {
 	}
 	p := mergePlanner{view: current, limits: &s.environment.policy, baseIndex: current.getBaseIndex(), isDiskLow: s.environment.config.IsDiskLow()}
 	p.batchJitter = 1 + p.limits.segmentBatchSpread*(2*s.drawJitter(current.getMergedNumber())-1)
-	p.horizonMs, p.holds = s.getRetention()
+	p.horizonMs, p.holds = s.getStoredRetention()
 	if len(current.runs) == 0 && current.baseNumber > 0 {
 		return []merge{p.makeBaseRebuild(current.getBoundary(current.baseNumber))}
 	}

@@ -19,6 +19,7 @@ type Store struct {
 	view              atomic.Pointer[view] // replaced under viewMutex
 	horizonMs         atomic.Uint64
 	holds             atomic.Pointer[holdList]
+	pinnedHorizonMs   atomic.Pointer[uint64]
 	damage            atomic.Pointer[error]
 	isPartial         atomic.Bool
 	isClosed          atomic.Bool

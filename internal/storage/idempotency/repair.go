@@ -72,7 +72,14 @@ func (d directory) readBlock(source *run, blockIndex uint64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return source.readBlock(file, blockIndex, nil)
+	entries, err := source.readBlock(file, blockIndex, nil)
+	if errors.Is(err, segment.ErrCorrupt) {
+		copied, copyErr := source.readBlock(io.NewSectionReader(file, source.getCopyOffset(), int64(source.getFileBytes())), blockIndex, nil)
+		if copyErr == nil {
+			return copied, nil
+		}
+	}
+	return entries, err
 }
 
 // RewriteDamagedRuns replaces each damaged run of a state that was decoded at position by a new file, which takes

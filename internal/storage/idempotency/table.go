@@ -1,6 +1,7 @@
 package idempotency
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
 
 // mergeRecordCount is the memtable size that starts a merge.
@@ -28,6 +30,8 @@ type Environment struct {
 	FS vfs.FS
 	// MaxIndexBytes bounds the memory of all filters and block offsets, which take 1.6 bytes per key.
 	MaxIndexBytes int64
+	// StoresRunsTwice suits a node whose shards have no other replica from which a damaged block could be fetched.
+	StoresRunsTwice bool
 
 	indexBytes atomic.Int64
 }
@@ -67,7 +71,16 @@ type merge struct {
 func (t *Table) Open(environment *Environment, shardPath string) error {
 	t.environment, t.directory = environment, newDirectory(environment.FS, shardPath)
 	t.lastNumber = t.findHighestNumber()
-	return t.directory.keepOnly(t.runs)
+	if err := t.directory.keepOnly(t.runs); err != nil {
+		return err
+	}
+	// An imported or rewritten run has no copy yet. A damaged one may expire before any write needs it.
+	for _, existing := range t.runs {
+		if err := t.appendCopy(existing); err != nil && !errors.Is(err, segment.ErrCorrupt) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *Table) findHighestNumber() (number uint64) {
@@ -201,7 +214,13 @@ func (t *Table) startMerge() {
 	}
 	inputs := slices.Clone(t.runs[len(t.runs)-started.inputCount:])
 	t.memtable, t.merge = nil, started
-	go func() { started.done <- t.directory.writeRun(output, started.sealed, inputs) }()
+	go func() {
+		err := t.directory.writeRun(output, started.sealed, inputs)
+		if err == nil {
+			err = t.appendCopy(output)
+		}
+		started.done <- err
+	}()
 }
 
 // installMerge waits for the merge. After a failure the Table is unusable.

@@ -101,7 +101,7 @@ func (log *Log) getRetainedBytesLocked() int64 {
 
 func (log *Log) needsNextFileLocked() bool {
 	active := log.files[len(log.files)-1]
-	return log.nextFile == nil && log.activeFrameCount > 0 && active.getOffset(log.pending.position) >= active.capacity/2
+	return log.nextFile == nil && log.activeFrameCount > 0 && (active.isDamaged || active.getOffset(log.pending.position) >= active.capacity/2)
 }
 
 func (log *Log) prepareNextFile() error {
@@ -156,7 +156,7 @@ func (log *Log) prepareNextFile() error {
 // releaseFiles releases the oldest files that hold no live entry.
 func (log *Log) releaseFiles() error {
 	for {
-		if err := log.rewriteEntries(); err != nil {
+		if err := log.rewriteEntries(log.selectRewrites()); err != nil {
 			return err
 		}
 		log.mutex.Lock()
@@ -194,7 +194,7 @@ func (log *Log) releaseFile(file *logFile) error {
 	if err := errors.Join(err, file.handle.Close(), log.removeIndex(file.number)); err != nil {
 		return err
 	}
-	if len(log.freeFiles) < maxFreeFileCount {
+	if len(log.freeFiles) < maxFreeFileCount && !file.isDamaged {
 		err = fs.Rename(path, log.getPath(file.number, freeSuffix))
 		if err == nil {
 			log.freeFiles = append(log.freeFiles, freeFile{file.number, info.Size()})
@@ -237,11 +237,11 @@ func (log *Log) selectRewrites() []*Group {
 	return selected
 }
 
-// rewriteEntries appends all entries of the selected groups again, atomically for
+// rewriteEntries appends all entries of groups again, atomically for
 // each group. A group that discards entries meanwhile is skipped until the next
 // maintenance run.
-func (log *Log) rewriteEntries() error {
-	for _, group := range log.selectRewrites() {
+func (log *Log) rewriteEntries(groups []*Group) error {
+	for _, group := range groups {
 		group.mutex.Lock()
 		version, low, high := group.version, group.baseIndex+1, group.getLastIndex()+1
 		group.mutex.Unlock()

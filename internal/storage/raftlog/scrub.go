@@ -20,7 +20,8 @@ const replacementFileName = "replacement.tmp"
 // would read them, and returns that number, or 0 if there is no such file.
 //
 // A file that is deleted, or damaged on the device, may still be intact through its open handle, and is then written
-// again. Other damage fails the log, so that it is found while the other replicas are intact.
+// again. Otherwise the file is released if its live entries are intact. Other damage fails the log, so that it is
+// found while the other replicas are intact.
 func (log *Log) VerifyFile(minNumber uint64) (number uint64, err error) {
 	log.readMutex.RLock()
 	file, endOffset := log.findDurableRange(minNumber)
@@ -34,7 +35,15 @@ func (log *Log) VerifyFile(minNumber uint64) (number uint64, err error) {
 		return file.number, damage
 	}
 
+	log.maintenanceMutex.Lock()
+	defer log.maintenanceMutex.Unlock()
 	err = log.replaceFile(file)
+	if errors.Is(err, ErrDamaged) && log.GetFailure() == nil {
+		if releaseErr := log.releaseDamagedFile(file); releaseErr != nil {
+			return file.number, log.recordFailure(fmt.Errorf("file %d: %w", file.number, errors.Join(err, releaseErr, log.removeIndex(file.number))))
+		}
+		err = nil
+	}
 	if err == nil {
 		log.config.Logger.Warn("replaced a damaged or deleted log file with an intact copy", "path", log.getPath(file.number, logSuffix), "error", damage)
 	}
@@ -77,10 +86,8 @@ func (log *Log) verifyStoredFile(file *logFile, endOffset int64) error {
 	return verifyFrames(file, handle, endOffset)
 }
 
-// replaceFile copies the open handle of file to a new file at its path. Frames wait meanwhile.
+// replaceFile copies the open handle of file to a new file at its path. Frames wait meanwhile. It requires maintenanceMutex.
 func (log *Log) replaceFile(file *logFile) error {
-	log.maintenanceMutex.Lock()
-	defer log.maintenanceMutex.Unlock()
 	log.syncMutex.Lock()
 	defer log.syncMutex.Unlock()
 	current, endOffset := log.findDurableRange(file.number)
@@ -90,9 +97,7 @@ func (log *Log) replaceFile(file *logFile) error {
 	filesystem := log.config.FS
 	replacementPath := filesystem.PathJoin(log.config.Directory, replacementFileName)
 	replacement, err := log.copyFile(file, endOffset, replacementPath)
-	if errors.Is(err, ErrDamaged) {
-		return log.recordFailure(fmt.Errorf("file %d: %w", file.number, errors.Join(err, log.removeIndex(file.number))))
-	} else if err != nil {
+	if err != nil {
 		return fmt.Errorf("copy log file %d: %w", file.number, err)
 	}
 
