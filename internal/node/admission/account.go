@@ -165,7 +165,7 @@ func (a *Account) ReserveRequest(ctx context.Context, priority Priority, byteCou
 }
 
 // ReserveResident reserves bytes that an idle stream keeps until Close. No eviction frees those, so it fails
-// with overloaded at once if they would exceed half of the budget.
+// with overloaded at once if they would exceed half of the budget. A negative byteCount returns such bytes.
 func (a *Account) ReserveResident(byteCount int) error {
 	b := a.budget
 	b.mutex.Lock()

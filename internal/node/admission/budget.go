@@ -74,6 +74,8 @@ type Budget struct {
 	residentBytes int64
 	// guaranteedBytes is the part of stats.UsedBytes that ReserveRequest has granted without a check for room.
 	guaranteedBytes int64
+	// unsentValueBytes is the sum of all ValueWindows.
+	unsentValueBytes int64
 	// incompleteBytes is the size of the messages that a streamUpload has begun and not ended.
 	incompleteBytes int64
 	waiters         waiterHeap

@@ -33,6 +33,8 @@ const (
 	// streamBytesPerShard covers the state of a watch or follow, with cursors that have up to shortFilterBytes of prefixes.
 	streamBytesPerShard = 384
 	shortFilterBytes    = 64
+	// shortKeyBytes is the part of a key in a cursor that is not charged, so that usual follows reserve nothing while they run.
+	shortKeyBytes = 256
 	// groupCursorCount is the number of cursors that a group's member keeps per shard.
 	groupCursorCount = 3
 	// maxEscapeFactor is the size of a control character in JSON.
@@ -143,6 +145,24 @@ func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account,
 	}
 	shardBytes := streamBytesPerShard + cursorCount*base64.RawURLEncoding.EncodedLen(max(cursorPrefixBytes+2*len(selection.Prefixes)-shortFilterBytes, 0))
 	return account.ReserveResident(admission.StreamOverheadBytes + len(shards)*shardBytes + prefixBytes)
+}
+
+// keyCursorCharges holds, by shard, what a follow has reserved for a diff that has paused at a long key.
+type keyCursorCharges map[uint32]int
+
+// updateCharge reserves the last key of an unfinished diff, which the follow keeps by itself and in its cursors.
+func (c keyCursorCharges) updateCharge(account *admission.Account, batch *client.Batch, cursorCount int) error {
+	byteCount := 0
+	if !batch.Done && len(batch.Changes) > 0 {
+		keyBytes := max(len(batch.Changes[len(batch.Changes)-1].Key)-shortKeyBytes, 0)
+		byteCount = keyBytes + cursorCount*base64.RawURLEncoding.EncodedLen(keyBytes)
+	}
+	deltaBytes := byteCount - c[batch.Shard]
+	if deltaBytes == 0 {
+		return nil
+	}
+	c[batch.Shard] = byteCount
+	return account.ReserveResident(deltaBytes)
 }
 
 // reserveParameters charges what an HTTP request keeps of its headers or form for as long as it runs.

@@ -263,8 +263,12 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 				return err
 			}
 		}
-		meter := bulkMeter{scheduler: g.scheduler}
+		meter, keyCharges := bulkMeter{scheduler: g.scheduler}, keyCursorCharges{}
 		return g.client.Follow(rpc.WithPageQuota(ctx, pageQuota{sink.account, sink.isJSON}), options, func(ctx context.Context, batch *client.Batch) error {
+			err := keyCharges.updateCharge(sink.account, batch, cursorCount)
+			if err != nil {
+				return client.StopFollow(err)
+			}
 			if !batch.CaughtUp || batch.SnapshotEnd {
 				if err := meter.admitChanges(ctx, batch.Changes); err != nil {
 					return client.StopFollow(err)

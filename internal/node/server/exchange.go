@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io"
 
@@ -8,6 +9,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -32,15 +34,17 @@ type exchangeHandler struct {
 	consumer   *catchup.Consumer
 	// readSlots holds one element per value that is being read or is not yet sent.
 	readSlots    chan struct{}
-	done         <-chan struct{}
+	values       *admission.ValueWindow
+	ctx          context.Context
 	transactions wire.TransactionReader
 }
 
 func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) error {
 	e := &exchangeHandler{
 		node: node, principal: auth.GetPrincipal(stream.Context()), shardCount: shardCount,
-		readSlots: make(chan struct{}, maxUnsentReads), done: stream.Context().Done(),
+		readSlots: make(chan struct{}, maxUnsentReads), values: node.budget.OpenValueWindow(), ctx: stream.Context(),
 	}
+	defer e.values.Close()
 	e.outbox = newOutbox(stream, node.budget.OpenAccount(stream.Context(), e.getQueuedBytes), e.prepareRelease)
 	e.consumer = node.catchup.OpenConsumer(e.completePage)
 	defer e.consumer.Close()
@@ -83,14 +87,16 @@ func (e *exchangeHandler) getQueuedBytes() int {
 // prepareRelease returns a function that frees what message holds. It retains no value, since the encoding
 // has a copy.
 func (e *exchangeHandler) prepareRelease(message *rootdiffv1.Responses) func() {
-	pages, slotCount := message.Pages, 0
+	pages, slotCount, valueBytes := message.Pages, 0, 0
 	for _, read := range message.Reads {
 		if read.Error == nil {
 			slotCount++
+			valueBytes += getWindowBytes(read)
 		}
 	}
 	return func() {
 		e.consumer.Release(pages...)
+		e.values.Release(valueBytes)
 		for range slotCount {
 			<-e.readSlots
 		}
@@ -195,10 +201,20 @@ func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 		startRead(func() {
 			select {
 			case e.readSlots <- struct{}{}:
-			case <-e.done:
+			case <-e.ctx.Done():
 				return
 			}
-			response, err := readKey(replica, request)
+			var response *rootdiffv1.KeyReadResult
+			streamErr := e.values.ReadValue(e.ctx, func() int {
+				response, err = readKey(replica, request)
+				if err != nil {
+					return 0
+				}
+				return getWindowBytes(response)
+			}, func() { response = nil })
+			if streamErr != nil {
+				return
+			}
 			if err != nil {
 				<-e.readSlots
 				replica.ReportReadError(err)
@@ -212,6 +228,10 @@ func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 	} else {
 		replica.AwaitCurrent(readValue)
 	}
+}
+
+func getWindowBytes(result *rootdiffv1.KeyReadResult) int {
+	return admission.GetWindowBytes(len(result.Value) + len(result.Proof))
 }
 
 func readKey(replica *shard.Replica, request *rootdiffv1.KeyRead) (response *rootdiffv1.KeyReadResult, err error) {
