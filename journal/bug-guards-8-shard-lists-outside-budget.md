@@ -1,8 +1,8 @@
-# guards-8: shard lists outside budget
+# guards-8: Shard lists were outside the budget
 
 - **Found by:** an independent tester of limits (a model).
-- **Symptom:** Shard lists exceeded the memory limit.
-- **Cause:** They reserved nothing.
-- **Fix:** They reserve 4 KiB per shard.
-- **Test:** None yet, so this bug is not finished.
-- **Cost:** Not measured.
+- **Symptom:** 8,000 concurrent lists of 512 shards took a node beyond twice its memory limit.
+- **Cause:** A list starts one read per shard, and reserved nothing.
+- **Fix:** It reserves 4 KiB per shard.
+- **Test:** `TestShardListNeedsRoomInTheBudget`.
+- **Cost and limits:** In that burst, 3,655 calls got `overloaded` after 5 s.

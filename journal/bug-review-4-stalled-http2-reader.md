@@ -1,8 +1,8 @@
-# review-4: stalled http2 reader
+# review-4: Send timeouts had no effect over HTTP/2
 
-- **Found by:** an independent tester of the dependencies (a model).
-- **Symptom:** A stalled HTTP/2 reader stayed connected.
-- **Cause:** The deadline only queued a reset behind a full socket.
+- **Found by:** an independent reviewer of the dependencies (a model).
+- **Symptom:** A paused `curl` kept its watch, or its shards in a group, without limit.
+- **Cause:** In HTTP/2 a write deadline only queues a reset of the stream, which a full socket never sends.
 - **Fix:** The connection is closed a second after the deadline.
-- **Test:** None yet, so this bug is not finished.
-- **Cost:** Its other streams end too.
+- **Test:** `TestSendTimeoutEndsAnHTTP2ResponseBehindAFullSocket`.
+- **Cost and limits:** Its other streams end too.
