@@ -293,8 +293,9 @@ func (e *exchange) handleTick(isLate bool) bool {
 		e.idleTickCount++
 		e.silence.Reset()
 	}
-	if e.upload.isPending() {
-		e.upload.recordAcknowledgedBytes(rpc.GetAcknowledgedBytes(e.getSocket()), getMonotonicTime())
+	// A node sends nothing before it has a whole message. The kernel of a paused one takes what it can at once, and then no more.
+	if e.upload.isPending() && e.upload.recordAcknowledgedBytes(rpc.GetAcknowledgedBytes(e.getSocket()), getMonotonicTime()) && e.upload.isPending() {
+		e.silence.Reset()
 	}
 	isSilent := isActive && e.silence.CountTick(limit, isLate, e.getSocket)
 	// On a slow link a message takes longer than limit, and heartbeats queue behind it.

@@ -1,4 +1,4 @@
-package client
+package client_test
 
 import (
 	"context"
@@ -10,7 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
 
 // dialWithSlowUpload connects to address through a proxy that has a small buffer and forwards at most 128 KiB per second.
@@ -52,9 +56,26 @@ func dialWithSlowUpload(ctx context.Context, address string) (net.Conn, error) {
 	return connection, nil
 }
 
+// putSlowly needs 6 s to upload its write through dialWithSlowUpload.
+func putSlowly(t *testing.T, timeout time.Duration, dial func(context.Context, string) (net.Conn, error)) error {
+	endpoints := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1}).Endpoints()
+	store, err := client.New(client.Config{Endpoints: endpoints, Dial: dial, Timeout: timeout})
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Put(t.Context(), []byte("label"), make([]byte, wire.MaxValueBytes*3/4))
+	return err
+}
+
 func TestWriteWhoseUploadOutlastsTheAttemptTimeoutIsSaved(t *testing.T) {
 	t.Parallel()
-	client := startFakeCluster(t, 1).newClient(t, Config{Dial: dialWithSlowUpload, Timeout: 3 * testTimeout})
-	_, err := client.Put(t.Context(), testKey, make([]byte, wire.MaxValueBytes*3/4))
-	require.NoError(t, err)
+	require.NoError(t, putSlowly(t, time.Minute, dialWithSlowUpload))
+}
+
+// Without its socket, a connection reveals as little as on another system than Linux.
+func TestSlowUploadWithoutSocketStatisticsIsSaved(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "client-5", putSlowly(t, 8*time.Second, func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dialWithSlowUpload(ctx, address)
+		return struct{ net.Conn }{connection}, err
+	}))
 }

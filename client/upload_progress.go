@@ -16,11 +16,13 @@ type uploadProgress struct {
 
 func (p *uploadProgress) isPending() bool { return p.sentBytes-p.uploadedBytes >= minUploadStepBytes }
 
-func (p *uploadProgress) recordAcknowledgedBytes(byteCount uint64, now time.Duration) {
-	if byteCount >= p.acknowledgedBytes+minUploadStepBytes {
-		p.uploadedBytes = min(p.sentBytes, p.uploadedBytes+byteCount-p.acknowledgedBytes)
-		p.acknowledgedBytes, p.advancedAt = byteCount, now
+func (p *uploadProgress) recordAcknowledgedBytes(byteCount uint64, now time.Duration) (hasAdvanced bool) {
+	if byteCount < p.acknowledgedBytes+minUploadStepBytes {
+		return false
 	}
+	p.uploadedBytes = min(p.sentBytes, p.uploadedBytes+byteCount-p.acknowledgedBytes)
+	p.acknowledgedBytes, p.advancedAt = byteCount, now
+	return true
 }
 
 // getUpload returns the progress as of the last tick.

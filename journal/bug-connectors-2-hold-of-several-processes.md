@@ -5,5 +5,7 @@
 - **Cause:** Both had one record, which the running one overwrote.
 - **Fix:** Each `Follow` of the Go client reports under its own ID, and a record keeps the other reporters. A restarted process replaces one whose range contains its
   first cursors. Clients of earlier releases send no ID, and still share a record.
-- **Test:** `TestHoldCoversEveryReporterOfAnInstance`.
+- **Open:** Their reports are the same as those of one process that advances. A node could only hold all history for every held consumer of that release, which triples the history
+  under a hold of 72 h as soon as the nodes are upgraded. Rebuilding the consumer fixes it at no cost.
+- **Test:** `TestHoldCoversEveryReporterOfAnInstance`; expected failure: `TestHoldCoversTwoProcessesWithoutReporterIDs`.
 - **Cost:** A process that never returns is held up to the limit. More than 17 processes of one instance hold all history up to it.

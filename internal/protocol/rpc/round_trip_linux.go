@@ -50,7 +50,8 @@ func getAcknowledgedBytes(socket syscall.RawConn) (byteCount uint64) {
 	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			byteCount = info.Bytes_acked
+			// While a lost segment is repeated, later ones are acknowledged only selectively.
+			byteCount = info.Bytes_acked + uint64(info.Sacked)*uint64(info.Snd_mss)
 		}
 	})
 	return byteCount

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+func TestPausedSQLiteTransactionDoesNotBlockTheSuccessor(t *testing.T) {
+	accounts, err := openLedger(t.Context(), databaseFactories["sqlite"](t))
+	require.NoError(t, err)
+	defer accounts.database.Close()
+	paused, err := accounts.beginTransaction(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, swapCursor(t.Context(), paused, newBatch("", "paused")))
+
+	result := make(chan error, 1)
+	go func() { result <- accounts.applyBatch(t.Context(), newBatch("", "successor")) }()
+	time.Sleep(3 * time.Second)
+	var violation error
+	if len(result) == 0 {
+		violation = errors.New("the successor's transaction has not ended after 3 s")
+	}
+	knownbug.ExpectFailure(t, "connectors-4", violation)
+	require.NoError(t, paused.Rollback())
+	require.NoError(t, <-result)
+}
