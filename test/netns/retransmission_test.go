@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/test/scenarios"
 )
 
 func TestWatchThatStaysConnectedConvergesAfterPartition(t *testing.T) {
@@ -28,16 +31,44 @@ func TestWatchThatStaysConnectedConvergesAfterPartition(t *testing.T) {
 	c.WriteEveryShard()
 	time.Sleep(outage)
 	healedAt := heal()
+	verifyDelayAfterLoss(t, "record-8", subscriber.WaitForModel().Sub(healedAt))
+}
+
+// Heavy loss lets connections open, and then leaves their handshakes in TCP's backoff.
+func TestGoSubscribersConvergeAfterHeavyPacketLoss(t *testing.T) {
+	const subnet, subscriberAddress, subscriberCount, outage = 78, "127.78.1.1", 60, 12 * time.Second
+	launcher := writeLauncher(t, subnet)
+	t.Parallel()
+	c := startWithLauncher(t, launcher, localcluster.Config{ShardCount: 1, Environment: []string{"GOMAXPROCS=4"}})
+	var subscribers []*latestRoots
+	for range subscriberCount {
+		subscribers = append(subscribers, watchLatestRoots(c, c.NewClient(rpc.WithDialer(rpc.NewDialer(net.ParseIP(subscriberAddress))))))
+	}
+	c.WriteEveryShard()
+	listConvergenceDelays(t, subscribers, c.ListRoots(), time.Now())
+	var rules []string
+	for _, match := range matchAddress(subscriberAddress) {
+		rules = append(rules, match+" numgen random mod 100 < 60")
+	}
+	heal := dropPackets(t, "heavy_loss", rules)
+	time.Sleep(outage)
+	c.WriteEveryShard()
+	expectedRoots := c.ListRoots()
+	verifyDelayAfterLoss(t, "record-9", slices.Max(listConvergenceDelays(t, subscribers, expectedRoots, heal())))
+}
+
+// verifyDelayAfterLoss expects bugID before Linux 6.15, where a socket cannot limit the backoff.
+func verifyDelayAfterLoss(t *testing.T, bugID string, delay time.Duration) {
+	t.Helper()
+	t.Logf("the latest root arrived %s after healing", delay)
+	var violation error
+	if delay > scenarios.ConvergenceBound {
+		violation = fmt.Errorf("expected a delay of at most %s, actual %s", scenarios.ConvergenceBound, delay)
+	}
 	_, err := os.Stat("/proc/sys/net/ipv4/tcp_rto_max_ms")
 	if err == nil {
-		subscriber.VerifyConvergence(healedAt)
+		require.NoError(t, violation)
 		return
 	}
-	// Before Linux 6.15 a socket cannot limit the backoff.
-	var violation error
-	delay := subscriber.WaitForModel().Sub(healedAt)
-	if delay > 2*time.Second {
-		violation = fmt.Errorf("the latest root arrived %s after healing", delay)
-	}
-	knownbug.ExpectRace(t, "record-8", violation)
+	knownbug.ExpectRace(t, bugID, violation)
 }
