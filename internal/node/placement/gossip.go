@@ -44,6 +44,7 @@ func (a *Agent) runGossipLoop() {
 	var pendingPeerIDs, pendingOtherIDs []uint32
 	var sourceID uint32 // A member that has a leader, and is the only one asked while it does.
 	for delay := time.Duration(0); wait.Sleep(a.ctx, delay); {
+		a.removeOldDiskFile()
 		startedAt, state := time.Now(), a.getState()
 		switch {
 		case a.hasRecentLeader():
@@ -130,9 +131,13 @@ func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
 
 func (a *Agent) answerFetchState(request *peerpb.FetchStateRequest) (*peerpb.FetchStateResponse, error) {
 	response := &peerpb.FetchStateResponse{HasLeader: a.hasRecentLeader()}
+	isVerified := a.tokenLease.isVerified() // It is read first, so that it holds for state.
 	state := a.getState()
 	if getNode(state, request.NodeId).GetState() == nodeRemoved {
 		return nil, newRemovedError(request.NodeId)
+	}
+	if !isVerified {
+		return nil, errUnverifiedTokens
 	}
 	if state.Version > request.KnownVersion {
 		response.Delta = computeDelta(state, request.KnownVersion)

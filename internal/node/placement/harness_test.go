@@ -290,6 +290,7 @@ func (n *testNode) start() *testNode {
 			return
 		}
 		defer log.Close()
+		agent.SetDiskState(log.GetDiskState() == raftlog.PossiblyOld)
 		network := transport.NewGRPC(transport.Config{
 			NodeID: identity.NodeID, ClusterID: hex.EncodeToString(identity.ClusterID[:]), Resolve: agent.ResolveAddress,
 			DialOptions: dialOptions, Dial: dial, Logger: logger,

@@ -28,6 +28,9 @@ type tokenLease struct {
 	confirmedAt atomic.Pointer[time.Time]
 	// syncedAt is when this node sent the last heartbeat that the metadata leader recorded, or nil.
 	syncedAt atomic.Pointer[time.Time]
+	// SetDiskState sets these.
+	hasCurrentDisk atomic.Bool
+	hasOldDiskFile bool
 }
 
 // recordAnswer notes that state covers what the member nodeID knew at sentAt, which never decreases.
@@ -51,8 +54,11 @@ func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, nodeID uint32, has
 			answerTimes = append(answerTimes, answeredAt)
 		}
 	}
-	// This node completes the majority.
-	if requiredCount := max(len(members)/2, 1); len(answerTimes) >= requiredCount {
+	requiredCount := len(members)/2 + 1
+	if l.isVerified() {
+		requiredCount = max(requiredCount-1, 1) // This node completes the majority.
+	}
+	if len(answerTimes) >= requiredCount {
 		slices.SortFunc(answerTimes, time.Time.Compare)
 		l.confirmedAt.Store(new(answerTimes[len(answerTimes)-requiredCount]))
 	}

@@ -210,6 +210,7 @@ func (n *node) start(ctx context.Context) (err error) {
 	if err := n.openLog(hadIdentity); err != nil {
 		return err
 	}
+	n.agent.SetDiskState(n.log.GetDiskState() == raftlog.PossiblyOld)
 	if err := n.startDataPath(slots); err != nil {
 		return err
 	}
