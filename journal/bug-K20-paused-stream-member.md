@@ -4,5 +4,6 @@
 - **Symptom:** No other member got the shards of a stopped HTTP member.
 - **Cause:** The node renews the lease, and the member's kernel keeps acknowledging.
 - **Fix:** None. An event stream carries nothing from the member's process, so a node cannot tell it from a slow reader. Requiring `keep_alive` would leave released
-  consumers without shards. HTTP/2 pings could cover gRPC; that was not built.
+  consumers without shards. HTTP/1.1 has no ping. The gRPC library pings either all of a server's connections or none, so a timeout of 2 s would also disconnect every other
+  client that pauses that long, and it would not find a hung handler. Nothing tells that from a slow one, whose shards must not move on every batch.
 - **Test:** `TestPausedStreamWithoutKeepAliveLosesItsShards`.

@@ -6,5 +6,5 @@
 - **Fix:** Depth marks are keyed by generation. Feeds and frames carry the shard's marks, and the client selects those after its cursor. Pushes and a follow's
   empty first batch use the same marks.
 - **Test:** `TestResumedConsumerGetsTheMinimumDepthSinceItsCursor`.
-- **Cost and limits:** A few bytes per doorbell whose last write was a write-back. The marks are in memory, so a restarted replica reports depth 0 for what it
-  had flushed. A hop through an earlier release keeps the old behaviour.
+- **Cost and limits:** A few bytes per doorbell whose last write was a write-back. From format version 3 the marks survive a restart
+  ([K27](bug-K27-loop-beside-outside-writes.md)). A hop through an earlier release keeps the old behaviour.

@@ -12,7 +12,7 @@ func (r *Relay) startCollecting(shards []uint32) (roots rootReader, stop func())
 		r.table.collected = NewSlots(uint32(len(r.table.entries)))
 		for shard := range r.table.entries {
 			if entry := &r.table.entries[shard]; entry.version != 0 {
-				r.table.collected.publishWithDepths(uint32(shard), entry.root, slices.Clone(entry.generationDepths))
+				r.table.collected.PublishWithDepths(uint32(shard), entry.root, slices.Clone(entry.generationDepths))
 			}
 		}
 	}

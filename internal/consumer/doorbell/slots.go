@@ -53,11 +53,11 @@ func (s *Slots) Publish(shard uint32, root wire.Root, minimumDepth uint8) {
 	if previous != nil && minimumDepth > 0 {
 		depths = slices.Clone(previous.depths)
 	}
-	s.publishWithDepths(shard, root, depths.AddMark(root.Generation, minimumDepth))
+	s.PublishWithDepths(shard, root, depths.AddMark(root.Generation, minimumDepth))
 }
 
-// publishWithDepths takes ownership of depths.
-func (s *Slots) publishWithDepths(shard uint32, root wire.Root, depths wire.DepthHistory) {
+// PublishWithDepths is Publish with the shard's whole history by generation, of which it takes ownership.
+func (s *Slots) PublishWithDepths(shard uint32, root wire.Root, depths wire.DepthHistory) {
 	slot := &s.slots[shard]
 	slot.lastVersion++
 	slot.value.Store(&Publication{root, slot.lastVersion, depths})

@@ -78,7 +78,7 @@ func (t *rootTable) applyDoorbells(packed, packedHistories []byte) error {
 			entry.depths = entry.depths.AddMark(t.version, depth)
 			entry.generationDepths = append(entry.generationDepths[:0], t.depthBuffer...)
 			if t.collected != nil {
-				t.collected.publishWithDepths(doorbell.Shard, doorbell.Root, slices.Clone(t.depthBuffer))
+				t.collected.PublishWithDepths(doorbell.Shard, doorbell.Root, slices.Clone(t.depthBuffer))
 			}
 		}
 	})

@@ -35,10 +35,18 @@ func (h DepthHistory) GetMinimumAfter(sequence uint64) uint8 {
 // AppendDepthHistory appends the packed history of a doorbell's shard: the shard, the number of marks, and each
 // mark's generation and depth. It omits a history that ends at depth 0, which the doorbell implies.
 func AppendDepthHistory(buffer []byte, shard uint32, history DepthHistory) []byte {
-	if len(history) == 0 || history[len(history)-1].depth == 0 {
+	if !history.EndsWithWriteBack() {
 		return buffer
 	}
-	buffer = append(binary.AppendUvarint(buffer, uint64(shard)), uint8(len(history)))
+	return AppendDepthMarks(binary.AppendUvarint(buffer, uint64(shard)), history)
+}
+
+// EndsWithWriteBack reports whether any result of GetMinimumAfter is above 0.
+func (h DepthHistory) EndsWithWriteBack() bool { return len(h) > 0 && h[len(h)-1].depth > 0 }
+
+// AppendDepthMarks appends the number of marks, and each mark's sequence number and depth.
+func AppendDepthMarks(buffer []byte, history DepthHistory) []byte {
+	buffer = append(buffer, uint8(len(history)))
 	for _, mark := range history {
 		buffer = append(binary.AppendUvarint(buffer, mark.sequence), mark.depth)
 	}
@@ -52,7 +60,13 @@ func (d *Decoder) ReadDepthHistory(buffer, previous DepthHistory, doorbell *Door
 	if d.Len() == 0 || remainder.ReadUvarint() != uint64(doorbell.Shard) {
 		return append(buffer[:0], previous...).AddMark(doorbell.Root.Generation, doorbell.Depth)
 	}
-	*d, buffer = remainder, buffer[:0]
+	*d = remainder
+	return d.ReadDepthMarks(buffer)
+}
+
+// ReadDepthMarks is the inverse of AppendDepthMarks. It uses the capacity of buffer.
+func (d *Decoder) ReadDepthMarks(buffer DepthHistory) DepthHistory {
+	buffer = buffer[:0]
 	for range d.ReadUint8() {
 		buffer = buffer.AddMark(d.ReadUvarint(), d.ReadUint8())
 	}

@@ -254,6 +254,9 @@ func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation, w
 		}
 		if r.store.Stage(&writes[index], depth) {
 			outcome = changedOutcome
+			if depth > 0 && operation.Kind == wire.OperationDelete {
+				r.recordWriteBackDelete()
+			}
 		}
 	}
 	return outcome, nil
@@ -289,12 +292,14 @@ func (r *Replica) evaluateCondition(operation *wire.Operation) (holds, found boo
 }
 
 func (r *Replica) publishRoot() error {
+	previous := r.store.GetCurrentRoot()
 	root, minimumDepth, err := r.store.Publish(r.position, r.clockMs)
 	if err != nil {
 		return err
 	}
 	r.digests.record(r.appliedIndex, root)
 	if r.view.setPublished(root) {
+		r.recordDepth(previous.Generation, root.Generation, minimumDepth)
 		r.manager.config.Publisher.Publish(r.shard, root, minimumDepth)
 	}
 	if r.isFlushRequested || r.store.ShouldFlush() {

@@ -19,6 +19,7 @@ import (
 // Publisher receives each replica's latest root. Its methods run on the commit path and must not block.
 type Publisher interface {
 	Publish(shard uint32, root wire.Root, minimumDepth uint8)
+	PublishWithDepths(shard uint32, root wire.Root, depths wire.DepthHistory)
 	Clear(shard uint32)
 }
 
@@ -106,7 +107,8 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	root := store.GetCurrentRoot()
 	replica.setApplied(replica.position, replica.clockMs)
 	replica.view.setPublished(root)
-	m.config.Publisher.Publish(shard, root, 0)
+	store.SetWriteBackDeleteGeneration(replica.writeBacks.deleteGeneration)
+	m.config.Publisher.PublishWithDepths(shard, root, replica.writeBacks.copyDepths(root.Generation))
 	m.replicas[shard].Store(replica)
 	return replica, nil
 }

@@ -35,6 +35,7 @@ type fixture struct {
 	index         uint64
 	formatVersion uint32
 	published     []wire.Root
+	openedDepths  wire.DepthHistory
 }
 
 func (f *fixture) Wake()                         {}
@@ -47,6 +48,10 @@ func (f *fixture) ReportDamage(err error) { f.Error(err) }
 func (f *fixture) Clear(uint32)           {}
 
 func (f *fixture) Publish(_ uint32, root wire.Root, _ uint8) { f.published = append(f.published, root) }
+
+func (f *fixture) PublishWithDepths(_ uint32, root wire.Root, depths wire.DepthHistory) {
+	f.published, f.openedDepths = append(f.published, root), depths
+}
 
 func newFixture(t *testing.T) *fixture { return newFixtureOfVersion(t, wire.LatestFormatVersion) }
 

@@ -17,8 +17,9 @@ type state struct {
 	appliedIndex       uint64
 	position           wire.Position
 	clockMs, horizonMs uint64
-	// holdSet ends the encoding, and is absent before the first hold.
-	holdSet holdSet
+	// holdSet and writeBacks end the encoding. Each is absent while it and what follows are empty.
+	holdSet    holdSet
+	writeBacks writeBacks
 
 	sessions map[SessionID]*session
 	// resultBytes is derived from the results of sessions.
@@ -68,7 +69,14 @@ func (s *state) encode() []byte {
 	if s.version >= wire.FormatVersion2 {
 		buffer = s.keys.AppendRuns(buffer)
 	}
-	return s.holdSet.appendTo(buffer)
+	buffer = s.holdSet.appendTo(buffer)
+	if s.writeBacks.isEmpty() {
+		return buffer
+	}
+	if s.holdSet.version == 0 {
+		buffer = wire.AppendUvarints(buffer, 0, 0)
+	}
+	return s.writeBacks.appendTo(buffer)
 }
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
@@ -102,6 +110,9 @@ func decodeState(data []byte) (state, error) {
 	}
 	if decoder.Len() > 0 {
 		s.holdSet = readHoldSet(&decoder)
+	}
+	if decoder.Len() > 0 && s.version >= wire.FormatVersion3 {
+		s.writeBacks = readWriteBacks(&decoder)
 	}
 	if err := decoder.Err(); err != nil {
 		return s, fmt.Errorf("%w: shard state: %w", history.ErrCorrupt, err)

@@ -61,6 +61,9 @@ func (p *plan) addDiff(r *reader, from, to locatedRoot) error {
 	if err != nil || to.number < start.number {
 		return err
 	}
+	if from.root.Generation < r.store.writeBackDeleteGeneration.Load() {
+		return p.addChangeSets(r, start, to.point)
+	}
 	return p.addSegments(r, start, to.point)
 }
 

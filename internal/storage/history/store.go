@@ -16,16 +16,17 @@ type Store struct {
 	id          uint64
 	directory   string
 
-	view              atomic.Pointer[view] // replaced under viewMutex
-	horizonMs         atomic.Uint64
-	holds             atomic.Pointer[holdList]
-	pinnedHorizonMs   atomic.Pointer[uint64]
-	damage            atomic.Pointer[error]
-	isPartial         atomic.Bool
-	isClosed          atomic.Bool
-	closed            chan struct{} // closed by Close; ends the waits of background work
-	runningFlushCount atomic.Int32
-	mergeBacklogBytes atomic.Int64 // as of the last maintenance interval
+	view                      atomic.Pointer[view] // replaced under viewMutex
+	writeBackDeleteGeneration atomic.Uint64
+	horizonMs                 atomic.Uint64
+	holds                     atomic.Pointer[holdList]
+	pinnedHorizonMs           atomic.Pointer[uint64]
+	damage                    atomic.Pointer[error]
+	isPartial                 atomic.Bool
+	isClosed                  atomic.Bool
+	closed                    chan struct{} // closed by Close; ends the waits of background work
+	runningFlushCount         atomic.Int32
+	mergeBacklogBytes         atomic.Int64 // as of the last maintenance interval
 
 	hasPendingCheckpoint atomic.Bool
 	// replayWork is that of the active memtable, whose first publish was at replayWorkStartedAt.
@@ -98,6 +99,12 @@ func (s *Store) SetHorizon(clockMs uint64) {
 			return
 		}
 	}
+}
+
+// SetWriteBackDeleteGeneration names the last generation with a delete of a depth above 0. A diff from before it compares no trees,
+// which know no depth for a deleted key. It is not stored: set it again after Open.
+func (s *Store) SetWriteBackDeleteGeneration(generation uint64) {
+	s.writeBackDeleteGeneration.Store(generation)
 }
 
 // HasSupersededRoots reports whether a root other than the current one is retained.
