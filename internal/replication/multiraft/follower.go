@@ -96,7 +96,7 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	if r.proof == proofPolling {
 		// The sender may be unknown to an old configuration.
 		r.silentTicks = 0
-		r.send(from, &poll{r.recovery.nonce})
+		r.sendPoll(from, r.recovery.nonce)
 		return
 	}
 	// Raft's heartbeat precedes this one, and may have brought the term.
@@ -114,7 +114,7 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	}
 	r.updateConfirmation()
 	r.checkDigest(m.majorityDigest)
-	r.send(from, &heartbeatReply{
+	r.sendHeartbeatReply(from, &heartbeatReply{
 		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags(),
 		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex),
 	})

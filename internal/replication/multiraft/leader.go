@@ -302,6 +302,9 @@ func (r *replica) sendHeartbeats() {
 	l := r.leadership
 	r.confirmLeadership()
 	for _, p := range l.peers {
+		if r.configuration.isLearner(p.id) {
+			r.sendRecoveryNumbers(p.id)
+		}
 		r.send(p.id, &heartbeat{
 			term: l.term, sentAt: r.worker.now, commitIndex: max(r.commitIndex, l.firstIndex), confirmedAt: p.confirmedAt,
 			matchedIndex: r.matchedIndex, pinnedIndex: r.pinnedIndex, auditIndex: l.audit.own.index, majorityDigest: p.majorityDigest,
@@ -310,9 +313,9 @@ func (r *replica) sendHeartbeats() {
 	}
 }
 
-func (r *replica) handleHeartbeatReply(from ReplicaID, reply *heartbeatReply) {
+func (r *replica) handleHeartbeatReply(from ReplicaID, reply *heartbeatReply, recoveryNumber uint64) {
 	p := r.findPeer(from)
-	if p == nil || reply.term != r.leadership.term || reply.heartbeatSentAt < p.reply.heartbeatSentAt {
+	if p == nil || !r.checkRecoveryNumber(from, recoveryNumber) || reply.term != r.leadership.term || reply.heartbeatSentAt < p.reply.heartbeatSentAt {
 		return
 	}
 	p.reply, p.replyTick = *reply, r.worker.tickCount

@@ -28,6 +28,10 @@ const (
 	// The kinds from here on need format version 2.
 	kindTokenRequest
 	kindTokenReply
+	// The kinds from here on need format version 3.
+	kindNumberedPoll
+	kindNumberedHeartbeatReply
+	kindRecoveryNotice
 )
 
 // message is one peer message about one group.
@@ -240,6 +244,10 @@ func (m *heartbeatReply) appendTo(buffer []byte) []byte {
 	return appendDigest(buffer, m.digest)
 }
 
+func readHeartbeatReply(d *wire.Decoder) heartbeatReply {
+	return heartbeatReply{d.ReadUvarint(), timestamp(d.ReadUvarint()), timestamp(d.ReadUvarint()), replicaFlags(d.ReadUvarint()), d.ReadUvarint(), readDigest(d)}
+}
+
 func (absent) appendTo(buffer []byte) []byte { return buffer }
 
 func (m *poll) appendTo(buffer []byte) []byte { return wire.AppendUvarints(buffer, m.nonce) }
@@ -279,12 +287,17 @@ func readMessage(d *wire.Decoder) message {
 		m.body = &heartbeat{d.ReadUvarint(), timestamp(d.ReadUvarint()), d.ReadUvarint(), timestamp(d.ReadUvarint()),
 			d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), readDigest(d)}
 	case kindHeartbeatReply:
-		m.body = &heartbeatReply{d.ReadUvarint(), timestamp(d.ReadUvarint()), timestamp(d.ReadUvarint()),
-			replicaFlags(d.ReadUvarint()), d.ReadUvarint(), readDigest(d)}
+		m.body = new(readHeartbeatReply(d))
+	case kindNumberedHeartbeatReply:
+		m.body = &numberedHeartbeatReply{readHeartbeatReply(d), d.ReadUvarint()}
 	case kindAbsent:
 		m.body = absent{}
 	case kindPoll:
 		m.body = &poll{d.ReadUvarint()}
+	case kindNumberedPoll:
+		m.body = &numberedPoll{poll{d.ReadUvarint()}, d.ReadUvarint()}
+	case kindRecoveryNotice:
+		m.body = new(readRecoveryNotice(d))
 	case kindPollReply:
 		m.body = &pollReply{d.ReadUvarint(), readBool(d), d.ReadUvarint(), readEntryID(d), readConfiguration(d), readConfigurations(d)}
 	case kindCreate:

@@ -33,6 +33,7 @@ func newSampleMessages() (messages []message) {
 	}
 	for _, body := range []messageBody{
 		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest},
+		&numberedPoll{poll{9}, 8}, &numberedHeartbeatReply{heartbeatReply{1, 2, 3, flagDamaged, 5, digest}, 8}, &recoveryNotice{2, 8},
 		absent{}, &poll{9}, &pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}},
 		&createRequest{sample}, &createReply{9}, &logReset{snapshotTrailer{entryID{1, 2}, sample}},
 	} {
@@ -88,7 +89,7 @@ func FuzzDecodePacket(f *testing.F) {
 
 func TestReplicaRecordRoundTrip(t *testing.T) {
 	sample := newSampleConfiguration()
-	expected := replicaRecord{5, true, true, true, proofCatchingUp, entryID{1, 2}, sample, []*configuration{sample}}
+	expected := replicaRecord{5, true, true, true, proofCatchingUp, entryID{1, 2}, sample, []*configuration{sample}, recoveryNumbers{8, []recoveryNotice{{2, 9}}}}
 	encoded := expected.encode()
 	actual, err := decodeReplicaRecord(encoded)
 	require.NoError(t, err)

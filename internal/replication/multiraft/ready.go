@@ -115,6 +115,7 @@ func (r *replica) adoptConfiguration(next *configuration) {
 	}
 	r.configuration = next
 	r.group.configuration.Store(next)
+	r.forgetRemovedPeers(previous, next)
 	r.dropPendingConfigurations(func(index uint64) bool { return index <= next.entry.index })
 	if r.leadership != nil {
 		r.updatePeers()

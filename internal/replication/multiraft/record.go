@@ -40,6 +40,7 @@ type replicaRecord struct {
 	// pendingConfigurations are the later ones in the log, in order. They are
 	// written atomically with their entries, so a restart need not scan the log.
 	pendingConfigurations []*configuration
+	recoveryNumbers
 }
 
 // nodeRecord is the durable state of a host.
@@ -63,7 +64,7 @@ func readBool(decoder *wire.Decoder) bool { return decoder.ReadUvarint() != 0 }
 func (r *replicaRecord) encode() []byte {
 	buffer := wire.AppendUvarints(nil, recordVersion, uint64(r.id), encodeBool(r.isRemoved), encodeBool(r.isDiverged),
 		encodeBool(r.hasBegunRestore), uint64(r.proof), r.requiredEntry.term, r.requiredEntry.index)
-	return appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations)
+	return r.appendRecoveryNumbers(appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations))
 }
 
 func (r nodeRecord) encode() []byte {
@@ -93,6 +94,7 @@ func decodeReplicaRecord(data []byte) (replicaRecord, error) {
 		requiredEntry:         readEntryID(decoder),
 		configuration:         readConfiguration(decoder),
 		pendingConfigurations: readConfigurations(decoder),
+		recoveryNumbers:       readRecoveryNumbers(decoder),
 	}
 	return record, decoder.Err()
 }

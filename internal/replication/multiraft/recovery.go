@@ -60,6 +60,10 @@ func (h *Host) markUnproven(records map[GroupID]replicaRecord) error {
 func (r *replica) handleLostEntries(acknowledgedIndex uint64) {
 	r.logger.Error("the log lacks entries that this replica acknowledged",
 		"acknowledged_index", acknowledgedIndex, "last_index", r.lastEntry.index)
+	r.restartRecovery()
+}
+
+func (r *replica) restartRecovery() {
 	r.startPolling()
 	r.saveRecord()
 	r.stopNode()
@@ -67,6 +71,7 @@ func (r *replica) handleLostEntries(acknowledgedIndex uint64) {
 
 func (r *replica) startPolling() {
 	r.proof = proofPolling
+	r.raiseRecoveryNumber()
 	r.resetAnswers()
 }
 
@@ -106,7 +111,7 @@ func (r *replica) pollPeers(nonce uint64) {
 	slices.Sort(targets)
 	for _, id := range slices.Compact(targets) {
 		if id.GetNodeID() != r.id.GetNodeID() {
-			r.send(id, &poll{nonce})
+			r.sendPoll(id, nonce)
 		}
 	}
 }
@@ -131,7 +136,7 @@ func (r *replica) tickRecovery() {
 	// Replicas that restart together must finish together, or the last one's term deposes the first leader.
 	for _, id := range r.listMissingAnswers() {
 		if id.GetNodeID() != r.id.GetNodeID() {
-			r.send(id, &poll{r.recovery.nonce})
+			r.sendPoll(id, r.recovery.nonce)
 		}
 	}
 }

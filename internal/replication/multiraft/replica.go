@@ -155,25 +155,34 @@ func (r *replica) sendRaftMessage(m *pb.Message) {
 	if m.GetType() == pb.MsgApp {
 		class = transport.Bulk
 	}
+	if hasRecoveryNumber(m) {
+		m.RejectHint = &r.ownRecoveryNumber
+	}
 	r.worker.send(class, message{group: r.slot.id, from: r.id, to: ReplicaID(m.GetTo()), body: raftMessage{m}})
 }
 
 func (r *replica) handleMessage(m message) {
 	switch body := m.body.(type) {
 	case raftMessage:
-		if r.node != nil {
+		if r.node != nil && (!hasRecoveryNumber(body.Message) || r.checkRecoveryNumber(m.from, body.GetRejectHint())) {
 			r.handleRaftMessage(m.from, body.Message)
 		}
 	case *heartbeat:
 		r.handleHeartbeat(m.from, body)
 	case *heartbeatReply:
-		r.handleHeartbeatReply(m.from, body)
+		r.handleHeartbeatReply(m.from, body, 0)
+	case *numberedHeartbeatReply:
+		r.handleHeartbeatReply(m.from, &body.heartbeatReply, body.number)
 	case absent:
 		if p := r.findPeer(m.from); p != nil {
 			p.isAbsent = true
 		}
 	case *poll:
 		r.handlePoll(m.from, body)
+	case *numberedPoll:
+		r.handleNumberedPoll(m.from, body)
+	case *recoveryNotice:
+		r.handleRecoveryNotice(body)
 	case *pollReply:
 		r.handlePollReply(m.from, body)
 	case *createReply:

@@ -169,13 +169,22 @@ func (w *worker) routeMessage(m message) {
 			reply.body = absent{}
 		}
 	case *poll:
-		if slot != nil && slot.replica != nil {
-			reply.body = &pollReply{nonce: body.nonce, term: slot.replica.term, configuration: slot.replica.configuration}
-		} else if slot != nil && slot.tombstone != nil {
-			reply.body = &pollReply{nonce: body.nonce, term: slot.tombstone.term, configuration: slot.tombstone.configuration}
-		}
+		reply.body = slot.answerPoll(body.nonce)
+	case *numberedPoll:
+		reply.body = slot.answerPoll(body.nonce)
 	}
 	if reply.body != nil {
 		w.send(transport.Control, reply)
 	}
+}
+
+// answerPoll answers for an addressee that does not exist. It returns nil if the node knows nothing of the group, as for a nil slot.
+func (s *groupSlot) answerPoll(nonce uint64) messageBody {
+	switch {
+	case s != nil && s.replica != nil:
+		return &pollReply{nonce: nonce, term: s.replica.term, configuration: s.replica.configuration}
+	case s != nil && s.tombstone != nil:
+		return &pollReply{nonce: nonce, term: s.tombstone.term, configuration: s.tombstone.configuration}
+	}
+	return nil
 }

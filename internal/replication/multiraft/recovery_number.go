@@ -1,0 +1,182 @@
+package multiraft
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// Recovery numbers. A run that cannot reach the sync marker of the previous one, as in a container, leaves that marker
+// behind, where it would prove a restored copy of the disk current. Such a run has no marker of its own, so it polls every
+// other voter before it acknowledges anything. From format version 3 on, that leaves a trace outside the node:
+//
+//  1. Each recovery has a higher number than the replica's last. Its polls carry it, and the peers log it before they answer.
+//  2. A leader passes the numbers on to its learners.
+//  3. Votes, acknowledgements and heartbeat replies carry the sender's number. A peer that knows a higher one drops them, and says so.
+//  4. The sender then starts a recovery.
+//
+// Any quorum with the restored replica includes another, which therefore refuses it.
+
+// numberedPoll is the poll of a recovery.
+type numberedPoll struct {
+	poll
+	number uint64
+}
+
+// numberedHeartbeatReply is the heartbeatReply of a replica whose number is not 0.
+type numberedHeartbeatReply struct {
+	heartbeatReply
+	number uint64
+}
+
+// recoveryNotice says that a replica has started the recovery with a number.
+type recoveryNotice struct {
+	id     ReplicaID
+	number uint64
+}
+
+func (*numberedPoll) getKind() messageKind           { return kindNumberedPoll }
+func (*numberedHeartbeatReply) getKind() messageKind { return kindNumberedHeartbeatReply }
+func (*recoveryNotice) getKind() messageKind         { return kindRecoveryNotice }
+
+func (m *numberedPoll) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, m.nonce, m.number)
+}
+
+func (m *numberedHeartbeatReply) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(m.heartbeatReply.appendTo(buffer), m.number)
+}
+
+func (m *recoveryNotice) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, uint64(m.id), m.number)
+}
+
+func readRecoveryNotice(decoder *wire.Decoder) recoveryNotice {
+	return recoveryNotice{ReplicaID(decoder.ReadUvarint()), decoder.ReadUvarint()}
+}
+
+// recoveryNumbers is the end of a replicaRecord. It is absent before the first recovery.
+type recoveryNumbers struct {
+	ownRecoveryNumber uint64
+	peerRecoveries    []recoveryNotice
+}
+
+func (n *recoveryNumbers) appendRecoveryNumbers(buffer []byte) []byte {
+	if n.ownRecoveryNumber == 0 && len(n.peerRecoveries) == 0 {
+		return buffer
+	}
+	buffer = wire.AppendUvarints(buffer, n.ownRecoveryNumber, uint64(len(n.peerRecoveries)))
+	for index := range n.peerRecoveries {
+		buffer = n.peerRecoveries[index].appendTo(buffer)
+	}
+	return buffer
+}
+
+func readRecoveryNumbers(decoder *wire.Decoder) (numbers recoveryNumbers) {
+	if decoder.Len() > 0 {
+		numbers.ownRecoveryNumber = decoder.ReadUvarint()
+		for range readCount(decoder) {
+			numbers.peerRecoveries = append(numbers.peerRecoveries, readRecoveryNotice(decoder))
+		}
+	}
+	return numbers
+}
+
+func (n *recoveryNumbers) getPeerRecoveryNumber(id ReplicaID) uint64 {
+	for _, known := range n.peerRecoveries {
+		if known.id == id {
+			return known.number
+		}
+	}
+	return 0
+}
+
+// raiseRecoveryNumber uses the wall clock, so that two copies of one disk do not arrive at the same number.
+func (r *replica) raiseRecoveryNumber() {
+	r.ownRecoveryNumber = max(r.ownRecoveryNumber+1, uint64(max(r.worker.host.scheduler.getWallTime().UnixMilli(), 0)))
+}
+
+// sendPoll takes the nonce 0 for a poll that is no part of a recovery.
+func (r *replica) sendPoll(to ReplicaID, nonce uint64) {
+	if nonce != 0 && r.hasFormatVersion3() {
+		r.send(to, &numberedPoll{poll{nonce}, r.ownRecoveryNumber})
+	} else {
+		r.send(to, &poll{nonce})
+	}
+}
+
+func (r *replica) sendHeartbeatReply(to ReplicaID, reply *heartbeatReply) {
+	if r.ownRecoveryNumber != 0 && r.hasFormatVersion3() {
+		r.send(to, &numberedHeartbeatReply{*reply, r.ownRecoveryNumber})
+	} else {
+		r.send(to, reply)
+	}
+}
+
+func (r *replica) handleNumberedPoll(from ReplicaID, m *numberedPoll) {
+	if r.checkRecoveryNumber(from, m.number) {
+		r.recordPeerRecovery(recoveryNotice{from, m.number})
+		r.handlePoll(from, &m.poll)
+	}
+}
+
+func (r *replica) recordPeerRecovery(notice recoveryNotice) {
+	if notice.number <= r.getPeerRecoveryNumber(notice.id) {
+		return
+	}
+	r.peerRecoveries = append(slices.DeleteFunc(r.peerRecoveries, func(known recoveryNotice) bool { return known.id == notice.id }), notice)
+	r.saveRecord()
+}
+
+// forgetRemovedPeers keeps a replica that neither configuration has, since both may precede its addition.
+func (n *recoveryNumbers) forgetRemovedPeers(previous, next *configuration) {
+	n.peerRecoveries = slices.DeleteFunc(n.peerRecoveries, func(known recoveryNotice) bool {
+		return previous.isMember(known.id) && !next.isMember(known.id)
+	})
+}
+
+// checkRecoveryNumber reports whether from has not run on another copy of its disk, and otherwise tells it so.
+func (r *replica) checkRecoveryNumber(from ReplicaID, number uint64) bool {
+	known := r.getPeerRecoveryNumber(from)
+	if number < known {
+		r.send(from, &recoveryNotice{from, known})
+	}
+	return number >= known
+}
+
+// hasRecoveryNumber reports whether the RejectHint of m, which Raft leaves unused, is the sender's recovery number.
+func hasRecoveryNumber(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgHeartbeatResp:
+		return true
+	}
+	return m.GetType() == pb.MsgAppResp && !m.GetReject()
+}
+
+// sendRecoveryNumbers precedes each heartbeat to a learner.
+func (r *replica) sendRecoveryNumbers(to ReplicaID) {
+	if !r.hasFormatVersion3() {
+		return
+	}
+	for _, notice := range append(slices.Clip(r.peerRecoveries), recoveryNotice{r.id, r.ownRecoveryNumber}) {
+		if notice.id != to && notice.number != 0 && r.configuration.isMember(notice.id) {
+			r.send(to, &notice)
+		}
+	}
+}
+
+func (r *replica) handleRecoveryNotice(notice *recoveryNotice) {
+	if notice.id != r.id {
+		r.recordPeerRecovery(*notice)
+		return
+	}
+	r.handleReady()
+	if r.isClosed || notice.number <= r.ownRecoveryNumber {
+		return
+	}
+	r.logger.Warn("a peer has seen a later run of this replica, so the disk is old", "recovery_number", r.ownRecoveryNumber, "seen_number", notice.number)
+	r.ownRecoveryNumber = notice.number
+	r.restartRecovery()
+}

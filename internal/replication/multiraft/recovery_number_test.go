@@ -1,0 +1,141 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// runWithoutMarker starts node 2 where its marker is out of reach. restore gives it the earlier disk and that marker.
+func (s *simulator) runWithoutMarker() (restore func()) {
+	s.kill(2)
+	node := s.getNode(2)
+	disk, markerFS := s.copyDisk(2), node.markerFS
+	s.reboot(2)
+	s.waitUntilHealthy()
+	return func() {
+		s.replaceDisk(2, disk)
+		node.markerFS = markerFS
+		s.start(2)
+		require.Equal(s.t, raftlog.Current, node.process.log.GetDiskState())
+	}
+}
+
+// checkRestoredDiskElectsNoLeader has nodes 1 and 2 commit without lagging, which then meets the restored node 2 alone.
+func (s *simulator) checkRestoredDiskElectsNoLeader(lagging NodeID, restore func()) error {
+	s.kill(lagging)
+	s.write(0, 3)
+	s.kill(1)
+	restore()
+	// A leader would go on to overwrite those writes, which ends the simulation.
+	s.dropMessage = func(m message) bool { return isRaftMessage(m, pb.MsgApp) }
+	s.start(lagging)
+	for range 500 {
+		s.runFor(10 * time.Millisecond)
+		if s.findReplica(2, 0).leader != 0 {
+			return errors.New("two replicas that lack acknowledged writes have elected a leader")
+		}
+	}
+	s.dropMessage = nil
+	s.start(1)
+	s.verifyConvergence()
+	return nil
+}
+
+func TestLeftoverMarkerDoesNotProveARestoredDisk(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, s.runWithoutMarker()))
+}
+
+func TestLeftoverMarkerDoesNotProveARestoredDiskToALaterMember(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 4)
+	restore := s.runWithoutMarker()
+	s.setDesiredNodes(0, 1, 2, 4)
+	s.verifyConvergence()
+	require.NoError(t, s.checkRestoredDiskElectsNoLeader(4, restore))
+}
+
+func TestLeftoverMarkerDoesNotProveARestoredDiskInFormatVersion2(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.formatVersion = wire.FormatVersion2
+	knownbug.ExpectFailure(t, "hist-5", s.checkRestoredDiskElectsNoLeader(3, s.runWithoutMarker()))
+}
+
+// Node 1 resumes as the leader of a term that the restored node 2 has not seen end.
+func TestRestoredDiskAcknowledgesNothingToADeposedLeader(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.kill(2)
+	disk, markerFS := s.copyDisk(2), s.getNode(2).markerFS
+	s.dropMessage = func(m message) bool {
+		return m.body.getKind() == kindRaft && m.to.GetNodeID() == 1 && m.from.GetNodeID() == 2
+	}
+	s.reboot(2)
+	s.runUntil(time.Second, "the answers", func() bool {
+		r := s.findReplica(2, 0)
+		return r != nil && r.proof != proofPolling
+	})
+	s.isolate(1)
+	s.getNode(1).pausedUntil = s.now + 5*time.Second
+	s.write(0, 3)
+	require.NotNil(t, s.findReplica(1, 0).leadership)
+	s.kill(3)
+	s.replaceDisk(2, disk)
+	s.getNode(2).markerFS, s.dropMessage = markerFS, nil
+	s.heal()
+	s.start(2)
+	require.False(t, s.tryWrite(0, 10*time.Second))
+	s.start(3)
+	s.verifyConvergence()
+}
+
+func TestRecoveryContinuesAfterTheWallClockIsSetBack(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	for _, node := range []NodeID{1, 3} {
+		s.findReplica(node, 0).peerRecoveries = []recoveryNotice{{2, uint64(node) << 50}}
+	}
+	s.cutPower(2)
+	s.start(2)
+	s.verifyConvergence()
+	require.Greater(t, s.findReplica(2, 0).ownRecoveryNumber, uint64(3<<50))
+}
+
+// Node 2 alternates between two marker directories, and returns from copies of its disk.
+func TestSimulationWithLeftoverMarkers(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulator(t, seed, 3)
+			s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+			s.lossRate = 0.02
+			stopLoad := s.startLoad(40 * time.Millisecond)
+			node, markers, disks := s.getNode(2), []*vfs.MemFS{s.getNode(2).markerFS, vfs.NewMem()}, []simulatedDisk{s.copyDisk(2)}
+			for range 8 {
+				lagging := NodeID(1 + 2*s.random.IntN(2))
+				s.kill(lagging)
+				s.runFor(s.drawDuration(2 * time.Second))
+				s.kill(2)
+				disks = append(disks, s.copyDisk(2))
+				s.replaceDisk(2, disks[max(len(disks)-1-s.random.IntN(3), 0)])
+				node.markerFS = markers[s.random.IntN(2)]
+				s.kill(4 - lagging)
+				s.start(2)
+				s.start(lagging)
+				s.runFor(s.drawDuration(2 * time.Second))
+				s.start(4 - lagging)
+				s.waitUntilHealthy()
+			}
+			stopLoad()
+			s.lossRate = 0
+			s.verifyConvergence()
+		})
+	}
+}
