@@ -226,8 +226,9 @@ func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
 		cluster.Shards[shard] = describeGroup(record, observations[record.Group])
 	}
 
-	cluster.PeakMeanWriteRate = max(l.peakMeanWriteRate, computeMeanPeakRate(d.Shards, observations))
+	cluster.PeakMeanWriteRate = l.peakMeanWriteRate
 	cluster.UpdatePeakRate(now.Sub(l.plannedAt))
+	cluster.PeakMeanWriteRate = max(cluster.PeakMeanWriteRate, computeMeanPeakRate(d.Shards, observations))
 	l.peakMeanWriteRate, l.plannedAt = cluster.PeakMeanWriteRate, now
 	moves.markUnreachableNodes(cluster, time.Duration(d.Config.RepairGraceMs)*time.Millisecond)
 	moves.markStalledMoves(cluster, reports, now)

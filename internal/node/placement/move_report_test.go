@@ -69,7 +69,10 @@ func TestNewLeaderLearnsThePeakRateFromTheReplicas(t *testing.T) {
 		})
 		time.Sleep(5 * time.Second)
 		var peakRate float64
-		require.NoError(t, successor.submitMutation(c.newContext(testTimeout), mutation{edit: func(*draft) error {
+		require.NoError(t, successor.submitMutation(c.newContext(testTimeout), mutation{edit: func(d *draft) error {
+			// The first round of a term can already move replicas.
+			successor.peakMeanWriteRate, successor.plannedAt = 0, time.Time{}
+			successor.planRound(d, &moveMonitor{}, time.Now())
 			peakRate = successor.peakMeanWriteRate
 			return nil
 		}}))

@@ -13,14 +13,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const (
-	// maxReserveBytes leaves room to flush what is in memory and to compact.
-	maxReserveBytes = 4 << 30
 	// minFreeBytes allows for the blocks that a full filesystem still reports as free.
 	minFreeBytes = 1 << 20
 	// fullDiskLifetime is how long a disk counts as full after a report. It outlasts a lost report.
@@ -31,13 +30,13 @@ const (
 	peerDownTimeout = 2 * time.Second
 )
 
-func getReserveBytes(usage *vfs.DiskUsage) uint64 { return min(usage.TotalBytes/20, maxReserveBytes) }
+func getReserveBytes(usage *vfs.DiskUsage) uint64 { return placement.GetReserveBytes(usage.TotalBytes) }
 
 // isDiskLow reports whether less than twice the reserve is free. The margin lets the log release
 // entries that only other replicas need before writes are refused.
 func (n *node) isDiskLow() bool {
 	usage := n.diskUsage.Load()
-	return usage != nil && usage.AvailBytes < 2*getReserveBytes(usage)
+	return usage != nil && placement.LacksCopySpace(usage.AvailBytes, usage.TotalBytes)
 }
 
 // isDiskExhausted reports whether a write waits for space, or the next is likely to.
@@ -152,7 +151,7 @@ func (n *node) checkLiveQuorumSpace(shardIndex uint32, fullNodeIDs []uint32) err
 
 // getFreeBytes omits what expiry needs, so a shorter retention can always free a disk that history has filled.
 func (n *node) getFreeBytes(usage vfs.DiskUsage) uint64 {
-	return usage.AvailBytes - min(n.history.EstimateExpiryBytes(), usage.TotalBytes/4, maxReserveBytes, usage.AvailBytes)
+	return usage.AvailBytes - min(n.history.EstimateExpiryBytes(), usage.TotalBytes/4, placement.MaxReserveBytes, usage.AvailBytes)
 }
 
 // getWritableBytes returns the free space above the reserve.

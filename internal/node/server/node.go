@@ -114,7 +114,8 @@ func runNode(parent context.Context, config Config) (err error) {
 	defer func() {
 		n.isStopping.Store(true)
 		for _, closer := range slices.Backward(n.closers) {
-			if closeErr := closer(); err == nil {
+			// A stop ends the writes that wait for space, none of which was acknowledged.
+			if closeErr := closer(); err == nil && !isOutOfSpace(closeErr) {
 				err = closeErr
 			}
 		}

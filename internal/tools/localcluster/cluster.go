@@ -379,6 +379,11 @@ func (c *Cluster) Kill(index int) { c.getProcess(index).Kill() }
 // Terminate stops the node gracefully and waits for its exit.
 func (c *Cluster) Terminate(index int) error { return c.getProcess(index).terminate() }
 
+// GetExitCode requires that the node has exited.
+func (c *Cluster) GetExitCode(index int) int {
+	return c.getProcess(index).command.ProcessState.ExitCode()
+}
+
 // Pause sends SIGSTOP to the node.
 func (c *Cluster) Pause(index int) error { return c.getProcess(index).Pause() }
 
