@@ -3,5 +3,5 @@
 - **Found by:** an independent tester of clusters that mix releases (a model).
 - **Symptom:** with `--replicas 1` in format version 1, a flipped bit in a superseded value closed the shard.
 - **Cause and fix:** those of operations-15. The replica asked for a rebuild that no peer could give.
-- **Test:** that of operations-15, which has three replicas. The finder's case with one replica passes.
+- **Test:** `TestUpgradedSoleReplicaWithUnreadDamageKeepsServing`.
 - **Cost:** none beyond that of operations-15.

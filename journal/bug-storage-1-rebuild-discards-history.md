@@ -17,15 +17,16 @@
 | Raft's overwriting of a log's tail | Those entries were never committed |
 | `raftlog.releaseFiles` | The file has no live entry, and the records that say so are durable |
 | `replica.remove` and `Manager.Destroy`, after a move | Every desired node has all history, and a new one verified it while writing it. Every other removal retires the files, unless they have diverged |
-| `releaseFormerShard` | A member that has reached the retired stores' last roots has just verified every file |
+| `releaseRetiredStoresIfPeerIntact` | A member that has reached the retired stores' last roots has just verified every file |
 | `Manager.Retire` | It deletes only unfinished replacements |
 | `Manager.installSnapshot` | The replacement has all history: verified copies, replayed roots, or links to the same files. Otherwise the old store is retired |
 | `releaseRetiredStoresIfComplete` | The live store is newer, complete, current and without known damage |
-| `releaseRetiredStoresIfPeerIntact`, `releaseDamagedStoreIfDiskLow` | A peer with all history, flushed at least to the snapshot, has just verified every file |
+| `releaseDamagedStoreIfDiskLow` | A peer with all history, flushed at least to the snapshot, has just verified every file |
 | Removal of `.tmp`, `.fetch`, `.copy` and `.repair` | They are unfinished copies. Their source is not checked again |
 | Merges and compactions of history and idempotency runs | Inputs are read with checksums, and deleted after the output is durable |
 | Expiry | The horizon and the holds are replicated |
-| `quarantineData` | It only renames |
+| `quarantineData` | It only renames and links |
+| `raftlog.releaseDamagedFile` | The file's live entries have been appended again, and are durable |
 
 ## Gaps of the first fix
 

@@ -3,12 +3,18 @@
 package netns
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
 )
@@ -19,20 +25,22 @@ func listShardDirectories(t *testing.T, d disk) []string {
 	return paths
 }
 
-// The full node's log and its flushes wait for space.
 func TestScenarioDrainFreesADiskWithNoFreeSpace(t *testing.T) {
 	t.Parallel()
-	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1})
+	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1, Retention: time.Second})
 	_, followers := c.FindRoles(0)
 	full := followers[0]
-	for range 6 {
-		c.PutKeys("parcel/", 128, 64<<10)
-	}
+	c.PutKeys("parcel/", 1, 1<<20)
 	c.VerifyReplicas()
 	disks[full].fill(t, 0)
-	for range 4 {
-		c.PutKeys("parcel/", 128, 64<<10)
-	}
+	// The log has room for this entry. Its expiry starts a flush, which has none.
+	c.PutKeys("parcel/", 1, 8)
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		if logTail := c.Nodes()[full].ReadLogTail(); !strings.Contains(logTail, "the disk is full") {
+			return errors.New("no write waits for space")
+		}
+		return nil
+	})
 	_, err := c.AddNode()
 	require.NoError(t, err)
 	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
@@ -46,4 +54,58 @@ func TestScenarioDrainFreesADiskWithNoFreeSpace(t *testing.T) {
 		return nil
 	})
 	c.VerifyReplicas(c.ListOtherNodes(full)...)
+}
+
+// Until the move has ended, the quorum is that of the source, and not that of the node on which the shard is placed.
+func TestScenarioMoveOffAFullDiskRefusesWritesUntilItEnds(t *testing.T) {
+	t.Parallel()
+	c, disks := startOnDisks(t, localcluster.Config{NodeCount: 3, ShardCount: 1, ReplicaCount: 1})
+	c.PutKeys("parcel/", 100, 64)
+	source := slices.IndexFunc(disks, func(d disk) bool { return len(listShardDirectories(t, d)) > 0 })
+	// The log may still create a file of 16 MiB.
+	disks[source].fill(t, diskBytes/24)
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		if _, err := c.Client.Delete(t.Context(), []byte("absent")); !errors.Is(err, client.ErrDiskFull) {
+			return fmt.Errorf("expected disk_full, actual %w", err)
+		}
+		return nil
+	})
+	output, err := c.RunCommand(source, "node", "drain", fmt.Sprint(c.Nodes()[source].ID))
+	require.NoError(t, err, output)
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		_, err := c.Client.Delete(t.Context(), []byte("parcel/0000000"))
+		return err
+	})
+	root, err := c.ReadReplicaRoot(source, 0)
+	require.Error(t, err, "the full node has stored the write, at %s", root.Position)
+}
+
+// The node's old files are linked as retired stores, so deleting the moved ones frees nothing by itself.
+func TestScenarioNodeThatLostItsLogRebuildsWithoutSpaceForASecondCopy(t *testing.T) {
+	t.Parallel()
+	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1})
+	for round := range 12 {
+		c.PutKeys(fmt.Sprint("parcel/", round, "/"), 128, 64<<10)
+	}
+	c.VerifyReplicas()
+	// The stops flush, and the peers' logs then no longer reach a new replica.
+	for index := range c.Nodes() {
+		require.NoError(t, c.Terminate(index))
+		c.StartNodes(index)
+		c.WaitUntilHealthy()
+	}
+	require.NoError(t, c.Terminate(0))
+	require.NoError(t, os.RemoveAll(filepath.Join(disks[0].mountPath, "log")))
+	disks[0].fill(t, diskBytes/16)
+	c.StartNodes(0)
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		// The node creates its new log after it has linked the moved files.
+		_, err := os.Stat(filepath.Join(disks[0].mountPath, "log", "LOCK"))
+		paths, _ := filepath.Glob(filepath.Join(disks[0].mountPath, "damaged-*", "placement"))
+		if err != nil || len(paths) != 1 {
+			return errors.Join(err, errors.New("the node has not moved its files"))
+		}
+		return os.RemoveAll(filepath.Dir(paths[0]))
+	})
+	c.VerifyReplicas()
 }

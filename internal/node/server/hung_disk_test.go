@@ -3,13 +3,13 @@ package server
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
 // slowFile takes twice hungDiskTimeout for a Sync.
@@ -21,7 +21,7 @@ func (slowFile) Sync() error {
 }
 
 func TestHungDiskBlocksTransfersUntilItAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		n := &node{health: health.NewMonitor(time.Now()), fs: newWaitingFS(t.Context(), vfs.NewMem(), slog.New(slog.DiscardHandler))}
 		go func() { _ = monitoredFile{File: slowFile{}, monitor: n.health}.Sync() }()
 		time.Sleep(hungDiskTimeout / 2)

@@ -109,7 +109,7 @@ type HistoryQuery struct {
 	AfterGeneration uint64       `protobuf:"varint,6,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	File            *HistoryFile `protobuf:"bytes,7,opt,name=file,proto3" json:"file,omitempty"`
 	Payload         []byte       `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
-	// The sender, if it is no member and still has retired files of the shard. Repairs then read those too.
+	// The sender, if it verifies the replica in order to delete its own retired files. Repairs read those until then.
 	FormerMemberId uint32 `protobuf:"varint,9,opt,name=former_member_id,json=formerMemberId,proto3" json:"former_member_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

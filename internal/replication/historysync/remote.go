@@ -123,7 +123,7 @@ func (s *remoteSource) Query(ctx context.Context, query *peerpb.HistoryQuery, re
 	return nil
 }
 
-func (s *remoteSource) connect() (streamContext context.Context, err error) {
+func (s *remoteSource) connect(query *peerpb.HistoryQuery) (streamContext context.Context, err error) {
 	var found bool
 	s.address, found = s.peers.ResolveAddress(s.nodeID)
 	if !found {
@@ -131,7 +131,10 @@ func (s *remoteSource) connect() (streamContext context.Context, err error) {
 	}
 	s.connection, err = s.peers.Pool.Get(s.address)
 	streamContext, s.cancelStream = context.WithCancel(rpc.WithClusterID(context.Background(), s.peers.ClusterID))
-	go s.peers.cancelOnFullDisk(streamContext, s.cancelStream)
+	// The verification of a peer writes nothing, and is what frees retired files.
+	if query.FormerMemberId == 0 {
+		go s.peers.cancelOnFullDisk(streamContext, s.cancelStream)
+	}
 	return streamContext, err
 }
 
@@ -147,7 +150,7 @@ func (p *Peers) cancelOnFullDisk(streamContext context.Context, cancelStream con
 func (s *remoteSource) exchangeMessages(ctx context.Context, query *peerpb.HistoryQuery, receive func(*peerpb.HistoryAnswer) error) (err error) {
 	var streamContext context.Context
 	if s.stream == nil {
-		streamContext, err = s.connect()
+		streamContext, err = s.connect(query)
 		if err != nil {
 			return err
 		}

@@ -88,7 +88,10 @@ func (m *Manager) hasDirectory(shard uint32, suffix string) bool {
 // A failure after the first rename stops the node,
 // because only the next start can tell which of the two directories is in effect.
 func (m *Manager) installDirectory(shard uint32, suffix string) error {
-	m.getSlot(shard).markUsed()
+	slot := m.getSlot(shard)
+	slot.markUsed()
+	slot.retirementMutex.Lock()
+	defer slot.retirementMutex.Unlock()
 	if err := m.config.FS.Rename(m.getPath(shard, suffix), m.getPath(shard, restoredSuffix)); err != nil {
 		return err
 	}
@@ -150,8 +153,8 @@ func (m *Manager) Retire(shard multiraft.GroupID) error {
 		return err
 	}
 	slot := m.getSlot(shard)
-	slot.markUsed()
-	defer slot.markUnused()
+	slot.retirementMutex.Lock()
+	defer slot.retirementMutex.Unlock()
 	return classifyError(shard, m.retireDirectory(m.getPath(shard, "")))
 }
 

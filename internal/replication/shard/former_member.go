@@ -15,6 +15,7 @@ import (
 
 // A node that has left a shard without a verified successor, as after a cancelled move, keeps its retired stores until a
 // member has verified its own files. Each attempt also tells the members that their repairs can read this node.
+// A member does the same on a low disk, where its new copy needs the space of the retired ones.
 
 const (
 	formerMemberPollInterval = time.Second
@@ -40,8 +41,8 @@ func (s *repairSlot) addFormerMembers(nodeIDs []uint32) []uint32 {
 	return nodeIDs
 }
 
-// releaseFormerShardsUntilStopped runs until ctx ends.
-func (m *Manager) releaseFormerShardsUntilStopped(ctx context.Context) {
+// releaseRetiredStoresUntilStopped runs until ctx ends.
+func (m *Manager) releaseRetiredStoresUntilStopped(ctx context.Context) {
 	for wait.Sleep(ctx, formerMemberPollInterval) {
 		names, _ := m.config.FS.List(m.config.Directory)
 		for _, name := range names {
@@ -50,19 +51,22 @@ func (m *Manager) releaseFormerShardsUntilStopped(ctx context.Context) {
 			if !isRetired || err != nil {
 				continue
 			}
-			if err := m.releaseFormerShard(ctx, uint32(shard)); err != nil {
-				m.repairs.config.Logger.Debug("keeping the retired files of a shard that has left this node", "shard", shard, "error", err)
+			if err := m.releaseRetiredStoresIfPeerIntact(ctx, uint32(shard)); err != nil {
+				m.repairs.config.Logger.Debug("keeping the retired files of a shard", "shard", shard, "error", err)
 			}
 		}
 	}
 }
 
-// releaseFormerShard does nothing while the node has a replica of shard, or is to get one.
-func (m *Manager) releaseFormerShard(ctx context.Context, shard uint32) error {
+// releaseRetiredStoresIfPeerIntact does nothing while the node has a replica of shard, or is to get one, unless the disk is low.
+func (m *Manager) releaseRetiredStoresIfPeerIntact(ctx context.Context, shard uint32) error {
 	config, slot := &m.repairs.config, m.getSlot(shard)
-	nodeIDs := config.ListDesiredNodes(shard)
-	if slot.getGroup() != nil || slices.Contains(nodeIDs, config.NodeID) {
+	nodeIDs, group := config.ListDesiredNodes(shard), slot.getGroup()
+	if (group != nil || slices.Contains(nodeIDs, config.NodeID)) && !config.IsDiskLow() {
 		return nil
+	}
+	if group != nil {
+		nodeIDs = group.GetMembers().Voters
 	}
 	names, err := m.config.FS.List(m.getPath(shard, retiredSuffix))
 	if err != nil {
@@ -83,10 +87,15 @@ func (m *Manager) releaseFormerShard(ctx context.Context, shard uint32) error {
 	if err := fetcher.VerifyPeerCopy(ctx, lastRoots); err != nil {
 		return err
 	}
+	if !slot.retirementMutex.TryLock() {
+		return multiraft.ErrBusy
+	}
+	defer slot.retirementMutex.Unlock()
+	// releaseRetiredStoresIfComplete deletes the same directory.
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	currentNames, err := m.config.FS.List(m.getPath(shard, retiredSuffix))
-	if err != nil || slot.group != nil || slot.isInUse || len(currentNames) != len(names) {
+	if err != nil || len(currentNames) != len(names) {
 		return multiraft.ErrBusy
 	}
 	return m.removeDirectory(shard, retiredSuffix)

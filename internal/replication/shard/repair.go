@@ -73,6 +73,8 @@ type repairSlot struct {
 	reopenedAt time.Time
 	// formerMembers maps a node ID to the time.Time of its last RecordFormerMember.
 	formerMembers sync.Map
+	// retirementMutex is held while a store may be added to the retired ones.
+	retirementMutex sync.Mutex
 
 	mutex sync.Mutex // Guards the fields below. It is held while a closed store is opened for reading.
 	// group is nil before the first Open, and after Destroy.
@@ -248,8 +250,7 @@ func (m *Manager) StartRepairs(config RepairConfig) (stop func()) {
 			}
 		}
 	})
-	tasks.Go(func() { m.releaseRetiredStoresWhileDiskLow(ctx) })
-	tasks.Go(func() { m.releaseFormerShardsUntilStopped(ctx) })
+	tasks.Go(func() { m.releaseRetiredStoresUntilStopped(ctx) })
 	return func() {
 		cancel()
 		tasks.Wait()

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
-	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -20,12 +18,8 @@ import (
 // replicas. It is deleted once another copy of all history has been verified: this node's, or else a peer's if the disk is low
 // or the shard has left the node.
 
-const (
-	// divergedMarkerName is an empty file in a store whose last roots are wrong. Such a store is no source.
-	divergedMarkerName = "diverged"
-	// lowDiskPollInterval separates the attempts to verify the peers of retired stores.
-	lowDiskPollInterval = time.Second
-)
+// divergedMarkerName is an empty file in a store whose last roots are wrong. Such a store is no source.
+const divergedMarkerName = "diverged"
 
 func (m *Manager) markIfDiverged(shard uint32) error {
 	if !m.getSlot(shard).getStatus().IsDiverged || !m.hasDirectory(shard, "") {
@@ -99,34 +93,6 @@ func (m *Manager) verifyPeer(ctx context.Context, shard uint32, generation uint6
 	fetcher := m.newFetcher(shard, group.GetMembers().Voters)
 	defer fetcher.Close()
 	return fetcher.VerifyPeerFiles(ctx, generation)
-}
-
-// releaseRetiredStoresWhileDiskLow runs until ctx ends. On a low disk the repair that would release a retired store needs its space.
-func (m *Manager) releaseRetiredStoresWhileDiskLow(ctx context.Context) {
-	for wait.Sleep(ctx, lowDiskPollInterval) {
-		for shard, replica := range m.ListReplicas() {
-			if !m.repairs.config.IsDiskLow() || replica.partialSince == 0 || !m.hasDirectory(shard, retiredSuffix) {
-				continue
-			}
-			if err := m.releaseRetiredStoresIfPeerIntact(ctx, replica); err != nil {
-				m.repairs.config.Logger.Debug("keeping the retired files of a shard on a low disk", "shard", shard, "error", err)
-			}
-		}
-	}
-}
-
-func (m *Manager) releaseRetiredStoresIfPeerIntact(ctx context.Context, replica *Replica) error {
-	if err := m.verifyPeer(ctx, replica.shard, replica.partialSince); err != nil {
-		return err
-	}
-	slot := m.getSlot(replica.shard)
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	// A further store is retired only after the replica has closed.
-	if m.GetReplica(replica.shard) != replica {
-		return multiraft.ErrBusy
-	}
-	return m.removeDirectory(replica.shard, retiredSuffix)
 }
 
 // releaseDamagedStoreIfDiskLow is the pacer of a rebuild, which must also succeed without space for a second copy.
