@@ -4,6 +4,7 @@ package fsync
 
 import (
 	"errors"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -32,5 +33,9 @@ func CreateDirectory(filesystem vfs.FS, path string) error {
 	if err := filesystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return SyncDirectory(filesystem, parent)
+	err := SyncDirectory(filesystem, parent)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil // A parent without read permission cannot be opened for a sync.
+	}
+	return err
 }
