@@ -10,7 +10,8 @@ import (
 
 // A reload takes one worker, while the others go on handling the shards that have not failed. Its result decides only for a shard
 // that had no handler call meanwhile. For any other it must be one of the cursors that those calls have stored; if it is not,
-// that shard stops until a further reload. The functions in this file require follower.mutex.
+// that shard stops until a further reload. That one decides only for the stopped shards: stopping others would never end for a
+// consumer whose stored cursors trail its handlers. The functions in this file require follower.mutex.
 
 // maxHandledCursorCount bounds a shard's memory during a slow reload. An evicted cursor only causes a further reload.
 const maxHandledCursorCount = 1024
@@ -27,6 +28,7 @@ func (f *follower) scheduleReload(err error, subject string, failureCount int) {
 		return
 	}
 	f.errors = append(f.errors, fmt.Errorf("%s: %w", subject, err))
+	f.mustCheckAllShards = true
 	f.startReloadTimer(failureCount)
 }
 
@@ -74,13 +76,14 @@ func (f *follower) reloadCursors() {
 		cursors map[uint32]Cursor
 		err     error
 	)
-	f.isReloadDue, f.isReloading = false, true
+	checksAllShards := f.mustCheckAllShards || f.options.DeferConfirmation
+	f.isReloadDue, f.isReloading, f.mustCheckAllShards = false, true, false
 	f.runUnlocked(func() { cursors, err = f.options.LoadCursors(f.ctx) })
 	f.isReloadScheduled, f.isReloading = false, false
 	stoppedFailureCount := 0
 	for index, shardID := range f.shardIDs {
 		shard := &f.shards[index]
-		if err == nil && f.applyLoadedCursor(shard, cursors[shardID]) {
+		if err == nil && (checksAllShards || shard.isFailed) && f.applyLoadedCursor(shard, cursors[shardID]) {
 			stoppedFailureCount = max(stoppedFailureCount, shard.handlerFailureCount, 1)
 		}
 		if !shard.isHandling {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
@@ -80,6 +82,50 @@ func TestReloadBesideAHandlerStillFindsAReplacedCursor(t *testing.T) {
 	receive(t, isDropped)
 	finishLoad()
 	consumer.waitForContents(t, result, fake.getContents())
+}
+
+func TestOneHandlerErrorRestartsEachShardWithATrailingCursorOnce(t *testing.T) {
+	t.Parallel()
+	const failingShard, busyShard, idleShard = 0, 1, 2
+	client := startFakeCluster(t, 3).newClient(t, Config{})
+	var snapshotCounts [3]atomic.Int64
+	snapshots, batches := make(chan uint32, 64), make(chan uint32, 64)
+	resume := make(chan struct{})
+	options := FollowOptions{Concurrency: 3, OnError: func(error) {}, LoadCursors: func(context.Context) (map[uint32]Cursor, error) { return map[uint32]Cursor{}, nil }}
+	runInBackground(t, func(ctx context.Context) error {
+		return client.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
+			if batch.SnapshotBegin {
+				snapshotCounts[batch.Shard].Add(1)
+				snapshots <- batch.Shard
+				return nil
+			}
+			if len(batch.Changes) == 0 {
+				return nil
+			}
+			if batch.Shard == failingShard {
+				return errInjected
+			}
+			batches <- batch.Shard
+			select {
+			case <-resume:
+			case <-ctx.Done():
+			}
+			return nil
+		})
+	})
+	for range 3 {
+		receive(t, snapshots)
+	}
+	putValue(t, client, string(findKeyInShard(busyShard, 3)), "blocking")
+	receive(t, batches)
+	putValue(t, client, string(findKeyInShard(failingShard, 3)), "failing")
+	require.ElementsMatch(t, []uint32{failingShard, idleShard}, []uint32{receive(t, snapshots), receive(t, snapshots)})
+
+	close(resume)
+	require.EqualValues(t, busyShard, receive(t, snapshots))
+	putValue(t, client, string(findKeyInShard(idleShard, 3)), "later")
+	receive(t, batches)
+	require.EqualValues(t, 2, snapshotCounts[idleShard].Load())
 }
 
 func TestConcurrentReloadsRepeatAndLoseNothing(t *testing.T) {

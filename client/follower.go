@@ -51,6 +51,8 @@ type follower struct {
 	// A reload is scheduled after a handler error; see follow_reload.go.
 	isReloadScheduled, isReloadDue, isReloading bool
 	loadFailureCount                            int
+	// mustCheckAllShards is true from an error until the start of the next reload.
+	mustCheckAllShards bool
 	// isNotifying is true while OnHeartbeat or OnError runs.
 	isNotifying bool
 	errors      []error
