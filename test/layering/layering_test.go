@@ -30,8 +30,8 @@ var nodeLayers = [][]string{
 	{"internal/replication/historysync", "internal/replication/multiraft"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
 	{"internal/storage/segment"},
-	{"internal/security/certificate", "internal/base/fsync", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
-	{"internal/protocol/bulkencode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile"},
+	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
+	{"internal/protocol/bulkencode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
 }
 
 // listDependencies returns the transitive dependencies of a package, with "." as the path of this module.
