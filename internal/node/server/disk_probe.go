@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,10 +18,14 @@ const (
 )
 
 // runDiskProbes syncs one byte periodically until ctx ends. The health monitor sees only calls in progress, and an idle
-// node makes no other. filesystem must be a monitoredFS, which measures the calls and acts on a failed sync.
-func runDiskProbes(ctx context.Context, filesystem vfs.FS, directory string) {
+// node makes no other. filesystem must be a monitoredFS, which measures the calls and acts on a failed sync. A filesystem
+// that is read-only or has failed is reported to onFatal, as it would be by the next append to the log.
+func runDiskProbes(ctx context.Context, filesystem vfs.FS, directory string, onFatal func(error)) {
 	for wait.Sleep(ctx, diskProbeInterval) {
-		_ = probeDisk(filesystem, filesystem.PathJoin(directory, diskProbeFileName)) // A full disk has its own check.
+		err := probeDisk(filesystem, filesystem.PathJoin(directory, diskProbeFileName))
+		if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO) {
+			onFatal(fmt.Errorf("the data directory accepts no writes: %w", err))
+		}
 	}
 }
 

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"context"
+	"errors"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,7 +24,7 @@ func TestIdleNodeWithAHungDiskBecomesUnhealthy(t *testing.T) {
 			return nil
 		}))
 		monitor, peer := health.NewMonitor(time.Now()), health.NewMonitor(time.Now())
-		go runDiskProbes(t.Context(), monitoredFS{hung, t.Context(), monitor, func(error) {}}, "/")
+		go runDiskProbes(t.Context(), monitoredFS{hung, t.Context(), monitor, func(error) {}}, "/", func(error) {})
 		for range 12 * time.Second / health.Period {
 			probe, _ := monitor.CreateProbe(2, time.Now(), 0)
 			reply, _ := peer.HandleReport(1, time.Now(), probe)
@@ -32,4 +35,16 @@ func TestIdleNodeWithAHungDiskBecomesUnhealthy(t *testing.T) {
 		}
 		require.NotEmpty(t, monitor.GetProblem())
 	})
+}
+
+func TestIdleNodeStopsIfItsFilesystemAcceptsNoWrites(t *testing.T) {
+	for cause, isFatal := range map[error]bool{syscall.EROFS: true, syscall.EIO: true, syscall.ENOSPC: false} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			failing := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error { return cause }))
+			ctx, fail := context.WithCancelCause(t.Context())
+			go runDiskProbes(ctx, failing, "/", fail)
+			time.Sleep(2 * diskProbeInterval)
+			require.Equal(t, isFatal, errors.Is(context.Cause(ctx), cause), "%v", cause)
+		})
+	}
 }
