@@ -13,6 +13,10 @@ import (
 const (
 	// unchargedHeaderBytes covers a TLS handshake and usual headers.
 	unchargedHeaderBytes = 16 << 10
+	// headerReadBytes bounds a read between requests, and so how far TLS reads beyond a record.
+	headerReadBytes = 4 << 10
+	// possibleBodyBytes is how much of a body TLS may read before net/http sees the end of the headers: a record and one read.
+	possibleBodyBytes = 17<<10 + headerReadBytes
 	// headerExpansionFactor is the memory that net/http takes per byte of short header lines.
 	headerExpansionFactor = 24
 	// headerFieldBytes covers the parsed form of a header field, without its text.
@@ -51,6 +55,11 @@ type headerConnection struct {
 }
 
 func (c *headerConnection) Read(buffer []byte) (int, error) {
+	c.mutex.Lock()
+	if c.isBetweenRequests() {
+		buffer = buffer[:min(len(buffer), headerReadBytes)]
+	}
+	c.mutex.Unlock()
 	byteCount, err := c.TCPConn.Read(buffer)
 	refusal := c.reserveHeaderBytes(byteCount)
 	if refusal != nil {
@@ -60,10 +69,15 @@ func (c *headerConnection) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// isBetweenRequests requires mutex.
+func (c *headerConnection) isBetweenRequests() bool {
+	return c.state == http.StateNew || c.state == http.StateIdle
+}
+
 func (c *headerConnection) reserveHeaderBytes(byteCount int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.state != http.StateNew && c.state != http.StateIdle {
+	if !c.isBetweenRequests() {
 		return nil
 	}
 	c.headerBytes += byteCount
@@ -74,6 +88,10 @@ func (c *headerConnection) reserveHeaderBytes(byteCount int) error {
 	if c.account == nil {
 		c.account = c.budget.OpenAccount(ctx, nil)
 		c.account.BeginTransfer(0)
+	}
+	if c.headerBytes <= unchargedHeaderBytes+possibleBodyBytes {
+		c.account.Charge(byteCount * headerExpansionFactor)
+		return nil
 	}
 	return c.account.Reserve(ctx, Bulk, byteCount*headerExpansionFactor, 0)
 }
