@@ -5,5 +5,5 @@
 - **Cause:** A bulk connection was replaced when the control connection was lost, or when a whole message outlasted a timeout, although TCP was delivering its bytes.
 - **Fix:** Neither applies while the kernel has data in flight, an answer from the last second, and no segment that has timed out twice. The same runs lost no bulk connection.
 - **Test:** `TestLargeMessageOutlastsLossesOfTheControlConnection`, which fails without the fix.
-- **Cost and limits:** A bulk connection notices a partition up to a second later. Only Linux reports the delivery. A write that needs over 2 s to replicate still
-  makes [its leader yield](bug-replication-7-leader-without-replication.md) and can end with `outcome_unknown`; 1 and 3 of the five writes were not applied, against 1 and 2 before.
+- **Cost and limits:** A bulk connection notices a partition up to a second later. Only Linux reports the delivery. A write that needed over 2 s to replicate still
+  made its leader yield, which is [hist-6](bug-hist-6-yield-on-a-slow-link.md).

@@ -54,6 +54,15 @@ func (m *Monitor) CreateProbe(node uint32, wallTime time.Time, minInterval time.
 	return report, true
 }
 
+// ObserveLink records a delay that the probes of node do not show. The next probe reports it.
+func (m *Monitor) ObserveLink(node uint32, delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if p := m.links[node]; p != nil {
+		p.recordLinkDelay(delay)
+	}
+}
+
 func (p *peer) recordLinkDelay(delay time.Duration) {
 	p.linkDelay, p.unreportedDelay = max(p.linkDelay, delay, 1), max(p.unreportedDelay, delay)
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,6 +13,8 @@ import (
 const (
 	// commitStallTicks is how long a leader may commit nothing beside a quorum of followers that could store entries.
 	commitStallTicks = 2 * ticksPerSecond
+	// slowCommitTicks replaces it while the network is delivering the entries. A successor would probably be no faster.
+	slowCommitTicks = 10 * ticksPerSecond
 	// commitStallMemoryTicks is how long it then reports a stall, and so gets no leadership that another can have. It
 	// exceeds the transport's longest timeout, so on a network that is slow for all, the last leader's entry arrives.
 	commitStallMemoryTicks = 60 * ticksPerSecond
@@ -30,7 +33,8 @@ func (r *replica) yieldIfCommitsStall() bool {
 	if l.commitProgress.tick != 0 && r.commitIndex == l.commitProgress.index && r.commitIndex < r.lastEntry.index {
 		successor = r.findIndependentSuccessor()
 	}
-	if successor != nil && tick-l.commitProgress.tick < commitStallTicks {
+	stallTickCount := tick - l.commitProgress.tick
+	if successor != nil && (stallTickCount < commitStallTicks || stallTickCount < slowCommitTicks && r.isNextEntryInTransit()) {
 		return false
 	}
 	l.commitProgress = commitProgress{r.commitIndex, tick}
@@ -38,25 +42,39 @@ func (r *replica) yieldIfCommitsStall() bool {
 		return false
 	}
 	r.logger.Warn("entries reach no quorum although heartbeats do; handing the leadership over",
-		"stall", time.Duration(commitStallTicks)*tickInterval, "successor", successor.id.GetNodeID())
+		"stall", time.Duration(stallTickCount)*tickInterval, "successor", successor.id.GetNodeID())
 	r.commitStalledUntilTick = tick + commitStallMemoryTicks
 	r.sendRaftMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.id)), To: new(uint64(successor.id)), Term: new(l.term)})
 	return true
 }
 
+// isNextEntryInTransit reports whether the network is delivering bytes to a voter that lacks the first uncommitted entry.
+func (r *replica) isNextEntryInTransit() bool {
+	return slices.ContainsFunc(r.leadership.peers, func(p *peer) bool {
+		return r.configuration.isVoter(p.id) && p.matchIndex <= r.commitIndex && r.worker.host.config.Transport.GetBulkStatus(p.id.GetNodeID()).IsDelivering
+	})
+}
+
 // findIndependentSuccessor returns a follower that can win without this replica's vote, or nil. It also returns nil
 // if the next entry has reached a quorum, and waits only for this replica's disk.
 func (r *replica) findIndependentSuccessor() (successor *peer) {
-	// A peer that has stalled as the leader has a longer log than its match index shows.
+	// A peer that has stalled as the leader has a longer log than its match index shows, until it has an entry of this term.
 	canVote := func(p *peer) bool {
-		return r.configuration.isVoter(p.id) && r.isPeerLive(p) && !p.isReceivingSnapshot && p.reply.flags&(flagCannotAppend|flagRestoring|flagHasStalled) == 0
+		return r.configuration.isVoter(p.id) && r.isPeerLive(p) && !p.isReceivingSnapshot && p.reply.flags&(flagCannotAppend|flagRestoring) == 0 &&
+			(!p.hasStalled() || p.matchIndex >= r.leadership.firstIndex)
 	}
+	hasUntriedCandidate := false
 	for _, p := range r.leadership.peers {
-		if canVote(p) && p.reply.flags&(flagDamaged|flagAvoidsLeadership) == 0 && (successor == nil || p.matchIndex > successor.matchIndex) {
+		if !canVote(p) || p.reply.flags&(flagDamaged|flagAvoidsLeadership) != 0 {
+			continue
+		}
+		hasUntriedCandidate = hasUntriedCandidate || !p.hasStalled()
+		if successor == nil || p.matchIndex > successor.matchIndex || p.matchIndex == successor.matchIndex && successor.hasStalled() {
 			successor = p
 		}
 	}
-	if successor == nil {
+	// Once all have stalled, the fault is not this node's.
+	if !hasUntriedCandidate {
 		return nil
 	}
 	voteCount, holderCount := 0, 1

@@ -47,6 +47,10 @@ func (r *replica) sendHealthProbe(to ReplicaID) {
 	}
 	if probe, isDue := host.config.Health.CreateProbe(to.GetNodeID(), host.convertTimestamp(r.worker.now), tickInterval); isDue {
 		r.send(to, &healthReport{probe})
+		// The probes are small, so they cross a link that loses only large packets.
+		if stallTime := host.config.Transport.GetBulkStatus(to.GetNodeID()).StallTime; stallTime > 0 {
+			host.config.Health.ObserveLink(to.GetNodeID(), stallTime)
+		}
 	}
 }
 

@@ -62,6 +62,7 @@ type simulator struct {
 	maxDelay         time.Duration
 	blockedLinks     map[[2]NodeID]bool
 	linkBusyUntil    map[[3]uint32]time.Duration
+	bulkStatuses     map[[2]NodeID]transport.BulkStatus
 	snapshotDuration time.Duration
 	// longTaskDuration, unless 0, replaces maxDelay for the long tasks of a machine queue.
 	longTaskDuration time.Duration

@@ -58,6 +58,7 @@ type link struct {
 	redialSignal chan struct{}
 	// suspectSignal makes a connected link dial a replacement without waiting for its own timeout.
 	suspectSignal chan struct{}
+	meter         bulkMeter
 
 	// mutex precedes GRPC.mutex, and is never held during I/O or handler calls.
 	mutex sync.Mutex
@@ -210,6 +211,7 @@ func (s *supervisor) watchSession() bool {
 	}
 	defer setTicksPerWake(1)
 	s.isSuspect = false
+	s.meter.recordTick(false, false, false)
 	select {
 	case <-s.suspectSignal: // The session has answered since.
 	default:
@@ -218,7 +220,7 @@ func (s *supervisor) watchSession() bool {
 		select {
 		case <-s.suspectSignal:
 			// If the delivery stops, the probe times out.
-			if session.hasOutstandingProbe() && s.isDeliveringBulk() {
+			if s.isDeliveringBulk() {
 				continue
 			}
 			s.isSuspect = true
@@ -240,7 +242,11 @@ func (s *supervisor) watchSession() bool {
 			return false
 		}
 		timeoutTicks, waiting := session.checkProgress()
-		if !waiting || s.isDeliveringBulk() {
+		isDelivering := s.isDeliveringBulk()
+		if s.class == Bulk {
+			s.meter.recordTick(isDelivering, waiting, waiting && s.transport.getUnacknowledgedTime(session.connection.socket) > 0)
+		}
+		if !waiting || isDelivering {
 			silence.Reset()
 		} else if silence.CountTick(s.getRaisedTimeoutTicks(timeoutTicks, silence.TickCount)+1, false, func() net.Conn { return session.connection.socket }) {
 			s.transport.counters.stalledStreams.Add(1)
@@ -264,7 +270,7 @@ func (s *supervisor) watchSession() bool {
 
 // isDeliveringBulk reports whether a Bulk session waits only for a slow network. A replacement would restart its message.
 func (s *supervisor) isDeliveringBulk() bool {
-	return s.class == Bulk && s.transport.isDelivering(s.current.connection.socket)
+	return s.class == Bulk && s.current.hasOutstandingProbe() && s.transport.isDelivering(s.current.connection.socket)
 }
 
 // getRaisedTimeoutTicks applies the backoff, which is for a slow peer or network, only while TCP delivers bytes.

@@ -47,3 +47,32 @@ func TestPartitionDuringALargeMessageEndsItsConnection(t *testing.T) {
 		requireLatestReceivedInOrder(t, receiver, counter)
 	})
 }
+
+func TestBulkStatusTellsASlowLinkFromLostPackets(t *testing.T) {
+	runWithPair(t, func(t *testing.T, network *fakeNetwork, sender, _ *testNode) {
+		var isCut atomic.Bool
+		sender.isDelivering = func(net.Conn) bool { return !isCut.Load() }
+		sender.getUnacknowledgedTime = func(net.Conn) time.Duration {
+			if isCut.Load() {
+				return time.Millisecond
+			}
+			return 0
+		}
+		network.setConditions(networkConditions{bytesPerSecond: 100 << 10})
+		sender.Send(2, Bulk, make([]byte, 1<<20))
+		time.Sleep(700 * time.Millisecond)
+		require.Zero(t, sender.GetBulkStatus(2), "so far, lost packets would look the same")
+		time.Sleep(time.Second)
+		require.Equal(t, BulkStatus{IsDelivering: true}, sender.GetBulkStatus(2))
+
+		isCut.Store(true)
+		network.setConditions(networkConditions{partitioned: true})
+		time.Sleep(time.Second + tickInterval/2)
+		status := sender.GetBulkStatus(2)
+		require.False(t, status.IsDelivering)
+		require.Greater(t, status.StallTime, time.Second)
+		network.setConditions(networkConditions{})
+		time.Sleep(2 * time.Second)
+		require.Zero(t, sender.GetBulkStatus(2))
+	})
+}

@@ -58,6 +58,9 @@ type Transport interface {
 	// its class.
 	Send(to NodeID, class Class, message []byte) bool
 
+	// GetBulkStatus never blocks.
+	GetBulkStatus(to NodeID) BulkStatus
+
 	// SendSnapshot streams header and the output of writeBody to the peer's
 	// HandleSnapshot on a dedicated connection, and returns once that handler has.
 	// Only the text of its error arrives. There is no overall timeout: the transfer

@@ -1,0 +1,96 @@
+package multiraft
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+func (p *simulatedProcess) GetBulkStatus(to NodeID) transport.BulkStatus {
+	return p.simulator.bulkStatuses[[2]NodeID{p.node.id, to}]
+}
+
+func (s *simulator) dropEntriesFrom(node NodeID) {
+	s.dropMessage = func(m message) bool { return isRaftMessage(m, pb.MsgApp) && m.from.GetNodeID() == node }
+}
+
+// delayEntries occupies the Bulk links from node 1 for duration, during which they deliver bytes.
+func (s *simulator) delayEntries(duration time.Duration) {
+	s.bulkStatuses = map[[2]NodeID]transport.BulkStatus{{1, 2}: {IsDelivering: true}, {1, 3}: {IsDelivering: true}}
+	for link := range s.bulkStatuses {
+		s.linkBusyUntil[[3]uint32{link[0], link[1], uint32(transport.Bulk)}] = s.now + duration
+	}
+}
+
+func TestLeaderWaitsForEntriesThatTheNetworkIsDelivering(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	term := s.getStatus(1).Term
+	s.delayEntries(5 * time.Second)
+	require.True(t, s.tryWrite(0, 6*time.Second))
+	require.Equal(t, term, s.getStatus(1).Term)
+
+	s.delayEntries(time.Minute)
+	require.Less(t, s.write(0, 1), 15*time.Second, "a leader whose links are far too slow still yields")
+}
+
+func TestFormerLeaderThatHasCaughtUpVotesInTheNextYield(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	for range 2 {
+		s.dropEntriesFrom(s.findLeader(0))
+		require.Less(t, s.write(0, 1), 5*time.Second)
+		s.dropMessage = nil
+		s.runFor(5 * time.Second)
+	}
+}
+
+func TestLeadershipSettlesWhileAllNodesLoseOnlyLargeEntries(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.dropMessage = func(m message) bool {
+		if !isRaftMessage(m, pb.MsgApp) {
+			return false
+		}
+		entries := m.body.(raftMessage).Entries
+		return len(entries) > 0 && len(entries[len(entries)-1].Data) > 0
+	}
+	s.startLoad(50 * time.Millisecond)
+	s.runFor(15 * time.Second)
+	term := s.getStatus(1).Term
+	s.runFor(40 * time.Second)
+	require.Equal(t, term, s.getStatus(1).Term)
+}
+
+// stallBulkLinksTo reports lost packets on the Bulk links from the other nodes to target.
+func (s *simulator) stallBulkLinksTo(target NodeID) {
+	s.bulkStatuses = map[[2]NodeID]transport.BulkStatus{}
+	for _, node := range s.nodes {
+		s.bulkStatuses[[2]NodeID{node.id, target}] = transport.BulkStatus{StallTime: 500 * time.Millisecond}
+	}
+}
+
+// Such a node gets no large write from a client either, so it has no uncommitted entry as the leader.
+func TestNodeThatCannotReceiveEntriesHandsItsLeadershipsOver(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	s.stallBulkLinksTo(1)
+	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+	problems := s.listProblems()
+	require.Contains(t, problems[0], "the network delays messages")
+	require.Equal(t, []string{"", ""}, problems[1:], "the senders are healthy")
+}
+
+// Two of node 1's four peers only follow it, so they send it no entries.
+func TestNodeThatCannotReceiveEntriesFromHalfOfItsPeersHandsItsLeadershipsOver(t *testing.T) {
+	s := newHealthSimulator(t, 7)
+	s.stallBulkLinksTo(1)
+	s.runFor(10 * time.Second)
+	var violation error
+	if s.findLeader(0) == 1 {
+		violation = errors.New("node 1 still leads group 0 after 10 s")
+	}
+	knownbug.ExpectFailure(t, "hist-3", violation)
+}

@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// deliveryTicks is how long a Bulk session must have carried bytes without a pause to count as delivering, and how
+// long it still counts after that. A session whose packets are all lost also looks busy, until its second retransmission.
+const deliveryTicks = 10
+
+// BulkStatus tells a slow Bulk link from one whose packets are lost. It is zero where the kernel does not report that.
+type BulkStatus struct {
+	// IsDelivering is true if the network has lately been busy with the link's bytes.
+	IsDelivering bool
+	// StallTime is how long the link has waited for an acknowledgement, if the kernel is retransmitting.
+	StallTime time.Duration
+}
+
+// bulkMeter is written by a link's supervisor.
+type bulkMeter struct {
+	deliveredAt atomic.Pointer[time.Time]
+	stall       atomic.Pointer[bulkStall]
+	// busyTicks and waitingTicks count the consecutive ticks with bytes under way, and without an acknowledgement.
+	busyTicks, waitingTicks int
+}
+
+type bulkStall struct {
+	observedAt time.Time
+	duration   time.Duration
+}
+
+func (m *bulkMeter) recordTick(isBusy, isWaiting, isRetransmitting bool) {
+	m.busyTicks, m.waitingTicks = m.busyTicks+1, m.waitingTicks+1
+	if !isBusy {
+		m.busyTicks = 0
+	}
+	if !isWaiting {
+		m.waitingTicks = 0
+	}
+	if m.busyTicks >= deliveryTicks {
+		m.deliveredAt.Store(new(time.Now()))
+	} else if isRetransmitting {
+		m.stall.Store(&bulkStall{time.Now(), time.Duration(m.waitingTicks) * tickInterval})
+	}
+}
+
+// GetBulkStatus implements Transport.
+func (t *GRPC) GetBulkStatus(to NodeID) (status BulkStatus) {
+	meter := &t.getPeer(to).links[Bulk].meter
+	deliveredAt, stall := meter.deliveredAt.Load(), meter.stall.Load()
+	status.IsDelivering = deliveredAt != nil && time.Since(*deliveredAt) < deliveryTicks*tickInterval
+	if stall != nil && time.Since(stall.observedAt) < 2*tickInterval {
+		status.StallTime = stall.duration
+	}
+	return status
+}
