@@ -16,6 +16,8 @@ const maxMembersPerGroup = 10_000
 type Coordinator struct {
 	// Retention is the cluster's retention period.
 	Retention time.Duration
+	// Holds is the cluster's set of holds, or nil.
+	Holds     *peerpb.HoldSet
 	startedAt time.Time
 	// saved holds the records of the groups that have had no request in this term.
 	saved       map[ID]*peerpb.ConsumerRecord
@@ -49,24 +51,23 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 	for index, heartbeat := range heartbeats {
 		groups[index], results[index].Err = c.recordHeartbeat(heartbeat, shardCount, now)
 	}
-	// A rewind that may be needless must not lead to a root that expires before it is read.
-	oldestRewind := now.Add(-c.Retention / 2)
 	isPlanned := map[*group]bool{}
 	for index, heartbeat := range heartbeats {
 		g := groups[index]
 		if g == nil || heartbeat.IsConfirmation {
 			continue
 		}
+		horizon := c.getRewindHorizon(heartbeat.Group, now)
 		// Only a renewal shows that members can reach this coordinator.
 		if !isPlanned[g] && g.renewedAt.Equal(now) {
 			isPlanned[g] = true
 			g.planTargets(now)
-			g.rewindSilentLeases(now, oldestRewind)
+			g.rewindSilentLeases(now, horizon)
 		}
 		assignment := &rootdiffv1.GroupAssignment{NextHeartbeatMs: g.getNextHeartbeatMs(now)}
 		for _, text := range heartbeat.FinalReceipts {
 			receipt, _ := wire.ParseReceipt(text) // ValidateHeartbeat has parsed it.
-			if g.recordFinalReceipt(receipt, heartbeat.IsDisconnected, oldestRewind) {
+			if g.recordFinalReceipt(receipt, heartbeat.IsDisconnected, horizon) {
 				assignment.ConfirmedReceipts = append(assignment.ConfirmedReceipts, text)
 			}
 		}
@@ -136,7 +137,7 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 			return nil, err
 		}
 	}
-	g := newGroup(shards, saved, &c.quota, credential)
+	g := newGroup(shards, saved, &c.quota, &c.generations, credential)
 	if saved.GetMemberCount() > 0 {
 		g.waitUntil = c.startedAt.Add(recoveryDuration)
 	}

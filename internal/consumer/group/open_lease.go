@@ -38,15 +38,15 @@ func (g *group) recordOpenLeases(heartbeat *rootdiffv1.GroupHeartbeat, now time.
 	}
 }
 
-// rewindSilentLeases repairs the unsettled leases that no heartbeat names any more, unless they ended before oldestRewind.
-func (g *group) rewindSilentLeases(now, oldestRewind time.Time) {
+// rewindSilentLeases repairs the unsettled leases that no heartbeat names any more, if they are within horizon.
+func (g *group) rewindSilentLeases(now time.Time, horizon rewindHorizon) {
 	for lease, namedAt := range g.openLeases {
 		if now.Sub(namedAt) < wire.GroupLeaseDuration || now.Before(g.waitUntil) {
 			continue
 		}
 		delete(g.openLeases, lease)
 		former := copyFormerLease(g.progress[lease.index], lease.id)
-		if !isSettled(former) && former.EndedUnixMs > max(oldestRewind.UnixMilli(), 0) {
+		if !isSettled(former) && horizon.allowsRewind(former) {
 			g.rewindCursor(lease.index, former.SafeCursor)
 		}
 	}

@@ -23,6 +23,9 @@ type group struct {
 	quota      *quota
 	credential string
 	extraBytes int
+	// generations is the coordinator's timeline, and savedUnixMs the group's last contact with an earlier coordinator, or 0.
+	generations *timeline
+	savedUnixMs int64
 	// unsavedIndexes has the shards with a grant, a rewind or a confirmation since the last TakeLeaseChanges.
 	unsavedIndexes map[int]bool
 	// hasSavedRecord is true if the replicas have a record to update.
@@ -39,10 +42,10 @@ type group struct {
 	openLeases map[openLease]time.Time
 }
 
-func newGroup(shards []uint32, saved *peerpb.ConsumerRecord, quota *quota, credential string) *group {
+func newGroup(shards []uint32, saved *peerpb.ConsumerRecord, quota *quota, generations *timeline, credential string) *group {
 	g := &group{membership: newMembership(shards), progress: make([]*peerpb.GroupProgress, len(shards)), keepAlives: map[string]time.Time{},
 		openLeases: map[openLease]time.Time{}, unsavedIndexes: map[int]bool{}, hasSavedRecord: saved != nil, grantRequestIDs: make([]uint64, len(shards)),
-		quota: quota, credential: credential, extraBytes: sumExtraBytes(saved.GetProgress()...)}
+		generations: generations, savedUnixMs: saved.GetReportedUnixMs(), quota: quota, credential: credential, extraBytes: sumExtraBytes(saved.GetProgress()...)}
 	copy(g.progress, saved.GetProgress())
 	for index, progress := range g.progress {
 		if progress == nil {

@@ -61,7 +61,7 @@ func (g *group) startLease(index int, holder string, now time.Time) {
 		progress.FirstTrackedLeaseId = cmp.Or(old.FirstTrackedLeaseId, progress.LeaseId)
 		if old.Holder != "" {
 			recordFormerLease(progress, &peerpb.FormerLease{Id: old.LeaseId, BatchCount: old.BatchCount, FinalBatchCount: old.FinalBatchCount,
-				EndedUnixMs: now.UnixMilli(), SafeCursor: getSource(old.Cursor)})
+				EndedUnixMs: now.UnixMilli(), SafeCursor: getSource(old.Cursor), SupersededUnixMs: g.getSupersededUnixMs(index)})
 		}
 	})
 	g.unsavedIndexes[index] = true
@@ -136,9 +136,9 @@ func (g *group) rewindCursor(index int, safeCursor string) {
 
 // recordFinalReceipt records how many batches a lease has in all, and reports whether they are confirmed.
 //
-// With isDisconnected, the consumer may have applied the others just before its death, so they cause a rewind, unless the lease ended
-// before oldestRewind. They stay unconfirmed, because a consumer that lives may still apply them.
-func (g *group) recordFinalReceipt(receipt wire.Receipt, isDisconnected bool, oldestRewind time.Time) bool {
+// With isDisconnected, the consumer may have applied the others just before its death, so they cause a rewind, if the lease is
+// within horizon. They stay unconfirmed, because a consumer that lives may still apply them.
+func (g *group) recordFinalReceipt(receipt wire.Receipt, isDisconnected bool, horizon rewindHorizon) bool {
 	index, found := slices.BinarySearch(g.shards, receipt.Shard)
 	if !found {
 		return true
@@ -153,7 +153,7 @@ func (g *group) recordFinalReceipt(receipt wire.Receipt, isDisconnected bool, ol
 		former.FinalBatchCount, g.unsavedIndexes[index] = proto.Uint64(receipt.BatchCount), true
 		g.editProgress(index, func(progress *peerpb.GroupProgress) { recordFormerLease(progress, former) })
 	}
-	if isDisconnected && !isConfirmed(stored, receipt) && former.EndedUnixMs > max(oldestRewind.UnixMilli(), 0) {
+	if isDisconnected && !isConfirmed(stored, receipt) && horizon.allowsRewind(former) {
 		g.rewindCursor(index, former.SafeCursor)
 	}
 	return isConfirmed(stored, receipt)

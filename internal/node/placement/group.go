@@ -119,7 +119,7 @@ func (a *Agent) sendGroupBatch(batch *groupBatch) {
 func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
 	l.groupMutex.Lock()
 	state := l.agent.getState()
-	l.groups.Retention = getRetention(state)
+	l.groups.Retention, l.groups.Holds = getRetention(state), state.Holds
 	results := l.groups.ApplyHeartbeats(request.Heartbeats, state.Config.ShardCount, l.consumerClock.convertTime(time.Now()))
 	l.groupMutex.Unlock()
 	if slices.ContainsFunc(request.Heartbeats, group.NeedsQuorum) {

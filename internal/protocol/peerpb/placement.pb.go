@@ -899,8 +899,10 @@ type FormerLease struct {
 	// The root of the stored cursor at that time, and a generation that the lease cannot have passed, or 0.
 	SafeCursor    string `protobuf:"bytes,5,opt,name=safe_cursor,json=safeCursor,proto3" json:"safe_cursor,omitempty"`
 	EndGeneration uint64 `protobuf:"varint,6,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When the root of safe_cursor was superseded, or 0 if that was after ended_unix_ms.
+	SupersededUnixMs int64 `protobuf:"varint,7,opt,name=superseded_unix_ms,json=supersededUnixMs,proto3" json:"superseded_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FormerLease) Reset() {
@@ -971,6 +973,13 @@ func (x *FormerLease) GetSafeCursor() string {
 func (x *FormerLease) GetEndGeneration() uint64 {
 	if x != nil {
 		return x.EndGeneration
+	}
+	return 0
+}
+
+func (x *FormerLease) GetSupersededUnixMs() int64 {
+	if x != nil {
+		return x.SupersededUnixMs
 	}
 	return 0
 }
@@ -2656,7 +2665,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x03(\v2+.rootdiff.peer.v1.GroupUpdate.ProgressEntryR\bprogress\x1a\\\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v1.GroupProgressR\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v1.GroupProgressR\x05value:\x028\x01\"\x9f\x02\n" +
 	"\vFormerLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\x04R\n" +
@@ -2665,7 +2674,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\x12\x1f\n" +
 	"\vsafe_cursor\x18\x05 \x01(\tR\n" +
 	"safeCursor\x12%\n" +
-	"\x0eend_generation\x18\x06 \x01(\x04R\rendGenerationB\x14\n" +
+	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\x12,\n" +
+	"\x12superseded_unix_ms\x18\a \x01(\x03R\x10supersededUnixMsB\x14\n" +
 	"\x12_final_batch_count\"m\n" +
 	"\x0fGroupHeartbeats\x12\x1d\n" +
 	"\n" +

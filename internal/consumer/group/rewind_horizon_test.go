@@ -1,0 +1,55 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+func TestUnconfirmedBatchRewindsOnlyToARetainedRoot(t *testing.T) {
+	const retention = time.Hour
+	for name, test := range map[string]struct {
+		// cursorAge is the age of the stored cursor when the lease ends, which is 20 minutes before the report.
+		cursorAge                                      time.Duration
+		hasFailover, isSilent, hasHold, isRetentionNew bool
+		expectedGeneration                             uint64
+	}{
+		"retained":               {cursorAge: 10 * time.Minute, expectedGeneration: 1},
+		"retained_failover":      {cursorAge: 10 * time.Minute, hasFailover: true, expectedGeneration: 1},
+		"retained_silent_member": {cursorAge: 10 * time.Minute, isSilent: true, expectedGeneration: 1},
+		"held":                   {cursorAge: 50 * time.Minute, hasHold: true, expectedGeneration: 1},
+		"expired":                {cursorAge: 50 * time.Minute, expectedGeneration: 2},
+		"expired_failover":       {cursorAge: 50 * time.Minute, hasFailover: true, expectedGeneration: 2},
+		"expired_silent_member":  {cursorAge: 50 * time.Minute, isSilent: true, expectedGeneration: 2},
+		"expired_before_raise":   {cursorAge: 10 * time.Minute, isRetentionNew: true, expectedGeneration: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newLeaseHarness(t)
+			h.confirmReceipt(buildReceipt(h.startMember(), 1))
+			h.coordinator.RecordGenerations([]uint64{1}, h.now)
+			h.coordinator.RecordGenerations([]uint64{2}, h.now.Add(time.Second))
+			h.now = h.now.Add(test.cursorAge)
+			if test.hasFailover {
+				h.coordinator = NewCoordinator([]*peerpb.ConsumerRecord{h.saved}, h.now)
+				h.coordinator.RecordGenerations([]uint64{2}, h.now)
+			}
+			h.coordinator.Retention = retention
+			if test.hasHold {
+				h.coordinator.Holds = &peerpb.HoldSet{Records: []*peerpb.HoldRecord{{Name: "archive", LimitMs: uint64(2 * retention.Milliseconds())}}}
+			}
+			if test.isRetentionNew {
+				h.coordinator.Holds = &peerpb.HoldSet{ExpiredBeforeUnixMs: h.now.UnixMilli()}
+			}
+			unconfirmed := buildReceipt(h.startMember(), 2)
+			h.confirmReceipt(buildReceipt(h.startMember(), 2))
+
+			h.now = h.now.Add(20 * time.Minute)
+			h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "late", StoresCursors: true, IsLeaving: true, IsDisconnected: !test.isSilent, FinalReceipts: []string{unconfirmed}})
+			require.Equal(t, buildCursor(test.expectedGeneration), h.startMember().Cursor)
+		})
+	}
+}
