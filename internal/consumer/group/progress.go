@@ -76,10 +76,10 @@ func (g *group) confirmCursor(heartbeat *rootdiffv1.GroupHeartbeat, cursor strin
 	return nil
 }
 
-// storeCursor stores a valid cursor if it fits. Otherwise its batches are repeated in the next lease.
+// storeCursor stores a valid cursor if it fits, if necessary in place of former leases. Otherwise its batches are repeated in the next lease.
 func (g *group) storeCursor(index int, cursor string) {
 	cursor = replacePrefixes(cursor, nil)
-	if cursor != g.progress[index].Cursor && len(cursor) <= maxStoredCursorBytes && g.hasRoom(index, cursor, len(g.progress[index].FormerLeases)) {
+	if cursor != g.progress[index].Cursor && len(cursor) <= maxStoredCursorBytes && g.hasRoom(index, cursor, 0) {
 		g.editProgress(index, func(progress *peerpb.GroupProgress) { setCursor(progress, cursor) })
 	}
 }

@@ -13,12 +13,14 @@ import (
 const (
 	maxGroupCount  = 10_000
 	maxCursorCount = 250_000
-	maxExtraBytes  = 32 << 20
+	maxExtraBytes  = 48 << 20
 	// maxExtraBytesPerGroup lets a group's record fit in a log entry.
 	maxExtraBytesPerGroup = 2 << 20
 	// formerLeaseBytes is the size of a peerpb.FormerLease. baseProgressBytes has room for two beside the cursor of a root.
 	formerLeaseBytes  = 160
 	baseProgressBytes = 3 * formerLeaseBytes
+	// Unsettled leases never expire, so a further one must leave this percentage of each limit on extra bytes to confirmed cursors.
+	cursorReservePercent = 16
 )
 
 // usage is what the groups of a credential, or all groups, use of the limits.
@@ -34,25 +36,25 @@ func (u usage) addUsage(delta usage) usage {
 	return usage{u.groupCount + delta.groupCount, u.cursorCount + delta.cursorCount, u.extraBytes + delta.extraBytes}
 }
 
-// hasRoom reports whether each value that delta increases stays within its limit divided by divisor.
-func (u usage) hasRoom(delta usage, divisor int) bool {
+// hasRoom reports whether each value that delta increases stays within its limit divided by divisor. extraPercent scales the limit of extraBytes.
+func (u usage) hasRoom(delta usage, divisor, extraPercent int) bool {
 	sum := u.addUsage(delta)
 	return (delta.groupCount <= 0 || sum.groupCount <= maxGroupCount/divisor) && (delta.cursorCount <= 0 || sum.cursorCount <= maxCursorCount/divisor) &&
-		(delta.extraBytes <= 0 || sum.extraBytes <= maxExtraBytes/divisor)
+		(delta.extraBytes <= 0 || sum.extraBytes <= maxExtraBytes/divisor/100*extraPercent)
 }
 
 func (q *quota) addUsage(credential string, delta usage) {
 	q.total, q.byCredential[credential] = q.total.addUsage(delta), q.byCredential[credential].addUsage(delta)
 }
 
-func (q *quota) hasRoom(credential string, delta usage) bool {
-	return q.total.hasRoom(delta, 1) && (credential == "" || q.byCredential[credential].hasRoom(delta, 2))
+func (q *quota) hasRoom(credential string, delta usage, extraPercent int) bool {
+	return q.total.hasRoom(delta, 1, extraPercent) && (credential == "" || q.byCredential[credential].hasRoom(delta, 2, extraPercent))
 }
 
 // admitGroup accounts for a new group, or fails with too_large.
 func (q *quota) admitGroup(credential string, shardCount int) error {
 	delta := usage{groupCount: 1, cursorCount: shardCount}
-	if !q.hasRoom(credential, delta) {
+	if !q.hasRoom(credential, delta, 100) {
 		own := q.byCredential[credential]
 		return apierror.New(apierror.TooLarge, `the cluster has %d groups with %d cursors, and this credential %d with %d; limits are %d and %d, and half of that `+
 			`for a credential without the admin right; run "rootdiff consumer remove" for retired groups`,
@@ -77,7 +79,11 @@ func sumExtraBytes(shards ...*peerpb.GroupProgress) (extraBytes int) {
 // hasRoom reports whether the shard at index may have cursor and formerLeaseCount former leases.
 func (g *group) hasRoom(index int, cursor string, formerLeaseCount int) bool {
 	growth := getExtraBytes(cursor, formerLeaseCount) - sumExtraBytes(g.progress[index])
-	return growth <= 0 || g.extraBytes+growth <= maxExtraBytesPerGroup && g.quota.hasRoom(g.credential, usage{extraBytes: growth})
+	percent := 100
+	if formerLeaseCount > len(g.progress[index].FormerLeases) {
+		percent -= cursorReservePercent
+	}
+	return growth <= 0 || g.extraBytes+growth <= maxExtraBytesPerGroup/100*percent && g.quota.hasRoom(g.credential, usage{extraBytes: growth}, percent)
 }
 
 // editProgress replaces the progress of the shard at index by an edited copy, less the former leases that do not fit.

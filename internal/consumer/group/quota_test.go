@@ -71,3 +71,50 @@ func TestSettledLeaseIsRecognizedAfterAnyNumberOfHandovers(t *testing.T) {
 	}
 	require.Equal(t, buildCursor(handoverCount), h.startMember().Cursor)
 }
+
+// quotaHarness has groups of one credential, each with shardCount shards.
+type quotaHarness struct {
+	*testing.T
+	now         time.Time
+	coordinator *Coordinator
+}
+
+// newQuotaHarness returns once the leases of killed members have taken all the space that they can.
+func newQuotaHarness(t *testing.T) *quotaHarness {
+	now := time.Unix(1e9, 0)
+	h := &quotaHarness{T: t, now: now, coordinator: NewCoordinator(nil, now)}
+	for index := range maxExtraBytes/2/(shardCount*(maxFormerLeaseCount-2)*formerLeaseBytes) + 1 {
+		h.replaceMembers(fmt.Sprint("crashing", index), maxFormerLeaseCount+1)
+	}
+	return h
+}
+
+func (h *quotaHarness) sendHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat) *rootdiffv1.GroupAssignment {
+	heartbeat.Credential = "dock"
+	result := h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{heartbeat}, shardCount, h.now)[0]
+	require.NoError(h, result.Err)
+	return result.Assignment
+}
+
+// replaceMembers starts memberCount members, each after the last has expired, and returns the leases of the last.
+func (h *quotaHarness) replaceMembers(name string, memberCount int) (leases []*rootdiffv1.ShardLease) {
+	for range memberCount {
+		member := h.now.String()
+		for leases = nil; len(leases) == 0; {
+			h.now = h.now.Add(wire.GroupHeartbeatInterval)
+			leases = h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Group: name, Member: member, StoresCursors: true}).Leases
+		}
+		h.now = h.now.Add(2 * recoveryDuration)
+	}
+	return leases
+}
+
+func TestFormerLeasesLeaveSpaceForConfirmedCursors(t *testing.T) {
+	for _, name := range []string{"archive", "crashing0"} {
+		h := newQuotaHarness(t)
+		cursor := string((&client.CursorInfo{LastKey: bytes.Repeat([]byte("k"), wire.MaxKeyBytes)}).GetCursor())
+		receipt := wire.Receipt{LeaseID: h.replaceMembers(name, 1)[0].Id, BatchCount: 1, Cursor: cursor}
+		h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Group: name, IsConfirmation: true, Cursors: []string{receipt.String()}})
+		require.Len(t, h.replaceMembers(name, 1)[0].Cursor, len(cursor), name)
+	}
+}
