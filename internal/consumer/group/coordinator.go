@@ -88,7 +88,7 @@ func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shar
 		return nil, err
 	}
 	leaseStart := g.getLeaseStart(heartbeat, now)
-	g.contactAt = now
+	g.contactAt, g.hasHold = now, c.findHold(heartbeat.Group) != nil
 	g.recordOpenLeases(heartbeat, now)
 	for _, cursor := range heartbeat.Cursors {
 		if wire.IsReceipt(cursor) {

@@ -23,6 +23,7 @@ type group struct {
 	quota      *quota
 	credential string
 	extraBytes int
+	hasHold    bool
 	// generations is the coordinator's timeline, and savedUnixMs the group's last contact with an earlier coordinator, or 0.
 	generations *timeline
 	savedUnixMs int64

@@ -19,8 +19,10 @@ const (
 	// formerLeaseBytes is the size of a peerpb.FormerLease. baseProgressBytes has room for two beside the cursor of a root.
 	formerLeaseBytes  = 160
 	baseProgressBytes = 3 * formerLeaseBytes
-	// Unsettled leases never expire, so a further one must leave this percentage of each limit on extra bytes to confirmed cursors.
+	// Unsettled leases never expire, so a further one must leave this percentage of each limit on extra bytes to what matters
+	// more: confirmed cursors, and then the leases of groups with a hold.
 	cursorReservePercent = 16
+	holdReservePercent   = 16
 )
 
 // usage is what the groups of a credential, or all groups, use of the limits.
@@ -82,6 +84,9 @@ func (g *group) hasRoom(index int, cursor string, formerLeaseCount int) bool {
 	percent := 100
 	if formerLeaseCount > len(g.progress[index].FormerLeases) {
 		percent -= cursorReservePercent
+		if !g.hasHold {
+			percent -= holdReservePercent
+		}
 	}
 	return growth <= 0 || g.extraBytes+growth <= maxExtraBytesPerGroup/100*percent && g.quota.hasRoom(g.credential, usage{extraBytes: growth}, percent)
 }

@@ -118,3 +118,13 @@ func TestFormerLeasesLeaveSpaceForConfirmedCursors(t *testing.T) {
 		require.Len(t, h.replaceMembers(name, 1)[0].Cursor, len(cursor), name)
 	}
 }
+
+func TestFormerLeasesLeaveSpaceForThoseOfAHeldGroup(t *testing.T) {
+	const name, crashCount = "held", maxFormerLeaseCount
+	h := newQuotaHarness(t)
+	h.coordinator.Holds = &peerpb.HoldSet{Records: []*peerpb.HoldRecord{{Name: name}}}
+	h.replaceMembers(name, crashCount+1)
+	for _, progress := range h.coordinator.groups[ID{name, InstancePrefix}].progress {
+		require.Equal(t, crashCount, len(progress.FormerLeases))
+	}
+}
