@@ -37,7 +37,7 @@ func (f *follower) runReporter(selection *diffSelection) {
 		err := f.cluster.sendReport(f.ctx, report, consumerReportInterval)
 		if !wait.Sleep(f.ctx, delay-time.Since(startedAt)) || f.ctx.Err() != nil {
 			if err != nil {
-				_ = f.cluster.sendReport(f.cluster.lifetime, report, finalReportTimeout) // Follow returns the cause of its end.
+				_ = f.cluster.sendReport(context.WithoutCancel(f.ctx), report, finalReportTimeout) // Follow returns the cause of its end.
 			}
 			return
 		}

@@ -65,7 +65,7 @@ func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) 
 	})
 }
 
-// retryGroupCall repeats an idempotent call until it succeeds, is refused, or ctx ends.
+// retryGroupCall repeats an idempotent call until it succeeds, is refused, or ctx or the cluster ends.
 func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string) *Error) error {
 	var address string
 	for failureCount := 1; ; failureCount++ {
@@ -75,6 +75,8 @@ func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string)
 			return nil
 		case isPermanent(err.Code) || err.Code == apierror.NotFound:
 			return err
+		case c.getError() != nil:
+			return c.getError()
 		case !wait.Sleep(ctx, wait.GetBackoff(failureCount, groupRetryDelay, wire.GroupHeartbeatInterval)):
 			return newTimeoutError("group request", err, ctx.Err())
 		}

@@ -264,7 +264,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			}
 		}
 		meter, keyCharges := bulkMeter{scheduler: g.scheduler}, keyCursorCharges{}
-		return g.client.Follow(rpc.WithPageQuota(ctx, pageQuota{sink.account, sink.isJSON}), options, func(ctx context.Context, batch *client.Batch) error {
+		return g.client.Follow(rpc.WithPageQuota(auth.ForwardQuotaName(ctx), pageQuota{sink.account, sink.isJSON}), options, func(ctx context.Context, batch *client.Batch) error {
 			err := keyCharges.updateCharge(sink.account, batch, cursorCount)
 			if err != nil {
 				return client.StopFollow(err)

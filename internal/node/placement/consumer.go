@@ -16,6 +16,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
 const (
@@ -104,7 +105,7 @@ func (a *Agent) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerR
 	if len(a.consumerReports) >= maxConsumerCount && a.consumerReports[key].report == nil {
 		return apierror.New(apierror.Overloaded, "%d consumer reports are already queued", maxConsumerCount)
 	}
-	a.consumerReports[key] = queuedReport{report, time.Now(), getCredential(ctx)}
+	a.consumerReports[key] = queuedReport{report, time.Now(), auth.GetQuotaName(ctx)}
 	return nil
 }
 

@@ -1,10 +1,7 @@
 package placement
 
 import (
-	"context"
-
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
 // These limits bound the records of consumers other than groups, which package group bounds.
@@ -17,15 +14,6 @@ const (
 	reporterBytes      = 1024
 	reportedShardBytes = 4 + 2*8
 )
-
-// getCredential returns the name whose share of the limits a request uses, or "" for an administrator, who may use all.
-func getCredential(ctx context.Context) string {
-	principal := auth.GetPrincipal(ctx)
-	if principal.Rights&auth.Admin != 0 {
-		return ""
-	}
-	return principal.Name
-}
 
 // consumerQuota accounts for the replicated records and those that are about to be.
 type consumerQuota struct {

@@ -67,7 +67,7 @@ func (a *Agent) forwardGroupHeartbeat(ctx context.Context, heartbeat *rootdiffv1
 	if err != nil {
 		return nil, err
 	}
-	heartbeat.Credential = getCredential(ctx)
+	heartbeat.Credential = auth.GetQuotaName(ctx)
 	batch, index := a.enqueueGroupHeartbeat(heartbeat)
 	select {
 	case <-batch.done:
