@@ -9,6 +9,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -59,7 +60,7 @@ func (c *cluster) sendReport(ctx context.Context, report *rootdiffv1.ConsumerRep
 		if err != nil {
 			return apierror.Convert(err)
 		}
-		callContext, cancel := context.WithTimeout(ctx, reportAttemptTimeout)
+		callContext, cancel := context.WithTimeout(rpc.WithClusterID(ctx, c.id[:]), reportAttemptTimeout)
 		defer cancel()
 		_, err = rootdiffv1.NewReplicaClient(connection).ReportConsumer(callContext, report)
 		if err != nil {

@@ -52,15 +52,21 @@ func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) 
 	if err != nil {
 		return err
 	}
-	cluster, err := c.getCluster(ctx)
-	if err != nil {
-		return err
-	}
-	request.Cursors = slices.DeleteFunc(request.Cursors, cluster.isRemovedShardCursor)
-	ctx, cancel := c.withTimeout(ctx)
+	return c.retryOnReplacement(ctx, func() (bool, error) {
+		cluster, err := c.getCluster(ctx)
+		if err != nil {
+			return false, err
+		}
+		request.Cursors = slices.DeleteFunc(request.Cursors, cluster.isRemovedShardCursor)
+		return false, cluster.confirmCursors(ctx, request)
+	})
+}
+
+func (c *cluster) confirmCursors(ctx context.Context, request *rootdiffv1.ConfirmCursorsRequest) error {
+	ctx, cancel := c.client.withTimeout(ctx)
 	defer cancel()
-	return cluster.retryGroupCall(ctx, func(address *string) *Error {
-		_, err := callGroups(ctx, cluster, address, rootdiffv1.GroupsClient.ConfirmCursors, request)
+	return c.retryGroupCall(ctx, func(address *string) *Error {
+		_, err := callGroups(ctx, c, address, rootdiffv1.GroupsClient.ConfirmCursors, request)
 		return err
 	})
 }
@@ -94,7 +100,7 @@ func callGroups[Request, Response any](ctx context.Context, c *cluster, address 
 	if err != nil {
 		return nil, apierror.Convert(err)
 	}
-	callContext, cancel := context.WithTimeout(ctx, wire.GroupHeartbeatTimeout)
+	callContext, cancel := context.WithTimeout(rpc.WithClusterID(ctx, c.id[:]), wire.GroupHeartbeatTimeout)
 	defer cancel()
 	response, err := method(rootdiffv1.NewGroupsClient(connection), callContext, request)
 	if err == nil {

@@ -265,7 +265,7 @@ func (m *groupMember) clearStoredCursor(ctx context.Context, shard uint32) error
 	if receipt.Cursor == "" {
 		return nil
 	}
-	err := m.cluster.client.ConfirmCursors(ctx, Confirmation{Group: m.options.Group, Prefixes: m.prefixes, Cursors: []Cursor{Cursor(receipt.ResetCursor().String())}})
+	err := m.cluster.confirmCursors(ctx, &rootdiffv1.ConfirmCursorsRequest{Group: m.options.Group, Prefixes: m.prefixes, Cursors: []string{receipt.ResetCursor().String()}})
 	if err != nil {
 		return fmt.Errorf("clear the stored cursor: %w", err)
 	}

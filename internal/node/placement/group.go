@@ -53,12 +53,16 @@ type groupQueue struct {
 }
 
 func (a *Agent) forwardGroupHeartbeat(ctx context.Context, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, error) {
-	if err := auth.GetPrincipal(ctx).CheckGroup(heartbeat.Group, heartbeat.Prefixes); err != nil {
-		return nil, err
-	}
 	current := a.view.Load()
 	if current.topology == nil {
 		return nil, apierror.New(apierror.Unavailable, "this node has no shard map yet")
+	}
+	// This check is first because any later refusal would stop a member of another cluster.
+	if err := rpc.CheckClusterID(ctx, current.topology.ClusterId); err != nil {
+		return nil, err
+	}
+	if err := auth.GetPrincipal(ctx).CheckGroup(heartbeat.Group, heartbeat.Prefixes); err != nil {
+		return nil, err
 	}
 	if err := requireFormatVersion(current.state, wire.FormatVersion2, "a consumer group"); err != nil {
 		return nil, err
