@@ -37,7 +37,7 @@ func hashLongFilter(prefixes [][]byte) (hashes [][]byte) {
 
 // newCursorInfo returns a cursor without a root. It has no hashes while a node may run a release that cannot parse them.
 func (c *cluster) newCursorInfo(shard uint32, selection *diffSelection) CursorInfo {
-	if selection.prefixHashes == nil || c.routing.Load().formatVersion < wire.FormatVersion3 {
+	if selection.prefixHashes == nil || !c.hasFormatVersion(wire.FormatVersion3) {
 		return CursorInfo{ClusterID: c.id, Shard: shard, Prefixes: selection.prefixes}
 	}
 	return CursorInfo{ClusterID: c.id, Shard: shard, Prefixes: selection.prefixHashes, ArePrefixesHashed: true}

@@ -46,6 +46,8 @@ type groupMember struct {
 	cursors       map[uint32]Cursor
 	leases        wire.LeaseTable
 	finalReceipts finalReceipts
+	// formatVersion is the highest of any answer. The client's topology is refreshed only after a failure, so it may predate an upgrade.
+	formatVersion uint32
 	// leaseEnd is the earliest time at which the coordinator may pass the shards on.
 	leaseEnd time.Time
 	// needsRestart is true, with StoreCursors, from a rewind or the renewal of an expired lease until the next follower.
@@ -134,7 +136,7 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.
 	heartbeat.Cursors, endedLeaseCount = m.leases.ListReceipts(hasAllCursors)
 	// Before format version 3 no lease is ever settled, so each would cause a rewind.
 	mayHaveLostShards := m.needsRestart || !time.Now().Before(m.leaseEnd) || !slices.Equal(m.assignedShards, m.followedShards)
-	if m.options.StoreCursors && mayHaveLostShards && len(m.followedShards) > 0 && m.cluster.routing.Load().formatVersion >= wire.FormatVersion3 {
+	if m.options.StoreCursors && mayHaveLostShards && len(m.followedShards) > 0 && m.formatVersion >= wire.FormatVersion3 {
 		heartbeat.OpenLeases = m.leases.ListActiveLeases()
 	}
 	for shard, cursor := range m.cursors {
@@ -165,6 +167,7 @@ func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, ende
 	m.finalReceipts.deleteReceipts(assignment.ConfirmedReceipts)
 	isRewound := m.leases.AdoptLeases(assignment.Leases, endedLeaseCount)
 	m.assignmentCount++
+	m.formatVersion = max(m.formatVersion, assignment.FormatVersion)
 	m.needsRestart = m.needsRestart || isRewound || m.options.StoreCursors && len(m.followedShards) > 0 && !time.Now().Before(m.leaseEnd)
 	m.leaseEnd = sentAt.Add(wire.GroupLeaseDuration)
 	if m.assignmentCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, shards) {
@@ -191,7 +194,7 @@ func (m *groupMember) activateLeases(shards []uint32) {
 		return
 	}
 	ended := m.leases.ActivateLeases(shards)
-	if len(ended) > 0 && m.cluster.routing.Load().formatVersion >= wire.FormatVersion3 {
+	if len(ended) > 0 && m.formatVersion >= wire.FormatVersion3 {
 		m.finalReceipts.addReceipts(ended)
 	}
 }

@@ -100,7 +100,7 @@ func cloneRange(keys KeyRange) KeyRange {
 }
 
 // hasRangeReads reports whether every node knows PageRead.range_bounds and hash_ratio.
-func (c *cluster) hasRangeReads() bool { return c.routing.Load().formatVersion >= wire.FormatVersion2 }
+func (c *cluster) hasRangeReads() bool { return c.hasFormatVersion(wire.FormatVersion2) }
 
 // rangeReader reads one list of key ranges after another, all at the root of its first page.
 type rangeReader struct {
@@ -118,8 +118,8 @@ func (c *Client) openRangeReader(ctx context.Context, shard uint32, prefixes [][
 		return nil, err
 	}
 	cluster, err := c.getCluster(ctx)
-	if err == nil && !cluster.hasRangeReads() {
-		_, err = c.GetTopology(ctx)
+	if err == nil {
+		err = cluster.refreshFormatVersion(ctx, wire.FormatVersion2)
 	}
 	if err == nil {
 		err = cmp.Or(cluster.refuseForeignCursors(to), wire.ValidateShard(shard, cluster.shardCount))

@@ -105,14 +105,13 @@ func (w *shardWriter) enqueue(operations []Operation, option *WriteOption, pendi
 		batch = w.queue[len(w.queue)-1]
 	}
 	// Before format version 2, a key belongs to a whole batch of one transaction.
-	needsOwnBatch := option.idempotencyKey != "" && w.cluster.routing.Load().formatVersion < wire.FormatVersion2
+	needsOwnBatch := option.idempotencyKey != "" && !w.cluster.hasFormatVersion(wire.FormatVersion2)
 	if batch == nil || batch.isClosed || needsOwnBatch {
 		batch = newWriteBatch(w.nextOrdinal)
 		w.queue, w.nextOrdinal = append(w.queue, batch), w.nextOrdinal+1
 	}
 	switch {
 	case needsOwnBatch:
-		w.cluster.client.refreshTopology()
 		batch.idempotencyKey = option.idempotencyKey
 		fallthrough
 	case option.idempotencyKey == "":

@@ -183,6 +183,9 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 		return nil, err
 	}
 	cluster, err := c.getCluster(ctx)
+	if err == nil && option.condition == wire.ConditionAny {
+		err = cluster.refreshFormatVersion(ctx, wire.FormatVersion2)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -220,8 +223,7 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 func (c *cluster) validateWrite(operations []Operation, option *WriteOption) (uint32, error) {
 	shard, err := wire.ValidateTransaction(option.depth, operations, c.shardCount)
 	// A node would refuse the whole batch, with the other writes in it.
-	if err == nil && option.condition == wire.ConditionAny && c.routing.Load().formatVersion < wire.FormatVersion2 {
-		c.client.refreshTopology()
+	if err == nil && option.condition == wire.ConditionAny && !c.hasFormatVersion(wire.FormatVersion2) {
 		return 0, apierror.New(apierror.Unavailable, "ReportReplacement needs format version %d, which the cluster reaches once every node is upgraded", wire.FormatVersion2)
 	}
 	return shard, err

@@ -309,8 +309,10 @@ type GroupAssignment struct {
 	NextHeartbeatMs uint32 `protobuf:"varint,3,opt,name=next_heartbeat_ms,json=nextHeartbeatMs,proto3" json:"next_heartbeat_ms,omitempty"`
 	// The elements of final_receipts whose batches are all confirmed.
 	ConfirmedReceipts []string `protobuf:"bytes,4,rep,name=confirmed_receipts,json=confirmedReceipts,proto3" json:"confirmed_receipts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster's format version, or 0. From 3 on, heartbeats may have final_receipts and open_leases.
+	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupAssignment) Reset() {
@@ -369,6 +371,13 @@ func (x *GroupAssignment) GetConfirmedReceipts() []string {
 		return x.ConfirmedReceipts
 	}
 	return nil
+}
+
+func (x *GroupAssignment) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // When id or rewind_count changes, finish the shard's batches and continue from cursor, with reverted keys.
@@ -473,12 +482,13 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"credential\x18\x0e \x01(\tR\n" +
 	"credential\x128\n" +
 	"\vopen_leases\x18\x0f \x03(\v2\x17.rootdiff.v1.ShardLeaseR\n" +
-	"openLeases\"\xb5\x01\n" +
+	"openLeases\"\xdc\x01\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +
 	"\x11next_heartbeat_ms\x18\x03 \x01(\rR\x0fnextHeartbeatMs\x12-\n" +
-	"\x12confirmed_receipts\x18\x04 \x03(\tR\x11confirmedReceipts\"m\n" +
+	"\x12confirmed_receipts\x18\x04 \x03(\tR\x11confirmedReceipts\x12%\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"m\n" +
 	"\n" +
 	"ShardLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +

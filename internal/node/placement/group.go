@@ -87,6 +87,9 @@ func (a *Agent) forwardGroupHeartbeat(ctx context.Context, heartbeat *rootdiffv1
 	if result.Error != nil {
 		return nil, apierror.New(apierror.Code(result.Error.Code), "%s", result.Error.Message)
 	}
+	if result.Assignment != nil {
+		result.Assignment.FormatVersion = getFormatVersion(current.state)
+	}
 	return result.Assignment, nil
 }
 
