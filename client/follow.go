@@ -66,15 +66,22 @@ func (c *Client) followClusters(ctx context.Context, options FollowOptions, sele
 	for {
 		checker := &cursorChecker{cluster: cluster, options: options, selection: selection, handler: handler, replacedCursors: map[Cursor]bool{}}
 		checkedOptions := options
+		err = nil
 		if options.LoadCursors != nil {
-			checkedOptions.LoadCursors, err = checker.loadCursors, nil
-		} else {
+			checkedOptions.LoadCursors = checker.loadCursors
+		} else if options.Group == "" {
 			err = checker.clearVacatedShards(ctx, cursors)
 		}
 		switch {
 		case err != nil:
 		case options.Group != "":
-			err = cluster.followGroup(ctx, &checkedOptions, selection, handler)
+			err = cluster.followGroup(ctx, &checkedOptions, selection, handler, func(ctx context.Context) error {
+				_, err := checker.checkCursors(ctx, func(context.Context) (map[uint32]Cursor, error) { return cursors, nil })
+				return err
+			})
+			if options.StoreCursors && options.AllowResnapshot {
+				cursors = cluster.buildEmptyCursors(selection)
+			}
 		default:
 			cursors, err = cluster.followSelection(ctx, &checkedOptions, selection, cursors, handler)
 		}

@@ -39,8 +39,13 @@ type cursorChecker struct {
 
 // loadCursors wraps FollowOptions.LoadCursors.
 func (c *cursorChecker) loadCursors(ctx context.Context) (map[uint32]Cursor, error) {
+	return c.checkCursors(ctx, c.options.LoadCursors)
+}
+
+// checkCursors refuses the foreign cursors that load returns, or clears their shards. It loads them again after a handler error.
+func (c *cursorChecker) checkCursors(ctx context.Context, load func(context.Context) (map[uint32]Cursor, error)) (map[uint32]Cursor, error) {
 	for failureCount := 1; ; failureCount++ {
-		cursors, err := c.options.LoadCursors(ctx)
+		cursors, err := load(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -85,8 +90,6 @@ func (c *cursorChecker) clearVacatedShards(ctx context.Context, cursors map[uint
 
 // clearShard delivers an empty snapshot of a vacated shard or, with ReadCopy, an empty reconciliation.
 func (c *cursorChecker) clearShard(ctx context.Context, shard uint32, cursor Cursor) error {
-	info := c.cluster.newCursorInfo(shard, c.selection)
-	info.Root = tree.EmptyRoot()
 	isSnapshot := c.options.ReadCopy == nil
 	if !isSnapshot {
 		// visitCopy refuses a key of another shard, which every selected key is until the consumer has moved its rows.
@@ -95,8 +98,25 @@ func (c *cursorChecker) clearShard(ctx context.Context, shard uint32, cursor Cur
 			return err
 		}
 	}
-	return c.handler(WithCause(ctx, 0), &Batch{Shard: shard, PreviousCursor: cursor, Cursor: info.encode(), Root: info.Root, Done: true,
+	return c.handler(WithCause(ctx, 0), &Batch{Shard: shard, PreviousCursor: cursor, Cursor: c.cluster.buildEmptyCursor(shard, c.selection), Root: tree.EmptyRoot(), Done: true,
 		SnapshotBegin: isSnapshot, SnapshotEnd: isSnapshot, ReconciliationBegin: !isSnapshot})
+}
+
+// buildEmptyCursors stands in for the cursors that a replaced cluster has stored for a group. It lists every shard of selection,
+// since the members may share a copy, and need not all outlive the cluster.
+func (c *cluster) buildEmptyCursors(selection *diffSelection) map[uint32]Cursor {
+	shards, _ := wire.ShardSelection{Prefixes: selection.prefixes}.ListShards(c.shardCount) // Follow has validated the prefixes.
+	cursors := map[uint32]Cursor{}
+	for _, shard := range shards {
+		cursors[shard] = c.buildEmptyCursor(shard, selection)
+	}
+	return cursors
+}
+
+func (c *cluster) buildEmptyCursor(shard uint32, selection *diffSelection) Cursor {
+	info := c.newCursorInfo(shard, selection)
+	info.Root = tree.EmptyRoot()
+	return info.encode()
 }
 
 // isRemovedShardCursor reports whether clearShard issued cursor for a shard that this cluster does not have.

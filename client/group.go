@@ -130,7 +130,10 @@ func (t *routingTable) drawGroupAddress(failedAddress string) string {
 //
 // Each assignment gets a new follower, once the handlers of the last have returned. Changing the shards of a
 // running follower would save one read per kept shard, but assignments change only when members do.
-func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error) error {
+//
+// clearVacatedShards runs after the first answer, from which on a handler can confirm cursors to the group.
+func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error,
+	clearVacatedShards func(context.Context) error) error {
 	ctx, cancel := c.bindContext(ctx)
 	m := newGroupMember(c, options, selection.prefixes)
 	// The lease outlasts ctx until the last handler has returned.
@@ -142,7 +145,14 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 		heartbeats.Wait()
 		m.leaveGroup(!errors.Is(context.Cause(ctx), wire.ErrMemberUnreachable))
 	}()
-	for hasLoaded := false; m.waitForAssignment(ctx); {
+	if !m.waitForAssignment(ctx) {
+		return context.Cause(ctx)
+	}
+	err := clearVacatedShards(ctx)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	for hasLoaded, isAssigned := false, true; isAssigned; isAssigned = m.waitForAssignment(ctx) {
 		for err := errReassigned; errors.Is(err, errReassigned); {
 			shards := m.takeAssignment()
 			if options.OnAssign != nil {

@@ -1,0 +1,11 @@
+# cons-7: A group with stored cursors kept the shards that a restore removed
+
+- **Found by:** An independent tester of consumer groups and holds (a model). Its script was not available for a rerun, so the bug was reconstructed from a draft of the fix.
+- **Symptom:** After a restore to another shard count, a member with `AllowResnapshot`, such as `follow --group --allow-resnapshot`, got no empty snapshot of a shard that no
+  longer existed. The copy kept keys that the restore had removed.
+- **Cause:** The fix of [client-2](bug-client-2-foreign-cursor-ignored.md) finds such shards by their old cursors, and these were stored in the replaced cluster.
+- **Fix:** A member that outlives its cluster clears every vacated shard of its filter, once it has joined the new group.
+- **Open:** A member that starts after the restore, as every gRPC or HTTP stream does, has no state from which to learn the earlier shard count, and the new cluster has none
+  of the group.
+- **Test:** `TestMemberWithStoredCursorsClearsTheShardsOfAReplacedCluster`, on real nodes; expected failure: `TestMemberThatStartsAfterARestoreClearsTheRemovedShards`.
+- **Cost:** Each member gets those empty snapshots.
