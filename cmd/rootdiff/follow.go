@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -56,9 +57,15 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 				}
 				cursors[info.Shard] = client.Cursor(text)
 			}
+			// outputMutex also guards cursors, which has the last printed cursor of each shard.
+			var outputMutex sync.Mutex
 			switch {
 			case options.Group == "":
-				options.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil }
+				options.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) {
+					outputMutex.Lock()
+					defer outputMutex.Unlock()
+					return maps.Clone(cursors), nil
+				}
 			case len(cursors) > 0:
 				return newUsageError("--cursor cannot be combined with --group, whose cursors the cluster stores")
 			default:
@@ -74,7 +81,6 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 			if err := command.prepareLineOutput(); err != nil {
 				return err
 			}
-			var outputMutex sync.Mutex
 			var delivery deliveryTracker
 			delivery.file, delivery.mode = getOutputFile(command.OutOrStdout())
 			return ignoreInterrupt(ctx, command.client.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
@@ -86,7 +92,7 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 				var endOffset int64
 				err := command.writeChunk(lines)
 				if err == nil {
-					endOffset = delivery.writtenBytes.Add(int64(len(lines)))
+					endOffset, cursors[batch.Shard] = delivery.writtenBytes.Add(int64(len(lines))), batch.Cursor
 				}
 				outputMutex.Unlock()
 				// Once this handler returns, the cluster stores the cursor of the batch, or moves a hold to it.
