@@ -78,3 +78,9 @@ func BenchmarkAppendChange(b *testing.B) {
 		})
 	}
 }
+
+func TestValueOfControlCharactersIsQuotedInOneAllocation(t *testing.T) {
+	text := string(make([]byte, 1<<20))
+	// The opening quote is the other one. The race detector allocates twice for each growth.
+	require.LessOrEqual(t, testing.AllocsPerRun(3, func() { AppendString(nil, text) }), 3.0)
+}

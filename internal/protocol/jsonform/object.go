@@ -90,13 +90,27 @@ func hasSpecialByte(word uint64) bool {
 // backslashCounts is 1 for the printable characters that need a backslash.
 var backslashCounts = [256]uint8{'"': 1, '\\': 1}
 
+// getQuotedCapacity returns room for all of text in appendQuoted, and for what usually follows it. Growing in
+// steps would allocate four times the result for a text of control characters.
+func getQuotedCapacity[Text string | []byte](text Text) int {
+	byteCount := 2*len(text) + len(text)/16
+	for index := range len(text) {
+		if text[index] < ' ' {
+			byteCount += len(`\u0000`) - 2
+		}
+	}
+	return byteCount
+}
+
 // appendQuoted appends text, which must be UTF-8, as a JSON string. Values are often JSON themselves, so
 // a quote costs no branch.
 func appendQuoted[Text string | []byte](buffer []byte, text Text) []byte {
 	const hexDigits = "0123456789abcdef"
 	buffer = append(buffer, '"')
 	for {
-		buffer = slices.Grow(buffer, 2*len(text))
+		if cap(buffer)-len(buffer) < 2*len(text) {
+			buffer = slices.Grow(buffer, getQuotedCapacity(text))
+		}
 		output, length, index := buffer[:cap(buffer)], len(buffer), 0
 		for ; index < len(text) && text[index] >= ' '; index++ {
 			character := text[index]
