@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -22,12 +21,7 @@ func (f *follower) replaceSnapshot(shard *followedShard) {
 		return
 	}
 	reader := &rangeReader{diffReader: diffReader{cluster: f.cluster, selection: shard.reader.selection, shard: shard.reader.shard}}
-	shard.reconciler = newReconciler(reader, f.options.ReadCopy, shard.cursor, func(ctx context.Context, batch *Batch) error {
-		f.mutex.Lock()
-		shard.addHandledCursor(batch.Cursor)
-		f.mutex.Unlock()
-		return f.handler(ctx, batch)
-	})
+	shard.reconciler = newReconciler(reader, f.options.ReadCopy, shard.cursor, f.handler)
 	// The shard may be unavailable, so its first request reserves little of followBufferBytes.
 	reader.pageBytes = wire.FirstPageBytes
 	shard.reconciler.oldValues = f.options.OldValues
@@ -43,7 +37,8 @@ func (f *follower) deliverReconcilerPage(shard *followedShard, call *readCall) {
 		return
 	}
 	f.window.recordPage(getMonotonicTime(), len(call.buffer))
-	f.startHandlerCall(shard)
+	shard.isHandling, shard.readFailureCount = true, 0
+	f.handlerCount++
 	var isDone bool
 	f.runUnlocked(func() { isDone, err = r.handlePage(f.ctx, covered) })
 	shard.cursor = r.cursor
@@ -53,7 +48,6 @@ func (f *follower) deliverReconcilerPage(shard *followedShard, call *readCall) {
 		shard.isFailed = true
 		shard.handlerFailureCount++
 		f.scheduleReload(err, fmt.Sprintf("reconciliation of shard %d", r.shard), shard.handlerFailureCount)
-	case shard.isFailed:
 	case isDone:
 		shard.handlerFailureCount, shard.storedPosition = 0, r.to.Position
 		if err := f.resetShard(shard, r.cursor); err != nil {

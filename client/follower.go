@@ -48,11 +48,11 @@ type follower struct {
 	callCount, handlerCount int
 	pushedShardCount        int
 	window                  readWindow
-	// A reload is scheduled after a handler error; see follow_reload.go.
+	// A reload is scheduled after a handler error, and runs while no handler does.
 	isReloadScheduled, isReloadDue, isReloading bool
 	loadFailureCount                            int
-	// mustCheckAllShards is true from an error until the start of the next reload.
-	mustCheckAllShards bool
+	// reloadBlockerCount counts the running handler calls that began before the reload was due. Others start until those return.
+	reloadBlockerCount int
 	// isNotifying is true while OnHeartbeat or OnError runs.
 	isNotifying bool
 	errors      []error
@@ -77,9 +77,9 @@ type followedShard struct {
 	reservedBytes int
 	// isCallDone is true once call has its result.
 	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
-	// handledCursors has the cursors that the consumer may have stored during the running handler call or reload.
-	handledCursors []Cursor
-	// isFailed is true from a handler error, or a reload that contradicts the handler, until the next reload.
+	// blocksReload is true while the handler call counts in reloadBlockerCount.
+	blocksReload bool
+	// isFailed is true from a handler error until the reload.
 	isFailed                              bool
 	readFailureCount, handlerFailureCount int
 
@@ -289,12 +289,11 @@ func (f *follower) runNextJob(w *worker) bool {
 	f.requestPages()
 	hasNotified := f.sendNotifications(w)
 	switch {
-	// A consumer that defers its batches may discard those of every shard at a reload, which must then run alone.
-	case f.options.DeferConfirmation && (f.isReloading || f.isReloadDue && f.handlerCount > 0):
+	case f.isReloading:
 		return hasNotified
-	case f.isReloadDue:
+	case f.isReloadDue && f.handlerCount == 0:
 		f.reloadCursors()
-	case f.ready.isEmpty():
+	case f.ready.isEmpty() || f.isReloadDue && f.reloadBlockerCount == 0:
 		return hasNotified
 	default:
 		shard := f.ready.pop()
@@ -376,8 +375,8 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	startedAt := getMonotonicTime()
 	f.window.recordPage(startedAt, len(page.Changes))
 	shard.markBehind(startedAt - time.Duration(page.FromAgeMs)*time.Millisecond)
-	f.startHandlerCall(shard)
-	shard.addHandledCursor(cursor)
+	shard.isHandling, shard.readFailureCount = true, 0
+	f.handlerCount++
 	f.enqueueShard(shard)
 	f.requestPages()
 
@@ -388,7 +387,9 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	}
 	f.finishHandlerCall(shard)
 	if err != nil {
-		f.stopShard(shard)
+		f.dropCall(shard)
+		f.stopPushes(shard)
+		shard.isFailed = true
 		shard.handlerFailureCount++
 		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", reader.shard), shard.handlerFailureCount)
 		return
@@ -397,7 +398,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	if page.Done {
 		shard.recordStoredDiff(target.Position, startedAt)
 	}
-	if isShortLiveDiff && !shard.isFailed {
+	if isShortLiveDiff {
 		f.startPushes(shard, call, startedAt)
 	}
 	f.enqueueShard(shard)
@@ -453,4 +454,62 @@ func (f *follower) retryRead(shard *followedShard) {
 		shard.isBackingOff = false
 		f.enqueueShard(shard)
 	})
+}
+
+// scheduleReload ends Follow if err cannot or must not be retried.
+func (f *follower) scheduleReload(err error, subject string, failureCount int) {
+	if stop, isStop := errors.AsType[stopError](err); isStop {
+		f.cancel(stop.error)
+		return
+	}
+	// A redelivered change has the same depth, so its write-back would be refused again.
+	if f.options.LoadCursors == nil || errors.Is(err, ErrWriteLoop) {
+		f.cancel(err)
+		return
+	}
+	f.errors = append(f.errors, fmt.Errorf("%s: %w", subject, err))
+	if !f.isReloadScheduled {
+		f.isReloadScheduled = true
+		f.runLater(wait.GetBackoff(failureCount, initialReloadDelay, maxReloadDelay), f.markReloadDue)
+	}
+}
+
+func (f *follower) markReloadDue() {
+	f.isReloadDue, f.reloadBlockerCount = true, f.handlerCount
+	for index := range f.shards {
+		f.shards[index].blocksReload = f.shards[index].isHandling
+	}
+}
+
+func (f *follower) finishHandlerCall(shard *followedShard) {
+	if shard.blocksReload {
+		f.reloadBlockerCount--
+	}
+	shard.isHandling, shard.blocksReload = false, false
+	f.handlerCount--
+}
+
+// reloadCursors restarts the failed shards, and those whose stored cursor is not the expected one.
+func (f *follower) reloadCursors() {
+	var (
+		cursors map[uint32]Cursor
+		err     error
+	)
+	f.isReloading = true
+	f.runUnlocked(func() { cursors, err = f.options.LoadCursors(f.ctx) })
+	f.isReloadScheduled, f.isReloadDue, f.isReloading = false, false, false
+	if err != nil {
+		f.loadFailureCount++
+		f.scheduleReload(err, "load cursors", f.loadFailureCount)
+		return
+	}
+	f.loadFailureCount = 0
+	for index, shardID := range f.shardIDs {
+		if shard := &f.shards[index]; shard.isFailed || shard.cursor != cursors[shardID] {
+			if err := f.resetShard(shard, cursors[shardID]); err != nil {
+				f.cancel(err)
+				return
+			}
+		}
+	}
 }

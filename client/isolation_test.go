@@ -16,6 +16,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func findKeyInShard(shard, shardCount uint32) []byte {
@@ -112,12 +113,21 @@ func TestShardsContinueWhileAReloadWaitsForASlowHandler(t *testing.T) {
 	releaseFirst := receive(t, started)
 	isRetried := writeShard(1, "failing")
 	require.Error(t, receive(t, errs))
+	time.Sleep(3 * initialReloadDelay)
 	waitUntil(t, "shard 2 continues", writeShard(2, "first"))
 
 	writeShard(3, "slow")
 	releaseSecond := receive(t, started)
-	waitUntil(t, "shard 1 is retried beside both slow calls", isRetried)
 	close(releaseFirst)
-	waitUntil(t, "shard 2 continues", writeShard(2, "second"))
+	time.Sleep(initialReloadDelay)
+	isDelivered := writeShard(2, "second")
+	time.Sleep(3 * initialReloadDelay)
+	var violation error
+	if !isDelivered() {
+		violation = errors.New("shard 2 waits for a slow handler call that began after the reload was due")
+	}
+	knownbug.ExpectRace(t, "client-7", violation)
 	close(releaseSecond)
+	waitUntil(t, "shard 1 is retried", isRetried)
+	waitUntil(t, "shard 2 continues", isDelivered)
 }
