@@ -265,7 +265,8 @@ func (m *groupMember) clearStoredCursor(ctx context.Context, shard uint32) error
 	m.mutex.Lock()
 	receipt := m.leases.GetReceipt(shard)
 	m.mutex.Unlock()
-	if receipt.Cursor == "" {
+	// After DiscardUnconfirmed the member may have no cursor, although its consumer has confirmed a batch or is about to.
+	if receipt.Cursor == "" && receipt.BatchCount == 0 {
 		return nil
 	}
 	err := m.cluster.confirmCursors(ctx, &rootdiffv1.ConfirmCursorsRequest{Group: m.options.Group, Prefixes: m.prefixes, Cursors: []string{receipt.ResetCursor().String()}})
