@@ -18,6 +18,8 @@ const (
 	InstancePrefix = "group"
 	// maxCursorBytesPerGroup bounds the sum of a group's cursors, each of which repeats its prefixes.
 	maxCursorBytesPerGroup = 1 << 20
+	// minConfirmationLimitBytes applies to a group of any size, since a consumer may confirm the cursor of every batch in one call.
+	minConfirmationLimitBytes = 4 << 20
 	// cursorOverheadBytes is the size of a cursor without prefixes.
 	cursorOverheadBytes = 96
 )
@@ -103,7 +105,11 @@ func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, sh
 		return err
 	}
 	// A shard may have the receipts of three leases, with two cursors each.
-	return wire.CheckSize("size in bytes of the cursors", sentBytes, 6*len(shards)*(cursorBytes+2*wire.MaxKeyBytes))
+	limitBytes := 6 * len(shards) * (cursorBytes + 2*wire.MaxKeyBytes)
+	if heartbeat.IsConfirmation {
+		limitBytes = max(limitBytes, minConfirmationLimitBytes)
+	}
+	return wire.CheckSize("size in bytes of the cursors", sentBytes, limitBytes)
 }
 
 func validateReceipt(text string, prefixes [][]byte, topology *rootdiffv1.Topology) (shard uint32, _ error) {

@@ -1,11 +1,13 @@
 package group
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
 // A group's cursors reach every member, whose token may be limited to the group's prefixes.
@@ -18,4 +20,16 @@ func TestCursorWithKeyOutsideThePrefixesIsNotStored(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, valid.Cursors, expectedCount, "prefix %q", prefix)
 	}
+}
+
+func TestConfirmationMayHaveManyCursorsOfOneShard(t *testing.T) {
+	topology := &rootdiffv1.Topology{ClusterId: make([]byte, 16), ShardCount: 1}
+	receipt := buildReceipt(&rootdiffv1.ShardLease{Id: 1}, 1)
+	confirmation := &rootdiffv1.GroupHeartbeat{Group: "archive", IsConfirmation: true, Cursors: slices.Repeat([]string{receipt}, 4<<20/len(receipt))}
+	valid, err := ValidateHeartbeat(confirmation, topology)
+	require.NoError(t, err)
+	require.Equal(t, len(confirmation.Cursors), len(valid.Cursors))
+	confirmation.Cursors = append(confirmation.Cursors, receipt)
+	_, err = ValidateHeartbeat(confirmation, topology)
+	require.ErrorIs(t, err, apierror.TooLarge)
 }
