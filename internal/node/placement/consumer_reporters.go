@@ -35,12 +35,21 @@ func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerp
 		return old
 	case index >= 0:
 		others = slices.Delete(others, index, index+1)
-	case reported.Report.IsFirst:
+	case mayReplacePredecessor(reported, others):
 		others = removePredecessor(others, reported.Report)
 	}
 	record := replaceOtherReporters(reported, limitReporters(others, maxOtherReporterCount))
 	record.ReportedUnixMs, record.Credential = max(reported.ReportedUnixMs, old.ReportedUnixMs+1), old.Credential
 	return record
+}
+
+// mayReplacePredecessor reports whether reported is the first report of a process that has resumed cursors, and has not been
+// overtaken by that of its own successor, which may have replaced the predecessor already.
+func mayReplacePredecessor(reported *peerpb.ConsumerRecord, others []*peerpb.ConsumerRecord) bool {
+	hasCursor := slices.ContainsFunc(reported.Report.Generations, func(generation uint64) bool { return generation > 0 })
+	return reported.Report.IsFirst && hasCursor && !slices.ContainsFunc(others, func(other *peerpb.ConsumerRecord) bool {
+		return other.Report.IsFirst && other.ReportedUnixMs > reported.ReportedUnixMs && mayPrecede(reported, other.Report)
+	})
 }
 
 // removePredecessor removes the reporter from whose cursors first, the first report of a restarted process, continues. If that

@@ -1,0 +1,12 @@
+# cons-11: A first report ended the hold of another process
+
+- **Found by:** A developer of the project (a model), from a lead of an independent tester of consumer groups and holds (a model).
+- **Symptom:** In a package test, the cursors of a stopped process left the hold of its name: when another process started without cursors after the first had reported only
+  once, and when the first reports of two quick restarts arrived in reverse order.
+- **Cause:** A first report replaces a reporter from whose cursors it may continue ([connectors-2](bug-connectors-2-hold-of-several-processes.md)). One without cursors
+  continues from none, and the predecessor of an overtaken one may be gone already, so each removed a third party.
+- **Fix:** Neither replaces a reporter.
+- **Open:** A first report that is lost, or overtaken by two reports of its successor, can still leave a third process as the only candidate
+  ([K29](bug-K29-held-diff-target.md)). Processes with distinct names are not affected.
+- **Test:** `TestFirstReportKeepsTheHoldOfAnotherProcess`. Not run on real processes.
+- **Cost:** In those cases a predecessor stays held up to the limit.
