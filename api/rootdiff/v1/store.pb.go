@@ -2042,7 +2042,7 @@ type FollowRequest struct {
 	// assigned further shards. Open it again within 2 s, with the same member and all stored cursors.
 	Member string `protobuf:"bytes,12,opt,name=member,proto3" json:"member,omitempty"`
 	// The member has shards only while it calls Groups.ConfirmCursors with its ID, which it should do every 500 ms.
-	// Without this a paused member, or one whose machine is lost, keeps its shards until the connection breaks.
+	// Without this a paused member keeps its shards until a send has blocked for 2 minutes, and so does a lost one behind a proxy.
 	KeepAlive     bool `protobuf:"varint,13,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
