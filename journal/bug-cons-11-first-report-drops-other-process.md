@@ -8,5 +8,5 @@
 - **Fix:** Neither replaces a reporter.
 - **Open:** A first report that is lost, or overtaken by two reports of its successor, can still leave a third process as the only candidate
   ([K29](bug-K29-held-diff-target.md)). Processes with distinct names are not affected.
-- **Test:** `TestFirstReportKeepsTheHoldOfAnotherProcess`. Not run on real processes.
+- **Test:** `TestFirstReportKeepsTheHoldOfAnotherProcess`; expected failure: `TestRestartAfterALostReportKeepsTheHoldOfAnotherProcess`. Not run on real processes.
 - **Cost:** In those cases a predecessor stays held up to the limit.

@@ -21,3 +21,15 @@ func TestHoldCoversTwoProcessesWithoutReporterIDs(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "connectors-2", violation)
 }
+
+func TestRestartAfterALostReportKeepsTheHoldOfAnotherProcess(t *testing.T) {
+	stopped := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: 1, Shards: []uint32{0}, Generations: []uint64{10}}
+	// No report of the run that this one continues has arrived.
+	restarted := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: 2, IsFirst: true, Shards: []uint32{0}, Generations: []uint64{100}}
+	record := addReport(&peerpb.ConsumerRecord{Report: stopped, ReportedUnixMs: 1}, &peerpb.ConsumerRecord{Report: restarted, ReportedUnixMs: 2}, 0)
+	var violation error
+	if !isHeld(listHeldRanges(nil, consumerTable{{name: "customs"}: record}, "customs"), 10) {
+		violation = errors.New("generation 10 of the stopped process is not held")
+	}
+	knownbug.ExpectFailure(t, "cons-11", violation)
+}
