@@ -17,3 +17,16 @@ func TestMoveToTargetWithoutCopySpaceIsAbandoned(t *testing.T) {
 	replicaCounts, _ := s.countLoads()
 	require.Equal(t, []int{8, 8, 8, 0}, replicaCounts)
 }
+
+func TestMetadataVotersNeedNoCopySpace(t *testing.T) {
+	s := newSimulation(t, 3, 1, 8, 3)
+	s.converge()
+	s.addNodes(2, 1)
+	for index := range s.Nodes {
+		s.Nodes[index].IsDiskLow, s.Nodes[index].LacksCopySpace = true, true
+	}
+	for range 3 {
+		s.runRound(func() bool { return false })
+		require.Len(t, s.Metadata.Nodes, 5)
+	}
+}

@@ -58,11 +58,12 @@ func (p *plan) moveReplica(shard int, source uint32, target *nodeLoad) {
 
 // blocksMove reports whether the move of group waits for the desired node, and cannot expect it to catch up. A
 // target that is down holds no vote yet, so the repair grace would save no replica and only delay the move.
-func blocksMove(group *Group, node *nodeLoad) bool {
+func (p *plan) blocksMove(group *Group, node *nodeLoad) bool {
 	if !slices.Contains(group.Report.Voters, node.ID) && (node.isDown() && !node.IsReconnecting || slices.Contains(group.StalledTargets, node.ID)) {
 		return true
 	}
-	if node.LacksCopySpace && (!slices.Contains(group.Report.Voters, node.ID) || slices.Contains(group.Report.Incomplete, node.ID)) {
+	hasHistory := group != &p.Metadata
+	if hasHistory && node.LacksCopySpace && (!slices.Contains(group.Report.Voters, node.ID) || slices.Contains(group.Report.Incomplete, node.ID)) {
 		return true
 	}
 	isComplete := slices.Contains(group.Report.CaughtUp, node.ID) && !slices.Contains(group.Report.Incomplete, node.ID)
@@ -79,7 +80,7 @@ func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (sourc
 	isDown := func(id uint32) bool { return p.nodesByID[id].isDown() }
 	for _, id := range group.Nodes {
 		node := p.nodesByID[id]
-		if isMoving && blocksMove(group, node) || mustEvict(node) && (node.isDown() || !isMoving && !slices.ContainsFunc(group.Nodes, isDown)) {
+		if isMoving && p.blocksMove(group, node) || mustEvict(node) && (node.isDown() || !isMoving && !slices.ContainsFunc(group.Nodes, isDown)) {
 			return id, p.findReceiver(removeID(group.Nodes, id))
 		}
 	}
@@ -111,10 +112,10 @@ func (p *plan) revertBlockedMoves() {
 		for _, leavingID := range group.Leaving {
 			for _, id := range group.Nodes {
 				source, target := p.nodesByID[leavingID], p.nodesByID[id]
-				if !group.canChange() || !slices.Contains(group.Report.Voters, leavingID) || !blocksMove(group, target) {
+				if !group.canChange() || !slices.Contains(group.Report.Voters, leavingID) || !p.blocksMove(group, target) {
 					continue
 				}
-				canReturn := source.Health == Live && !source.IsDraining && !blocksMove(group, source) ||
+				canReturn := source.Health == Live && !source.IsDraining && !p.blocksMove(group, source) ||
 					target.IsDraining && !slices.Contains(group.Report.Voters, id)
 				if canReturn && p.findReceiver(removeID(group.Nodes, id)) == nil {
 					p.moveReplica(shard, id, source)

@@ -71,7 +71,7 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 		return append(remaining, p.listVoterCandidates(remaining)[0].ID)
 	}
 	// A change that waits for such a node may never finish. Returning to the present voters keeps the quorum.
-	if slices.ContainsFunc(subtractIDs(group.Nodes, group.Report.Voters), func(id uint32) bool { return blocksMove(group, p.nodesByID[id]) }) {
+	if slices.ContainsFunc(subtractIDs(group.Nodes, group.Report.Voters), func(id uint32) bool { return p.blocksMove(group, p.nodesByID[id]) }) {
 		return slices.DeleteFunc(slices.Clone(group.Report.Voters), func(id uint32) bool { return p.nodesByID[id] == nil })
 	}
 	if !group.isSettled() {
