@@ -63,6 +63,8 @@ type exchange struct {
 	upload        uploadProgress
 	slot          sendSlot
 	silence       rpc.SilenceDetector
+	// seenUploadAdvancedAt is node.uploadAdvancedAt as of the last tick.
+	seenUploadAdvancedAt time.Duration
 	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
 	idleTickCount int
 	// isPrimary is true if the last request was a write, or a page request to its shard's primary replica.
@@ -295,6 +297,11 @@ func (e *exchange) handleTick(isLate bool) bool {
 	}
 	// A node sends nothing before it has a whole message. The kernel of a paused one takes what it can at once, and then no more.
 	if e.upload.isPending() && e.upload.recordAcknowledgedBytes(rpc.GetAcknowledgedBytes(e.getSocket()), getMonotonicTime()) && e.upload.isPending() {
+		e.node.uploadAdvancedAt.Store(int64(e.upload.advancedAt))
+	}
+	// The requests of every lane wait behind that message in their shared socket.
+	if advancedAt := time.Duration(e.node.uploadAdvancedAt.Load()); advancedAt > e.seenUploadAdvancedAt {
+		e.seenUploadAdvancedAt = advancedAt
 		e.silence.Reset()
 	}
 	isSilent := isActive && e.silence.CountTick(limit, isLate, e.getSocket)

@@ -45,6 +45,8 @@ type node struct {
 	// silenceCount is the number of streams that fell silent since the last response. Each doubles the
 	// silence limit, so a node that is slow, or behind a slow link, is not abandoned indefinitely.
 	silenceCount atomic.Int32
+	// uploadAdvancedAt is the monotonic time at which an unfinished upload of writes last made progress.
+	uploadAdvancedAt atomic.Int64
 	// pageCount is the number of unanswered page requests.
 	pageCount atomic.Int32
 

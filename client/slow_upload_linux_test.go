@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
@@ -69,6 +70,23 @@ func putSlowly(t *testing.T, timeout time.Duration, dial func(context.Context, s
 func TestWriteWhoseUploadOutlastsTheAttemptTimeoutIsSaved(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, putSlowly(t, time.Minute, dialWithSlowUpload))
+}
+
+func TestReadBehindASlowUploadDoesNotAbortIt(t *testing.T) {
+	t.Parallel()
+	endpoints := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1}).Endpoints()
+	store, err := client.New(client.Config{Endpoints: endpoints, Dial: dialWithSlowUpload, Timeout: 30 * time.Second})
+	require.NoError(t, err)
+	defer store.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		for wait.Sleep(ctx, 100*time.Millisecond) {
+			_, _ = store.Get(ctx, []byte("other"))
+		}
+	}()
+	_, err = store.Put(ctx, []byte("label"), make([]byte, wire.MaxValueBytes))
+	require.NoError(t, err)
 }
 
 // Without its socket, a connection reveals as little as on another system than Linux.
