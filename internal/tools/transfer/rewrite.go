@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -55,7 +56,7 @@ func (r *Rewrite) Visit(ctx context.Context, visit operationVisitor) error {
 
 // visitShards gives each result of newVisitor the writes of one shard in key order.
 func (r *Rewrite) visitShards(ctx context.Context, newVisitor func(client.DiffOptions) operationVisitor, onUnrestorable func(key []byte)) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(rpc.WithClusterPin(ctx)) // Queued writes must not move to a cluster that lacks the diffs' roots.
 	group.SetLimit(rewriteShardConcurrency)
 	for _, options := range r.diffs {
 		options.ReuseBytes = true
