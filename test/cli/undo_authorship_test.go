@@ -111,6 +111,24 @@ func TestUndoRestoresConcurrentWritesThatTheImportOverwrote(t *testing.T) {
 	require.Equal(t, importedRoots, s.listRoots())
 }
 
+func TestUndoIgnoresChangesThatFollowedTheImportsWriteAndWereReverted(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("put", "bulk/000", "earlier")
+	s.runCommand("put", "bulk/001", "earlier")
+	process := s.startBulkWrite("import", "bulk.csv", "--undo-file=undo")
+	s.waitUntil(func() bool { return s.countKeys("bulk/") > 3 })
+	require.Zero(t, process.finishAfter(func() {
+		s.runCommand("del", "bulk/000")
+		s.runCommand("put", "bulk/001", "held")
+		s.runCommand("put", "bulk/002", "held")
+	}))
+	for _, key := range []string{"bulk/000", "bulk/001", "bulk/002"} {
+		s.runCommand("put", key, "imported")
+	}
+	s.runCommand("undo", "undo", "--force")
+	require.Equal(t, "bulk/000\tearlier\nbulk/001\tearlier\n", s.runCommand("scan"))
+}
+
 func TestUndoRestoresWriteAfterTheLastSavedRoot(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("put", "bulk/000", "earlier")

@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -44,6 +45,13 @@ func invertChange(change *client.Change, isCreated bool) client.Operation {
 	return operation
 }
 
+// foreignChange is another writer's change that the saved root with headerCount is the first to hold.
+type foreignChange struct {
+	kind        client.ChangeKind
+	value       []byte
+	headerCount uint32
+}
+
 // findOverwrittenChanges reads diff in steps, from one saved root to the next. For each key that another writer changed and
 // the command then overwrote, it returns the write that restores that change, or none if the key has changed again.
 func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Client, diff client.DiffOptions) (map[string]override, error) {
@@ -51,11 +59,11 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 	if len(targets) == 0 {
 		return nil, nil
 	}
-	targets = append(targets, diff.To)
+	targets = append(targets, savedCursor{diff.To, math.MaxUint32})
 	// An intent without an outcome identifies its key only together with the value, which a later step may hold.
 	isWritten := map[string]bool{}
 	if f.unsettledCount > 0 {
-		err := visitDiffSteps(ctx, store, diff, targets, func(change *client.Change) {
+		err := visitDiffSteps(ctx, store, diff, targets, func(change *client.Change, _ uint32) {
 			if f.containsWrite(change) && !f.mayHaveWritten(change.Key) && (!f.Runs[0].IfAbsent || change.Kind == client.ChangeAdd) {
 				isWritten[string(change.Key)] = true
 			}
@@ -64,40 +72,50 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			return nil, err
 		}
 	}
-	foreignChanges, overrides := map[string]client.Change{}, map[string]override{}
-	visitChange := func(change *client.Change) {
+	foreignChanges, overrides := map[string][]foreignChange{}, map[string]override{}
+	visitChange := func(change *client.Change, headerCount uint32) {
 		key := string(change.Key)
-		foreign, hasForeignChange := foreignChanges[key]
+		earlierChanges := foreignChanges[key]
 		isOwn := f.containsWrite(change)
 		switch {
 		case isOwn && f.hasOutcome(change.Key, recordUnsaved):
 			overrides[key] = override{isUnrestorable: true}
-		case isOwn && hasForeignChange:
+		case isOwn && len(earlierChanges) > 0:
+			// A change after the command's write was not overwritten by it, even if somebody has stored the same value again.
+			writtenAfter := f.findLastWrite(change)
+			for len(earlierChanges) > 0 && earlierChanges[len(earlierChanges)-1].headerCount > writtenAfter {
+				earlierChanges = earlierChanges[:len(earlierChanges)-1]
+			}
+			if len(earlierChanges) == 0 {
+				delete(overrides, key)
+				return
+			}
+			foreign := earlierChanges[len(earlierChanges)-1]
 			isCreated := f.hasOutcome(change.Key, recordCreated) && !f.hasOutcome(change.Key, recordReplaced, recordUnknown)
-			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: change.Kind, Key: []byte(key), Value: change.Value, OldValue: foreign.Value},
-				isCreated || foreign.Kind == client.ChangeDelete))}
+			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: change.Kind, Key: []byte(key), Value: change.Value, OldValue: foreign.value},
+				isCreated || foreign.kind == client.ChangeDelete))}
 		case !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
-			foreignChanges[key], overrides[key] = client.Change{Kind: change.Kind, Value: bytes.Clone(change.Value)}, override{}
+			foreignChanges[key], overrides[key] = append(earlierChanges, foreignChange{change.Kind, bytes.Clone(change.Value), headerCount}), override{}
 		}
 	}
 	return overrides, visitDiffSteps(ctx, store, diff, targets, visitChange)
 }
 
 // visitDiffSteps visits the changes from diff.From to the first of targets, and from each of them to the next.
-func visitDiffSteps(ctx context.Context, store *client.Client, diff client.DiffOptions, targets []client.Cursor, visitChange func(*client.Change)) error {
+func visitDiffSteps(ctx context.Context, store *client.Client, diff client.DiffOptions, targets []savedCursor, visitChange func(change *client.Change, headerCount uint32)) error {
 	diff.OldValues = false
 	for _, target := range targets {
-		diff.To = target
+		diff.To = target.cursor
 		err := store.Diff(ctx, diff, func(page client.Page) error {
 			for index := range page.Changes {
-				visitChange(&page.Changes[index])
+				visitChange(&page.Changes[index], target.headerCount)
 			}
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		diff.From = target
+		diff.From = target.cursor
 	}
 	return nil
 }
@@ -107,10 +125,10 @@ func (f *UndoFile) mayHaveWritten(key []byte) bool {
 }
 
 // listCursorsBefore returns the saved roots of shard after its starting root and before end.
-func (f *UndoFile) listCursorsBefore(shard uint32, end client.Cursor) []client.Cursor {
+func (f *UndoFile) listCursorsBefore(shard uint32, end client.Cursor) []savedCursor {
 	endInfo, _ := client.ParseCursor(end) // A bare root has no position, so nothing precedes it.
-	return slices.DeleteFunc(slices.Clone(f.laterCursors[shard]), func(cursor client.Cursor) bool {
-		info, _ := client.ParseCursor(cursor) // The diff reports a malformed cursor.
+	return slices.DeleteFunc(slices.Clone(f.laterCursors[shard]), func(saved savedCursor) bool {
+		info, _ := client.ParseCursor(saved.cursor) // The diff reports a malformed cursor.
 		return info.Position.Compare(endInfo.Position) >= 0
 	})
 }

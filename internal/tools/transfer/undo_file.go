@@ -3,6 +3,7 @@ package transfer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -65,14 +66,30 @@ func computeFingerprint(key, value []byte, isDeleted bool) fingerprint {
 	return fingerprint(digest[:])
 }
 
-func compareFingerprints(left, right fingerprint) int { return bytes.Compare(left[:], right[:]) }
+// undoRecord is a fingerprint with the number of header lines between the first one and it.
+type undoRecord struct {
+	digest      fingerprint
+	headerCount uint32
+}
 
-func countFingerprints(sorted []fingerprint, target fingerprint) (count int) {
-	start, _ := slices.BinarySearchFunc(sorted, target, compareFingerprints)
-	for start+count < len(sorted) && sorted[start+count] == target {
-		count++
+// savedCursor is a root with the number of header lines after the first one, up to its own.
+type savedCursor struct {
+	cursor      client.Cursor
+	headerCount uint32
+}
+
+func compareRecords(left, right undoRecord) int {
+	return cmp.Or(bytes.Compare(left.digest[:], right.digest[:]), cmp.Compare(left.headerCount, right.headerCount))
+}
+
+// findRecords returns the records of target in file order.
+func findRecords(sorted []undoRecord, target fingerprint) []undoRecord {
+	start, _ := slices.BinarySearchFunc(sorted, undoRecord{digest: target}, compareRecords)
+	end := start
+	for end < len(sorted) && sorted[end].digest == target {
+		end++
 	}
-	return count
+	return sorted[start:end]
 }
 
 // UndoRun describes one run of a bulk write.
@@ -103,10 +120,11 @@ type UndoFile struct {
 	Runs []*UndoRun
 
 	version                         int
-	sortedIntents, sortedNotApplied []fingerprint
-	sortedOutcomes                  map[recordKind][]fingerprint
+	sortedIntents, sortedNotApplied []undoRecord
+	sortedOutcomes                  map[recordKind][]undoRecord
 	// laterCursors holds each shard's roots in the checkpoints and in the runs after the first.
-	laterCursors map[uint32][]client.Cursor
+	laterCursors map[uint32][]savedCursor
+	headerCount  uint32
 	// unsettledCount counts the intents without an outcome.
 	unsettledCount int
 	isFinished     bool
@@ -119,13 +137,24 @@ func (f *UndoFile) HasFingerprints() bool { return f.version != 0 }
 
 func (f *UndoFile) hasOutcome(key []byte, kinds ...recordKind) bool {
 	target := computeFingerprint(key, nil, false)
-	return slices.ContainsFunc(kinds, func(kind recordKind) bool { return countFingerprints(f.sortedOutcomes[kind], target) > 0 })
+	return slices.ContainsFunc(kinds, func(kind recordKind) bool { return len(findRecords(f.sortedOutcomes[kind], target)) > 0 })
 }
 
 // containsWrite covers all runs, since a write of an interrupted run can apply after the next one has started.
 func (f *UndoFile) containsWrite(change *client.Change) bool {
 	target := computeFingerprint(change.Key, change.Value, change.Kind == client.ChangeDelete)
-	return countFingerprints(f.sortedIntents, target) > countFingerprints(f.sortedNotApplied, target)
+	return len(findRecords(f.sortedIntents, target)) > len(findRecords(f.sortedNotApplied, target))
+}
+
+// findLastWrite returns the headerCount of the last intent of change that was not cancelled. containsWrite must be true.
+func (f *UndoFile) findLastWrite(change *client.Change) uint32 {
+	target := computeFingerprint(change.Key, change.Value, change.Kind == client.ChangeDelete)
+	intents, cancellations := findRecords(f.sortedIntents, target), findRecords(f.sortedNotApplied, target)
+	// A cancellation belongs to the last intent before it.
+	for len(cancellations) > 0 && cancellations[len(cancellations)-1].headerCount >= intents[len(intents)-1].headerCount {
+		intents, cancellations = intents[:len(intents)-1], cancellations[:len(cancellations)-1]
+	}
+	return intents[len(intents)-1].headerCount
 }
 
 var errInvalidRecord = errors.New("invalid record")
@@ -142,7 +171,7 @@ func ReadUndoFile(input io.ReadSeeker) (*UndoFile, error) {
 		return nil, apierror.New(apierror.InvalidArgument, "expected an undo file or a JSON list of roots: %v", err)
 	}
 	file := &UndoFile{version: header.Version, validBytes: decoder.InputOffset() + int64(len("\n")),
-		sortedOutcomes: map[recordKind][]fingerprint{}, laterCursors: map[uint32][]client.Cursor{}}
+		sortedOutcomes: map[recordKind][]undoRecord{}, laterCursors: map[uint32][]savedCursor{}}
 	switch {
 	case file.addRun(&header.UndoRun) != nil:
 		return nil, apierror.New(apierror.InvalidArgument, `expected a list "shards" with a "cursor" in each entry`)
@@ -161,10 +190,10 @@ func ReadUndoFile(input io.ReadSeeker) (*UndoFile, error) {
 	if file.validBytes < header.SyncedBytes {
 		return nil, apierror.New(apierror.InvalidArgument, "the undo file is truncated or damaged: %d bytes are valid, expected %d", file.validBytes, header.SyncedBytes)
 	}
-	slices.SortFunc(file.sortedIntents, compareFingerprints)
-	slices.SortFunc(file.sortedNotApplied, compareFingerprints)
+	slices.SortFunc(file.sortedIntents, compareRecords)
+	slices.SortFunc(file.sortedNotApplied, compareRecords)
 	for _, outcomes := range file.sortedOutcomes {
-		slices.SortFunc(outcomes, compareFingerprints)
+		slices.SortFunc(outcomes, compareRecords)
 		file.unsettledCount -= len(outcomes)
 	}
 	file.unsettledCount += len(file.sortedIntents) - len(file.sortedNotApplied) + len(file.sortedOutcomes[recordUnsaved])
@@ -176,8 +205,9 @@ func (f *UndoFile) addRun(run *UndoRun) error {
 		return errInvalidRecord
 	}
 	if len(f.Runs) > 0 {
+		f.headerCount++
 		for _, shard := range run.Shards {
-			f.laterCursors[shard.Shard] = append(f.laterCursors[shard.Shard], shard.Cursor)
+			f.laterCursors[shard.Shard] = append(f.laterCursors[shard.Shard], savedCursor{shard.Cursor, f.headerCount})
 		}
 	}
 	isCheckpoint := len(f.Runs) > 0 && run.Command == ""
@@ -199,16 +229,16 @@ func (f *UndoFile) readRecord(reader *bufio.Reader) error {
 	if kindBytes > 0 {
 		kind = recordKind(data[0])
 	}
-	digest := fingerprint(data[kindBytes:])
+	record := undoRecord{fingerprint(data[kindBytes:]), f.headerCount}
 	switch kind {
 	case recordHeader:
 		return f.readRunHeader(reader)
 	case recordIntent:
-		f.sortedIntents = append(f.sortedIntents, digest)
+		f.sortedIntents = append(f.sortedIntents, record)
 	case recordNotApplied:
-		f.sortedNotApplied = append(f.sortedNotApplied, digest)
+		f.sortedNotApplied = append(f.sortedNotApplied, record)
 	case recordCreated, recordReplaced, recordUnknown, recordUnsaved:
-		f.sortedOutcomes[kind] = append(f.sortedOutcomes[kind], digest)
+		f.sortedOutcomes[kind] = append(f.sortedOutcomes[kind], record)
 	case recordFinished:
 		f.isFinished = true
 	default:
