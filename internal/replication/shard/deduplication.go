@@ -59,6 +59,13 @@ func sumResultBytes(results ...Result) (byteCount int) {
 	return byteCount
 }
 
+// hasSession may run beside the application of entries.
+func (s *state) hasSession(id SessionID) bool {
+	s.sessionsMutex.Lock()
+	defer s.sessionsMutex.Unlock()
+	return s.sessions[id] != nil
+}
+
 // admitCommand returns the session in which command is the next to execute. Otherwise it returns a
 // nil session and either the result of the command's first execution or a refusal.
 func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Error) {
@@ -74,7 +81,9 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard has %d sessions, which is the limit; reuse clients", len(s.sessions))
 		}
 		current = &session{openIndex: s.appliedIndex}
+		s.sessionsMutex.Lock()
 		s.sessions[command.Session] = current
+		s.sessionsMutex.Unlock()
 	}
 	current.usedClockMs = s.clockMs
 	unacknowledgedCount := current.lastSequence - min(command.AcknowledgedSequence, current.lastSequence)
@@ -156,7 +165,9 @@ func (s *state) advanceClock(clockMs uint64) {
 		if s.clockMs-session.usedClockMs > sessionLifetimeMs {
 			s.expiredOpenIndex = max(s.expiredOpenIndex, session.openIndex)
 			s.resultBytes -= sumResultBytes(session.results...)
+			s.sessionsMutex.Lock()
 			delete(s.sessions, id)
+			s.sessionsMutex.Unlock()
 		}
 	}
 	s.keys.Expire(s.clockMs - min(s.clockMs, sessionLifetimeMs))

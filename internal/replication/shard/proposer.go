@@ -142,7 +142,7 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	}
 	if write.TokenName != "" {
 		refusal = p.sessionQuota.admitSession(write.TokenName, write.Session, int(p.replica.sessionCount.Load()), time.Now())
-		if refusal != nil {
+		if refusal != nil && !p.replica.hasSession(write.Session) { // It may have opened under another leader.
 			return false, refusal
 		}
 	}

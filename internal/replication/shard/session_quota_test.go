@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -33,4 +34,21 @@ func TestTokenGetsHalfOfTheSessionsThatOthersLeave(t *testing.T) {
 
 	now, sessionCount = now.Add(wire.SessionLifetime+time.Second), 0
 	require.Equal(t, maxRecordCount/2, openSessions(&firstLeader, "first"))
+}
+
+func TestSessionsOfAnEarlierLeaderContinueOnAFullShard(t *testing.T) {
+	f := newFixture(t)
+	for _, id := range []byte{1, 2} {
+		require.Nil(t, f.execute(newCommand(id, 1, newPut("key", "first"))).refusal)
+	}
+	proposeWithToken := func(command Command) (refusal *apierror.Error) {
+		f.replica.sessionCount.Store(maxRecordCount)
+		f.replica.Propose(Write{Command: command, TokenName: "service", Done: func(_ Result, err *apierror.Error) { refusal = err }})
+		f.commitAfter(minPublishInterval)
+		return refusal
+	}
+	for _, id := range []byte{1, 2} {
+		require.Nil(t, proposeWithToken(newCommand(id, 2, newPut("key", "second"))))
+	}
+	require.ErrorContains(t, proposeWithToken(newCommand(3, 1, newPut("key", "third"))), "reuse clients")
 }

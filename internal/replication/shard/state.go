@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"fmt"
+	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -22,6 +23,8 @@ type state struct {
 	writeBacks writeBacks
 
 	sessions map[SessionID]*session
+	// sessionsMutex guards additions to sessions and deletions from it against hasSession.
+	sessionsMutex *sync.Mutex
 	// resultBytes is derived from the results of sessions.
 	resultBytes int
 	// expiredOpenIndex is the highest log index at which a session was opened that has since expired.
@@ -81,7 +84,7 @@ func (s *state) encode() []byte {
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
 func decodeState(data []byte) (state, error) {
-	s := state{version: wire.FormatVersion1, sessions: map[SessionID]*session{}, keys: &idempotency.Table{}}
+	s := state{version: wire.FormatVersion1, sessions: map[SessionID]*session{}, sessionsMutex: new(sync.Mutex), keys: &idempotency.Table{}}
 	if len(data) == 0 {
 		return s, nil
 	}
