@@ -191,9 +191,15 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		err = transfer.RemoveImportState(path)
 	}
 	err = cmp.Or(err, options.Undo.Close(err == nil))
+	var replacementErr error
+	if result.RecordCount > 0 {
+		_, replacementErr = command.client.GetShardCount(ctx) // The client knows the count, so only the pin of ctx can fail this.
+	}
 	switch {
 	case err == nil || result.NextLine == 0:
 		return result, err
+	case replacementErr != nil:
+		return result, fmt.Errorf("%w; the %d imported records are in the earlier cluster, so import the whole input again", err, result.RecordCount)
 	case errors.Is(err, errInputModified):
 		return result, fmt.Errorf("%w; %d records of its earlier content are imported", err, result.RecordCount)
 	case options.resume:

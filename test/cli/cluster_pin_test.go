@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"context"
+	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -64,4 +66,33 @@ func TestRestoreStaysOutOfAReplacingCluster(t *testing.T) {
 	require.ErrorContains(t, err, "cluster ID changed")
 	_, err = replacement.client.Get(t.Context(), []byte("parcels/1"))
 	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func TestImportAdvisesNoStartLineAfterItsClusterIsReplaced(t *testing.T) {
+	s := shell{T: t, directory: t.TempDir()}
+	original, replacement := s.withEmptyCluster(1), s.withEmptyCluster(1)
+	var target atomic.Value
+	target.Store(original.cluster.Endpoints()[0])
+	command := original.newCommand("import", "--endpoints", s.startForwarder(&target)+","+s.startForwarder(&target))
+	var stderr strings.Builder
+	command.Stdin, command.Stderr = nil, &stderr
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	// The second record is written after the acknowledgement of the first, which has the same key.
+	for _, value := range []string{"1", "2"} {
+		_, err = io.WriteString(input, `{"key":"first","value":"`+value+`"}`+"\n")
+		require.NoError(t, err)
+		original.waitUntil(func() bool {
+			record, err := original.client.Get(t.Context(), []byte("first"))
+			return err == nil && string(record.Value) == value
+		})
+	}
+	target.Store(replacement.cluster.Endpoints()[0])
+	original.cluster.Kill(0)
+	_, err = io.WriteString(input, `{"key":"last","value":"3"}`+"\n")
+	require.NoError(t, err)
+	require.NoError(t, input.Close())
+	require.Error(t, command.Wait())
+	require.Contains(t, stderr.String(), "import the whole input again")
 }
