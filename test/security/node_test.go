@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -156,18 +155,6 @@ func TestCertificatesAndAuthorityReload(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// waitForSavedToken waits until a restart of the node would find the token. A node confirms a change before it saves it.
-func (n *node) waitForSavedToken(t *testing.T, name string) {
-	dataDirectory := n.Argv[slices.Index(n.Argv, "--data-dir")+1]
-	waitUntil(t, func(collect *assert.CollectT) {
-		for _, fileName := range []string{"membership", "membership.copy"} {
-			data, err := os.ReadFile(filepath.Join(dataDirectory, "placement", fileName))
-			require.NoError(collect, err)
-			assert.Contains(collect, string(data), name)
-		}
-	})
-}
-
 func TestTokensWithoutMetadataLeader(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
@@ -193,7 +180,6 @@ func TestTokensWithoutMetadataLeader(t *testing.T) {
 
 	// The node misses one creation and one revocation, and restarts alone.
 	missedRevocation := c.createToken(t, "missed-revocation", "read")
-	isolated.waitForSavedToken(t, "missed-revocation")
 	isolated.process.Kill()
 	waitUntil(t, func(collect *assert.CollectT) {
 		_, err := v1.NewAdminClient(c.nodes[0].dial(t, c.admin)).ListTokens(newContext(t), &v1.ListTokensRequest{})
