@@ -76,6 +76,33 @@ func TestFollowWithTheLongestFilterAndChangeFitsInAMessage(t *testing.T) {
 	}
 }
 
+func TestGroupMembersAreChargedForTheirOwnShardsOnly(t *testing.T) {
+	const shardCount, memberCount = 64, 40
+	f := newFixture(t, shardCount)
+	for range memberCount {
+		stream, err := rootdiffv1.NewStoreClient(f.connection).Follow(f.ctx, &rootdiffv1.FollowRequest{Prefixes: makeFilter(40), Group: "group"})
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.NoError(t, err)
+		go func() {
+			for err == nil {
+				_, err = stream.Recv()
+			}
+		}()
+	}
+}
+
+func TestCursorOfRangesHashesALongFilter(t *testing.T) {
+	f := newFixture(t, 1)
+	f.waitForFormatVersion3()
+	stream, err := rootdiffv1.NewStoreClient(f.connection).ReadRanges(f.ctx, &rootdiffv1.ReadRangesRequest{Prefixes: makeFilter(100), Ranges: []*rootdiffv1.KeyRange{{}}})
+	require.NoError(t, err)
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.NotEmpty(t, response.Root.GetCursor())
+	require.Less(t, len(response.Root.GetCursor()), 8<<10)
+}
+
 func TestCursorOfALongFilterAllowsOnlyNarrowerFilters(t *testing.T) {
 	f, filter := newFixture(t, 1), makeFilter(100)
 	f.waitForFormatVersion3()

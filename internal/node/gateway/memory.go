@@ -35,7 +35,9 @@ const (
 	shortFilterBytes    = 64
 	// shortKeyBytes is the part of a key in a cursor that is not charged, so that usual follows reserve nothing while they run.
 	shortKeyBytes = 256
-	// groupCursorCount is the number of cursors that a group's member keeps per shard.
+	// hashedPrefixBytes is the size of a prefix in the cursor of a long filter.
+	hashedPrefixBytes = 18
+	// groupCursorCount is the number of cursors that a group's member keeps per assigned shard.
 	groupCursorCount = 3
 	// maxEscapeFactor is the size of a control character in JSON.
 	maxEscapeFactor = 6
@@ -126,25 +128,26 @@ func countEscapedBytes(data []byte) (byteCount int) {
 	return byteCount
 }
 
-// reserveStream charges the state of a watch or follow that keeps cursorCount cursors per shard.
-func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account, selection wire.ShardSelection, cursorCount int) error {
+// reserveStream charges the state of a watch or follow, with cursorCount cursors per shard. It returns what each
+// further cursor takes for its prefixes.
+func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account, selection wire.ShardSelection, cursorCount int) (cursorBytes int, _ error) {
 	shards, err := g.selectShards(ctx, selection)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	prefixBytes := keyspace.SumPrefixBytes(selection.Prefixes)
 	cursorPrefixBytes := prefixBytes
 	if prefixBytes > wire.MaxCursorPrefixBytes {
 		topology, err := g.client.GetTopology(ctx)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if topology.FormatVersion >= wire.FormatVersion3 {
-			cursorPrefixBytes = wire.MaxCursorPrefixBytes
+			cursorPrefixBytes = len(selection.Prefixes) * hashedPrefixBytes
 		}
 	}
-	shardBytes := streamBytesPerShard + cursorCount*base64.RawURLEncoding.EncodedLen(max(cursorPrefixBytes+2*len(selection.Prefixes)-shortFilterBytes, 0))
-	return account.ReserveResident(admission.StreamOverheadBytes + len(shards)*shardBytes + prefixBytes)
+	cursorBytes = base64.RawURLEncoding.EncodedLen(max(cursorPrefixBytes+2*len(selection.Prefixes)-shortFilterBytes, 0))
+	return cursorBytes, account.ReserveResident(admission.StreamOverheadBytes + len(shards)*(streamBytesPerShard+cursorCount*cursorBytes) + prefixBytes)
 }
 
 // keyCursorCharges holds, by shard, what a follow has reserved for a diff that has paused at a long key.

@@ -197,7 +197,7 @@ func indexCursors(cursors []string) (map[uint32]client.Cursor, error) {
 }
 
 func (g *Gateway) watchRoots(ctx context.Context, request *rootdiffv1.WatchRequest, sink streamSink, encode func([]byte, []client.Doorbell) []byte) error {
-	if err := g.reserveStream(ctx, sink.account, wire.ShardSelection{Shards: request.Shards}, 1); err != nil {
+	if _, err := g.reserveStream(ctx, sink.account, wire.ShardSelection{Shards: request.Shards}, 1); err != nil {
 		return err
 	}
 	cursors, err := indexCursors(request.Cursors)
@@ -226,14 +226,15 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 	if err := principal.CheckFilter(auth.Read, request.Prefixes); err != nil {
 		return err
 	}
-	cursorCount := 1
+	cursorCount, initialCursorCount := 1, 1
 	if request.Group != "" {
-		cursorCount = groupCursorCount
+		cursorCount, initialCursorCount = groupCursorCount, 0
 		if err := principal.CheckGroup(request.Group, request.Prefixes); err != nil {
 			return err
 		}
 	}
-	if err := g.reserveStream(ctx, sink.account, getFollowedShards(request), cursorCount); err != nil {
+	cursorBytes, err := g.reserveStream(ctx, sink.account, getFollowedShards(request), initialCursorCount)
+	if err != nil {
 		return err
 	}
 	cursors, err := indexCursors(request.Cursors)
@@ -257,7 +258,13 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil)
 			go endWhenUnreachable(ctx, sink.account.FindConnection(), cancel)
+			assignedCount := 0
 			if err := addGroupOptions(&options, request, cancel, func(assignment *rootdiffv1.Assignment) error {
+				err := sink.account.ReserveResident((len(assignment.Shards) - assignedCount) * groupCursorCount * cursorBytes)
+				if err != nil {
+					return err
+				}
+				assignedCount = len(assignment.Shards)
 				return outbox.appendData(ctx, func(buffer []byte) []byte { return sink.appendAssignment(buffer, assignment) })
 			}); err != nil {
 				return err
