@@ -51,6 +51,11 @@ func TestPromisesHold(t *testing.T) {
 		faults := []string{"stutter", "stalled_reads", "stalled_flushes", "stalled_statfs"}
 		require.True(t, runCheck(t, binary, os.TempDir(), 65*time.Second, faults).Passed)
 	})
+	t.Run("overlapping faults", func(t *testing.T) {
+		t.Parallel()
+		faults := []string{"packet_loss", "failed_sync", "failed_flush", "overlap", "power_loss_in_repair", "power_loss_in_move", "repair_on_low_disks"}
+		require.True(t, runCheck(t, binary, os.TempDir(), 80*time.Second, faults).Passed)
+	})
 }
 
 // TestCheckFindsPlantedBugs needs about 2 cores per bug. The flag -parallel bounds the concurrent bugs.

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -36,16 +37,19 @@ type faultyCluster struct {
 
 	// damagedNode may hold damage that it has not noticed; -1 if none does. Until its disk is replaced
 	// no other node loses data, so that a majority of each shard's copies stays intact.
-	damagedNode      int
-	everDamagedNodes []int
-	everFullNodes    []int
+	damagedNode         int
+	everDamagedNodes    []int
+	everFullNodes       []int
+	everFailedSyncNodes []int
 	// details describes the current fault.
 	details []string
 	// pausesWrites makes the current fault end with a convergence check.
 	pausesWrites bool
 
-	mutex   sync.Mutex // Guards retired.
+	mutex   sync.Mutex // Guards the fields below.
 	retired map[int]bool
+	// exitingNodes have a fault after which they must exit.
+	exitingNodes []int
 }
 
 // selectFaults returns the kinds with the given names, or all that the binary supports.
@@ -84,9 +88,9 @@ func startCluster(ctx context.Context, r *run) (_ *faultyCluster, err error) {
 		Binary: r.Binary, Directory: r.Directory, Temporary: true, Proxies: true, TLS: true,
 		NodeCount: r.NodeCount, ShardCount: r.ShardCount, ReplicaCount: r.ReplicaCount, Retention: r.Retention,
 		// A small cache makes diffs read segment files.
-		ExtraArguments: []string{"--cache-size=16MiB", "--memory-limit=1GiB"}, Environment: []string{"GOMAXPROCS=4", scrubEnvironment}, MaxRSSBytes: maxNodeMemoryBytes,
+		ExtraArguments: []string{"--cache-size=16MiB", "--memory-limit=1GiB"}, Environment: []string{"GOMAXPROCS=4", scrubEnvironment, undoEnvironment}, MaxRSSBytes: maxNodeMemoryBytes,
 		OnExit: func(index int, err error) {
-			if !c.isRetired(index) {
+			if !c.mayExit(index) {
 				r.recordFailure("node%d exited by itself: %v", index+1, err)
 			}
 		},
@@ -106,7 +110,8 @@ func (c *faultyCluster) inspectLogs() error {
 			return err
 		}
 		lines := slices.DeleteFunc(errorLinePattern.FindAll(text, -1), func(line []byte) bool {
-			return slices.Contains(c.everFullNodes, index) && bytes.Contains(line, []byte("the disk is full"))
+			return slices.Contains(c.everFullNodes, index) && bytes.Contains(line, []byte("the disk is full")) ||
+				slices.Contains(c.everFailedSyncNodes, index) && bytes.Contains(line, []byte(syscall.EIO.Error()))
 		})
 		if len(lines) > 0 && !slices.Contains(c.everDamagedNodes, index) {
 			c.run.recordFailure("node%d, whose files were not damaged, logged %s", index+1, lines[0])
@@ -119,6 +124,18 @@ func (c *faultyCluster) isRetired(index int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.retired[index]
+}
+
+func (c *faultyCluster) setExitingNodes(indexes []int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.exitingNodes = indexes
+}
+
+func (c *faultyCluster) mayExit(index int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.retired[index] || slices.Contains(c.exitingNodes, index)
 }
 
 // listMembers returns the indexes of the nodes that have not been removed.
@@ -234,6 +251,7 @@ func (c *faultyCluster) injectFault(ctx context.Context, kind faultKind, status 
 		err = c.awaitPath(ctx, "/livez")
 	}
 	fault.End = r.getTime()
+	r.logProgress("%s ended: %s", kind.name, formatList(c.details))
 	if err == nil && c.pausesWrites {
 		r.isPaused.Store(true)
 		err = r.awaitConvergence(ctx, kind.name, fault.End)

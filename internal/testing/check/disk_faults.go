@@ -154,15 +154,9 @@ func (f *injection) damageCatalogs() (err error) {
 func (f *injection) fillDisks() error {
 	indexes := f.drawNodes(1 + f.random.IntN(len(f.listMembers())))
 	f.everFullNodes = append(f.everFullNodes, indexes...)
-	setSpace := func(space string) (err error) {
-		for _, index := range indexes {
-			err = errors.Join(err, f.setHookValue(index, ".disk-space", space))
-		}
-		return err
-	}
 	space := []string{"reserve", "none"}[f.random.IntN(2)]
 	f.addDetail("free space: %s", space)
-	err := setSpace(space)
+	err := f.setDiskSpace(indexes, space)
 	f.sleepBetween(1500*time.Millisecond, 3*time.Second)
 	f.holdFault()
 	if f.random.IntN(3) == 0 {
@@ -171,7 +165,14 @@ func (f *injection) fillDisks() error {
 		err = errors.Join(err, f.startNodes(indexes[0]))
 		f.sleepBetween(time.Second, 2*time.Second)
 	}
-	return errors.Join(err, setSpace(""))
+	return errors.Join(err, f.setDiskSpace(indexes, ""))
+}
+
+func (f *injection) setDiskSpace(indexes []int, space string) (err error) {
+	for _, index := range indexes {
+		err = errors.Join(err, f.setHookValue(index, ".disk-space", space))
+	}
+	return err
 }
 
 func (f *injection) truncateFile(path string) error {

@@ -45,6 +45,7 @@ var faultKinds = []faultKind{
 	{name: "one_way_partition", inject: (*injection).blockOneWay},
 	{name: "client_partition", inject: (*injection).partitionClients},
 	{name: "delay", inject: (*injection).delayNodes},
+	{name: "packet_loss", inject: (*injection).losePackets, needsWrites: true},
 	{name: "old_disk", inject: (*injection).restoreOldDisk, needsWrites: true, needsSettling: true},
 	{name: "old_disk_election", inject: (*injection).electFromOldDisk, needsWrites: true, needsSettling: true},
 	{name: "restored_stop", inject: (*injection).restoreDiskOfCleanStop, needsWrites: true, needsSettling: true},
@@ -54,6 +55,8 @@ var faultKinds = []faultKind{
 	{name: "damaged_log", inject: func(f *injection) error { return f.damageFiles("log") }, needsSettling: true},
 	{name: "damaged_catalog", inject: (*injection).damageCatalogs},
 	{name: "slow_sync", inject: (*injection).stallSyncs, needsHooks: true, needsWrites: true},
+	{name: "failed_sync", inject: newSyncFault("failed-sync"), needsHooks: true, needsWrites: true, needsSettling: true},
+	{name: "failed_flush", inject: newSyncFault("failed-flush"), needsHooks: true, needsSmallLimits: true, needsWrites: true, needsSettling: true},
 	{name: "stutter", inject: (*injection).stutterNode, needsWrites: true},
 	{name: "frozen_disk", inject: newDiskFault(".sync-stalled", "true", 1200*time.Millisecond, 200*time.Millisecond), needsHooks: true, needsWrites: true},
 	{name: "stalled_reads", inject: newDiskFault(".files", "stalled", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
@@ -66,6 +69,10 @@ var faultKinds = []faultKind{
 	{name: "drain_node", inject: (*injection).drainNode, needsSettling: true},
 	{name: "remove_node", inject: func(f *injection) error { return f.removeNode(false) }, needsSettling: true},
 	{name: "replace_node", inject: func(f *injection) error { return f.removeNode(true) }, needsSettling: true},
+	{name: "overlap", inject: (*injection).overlapNetworkFault, needsHooks: true, needsWrites: true, needsSettling: true},
+	{name: "power_loss_in_repair", inject: (*injection).cutPowerDuringRepair, needsHooks: true, needsWrites: true, needsSettling: true},
+	{name: "power_loss_in_move", inject: (*injection).cutPowerDuringMove, needsHooks: true, needsWrites: true, needsSettling: true},
+	{name: "repair_on_low_disks", inject: (*injection).damageFilesOnLowDisks, needsHooks: true, needsWrites: true, needsSettling: true},
 }
 
 // ListFaults returns the names of the fault kinds.
@@ -290,6 +297,17 @@ func (f *injection) delayNodes() error {
 	return nil
 }
 
+func (f *injection) losePackets() error {
+	for _, index := range f.drawNodes(1 + f.random.IntN(len(f.listMembers()))) {
+		lossPercent := 1 + f.random.IntN(30)
+		f.addDetail("%d%% loss", lossPercent)
+		f.Network.SetLoss(index, lossPercent)
+	}
+	f.sleepBetween(time.Second, 2*time.Second)
+	f.holdFault()
+	return nil
+}
+
 func (f *injection) getNodeID(index int) uint32 {
 	for _, node := range f.status.Nodes {
 		if f.findIndex(f.status, node.Id) == index {
@@ -306,8 +324,15 @@ func (f *injection) addNode() error {
 	return err
 }
 
-// drainNode kills a node while replicas move, and then returns the drained node to service.
 func (f *injection) drainNode() error {
+	return f.drainNodeDuring(func() error {
+		f.sleepBetween(0, time.Second)
+		return f.restartNodes(f.drawNodes(1), false)
+	})
+}
+
+// drainNodeDuring calls inject while replicas move, and then returns the drained node to service.
+func (f *injection) drainNodeDuring(inject func() error) error {
 	id := f.getNodeID(f.drawNodes(1)[0])
 	setDraining := func(isDraining bool) error {
 		return f.callAdmin(f.ctx, func(ctx context.Context, admin rootdiffv1.AdminClient) error {
@@ -318,8 +343,7 @@ func (f *injection) drainNode() error {
 	if err := setDraining(true); err != nil {
 		return err
 	}
-	f.sleepBetween(0, time.Second)
-	return errors.Join(f.restartNodes(f.drawNodes(1), false), setDraining(false))
+	return errors.Join(inject(), setDraining(false))
 }
 
 // removeNode retires a live or dead node. It adds one first if the node is dead or the cluster would shrink.

@@ -174,12 +174,24 @@ type RootRead struct {
 
 // Doorbell is a notification that a watcher received.
 type Doorbell struct {
-	// Watcher is below History.WatcherCount for a Go client, and equal to it for the watch through HTTP.
+	// Watcher is below History.WatcherCount for a watcher that stays connected, and equal to it for the one that
+	// reconnects through HTTP.
 	Watcher   int
 	Shard     uint32
 	PriorRoot Hash
 	Root      Root
 	At        time.Duration
+}
+
+// Arrivals holds, for every shard of the cluster, when one subscriber had a position that was committed before a pause.
+type Arrivals struct {
+	Protocol, Cause string
+	// IsNew marks a subscriber that connected at HealedAt.
+	IsNew    bool `json:",omitzero"`
+	HealedAt time.Duration
+	// Expected and Times are indexed by shard. A time of 0 means that the position did not arrive.
+	Expected []Position
+	Times    []time.Duration
 }
 
 // FreshnessClaim is a consumer's position in a shard when a heartbeat did not list that shard as stale.
@@ -319,6 +331,7 @@ type History struct {
 	Scans           []*Scan
 	RootReads       []RootRead
 	Doorbells       []Doorbell
+	Arrivals        []*Arrivals
 	FreshnessClaims []FreshnessClaim
 	Diffs           []*Diff
 	Followers       []*Follower

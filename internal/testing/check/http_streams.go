@@ -22,8 +22,11 @@ import (
 // maxStreamSilence is two heartbeat periods. A consumer then reconnects, as docs/api.md tells it to.
 const maxStreamSilence = time.Second
 
-// readEvents passes the data events of one node's stream to handler. It returns the handler's error or an
-// error that is not retryable, and nil if the caller should reconnect, which it does after a random time.
+func isStreamErrorTemporary(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.Code("slow_subscriber"))
+}
+
+// readEvents is readEventStream for the shards of the run and a random node. It ends the stream after a random time.
 func (r *run) readEvents(ctx context.Context, random *rand.Rand, path string, query url.Values, cursors map[uint32]client.Cursor, handler func(*httpMessage) error) error {
 	query = maps.Clone(query)
 	var shards []string
@@ -36,10 +39,18 @@ func (r *run) readEvents(ctx context.Context, random *rand.Rand, path string, qu
 	query.Set("shards", strings.Join(shards, ","))
 	ctx, cancel := context.WithTimeout(ctx, drawDuration(random, 100*time.Millisecond, 4*time.Second))
 	defer cancel()
+	return r.readEventStream(ctx, r.drawHTTPAddress(random), path, query, handler)
+}
+
+// readEventStream passes the data events of one node's stream to handler. It returns the handler's error or an
+// error that is not retryable, and nil if the caller should reconnect.
+func (r *run) readEventStream(ctx context.Context, address, path string, query url.Values, handler func(*httpMessage) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	silenceTimer := time.AfterFunc(maxStreamSilence, cancel)
 	defer silenceTimer.Stop()
 	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
-	response, err := r.sendHTTPRequest(ctx, http.MethodPost, url.URL{Host: r.drawHTTPAddress(random), Path: path}, header, []byte(query.Encode()))
+	response, err := r.sendHTTPRequest(ctx, http.MethodPost, url.URL{Host: address, Path: path}, header, []byte(query.Encode()))
 	if err != nil {
 		return nil
 	}
@@ -58,7 +69,7 @@ func (r *run) readEvents(ctx context.Context, random *rand.Rand, path string, qu
 			return fmt.Errorf("POST %s: status %d: %w", path, response.StatusCode, err)
 		}
 		switch err := message.getError(); {
-		case errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.Code("slow_subscriber")):
+		case isStreamErrorTemporary(err):
 			return nil
 		case err != nil:
 			return err
@@ -70,8 +81,15 @@ func (r *run) readEvents(ctx context.Context, random *rand.Rand, path string, qu
 	}
 }
 
-// runHTTPWatcher records doorbells as the watcher after those of the Go client. Its reconnections
-// take time, so the convergence limit does not apply to it.
+func (m *httpMessage) getPriorRoot() (root Hash, err error) {
+	if m.PriorRoot != "" {
+		err = root.UnmarshalText([]byte(m.PriorRoot))
+	}
+	return root, err
+}
+
+// runHTTPWatcher records doorbells as the last watcher. It changes its node every few seconds and is disconnected
+// during pauses, so the convergence limit applies only to the streamWatcher that uses HTTP.
 func (r *run) runHTTPWatcher(ctx context.Context) {
 	random, cursors := r.newRandom("watcher", watcherCount), map[uint32]client.Cursor{}
 	for wait.Sleep(ctx, pollInterval) {
@@ -79,12 +97,11 @@ func (r *run) runHTTPWatcher(ctx context.Context) {
 			continue
 		}
 		err := r.readEvents(ctx, random, "/v1/watch", url.Values{}, cursors, func(message *httpMessage) error {
-			doorbell := Doorbell{Watcher: watcherCount, Shard: message.Shard, Root: Root{Position(message.getPosition()), message.Root}, At: r.getTime()}
-			if message.PriorRoot != "" {
-				if err := doorbell.PriorRoot.UnmarshalText([]byte(message.PriorRoot)); err != nil {
-					return err
-				}
+			priorRoot, err := message.getPriorRoot()
+			if err != nil {
+				return err
 			}
+			doorbell := Doorbell{len(r.watched), message.Shard, priorRoot, Root{Position(message.getPosition()), message.Root}, r.getTime()}
 			cursors[message.Shard] = message.Cursor
 			r.record(func(h *History) { h.Doorbells = append(h.Doorbells, doorbell) })
 			return nil

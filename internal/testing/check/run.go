@@ -105,6 +105,8 @@ type run struct {
 	// keyPrefix starts every key of the run, and tags holds a hash tag per shard.
 	keyPrefix string
 	tags      []string
+	// streamWatchers is parallel to watchProtocols.
+	streamWatchers []*streamWatcher
 
 	// While isPaused is set no request is issued, so that only doorbells can bring watchers up to date.
 	isPaused, isEnding atomic.Bool
@@ -117,6 +119,8 @@ type run struct {
 	acknowledged []Position
 	watched      [][]Position
 	delivered    [][]deliveredRoot
+	// announced has the latest position that a streamWatcher received, for every shard of the cluster.
+	announced []Position
 }
 
 // Run records a history and validates it. An error means that the run could not be completed.
@@ -126,7 +130,7 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	}
 	r := &run{Options: options, startTime: time.Now()}
 	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
-	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount, IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
+	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount + len(watchProtocols), IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
 	r.logProgress("seed %d", r.Seed)
 	if !r.history.IsExternal {
 		r.cluster, err = startCluster(ctx, r)
@@ -230,6 +234,9 @@ func (r *run) recordHistory(parent context.Context) error {
 	for index := range watcherCount {
 		actors.Go(func() { r.runWatcher(ctx, index) })
 	}
+	for _, w := range r.streamWatchers {
+		actors.Go(func() { w.readStreams(ctx) })
+	}
 	for index := range followerCount {
 		actors.Go(func() { r.runFollower(ctx, index) })
 	}
@@ -290,8 +297,12 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	count := min(r.ShardCount, int(topology.ShardCount))
 	r.history.ShardCount, r.history.Retention = count, time.Duration(topology.RetentionMs)*time.Millisecond
 	r.tags, r.acknowledged, r.delivered = make([]string, count), make([]Position, count), make([][]deliveredRoot, count)
-	for range watcherCount {
+	for range r.history.WatcherCount {
 		r.watched = append(r.watched, make([]Position, count))
+	}
+	r.announced = make([]Position, topology.ShardCount)
+	for index, protocol := range watchProtocols {
+		r.streamWatchers = append(r.streamWatchers, r.newStreamWatcher(protocol, watcherCount+index, r.newRandom("stream watcher", index)))
 	}
 	for shard := range uint32(count) {
 		r.shards = append(r.shards, shard)
@@ -410,6 +421,9 @@ func (r *run) awaitWatchers(ctx context.Context, positions []Position) {
 // awaitConvergence records a Pause. The caller has set isPaused and ended every fault.
 func (r *run) awaitConvergence(ctx context.Context, cause string, healedAt time.Duration) error {
 	defer r.record(func(h *History) { h.Pauses = append(h.Pauses, Pause{cause, healedAt, r.getTime()}) })
+	var arrivals sync.WaitGroup
+	defer arrivals.Wait()
+	arrivals.Go(func() { r.recordArrivals(ctx, cause, healedAt) })
 	if err := retryUntilSuccess(ctx, recoveryTimeout, func(context.Context) error {
 		if count := r.inFlightCount.Load(); count > 0 {
 			return fmt.Errorf("%d writes are still in flight %s after %s", count, recoveryTimeout, cause)

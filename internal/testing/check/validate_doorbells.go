@@ -115,7 +115,32 @@ func validateConvergence(m *model, verdict *Verdict) {
 			}
 		}
 	}
-	verdict.Summary = fmt.Sprintf("%d pauses of all writes; slowest doorbell %.2f s (%s)", len(m.Pauses), slowestDelay.Seconds(), slowestCause)
+	verdict.Summary = fmt.Sprintf("%d pauses of all writes; slowest doorbell %.2f s (%s)%s", len(m.Pauses), slowestDelay.Seconds(), slowestCause, validateArrivals(m, verdict))
+}
+
+// validateArrivals applies the limit to every shard of the cluster and every protocol, and returns a part of the summary.
+func validateArrivals(m *model, verdict *Verdict) (summary string) {
+	slowestDelay := time.Duration(-1)
+	for _, a := range m.Arrivals {
+		subscriber := "the connected subscriber through " + a.Protocol
+		if a.IsNew {
+			subscriber = "a new subscriber through " + a.Protocol
+		}
+		for shard, at := range a.Times {
+			verdict.CheckedCount++
+			delay := at - a.HealedAt
+			if at == 0 {
+				verdict.addViolation("after %s at %s: %s never received position %s of shard %d", a.Cause, a.HealedAt, subscriber, a.Expected[shard], shard)
+			} else if delay > convergenceLimit {
+				verdict.addViolation("after %s at %s: %s received position %s of shard %d %s later, limit %s", a.Cause, a.HealedAt, subscriber, a.Expected[shard], shard, delay, convergenceLimit)
+			}
+			if delay > slowestDelay {
+				slowestDelay = delay
+				summary = fmt.Sprintf("; all %d shards within %.2f s (%s, %s)", len(a.Times), delay.Seconds(), a.Cause, subscriber)
+			}
+		}
+	}
+	return summary
 }
 
 func validateCommitLatency(m *model, verdict *Verdict) {

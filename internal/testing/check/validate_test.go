@@ -110,6 +110,7 @@ func newSample() *sample {
 	s.Hold, s.Diffs = &Hold{}, append(s.Diffs, &heldDiff)
 	s.Faults = []Fault{{Kind: "kill", Start: 250 * millisecond, End: 400 * millisecond, RecoveredAt: time.Second}}
 	s.Pauses = []Pause{{"kill", 400 * millisecond, 10 * time.Second}}
+	s.Arrivals = []*Arrivals{{Protocol: "HTTP", Cause: "kill", HealedAt: 400 * millisecond, Expected: make([]Position, 2), Times: []time.Duration{time.Second, 2400 * millisecond}}}
 	s.Stall = Stall{0, 50 * millisecond, 200 * millisecond, []StalledSubscriber{{"node1", "slow_subscriber"}}}
 	return s
 }
@@ -243,6 +244,8 @@ var invalidHistories = map[string]map[string]func(*sample){
 	"convergence": {
 		"late":  func(s *sample) { s.Doorbells[3].At, s.Doorbells[4].At = 2401*millisecond, 2401*millisecond },
 		"never": func(s *sample) { s.Doorbells = s.Doorbells[:3] },
+		"late in a shard that the run does not write":  func(s *sample) { s.Arrivals[0].Times[1] += millisecond },
+		"never in a shard that the run does not write": func(s *sample) { s.Arrivals[0].Times[1] = 0 },
 		"silent writer": func(s *sample) {
 			s.Doorbells, s.RootReads[0] = s.Doorbells[:4], RootRead{0, s.roots[4], time.Second, time.Second}
 		},

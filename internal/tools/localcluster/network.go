@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -17,15 +18,20 @@ type link struct{ from, to int }
 
 // faults is an immutable set of network faults.
 type faults struct {
-	blocked  map[link]bool
-	isolated map[int]bool
-	delays   map[int]time.Duration
+	blocked      map[link]bool
+	isolated     map[int]bool
+	delays       map[int]time.Duration
+	lossPercents map[int]int
 	// replaced is closed when a newer set takes effect.
 	replaced chan struct{}
 }
 
 func (f *faults) isBlocked(l link) bool {
 	return l.from != l.to && (f.blocked[l] || f.isolated[l.from] || f.isolated[l.to])
+}
+
+func (f *faults) drawLoss(l link) bool {
+	return l.from != l.to && rand.IntN(100) < max(f.lossPercents[l.from], f.lossPercents[l.to])
 }
 
 // Network injects faults into the gRPC traffic of a cluster; HTTP traffic is not affected. A blocked
@@ -43,7 +49,7 @@ type Network struct {
 func newNetwork() *Network {
 	n := &Network{}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.current.Store(&faults{blocked: map[link]bool{}, isolated: map[int]bool{}, delays: map[int]time.Duration{}, replaced: make(chan struct{})})
+	n.current.Store(&faults{blocked: map[link]bool{}, isolated: map[int]bool{}, delays: map[int]time.Duration{}, lossPercents: map[int]int{}, replaced: make(chan struct{})})
 	return n
 }
 
@@ -56,7 +62,7 @@ func (n *Network) updateFaults(change func(*faults)) {
 	n.updateMutex.Lock()
 	defer n.updateMutex.Unlock()
 	previous := n.current.Load()
-	next := &faults{maps.Clone(previous.blocked), maps.Clone(previous.isolated), maps.Clone(previous.delays), make(chan struct{})}
+	next := &faults{maps.Clone(previous.blocked), maps.Clone(previous.isolated), maps.Clone(previous.delays), maps.Clone(previous.lossPercents), make(chan struct{})}
 	change(next)
 	n.current.Store(next)
 	close(previous.replaced)
@@ -90,12 +96,19 @@ func (n *Network) SetDelay(index int, delay time.Duration) {
 	n.updateFaults(func(f *faults) { f.delays[index] = delay })
 }
 
-// Heal ends every partition, isolation and delay.
+// SetLoss imitates the loss of lossPercent of the packets to and from the node, as a program sees it through TCP: the
+// connection stalls until a retransmission succeeds. Cluster.LosePackets drops real packets, and needs root.
+func (n *Network) SetLoss(index, lossPercent int) {
+	n.updateFaults(func(f *faults) { f.lossPercents[index] = lossPercent })
+}
+
+// Heal ends every partition, isolation, delay and loss.
 func (n *Network) Heal() {
 	n.updateFaults(func(f *faults) {
 		clear(f.blocked)
 		clear(f.isolated)
 		clear(f.delays)
+		clear(f.lossPercents)
 	})
 }
 

@@ -15,6 +15,8 @@ const (
 	minChunkBytes   = 2 << 10
 	maxQueuedChunks = 128
 	reopenInterval  = 5 * time.Millisecond
+	// retransmissionDelay is the minimum retransmission timeout of Linux.
+	retransmissionDelay = 200 * time.Millisecond
 )
 
 // chunk is the result of one read.
@@ -99,6 +101,8 @@ func (n *Network) forwardBytes(ctx context.Context, l link, source, destination 
 	n.workers.Go(func() { n.readChunks(ctx, l, source, chunks) })
 	for next := range chunks {
 		wait.Sleep(ctx, time.Until(next.dueTime))
+		for n.current.Load().drawLoss(l) && wait.Sleep(ctx, retransmissionDelay) {
+		}
 		if !n.waitUntilOpen(ctx, l) {
 			return
 		}

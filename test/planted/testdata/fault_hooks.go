@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/test/planted/entrylog"
 )
 
 // diskHangDuration is how long writes still succeed, and syncs no longer, before the power is gone.
@@ -31,7 +33,8 @@ const stallPollInterval = 5 * time.Millisecond
 // or unblocks its syncs according to the boolean in DATA_DIR.sync-stalled. DATA_DIR.disk-space may then say
 // "reserve", which reports a full disk, or "none", which also fails every write that needs space. DATA_DIR.files may
 // say "stalled", which blocks every read; "exhausted", which fails every open for lack of descriptors; "flushes", which
-// blocks the syncs of the shards' files; or "statfs", which blocks the query for free space.
+// blocks the syncs of the shards' files; "statfs", which blocks the query for free space; or "failed-sync" or
+// "failed-flush", with which the next sync of any file or of a shard's file fails and creates DATA_DIR.sync-failed.
 func init() {
 	if slices.Equal(os.Args[1:], []string{"has-fault-hooks"}) {
 		os.Exit(0)
@@ -45,6 +48,12 @@ func init() {
 	}
 	disk := &volatileDisk{FS: vfs.Default, directory: os.Args[index+1], files: map[uint64]*dirtyFile{}}
 	vfs.Default = disk
+	if os.Getenv("FAULT_HOOKS_UNDO_ENTRIES") != "" {
+		var err error
+		mustSucceed(os.MkdirAll(filepath.Dir(disk.directory), 0o700))
+		disk.entries, err = entrylog.New(disk.directory + ".trash")
+		mustSucceed(err)
+	}
 	loadClockOffset := func() {
 		text, _ := os.ReadFile(disk.directory + ".clock-offset")
 		seconds, _ := strconv.ParseInt(string(text), 10, 64)
@@ -82,20 +91,22 @@ type dirtyFile struct {
 	records    []undoRecord
 }
 
-// volatileDisk remembers how to undo each unsynced write under directory. Directory operations are
-// not undone.
+// volatileDisk remembers how to undo each unsynced write under directory.
 type volatileDisk struct {
 	vfs.FS
 	directory           string
 	isHanging           atomic.Bool
 	isStalled           atomic.Bool
 	isFull, isExhausted atomic.Bool
+	hasSyncFailed       atomic.Bool
 	// fileFault holds the contents of DATA_DIR.files.
 	fileFault atomic.Value
 
 	mutex    sync.Mutex // Guards the fields below. It is never released after the power loss.
 	files    map[uint64]*dirtyFile
 	sequence uint64
+	// entries is nil unless creations, renames and removals are undone too.
+	entries *entrylog.Log
 }
 
 func mustSucceed(err error) {
@@ -104,29 +115,38 @@ func mustSucceed(err error) {
 	}
 }
 
-// cutPower undoes all unsynced writes of most files, and a random suffix of them in the others.
+// undoWrites undoes all unsynced writes, or sometimes a random suffix of them, and returns their number.
+func (file *dirtyFile) undoWrites() int {
+	records := file.records
+	if rand.IntN(3) == 0 {
+		records = records[rand.IntN(len(records)):]
+	}
+	for index, record := range slices.Backward(records) {
+		keptBytes := 0
+		if index == 0 && rand.IntN(3) == 0 { // A torn write.
+			keptBytes = rand.IntN(len(record.data) + 1)
+		}
+		_, err := syscall.Pwrite(file.descriptor, record.data[keptBytes:], record.offset+int64(keptBytes))
+		mustSucceed(err)
+		mustSucceed(syscall.Ftruncate(file.descriptor, record.size))
+	}
+	return len(records)
+}
+
+// cutPower undoes unsynced writes, and all or a random half of the unsynced changes of directories.
 func (d *volatileDisk) cutPower() {
 	d.isHanging.Store(true)
 	time.Sleep(diskHangDuration)
 	d.mutex.Lock()
-	lostCount := 0
+	lostCount, entryCount := 0, 0
 	for _, file := range d.files {
-		records := file.records
-		if rand.IntN(3) == 0 {
-			records = records[rand.IntN(len(records)):]
-		}
-		for index, record := range slices.Backward(records) {
-			keptBytes := 0
-			if index == 0 && rand.IntN(3) == 0 { // A torn write.
-				keptBytes = rand.IntN(len(record.data) + 1)
-			}
-			_, err := syscall.Pwrite(file.descriptor, record.data[keptBytes:], record.offset+int64(keptBytes))
-			mustSucceed(err)
-			mustSucceed(syscall.Ftruncate(file.descriptor, record.size))
-			lostCount++
-		}
+		lostCount += file.undoWrites()
 	}
-	mustSucceed(os.WriteFile(d.directory+".tmp", fmt.Appendf(nil, "%d writes", lostCount), 0o600))
+	if d.entries != nil {
+		losesAll := rand.IntN(2) == 0
+		entryCount = d.entries.Undo(func() bool { return losesAll || rand.IntN(2) == 0 })
+	}
+	mustSucceed(os.WriteFile(d.directory+".tmp", fmt.Appendf(nil, "%d writes and %d changes of directories", lostCount, entryCount), 0o600))
 	mustSucceed(os.Rename(d.directory+".tmp", d.directory+".power-lost"))
 }
 
@@ -173,20 +193,56 @@ func (d *volatileDisk) openFile(name string, open func() (vfs.File, error)) (vfs
 		return nil, syscall.EMFILE
 	}
 	file, err := open()
-	if err != nil || !strings.HasPrefix(name, d.directory+"/") {
+	if err != nil || !strings.HasPrefix(name+"/", d.directory+"/") {
 		return file, err
 	}
 	var info syscall.Stat_t
 	mustSucceed(syscall.Fstat(int(file.Fd()), &info))
-	return &volatileFile{file, d, info.Ino, strings.HasPrefix(name, d.directory+"/shards/")}, nil
+	return &volatileFile{file, d, info.Ino, name, strings.HasPrefix(name, d.directory+"/shards/")}, nil
 }
 
+// changeEntry calls recorded if a power loss may undo a change of path, and otherwise direct.
+func (d *volatileDisk) changeEntry(path string, direct, recorded func() error) error {
+	if d.entries == nil || !strings.HasPrefix(path, d.directory+"/") {
+		return direct()
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return recorded()
+}
+
+func (d *volatileDisk) createFile(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	return d.openFile(name, func() (file vfs.File, _ error) {
+		create := func() (err error) { file, err = open(); return err }
+		err := d.changeEntry(name, create, func() error { return d.entries.Create(name, create) })
+		return file, err
+	})
+}
+
+// Create removes an existing file first, as vfs.Default does.
 func (d *volatileDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.openFile(name, func() (vfs.File, error) { return d.FS.Create(name, category) })
+	_ = d.Remove(name)
+	return d.createFile(name, func() (vfs.File, error) { return d.FS.Create(name, category) })
+}
+
+func (d *volatileDisk) Rename(oldName, newName string) error {
+	return d.changeEntry(newName, func() error { return d.FS.Rename(oldName, newName) }, func() error { return d.entries.Rename(oldName, newName) })
+}
+
+func (d *volatileDisk) Remove(name string) error {
+	return d.changeEntry(name, func() error { return d.FS.Remove(name) }, func() error { return d.entries.Remove(name) })
+}
+
+func (d *volatileDisk) RemoveAll(name string) error {
+	return d.changeEntry(name, func() error { return d.FS.RemoveAll(name) }, func() error { return d.entries.RemoveAll(name) })
+}
+
+func (d *volatileDisk) MkdirAll(name string, mode os.FileMode) error {
+	return d.changeEntry(name, func() error { return d.FS.MkdirAll(name, mode) }, func() error { return d.entries.MkdirAll(name, mode) })
 }
 
 func (d *volatileDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.openFile(name, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
+	return d.createFile(name, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (d *volatileDisk) OpenDir(name string) (vfs.File, error) {
@@ -206,6 +262,7 @@ type volatileFile struct {
 	vfs.File
 	disk        *volatileDisk
 	inode       uint64
+	name        string
 	isShardFile bool
 }
 
@@ -250,11 +307,28 @@ func (f *volatileFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
+// failSync drops the file's unsynced writes, as Linux may after an error of the device.
+func (f *volatileFile) failSync() error {
+	d := f.disk
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if file := d.files[f.inode]; file != nil {
+		file.undoWrites()
+		delete(d.files, f.inode)
+		mustSucceed(syscall.Close(file.descriptor))
+	}
+	mustSucceed(os.WriteFile(d.directory+".sync-failed", []byte(strings.TrimPrefix(f.name, d.directory)), 0o600))
+	return syscall.EIO
+}
+
 // runSync makes the writes that precede it durable.
 func (f *volatileFile) runSync(sync func() error) error {
 	d := f.disk
 	d.mutex.Lock()
-	sequence := d.sequence
+	sequence, entrySequence := d.sequence, uint64(0)
+	if d.entries != nil {
+		entrySequence = d.entries.GetSequence()
+	}
 	d.mutex.Unlock()
 	for d.isStalled.Load() {
 		time.Sleep(stallPollInterval)
@@ -262,12 +336,21 @@ func (f *volatileFile) runSync(sync func() error) error {
 	if f.isShardFile {
 		d.waitDuringFault("flushes")
 	}
+	fault := d.fileFault.Load()
+	if (fault == "failed-sync" || fault == "failed-flush" && f.isShardFile) && !d.hasSyncFailed.Swap(true) {
+		return f.failSync()
+	}
 	if err := sync(); err != nil {
 		return err
 	}
 	d.awaitPower()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.entries != nil {
+		for _, path := range d.entries.CompleteSync(f.inode, entrySequence) {
+			go os.RemoveAll(path)
+		}
+	}
 	if file := d.files[f.inode]; file != nil {
 		file.records = slices.DeleteFunc(file.records, func(record undoRecord) bool { return record.sequence <= sequence })
 		if len(file.records) == 0 {
