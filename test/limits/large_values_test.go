@@ -77,7 +77,10 @@ func TestScanHoldsFewLargeValuesAndReturnsThoseOfItsRoots(t *testing.T) {
 			}
 			require.True(t, bytes.Equal(expected, record.Value), "the value of %s has %d bytes", key, len(record.Value))
 			if len(actualKeys) == 0 || len(actualKeys) == len(expectedKeys)-1 {
-				require.Less(t, readOwnLiveHeapBytes()-initialBytes, 48<<20)
+				// A collection counts the pages that arrive while it runs, even those that the scan discards at once.
+				require.EventuallyWithT(t, func(collect *assert.CollectT) {
+					assert.Less(collect, readOwnLiveHeapBytes()-initialBytes, 24<<20)
+				}, waitTimeout, 10*time.Millisecond)
 			}
 			if len(actualKeys) == 0 && reusesBytes {
 				for _, overwritten := range expectedKeys {
