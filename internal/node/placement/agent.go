@@ -37,6 +37,7 @@ type Agent struct {
 	config    Config
 	directory directory
 	processID uint64
+	startedAt time.Time
 	// pool carries the calls to the metadata leader. It is private because silent connections are reset.
 	pool      *rpc.Pool
 	ctx       context.Context
@@ -86,7 +87,7 @@ type Agent struct {
 func NewAgent(config Config) (*Agent, error) {
 	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithChainUnaryInterceptor(ReportUnknownOutcome))
 	a := &Agent{
-		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(), leaderCalls: leaderCalls{started: make(chan struct{}, 1)},
+		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(), startedAt: time.Now(), leaderCalls: leaderCalls{started: make(chan struct{}, 1)},
 		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{}, membershipDamaged: make(chan struct{}, 1),
 	}
 	if err := a.directory.create(); err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
 // A restored disk may lack a revocation that its node had confirmed, so that node is no part of a tokenLease's majority until it
@@ -36,4 +37,25 @@ func (a *Agent) removeOldDiskFile() {
 	if a.tokenLease.hasOldDiskFile && a.tokenLease.isVerified() && a.getState().Tokens.GetVersion() <= a.savedTokensVersion.Load() {
 		a.tokenLease.hasOldDiskFile = a.directory.removeFile(oldDiskFileName) != nil // The next round tries again.
 	}
+}
+
+// ListPossibleHosts implements multiraft.Config.ListPossibleHosts. A restored disk has an old shard map, so that counts only
+// once it has been confirmed. Nothing can confirm the metadata group's own placement, which may have moved to any active node.
+func (a *Agent) ListPossibleHosts(group multiraft.GroupID) []multiraft.NodeID {
+	isConfirmed, isSynced := a.confirmation.getTime().After(a.startedAt), a.tokenLease.syncedAt.Load() != nil
+	state := a.getState()
+	if group == multiraft.MetadataGroup {
+		nodeIDs := listHosts(state.Metadata)
+		for _, record := range state.Nodes {
+			if record.State == nodeActive {
+				nodeIDs = append(nodeIDs, record.Node.Id)
+			}
+		}
+		return nodeIDs
+	}
+	// The release with format version 1 passes no confirmation on.
+	if int(group) < len(state.Shards) && (isConfirmed || isSynced && getFormatVersion(state) == wire.FormatVersion1) {
+		return listHosts(state.Shards[group])
+	}
+	return nil
 }

@@ -1,14 +1,17 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func TestRestoredDiskDoesNotCompleteAMajorityThatMissedARevocation(t *testing.T) {
@@ -56,4 +59,88 @@ func TestRestoredDiskDoesNotCompleteAMajorityThatMissedARevocation(t *testing.T)
 		restored.start().waitUntilRunning()
 		require.True(t, restored.agent.tokenLease.hasCurrentDisk.Load())
 	})
+}
+
+func startSoleReplicaCluster(t *testing.T, nodeCount int) *testCluster {
+	c := newTestCluster(t)
+	for range nodeCount {
+		node := c.newNode()
+		node.seeds = node.seeds[:1]
+		node.start()
+	}
+	config := &rootdiffv1.ClusterConfig{ShardCount: 4, ReplicaCount: 1}
+	_, err := c.nodes[0].getAdmin().Init(c.newContext(testTimeout), &rootdiffv1.InitRequest{Config: config, NodeCount: uint32(nodeCount)})
+	require.NoError(t, err)
+	c.waitUntilSettled()
+	return c
+}
+
+// checkRestoredNodeLeadsNothing drains restored, and starts it from image while all other nodes are down.
+func (c *testCluster) checkRestoredNodeLeadsNothing(restored *testNode, image *vfs.MemFS) error {
+	require.NoError(c.t, image.RemoveAll("/marker/sync"))
+	_, err := restored.getAdmin().Drain(c.newContext(testTimeout), &rootdiffv1.DrainRequest{NodeId: restored.getID()})
+	require.NoError(c.t, err)
+	c.waitUntilSettled()
+	require.Empty(c.t, restored.host.Load().ListGroups())
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	restored.fs = image
+	restored.start().waitUntilRunning()
+	time.Sleep(10 * time.Second)
+	groups := restored.host.Load().ListGroups()
+	require.NotEmpty(c.t, groups)
+	for _, group := range groups {
+		if group.GetStatus().IsLeader {
+			return fmt.Errorf("the restored node leads %s, which has moved to another node", nameGroup(group.GetID()))
+		}
+	}
+	for _, node := range c.nodes {
+		if node != restored {
+			node.start().waitUntilRunning()
+		}
+	}
+	c.waitUntilSettled()
+	return nil
+}
+
+func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMoved(t *testing.T) {
+	for _, nodeCount := range []int{2, 4} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startSoleReplicaCluster(t, nodeCount)
+				restored := c.getMetadataLeader()
+				require.NoError(t, c.checkRestoredNodeLeadsNothing(restored, restored.copyDisk()))
+			})
+		})
+	}
+}
+
+// The image equals the current disk of a cluster that still has one node.
+func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMovedToALaterNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startSoleReplicaCluster(t, 1)
+		image := c.nodes[0].copyDisk()
+		c.addNode().waitUntilRunning()
+		c.waitUntilSettled()
+		knownbug.ExpectFailure(t, "K2", c.checkRestoredNodeLeadsNothing(c.nodes[0], image))
+	})
+}
+
+func TestSoleReplicasRecoverAfterAllNodesHaveRebooted(t *testing.T) {
+	for nodeCount := 1; nodeCount <= 4; nodeCount++ {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startSoleReplicaCluster(t, nodeCount)
+				for _, node := range c.nodes {
+					node.stop()
+					require.NoError(t, node.fs.RemoveAll("/marker/sync"))
+				}
+				for _, node := range c.nodes {
+					node.start().waitUntilRunning()
+				}
+				c.waitUntilSettled()
+			})
+		})
+	}
 }

@@ -57,6 +57,9 @@ type Config struct {
 	// 1 s without ConfirmDisk. That forks a group that has grown since, so set it only
 	// in a cluster with one replica per shard. See journal/library-review.md.
 	TrustSoleVoter bool
+	// ListPossibleHosts returns the nodes that may have a replica of a group, or none while that is unknown. It must not
+	// block. Unless it is nil, TrustSoleVoter applies only to a listed node, once the others have answered.
+	ListPossibleHosts func(GroupID) []NodeID
 }
 
 // timestamp is a host's wall time at its start plus the monotonic time since, in nanoseconds.

@@ -32,6 +32,7 @@ const (
 	kindNumberedPoll
 	kindNumberedHeartbeatReply
 	kindRecoveryNotice
+	kindNumberedPollReply
 )
 
 // message is one peer message about one group.
@@ -257,6 +258,10 @@ func (m *pollReply) appendTo(buffer []byte) []byte {
 	return appendConfigurations(appendConfiguration(buffer, m.configuration), m.pendingConfigurations)
 }
 
+func readPollReply(d *wire.Decoder) pollReply {
+	return pollReply{d.ReadUvarint(), readBool(d), d.ReadUvarint(), readEntryID(d), readConfiguration(d), readConfigurations(d)}
+}
+
 func (m *createRequest) appendTo(buffer []byte) []byte {
 	return appendConfiguration(buffer, m.configuration)
 }
@@ -299,7 +304,9 @@ func readMessage(d *wire.Decoder) message {
 	case kindRecoveryNotice:
 		m.body = new(readRecoveryNotice(d))
 	case kindPollReply:
-		m.body = &pollReply{d.ReadUvarint(), readBool(d), d.ReadUvarint(), readEntryID(d), readConfiguration(d), readConfigurations(d)}
+		m.body = new(readPollReply(d))
+	case kindNumberedPollReply:
+		m.body = &numberedPollReply{readPollReply(d), readRecoveryNumbers(d)}
 	case kindCreate:
 		m.body = &createRequest{readConfiguration(d)}
 	case kindCreateReply:

@@ -35,6 +35,7 @@ func newSampleMessages() (messages []message) {
 		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest},
 		&numberedPoll{poll{9}, 8}, &numberedHeartbeatReply{heartbeatReply{1, 2, 3, flagDamaged, 5, digest}, 8}, &recoveryNotice{2, 8},
 		absent{}, &poll{9}, &pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}},
+		&numberedPollReply{pollReply{1, true, 2, entryID{3, 4}, sample, nil}, recoveryNumbers{8, []recoveryNotice{{3, 9}}}},
 		&createRequest{sample}, &createReply{9}, &logReset{snapshotTrailer{entryID{1, 2}, sample}},
 	} {
 		messages = append(messages, message{MetadataGroup, 1, 2, body})

@@ -64,7 +64,11 @@ func readBool(decoder *wire.Decoder) bool { return decoder.ReadUvarint() != 0 }
 func (r *replicaRecord) encode() []byte {
 	buffer := wire.AppendUvarints(nil, recordVersion, uint64(r.id), encodeBool(r.isRemoved), encodeBool(r.isDiverged),
 		encodeBool(r.hasBegunRestore), uint64(r.proof), r.requiredEntry.term, r.requiredEntry.index)
-	return r.appendRecoveryNumbers(appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations))
+	buffer = appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations)
+	if r.ownRecoveryNumber == 0 && len(r.peerRecoveries) == 0 {
+		return buffer
+	}
+	return r.appendRecoveryNumbers(buffer)
 }
 
 func (r nodeRecord) encode() []byte {
@@ -94,7 +98,9 @@ func decodeReplicaRecord(data []byte) (replicaRecord, error) {
 		requiredEntry:         readEntryID(decoder),
 		configuration:         readConfiguration(decoder),
 		pendingConfigurations: readConfigurations(decoder),
-		recoveryNumbers:       readRecoveryNumbers(decoder),
+	}
+	if decoder.Len() > 0 {
+		record.recoveryNumbers = readRecoveryNumbers(decoder)
 	}
 	return record, decoder.Err()
 }

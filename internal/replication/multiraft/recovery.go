@@ -36,6 +36,8 @@ type recovery struct {
 	highestTerm uint64
 	// answers holds the replies of the polled replicas themselves.
 	answers map[ReplicaID]*pollReply
+	// repliedNodes also has the nodes that have replied without the polled replica.
+	repliedNodes map[NodeID]bool
 }
 
 // markUnproven is step 1. The marker may be written again only after it.
@@ -76,7 +78,9 @@ func (r *replica) startPolling() {
 }
 
 func (r *replica) resetAnswers() {
-	r.recovery = &recovery{nonce: r.worker.random.Uint64() | 1, startTick: r.worker.tickCount, answers: map[ReplicaID]*pollReply{}}
+	r.recovery = &recovery{
+		nonce: r.worker.random.Uint64() | 1, startTick: r.worker.tickCount, answers: map[ReplicaID]*pollReply{}, repliedNodes: map[NodeID]bool{},
+	}
 }
 
 // listMissingAnswers returns the replicas that must still answer: the voters of the
@@ -100,10 +104,11 @@ func (r *replica) listMissingAnswers() []ReplicaID {
 // pollPeers asks every node that may know a newer configuration.
 func (r *replica) pollPeers(nonce uint64) {
 	targets := r.configuration.listMembers()
+	nodes := r.getDesiredNodes()
 	if r.recovery != nil {
-		targets = append(targets, r.listMissingAnswers()...)
+		targets, nodes = append(targets, r.listMissingAnswers()...), slices.Concat(nodes, r.listPossibleHosts())
 	}
-	for _, node := range r.getDesiredNodes() {
+	for _, node := range nodes {
 		if r.configuration.findReplica(node) == 0 {
 			targets = append(targets, ReplicaID(node))
 		}
@@ -154,7 +159,7 @@ func (r *replica) handlePoll(from ReplicaID, m *poll) {
 		nonce: m.nonce, isAddressee: true, term: r.term, lastEntry: r.lastEntry,
 		configuration: r.configuration, pendingConfigurations: slices.Clone(r.pendingConfigurations),
 	}
-	r.runWhenDurable(func() { r.send(from, reply) })
+	r.runWhenDurable(func() { r.sendPollReply(from, reply) })
 }
 
 func (r *replica) handlePollReply(from ReplicaID, reply *pollReply) {
@@ -169,6 +174,7 @@ func (r *replica) handlePollReply(from ReplicaID, reply *pollReply) {
 		return
 	}
 	r.recovery.highestTerm = max(r.recovery.highestTerm, reply.term)
+	r.recovery.repliedNodes[from.GetNodeID()] = true
 	if reply.isAddressee {
 		r.recovery.answers[from] = reply
 	}
@@ -180,10 +186,31 @@ func (r *replica) handlePollReply(from ReplicaID, reply *pollReply) {
 }
 
 func (r *replica) finishPollingIfAnswered() {
-	canTrustItself := r.worker.host.config.TrustSoleVoter && r.worker.tickCount-r.recovery.startTick > soleVoterDelayTicks
-	if len(r.listMissingAnswers()) == 0 && (!r.isSoleVoter() || canTrustItself) {
+	if len(r.listMissingAnswers()) == 0 && (!r.isSoleVoter() || r.canTrustItself()) {
 		r.finishPolling()
 	}
+}
+
+// listPossibleHosts returns nil unless the replica may come to trust itself.
+func (r *replica) listPossibleHosts() []NodeID {
+	config := &r.worker.host.config
+	switch {
+	case !config.TrustSoleVoter || !r.isSoleVoter():
+		return nil
+	case config.ListPossibleHosts == nil:
+		return []NodeID{config.NodeID}
+	}
+	return config.ListPossibleHosts(r.slot.id)
+}
+
+// canTrustItself is false while the group may have moved to another node since the disk was copied. Before format
+// version 3, a node does not answer for a group that it has never hosted, so no answer is required.
+func (r *replica) canTrustItself() bool {
+	ownNode, nodes := r.id.GetNodeID(), r.listPossibleHosts()
+	isAwaited := func(node NodeID) bool {
+		return node != ownNode && !r.recovery.repliedNodes[node] && r.hasFormatVersion3()
+	}
+	return r.worker.tickCount-r.recovery.startTick > soleVoterDelayTicks && slices.Contains(nodes, ownNode) && !slices.ContainsFunc(nodes, isAwaited)
 }
 
 func (r *replica) isSoleVoter() bool { return slices.Equal(r.configuration.voters, []ReplicaID{r.id}) }

@@ -13,7 +13,7 @@ import (
 // other voter before it acknowledges anything. From format version 3 on, that leaves a trace outside the node:
 //
 //  1. Each recovery has a higher number than the replica's last. Its polls carry it, and the peers log it before they answer.
-//  2. A leader passes the numbers on to its learners.
+//  2. A leader passes the numbers on to its learners, and each answer to a recovery has them, since an old disk lacks some.
 //  3. Votes, acknowledgements and heartbeat replies carry the sender's number. A peer that knows a higher one drops them, and says so.
 //  4. The sender then starts a recovery.
 //
@@ -23,6 +23,12 @@ import (
 type numberedPoll struct {
 	poll
 	number uint64
+}
+
+// numberedPollReply is a replica's answer to a recovery. It is one message, so that the answer cannot arrive without the numbers.
+type numberedPollReply struct {
+	pollReply
+	recoveryNumbers
 }
 
 // numberedHeartbeatReply is the heartbeatReply of a replica whose number is not 0.
@@ -38,11 +44,16 @@ type recoveryNotice struct {
 }
 
 func (*numberedPoll) getKind() messageKind           { return kindNumberedPoll }
+func (*numberedPollReply) getKind() messageKind      { return kindNumberedPollReply }
 func (*numberedHeartbeatReply) getKind() messageKind { return kindNumberedHeartbeatReply }
 func (*recoveryNotice) getKind() messageKind         { return kindRecoveryNotice }
 
 func (m *numberedPoll) appendTo(buffer []byte) []byte {
 	return wire.AppendUvarints(buffer, m.nonce, m.number)
+}
+
+func (m *numberedPollReply) appendTo(buffer []byte) []byte {
+	return m.appendRecoveryNumbers(m.pollReply.appendTo(buffer))
 }
 
 func (m *numberedHeartbeatReply) appendTo(buffer []byte) []byte {
@@ -57,16 +68,13 @@ func readRecoveryNotice(decoder *wire.Decoder) recoveryNotice {
 	return recoveryNotice{ReplicaID(decoder.ReadUvarint()), decoder.ReadUvarint()}
 }
 
-// recoveryNumbers is the end of a replicaRecord. It is absent before the first recovery.
+// recoveryNumbers is the end of a replicaRecord, from which it is absent before the first recovery.
 type recoveryNumbers struct {
 	ownRecoveryNumber uint64
 	peerRecoveries    []recoveryNotice
 }
 
 func (n *recoveryNumbers) appendRecoveryNumbers(buffer []byte) []byte {
-	if n.ownRecoveryNumber == 0 && len(n.peerRecoveries) == 0 {
-		return buffer
-	}
 	buffer = wire.AppendUvarints(buffer, n.ownRecoveryNumber, uint64(len(n.peerRecoveries)))
 	for index := range n.peerRecoveries {
 		buffer = n.peerRecoveries[index].appendTo(buffer)
@@ -75,11 +83,9 @@ func (n *recoveryNumbers) appendRecoveryNumbers(buffer []byte) []byte {
 }
 
 func readRecoveryNumbers(decoder *wire.Decoder) (numbers recoveryNumbers) {
-	if decoder.Len() > 0 {
-		numbers.ownRecoveryNumber = decoder.ReadUvarint()
-		for range readCount(decoder) {
-			numbers.peerRecoveries = append(numbers.peerRecoveries, readRecoveryNotice(decoder))
-		}
+	numbers.ownRecoveryNumber = decoder.ReadUvarint()
+	for range readCount(decoder) {
+		numbers.peerRecoveries = append(numbers.peerRecoveries, readRecoveryNotice(decoder))
 	}
 	return numbers
 }
@@ -107,6 +113,15 @@ func (r *replica) sendPoll(to ReplicaID, nonce uint64) {
 	}
 }
 
+// sendPollReply does not require a numberedPoll, because an old disk may have an old format version.
+func (r *replica) sendPollReply(to ReplicaID, reply *pollReply) {
+	if reply.nonce != 0 && r.hasFormatVersion3() {
+		r.send(to, &numberedPollReply{*reply, r.recoveryNumbers})
+	} else {
+		r.send(to, reply)
+	}
+}
+
 func (r *replica) sendHeartbeatReply(to ReplicaID, reply *heartbeatReply) {
 	if r.ownRecoveryNumber != 0 && r.hasFormatVersion3() {
 		r.send(to, &numberedHeartbeatReply{*reply, r.ownRecoveryNumber})
@@ -122,8 +137,15 @@ func (r *replica) handleNumberedPoll(from ReplicaID, m *numberedPoll) {
 	}
 }
 
+func (r *replica) handleNumberedPollReply(from ReplicaID, m *numberedPollReply) {
+	for _, notice := range append(m.peerRecoveries, recoveryNotice{from, m.ownRecoveryNumber}) {
+		r.recordPeerRecovery(notice)
+	}
+	r.handlePollReply(from, &m.pollReply)
+}
+
 func (r *replica) recordPeerRecovery(notice recoveryNotice) {
-	if notice.number <= r.getPeerRecoveryNumber(notice.id) {
+	if notice.id == r.id || notice.number <= r.getPeerRecoveryNumber(notice.id) {
 		return
 	}
 	r.peerRecoveries = append(slices.DeleteFunc(r.peerRecoveries, func(known recoveryNotice) bool { return known.id == notice.id }), notice)

@@ -64,6 +64,16 @@ func TestLeftoverMarkerDoesNotProveARestoredDiskToALaterMember(t *testing.T) {
 	require.NoError(t, s.checkRestoredDiskElectsNoLeader(4, restore))
 }
 
+func TestLeftoverMarkerDoesNotProveARestoredDiskToARestoredPeer(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	peerDisk := s.copyDisk(3)
+	restore := s.runWithoutMarker()
+	s.replaceDisk(3, peerDisk)
+	s.reboot(3)
+	s.verifyConvergence()
+	require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, restore))
+}
+
 func TestLeftoverMarkerDoesNotProveARestoredDiskInFormatVersion2(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	s.formatVersion = wire.FormatVersion2
@@ -108,8 +118,15 @@ func TestRecoveryContinuesAfterTheWallClockIsSetBack(t *testing.T) {
 	require.Greater(t, s.findReplica(2, 0).ownRecoveryNumber, uint64(3<<50))
 }
 
-// Node 2 alternates between two marker directories, and returns from copies of its disk.
-func TestSimulationWithLeftoverMarkers(t *testing.T) {
+func TestSimulationWithLeftoverMarkers(t *testing.T) { simulateLeftoverMarkers(t, false) }
+
+func TestSimulationWithLeftoverMarkersAndRestoredPeers(t *testing.T) {
+	simulateLeftoverMarkers(t, true)
+}
+
+// Node 2 alternates between two marker directories, and returns from copies of its disk. With restoresPeers, the
+// node that will lag first recovers from its initial disk.
+func simulateLeftoverMarkers(t *testing.T, restoresPeers bool) {
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -118,8 +135,17 @@ func TestSimulationWithLeftoverMarkers(t *testing.T) {
 			s.lossRate = 0.02
 			stopLoad := s.startLoad(40 * time.Millisecond)
 			node, markers, disks := s.getNode(2), []*vfs.MemFS{s.getNode(2).markerFS, vfs.NewMem()}, []simulatedDisk{s.copyDisk(2)}
+			peerDisks := map[NodeID]simulatedDisk{}
+			if restoresPeers {
+				peerDisks[1], peerDisks[3] = s.copyDisk(1), s.copyDisk(3)
+			}
 			for range 8 {
 				lagging := NodeID(1 + 2*s.random.IntN(2))
+				if restoresPeers {
+					s.replaceDisk(lagging, peerDisks[lagging])
+					s.reboot(lagging)
+					s.waitUntilHealthy()
+				}
 				s.kill(lagging)
 				s.runFor(s.drawDuration(2 * time.Second))
 				s.kill(2)

@@ -185,6 +185,8 @@ func (r *replica) handleMessage(m message) {
 		r.handleRecoveryNotice(body)
 	case *pollReply:
 		r.handlePollReply(m.from, body)
+	case *numberedPollReply:
+		r.handleNumberedPollReply(m.from, body)
 	case *createReply:
 		r.handleCreateReply(m.from, body)
 	case *logReset:

@@ -73,6 +73,8 @@ type simulator struct {
 	isBusy bool
 
 	formatVersion uint32
+	// listPossibleHosts, if set, also has every sole voter trusted.
+	listPossibleHosts func(GroupID) []NodeID
 	// wrapMachines, if set, decorates the factory of each process that starts.
 	wrapMachines func(*simulatedNode) MachineFactory
 
@@ -202,8 +204,8 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes,
 		IsDiskLow:       func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
 		IsDiskExhausted: func() bool { return node.isDiskExhausted },
-		TrustSoleVoter:  len(s.nodes) == 1,
-		Health:          health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return s.formatVersion },
+		TrustSoleVoter:  len(s.nodes) == 1 || s.listPossibleHosts != nil, ListPossibleHosts: s.listPossibleHosts,
+		Health: health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return s.formatVersion },
 		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
 	}
 	if s.wrapMachines != nil {

@@ -178,13 +178,15 @@ func (w *worker) routeMessage(m message) {
 	}
 }
 
-// answerPoll answers for an addressee that does not exist. It returns nil if the node knows nothing of the group, as for a nil slot.
+// answerPoll answers for an addressee that does not exist. s is nil if the node has never had the group.
 func (s *groupSlot) answerPoll(nonce uint64) messageBody {
 	switch {
 	case s != nil && s.replica != nil:
 		return &pollReply{nonce: nonce, term: s.replica.term, configuration: s.replica.configuration}
 	case s != nil && s.tombstone != nil:
 		return &pollReply{nonce: nonce, term: s.tombstone.term, configuration: s.tombstone.configuration}
+	case nonce != 0:
+		return &pollReply{nonce: nonce, configuration: &configuration{}}
 	}
 	return nil
 }

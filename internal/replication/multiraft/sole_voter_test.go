@@ -123,3 +123,76 @@ func TestSoleVoterRepeatsNoTermAfterARollback(t *testing.T) {
 		require.Greater(t, s.getStatus(1).Term, lastTerm)
 	}
 }
+
+// newSoleReplicaSimulator starts group 0 on node 1. The cluster's metadata lists *hosts for it.
+func newSoleReplicaSimulator(t *testing.T, seed uint64) (s *simulator, hosts *[]NodeID) {
+	s, hosts = newSimulator(t, seed, 3), &[]NodeID{1}
+	s.listPossibleHosts = func(GroupID) []NodeID { return *hosts }
+	s.bootstrap(map[GroupID][]NodeID{0: {1}})
+	return s, hosts
+}
+
+func TestFormerSoleReplicaDoesNotForkAShardThatHasMoved(t *testing.T) {
+	for name, laterHosts := range map[string][]NodeID{"unconfirmed": nil, "moved": {2}, "moving": {2, 1}, "moving back": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			s, hosts := newSoleReplicaSimulator(t, 1)
+			image := s.copyDisk(1)
+			s.setDesiredNodes(0, 2)
+			s.verifyConvergence()
+			s.write(0, 3)
+			s.kill(2)
+			*hosts = laterHosts
+			if len(laterHosts) > 0 {
+				s.setDesiredNodes(0, laterHosts[0])
+			}
+			s.replaceDisk(1, image)
+			s.reboot(1)
+			require.False(t, s.tryWrite(0, 10*time.Second))
+			s.start(2)
+			s.verifyConvergence()
+		})
+	}
+}
+
+func TestSoleReplicaRebootsBeforeItsSuccessorHasAReplica(t *testing.T) {
+	s, hosts := newSoleReplicaSimulator(t, 1)
+	s.cutPower(1)
+	*hosts = []NodeID{2, 1}
+	s.setDesiredNodes(0, 2)
+	s.start(1)
+	s.verifyConvergence()
+}
+
+// A node that the shard has left returns from an image, while the shard's node is down and another move may be planned.
+func TestSimulationWithRestoredFormerSoleReplicas(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, hosts := newSoleReplicaSimulator(t, seed)
+			s.lossRate = 0.02
+			stopLoad := s.startLoad(40 * time.Millisecond)
+			for range 4 {
+				source := s.desired[0][0]
+				target := (source+NodeID(s.random.IntN(2)))%3 + 1
+				*hosts = []NodeID{target, source}
+				s.setDesiredNodes(0, target)
+				s.runFor(s.drawDuration(200 * time.Millisecond))
+				image := s.copyDisk(source)
+				s.waitUntilHealthy()
+				s.runFor(s.drawDuration(time.Second))
+				s.kill(target)
+				next := NodeID(1 + s.random.IntN(3))
+				*hosts = []NodeID{next, target}
+				s.setDesiredNodes(0, next)
+				s.replaceDisk(source, image)
+				s.reboot(source)
+				s.runFor(s.drawDuration(8 * time.Second))
+				s.start(target)
+				s.waitUntilHealthy()
+			}
+			stopLoad()
+			s.lossRate = 0
+			s.verifyConvergence()
+		})
+	}
+}

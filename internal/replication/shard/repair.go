@@ -239,7 +239,7 @@ func (m *Manager) newPacer() func(ctx context.Context, byteCount int) error {
 func (m *Manager) StartRepairs(config RepairConfig) (stop func()) {
 	const burstBytes = 4 << 20
 	m.repairs.config, m.repairs.limiter = config, rate.NewLimiter(rate.Limit(config.BytesPerSecond), burstBytes)
-	m.idempotency.StoresRunsTwice = config.IsSoleCopy
+	m.idempotency.StoresRunsTwice, m.idempotency.IsDiskLow = config.IsSoleCopy, config.IsDiskLow
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	permits := semaphore.NewWeighted(maxConcurrentRepairs)

@@ -32,6 +32,8 @@ type Environment struct {
 	MaxIndexBytes int64
 	// StoresRunsTwice suits a node whose shards have no other replica from which a damaged block could be fetched.
 	StoresRunsTwice bool
+	// IsDiskLow may be nil. While it returns true, Open adds no second copy, because reads would wait for that space.
+	IsDiskLow func() bool
 
 	indexBytes atomic.Int64
 }
@@ -76,6 +78,9 @@ func (t *Table) Open(environment *Environment, shardPath string) error {
 	}
 	// An imported or rewritten run has no copy yet. A damaged one may expire before any write needs it.
 	for _, existing := range t.runs {
+		if environment.IsDiskLow != nil && environment.IsDiskLow() {
+			break
+		}
 		if err := t.appendCopy(existing); err != nil && !errors.Is(err, segment.ErrCorrupt) {
 			return err
 		}

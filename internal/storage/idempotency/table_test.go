@@ -170,3 +170,18 @@ func BenchmarkHotShard(b *testing.B) {
 	b.ReportMetric(float64(environment.GetIndexBytes())/(1<<20), "index-MiB")
 	b.ReportMetric(float64(len(table.runs)), "runs")
 }
+
+func TestOpenAddsNoSecondCopyOnALowDisk(t *testing.T) {
+	environment := &Environment{FS: vfs.NewMem()}
+	table := openTable(t, environment, nil)
+	fillTable(t, table, mergeRecordCount)
+	state, source := encodeTable(table), table.runs[0]
+	table.Close()
+	for _, isDiskLow := range []bool{true, false} {
+		environment.StoresRunsTwice, environment.IsDiskLow = true, func() bool { return isDiskLow }
+		openTable(t, environment, state).Close()
+		info, err := environment.FS.Stat(table.directory.getPath(source.number))
+		require.NoError(t, err)
+		require.Equal(t, isDiskLow, info.Size() == int64(source.getFileBytes()))
+	}
+}
