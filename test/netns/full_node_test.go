@@ -41,10 +41,30 @@ func TestScenarioDrainFreesADiskWithNoFreeSpace(t *testing.T) {
 		}
 		return nil
 	})
+	verifyDrainFreesDisk(t, c, disks, full, followers[1])
+}
+
+func TestScenarioDrainFreesADiskWhoseLogWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1})
+	_, followers := c.FindRoles(0)
+	full := followers[0]
+	for range 6 {
+		c.PutKeys("parcel/", 128, 64<<10)
+	}
+	c.VerifyReplicas()
+	disks[full].fill(t, 0)
+	for range 4 {
+		c.PutKeys("parcel/", 128, 64<<10)
+	}
+	verifyDrainFreesDisk(t, c, disks, full, followers[1])
+}
+
+func verifyDrainFreesDisk(t *testing.T, c *scenarios.Cluster, disks []disk, full, healthy int) {
 	_, err := c.AddNode()
 	require.NoError(t, err)
 	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
-		_, err := c.RunCommand(followers[1], "node", "drain", fmt.Sprint(c.Nodes()[full].ID))
+		_, err := c.RunCommand(healthy, "node", "drain", fmt.Sprint(c.Nodes()[full].ID))
 		return err
 	})
 	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
