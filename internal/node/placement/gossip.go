@@ -44,7 +44,6 @@ func (a *Agent) runGossipLoop() {
 	var pendingPeerIDs, pendingOtherIDs []uint32
 	var sourceID uint32 // A member that has a leader, and is the only one asked while it does.
 	for delay := time.Duration(0); wait.Sleep(a.ctx, delay); {
-		a.removeOldDiskFile()
 		startedAt, state := time.Now(), a.getState()
 		switch {
 		case a.hasRecentLeader():

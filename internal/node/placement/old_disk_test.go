@@ -2,11 +2,13 @@ package placement
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -61,6 +63,74 @@ func TestRestoredDiskDoesNotCompleteAMajorityThatMissedARevocation(t *testing.T)
 	})
 }
 
+// checkLeftoverMarkerKeepsNoRevokedToken runs a node without its marker, and later restores the earlier disk and that marker
+// beside the nodes that have missed a revocation. Those have seen the run only if isRunObserved.
+func checkLeftoverMarkerKeepsNoRevokedToken(t *testing.T, isRunObserved bool) error {
+	c := startCluster(t, 7, &rootdiffv1.ClusterConfig{ShardCount: 1})
+	created, err := c.nodes[0].getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "reader", Rights: []string{"read"}})
+	require.NoError(t, err)
+	c.waitUntilSettled()
+	leader := c.getMetadataLeader()
+	var voters, others []*testNode
+	for _, node := range c.nodes {
+		if !isHostedOn(leader.agent.getState().Metadata, node.getID()) {
+			others = append(others, node)
+		} else if node != leader {
+			voters = append(voters, node)
+		}
+	}
+	restored, absent := voters[0], append(others, voters[1])
+	restored.stop()
+	image := restored.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	require.NoError(t, restored.fs.RemoveAll("/marker/sync"))
+	if isRunObserved {
+		restored.start().waitUntilRunning()
+		c.waitUntilSettled()
+	}
+	for _, node := range absent {
+		node.stop()
+	}
+	if !isRunObserved {
+		restored.start().waitUntilRunning()
+	}
+	c.waitUntil("the node has a lease", func() bool { return restored.agent.CheckTokenLease() == nil })
+	_, err = leader.getAdmin().RevokeToken(c.newContext(testTimeout), &rootdiffv1.RevokeTokenRequest{Name: "reader"})
+	require.NoError(t, err)
+	for _, node := range c.listRunning() {
+		_, found := node.agent.LookupToken(created.Secret)
+		require.False(t, found)
+		node.stop()
+	}
+
+	restored.fs = image
+	for _, node := range append(absent, restored) {
+		node.start().waitUntilRunning()
+	}
+	time.Sleep(10 * gossipInterval)
+	detectedAt := time.Now()
+	time.Sleep(10 * gossipInterval)
+	restored.stop()
+	restored.start().waitUntilRunning()
+	time.Sleep(10 * gossipInterval)
+	for _, node := range c.listRunning() {
+		if confirmedAt := node.agent.tokenLease.confirmedAt.Load(); confirmedAt != nil && confirmedAt.After(detectedAt) {
+			return fmt.Errorf("%s renews its lease without a revocation that a majority had", node.address)
+		}
+	}
+	return nil
+}
+
+func TestLeftoverMarkerDoesNotKeepARevokedToken(t *testing.T) {
+	runInBubble(t, func(t *testing.T) { require.NoError(t, checkLeftoverMarkerKeepsNoRevokedToken(t, true)) })
+}
+
+// For all running nodes, this equals a plain restart of a majority that has never had the revocation.
+func TestLeftoverMarkerOfAnUnobservedRunDoesNotKeepARevokedToken(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "hist-5", checkLeftoverMarkerKeepsNoRevokedToken(t, false))
+	})
+}
+
 func startSoleReplicaCluster(t *testing.T, nodeCount int) *testCluster {
 	c := newTestCluster(t)
 	for range nodeCount {
@@ -102,6 +172,21 @@ func (c *testCluster) checkRestoredNodeLeadsNothing(restored *testNode, image *v
 	}
 	c.waitUntilSettled()
 	return nil
+}
+
+func TestStartFromAPossiblyOldDiskCreatesNoFile(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		node := startSoleReplicaCluster(t, 1).nodes[0]
+		node.stop()
+		node.agent.directory.fs = errorfs.Wrap(node.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			require.NotEqual(t, errorfs.OpCreate, operation.Kind, "on a full disk, the start would wait for %s", operation.Path)
+			return nil
+		}))
+		for _, isPossiblyOld := range []bool{true, false} {
+			node.agent.SetDiskState(isPossiblyOld)
+			require.False(t, node.agent.tokenLease.hasCurrentDisk.Load())
+		}
+	})
 }
 
 func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMoved(t *testing.T) {

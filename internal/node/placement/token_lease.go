@@ -28,9 +28,9 @@ type tokenLease struct {
 	confirmedAt atomic.Pointer[time.Time]
 	// syncedAt is when this node sent the last heartbeat that the metadata leader recorded, or nil.
 	syncedAt atomic.Pointer[time.Time]
-	// SetDiskState sets these.
-	hasCurrentDisk atomic.Bool
-	hasOldDiskFile bool
+	// SetDiskState sets these. hasVerifiedFile then belongs to runVerifiedFileLoop.
+	hasCurrentDisk  atomic.Bool
+	hasVerifiedFile bool
 }
 
 // recordAnswer notes that state covers what the member nodeID knew at sentAt, which never decreases.

@@ -285,7 +285,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
 		Health: n.health, GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() },
 		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
-		IsDiskExhausted: n.isDiskExhausted, ListPossibleHosts: n.agent.ListPossibleHosts,
+		IsDiskExhausted: n.isDiskExhausted, ListPossibleHosts: n.agent.ListPossibleHosts, OnOldDisk: n.agent.HandleOldDisk,
 	})
 	if err != nil {
 		return err

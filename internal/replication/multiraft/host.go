@@ -45,6 +45,8 @@ type Config struct {
 	// OnFatal is called at most once, on its own goroutine, when the node can no
 	// longer acknowledge writes. Every replica has then stopped or is stopping.
 	OnFatal func(error)
+	// OnOldDisk may be nil, and must not block. It is called when a peer reveals a rollback that the sync marker has missed.
+	OnOldDisk func()
 	// MaxLogBytes is the log size up to which entries are kept for an absent or
 	// lagging follower, which needs a snapshot beyond it. The default is 4 GiB.
 	MaxLogBytes int64

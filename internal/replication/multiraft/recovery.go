@@ -66,6 +66,9 @@ func (r *replica) handleLostEntries(acknowledgedIndex uint64) {
 }
 
 func (r *replica) restartRecovery() {
+	if onOldDisk := r.worker.host.config.OnOldDisk; onOldDisk != nil {
+		onOldDisk()
+	}
 	r.startPolling()
 	r.saveRecord()
 	r.stopNode()
