@@ -141,6 +141,7 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 	if saved.GetMemberCount() > 0 {
 		g.waitUntil = c.startedAt.Add(recoveryDuration)
 	}
+	g.restoreOpenLeases(c.startedAt.Add(recoveryDuration))
 	c.groups[id] = g
 	delete(c.saved, id)
 	return g, nil

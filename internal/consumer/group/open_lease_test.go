@@ -111,3 +111,42 @@ func TestReportAfterTheRetentionKeepsTheStoredCursorDiffable(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "connectors-14", violation)
 }
+
+func (m *copyModel) replaceCoordinator() {
+	m.coordinator = NewCoordinator(m.saved, m.now)
+	m.coordinator.Retention = time.Hour
+}
+
+func TestOpenLeaseOutlivesTheCoordinator(t *testing.T) {
+	for _, hasProxy := range []bool{false, true} {
+		m, paused := startLateBatch(t, hasProxy)
+		heartbeat := &rootdiffv1.GroupHeartbeat{Member: paused.id, StoresCursors: true, OpenLeases: paused.leases.ListActiveLeases()}
+		if hasProxy {
+			heartbeat.OpenLeases, heartbeat.FinalReceipts = nil, buildFinalReceipts(paused)
+		}
+		m.sendHeartbeat(heartbeat)
+		m.replaceCoordinator()
+		for range recoveryDuration/wire.GroupHeartbeatInterval - 1 {
+			m.now = m.now.Add(wire.GroupHeartbeatInterval)
+			m.renewLease(m.members[0])
+		}
+		require.Zero(t, m.saved[0].Progress[0].RewindCount, "the member may not have found the new coordinator yet")
+		m.applyBatch(paused)
+		for range 2 {
+			m.replaceCoordinator()
+			m.settle()
+			require.NoError(t, m.checkCopy())
+			require.EqualValues(t, 1, m.saved[0].Progress[0].RewindCount)
+		}
+	}
+}
+
+func TestLaterCoordinatorRepeatsNoRewindForADisconnectedStream(t *testing.T) {
+	m, paused := startLateBatch(t, true)
+	for _, isDisconnected := range []bool{false, true} {
+		m.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: paused.id, StoresCursors: true, IsDisconnected: isDisconnected, FinalReceipts: buildFinalReceipts(paused)})
+	}
+	m.replaceCoordinator()
+	m.settle()
+	require.EqualValues(t, 1, m.saved[0].Progress[0].RewindCount)
+}

@@ -89,7 +89,7 @@ func (g *group) storeCursor(index int, cursor string) {
 func setCursor(progress *peerpb.GroupProgress, cursor string) {
 	generation := getOldestGeneration(cursor)
 	if generation != progress.Generation {
-		progress.SupersededUnixMs = 0
+		progress.SupersededUnixMs, progress.MinSupersededUnixMs = 0, getMinSupersededUnixMs(progress, generation)
 	}
 	progress.Cursor, progress.Generation = cursor, generation
 }
@@ -124,6 +124,7 @@ func (g *group) buildRecord(id ID, generations timeline, now time.Time) *peerpb.
 				// The time outlives this coordinator's timeline.
 				g.editProgress(index, func(progress *peerpb.GroupProgress) { progress.SupersededUnixMs = supersededAt.UnixMilli() })
 			}
+			g.recordMinSupersededTime(index, isExact)
 		}
 		report.IsLagUnknown = report.IsLagUnknown || !isExact || progress.Cursor == ""
 		if !supersededAt.IsZero() {

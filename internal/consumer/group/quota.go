@@ -95,7 +95,8 @@ func (g *group) hasRoom(index int, cursor string, formerLeaseCount int) bool {
 func (g *group) editProgress(index int, edit func(*peerpb.GroupProgress)) {
 	old := g.progress[index]
 	progress := &peerpb.GroupProgress{Cursor: old.Cursor, Generation: old.Generation, SupersededUnixMs: old.SupersededUnixMs, Holder: old.Holder, LeaseId: old.LeaseId,
-		RewindCount: old.RewindCount, BatchCount: old.BatchCount, FinalBatchCount: old.FinalBatchCount, FormerLeases: old.FormerLeases, FirstTrackedLeaseId: old.FirstTrackedLeaseId}
+		RewindCount: old.RewindCount, BatchCount: old.BatchCount, FinalBatchCount: old.FinalBatchCount, FormerLeases: old.FormerLeases, FirstTrackedLeaseId: old.FirstTrackedLeaseId,
+		MinSupersededUnixMs: old.MinSupersededUnixMs}
 	edit(progress)
 	for count := len(progress.FormerLeases); count > maxFormerLeaseCount || count > 0 && !g.hasRoom(index, progress.Cursor, count); count-- {
 		evictFormerLease(progress)

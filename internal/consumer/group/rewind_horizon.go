@@ -37,7 +37,7 @@ func (c *Coordinator) findHold(name string) *peerpb.HoldRecord {
 }
 
 // getSupersededUnixMs returns when the oldest root of the stored cursor at index was superseded, or 0 if it is current. If that
-// preceded the timeline, it returns the last contact before this term.
+// preceded the timeline, it returns a lower bound.
 func (g *group) getSupersededUnixMs(index int) int64 {
 	progress := g.progress[index]
 	supersededAt, isExact := g.generations.findSupersededTime(g.shards[index], progress.Generation)
@@ -45,9 +45,38 @@ func (g *group) getSupersededUnixMs(index int) int64 {
 	case progress.SupersededUnixMs != 0:
 		return progress.SupersededUnixMs
 	case !isExact && g.savedUnixMs != 0:
-		return g.savedUnixMs
+		return cmp.Or(progress.MinSupersededUnixMs, g.savedUnixMs)
 	case supersededAt.IsZero():
 		return 0
 	}
 	return supersededAt.UnixMilli()
+}
+
+// recordMinSupersededTime precedes each record, whose time bounds the age of a cursor only if the timeline is exact for it.
+func (g *group) recordMinSupersededTime(index int, isExact bool) {
+	var minUnixMs int64
+	if !isExact {
+		minUnixMs = g.getSupersededUnixMs(index)
+	}
+	if minUnixMs != g.progress[index].MinSupersededUnixMs {
+		g.editProgress(index, func(progress *peerpb.GroupProgress) { progress.MinSupersededUnixMs = minUnixMs })
+	}
+}
+
+// getMinSupersededUnixMs returns the MinSupersededUnixMs of progress once its cursor has moved to generation. No root is
+// superseded before an earlier one.
+func getMinSupersededUnixMs(progress *peerpb.GroupProgress, generation uint64) int64 {
+	switch {
+	case progress.Generation == 0:
+		return 0 // A snapshot starts at the current root.
+	case generation > progress.Generation:
+		return max(progress.SupersededUnixMs, progress.MinSupersededUnixMs)
+	}
+	minUnixMs := int64(1) // Beyond every rewindHorizon.
+	for _, former := range progress.FormerLeases {
+		if former.SafeCursor != "" && getOldestGeneration(former.SafeCursor) <= generation {
+			minUnixMs = max(minUnixMs, cmp.Or(former.SupersededUnixMs, former.EndedUnixMs))
+		}
+	}
+	return minUnixMs
 }

@@ -53,3 +53,58 @@ func TestUnconfirmedBatchRewindsOnlyToARetainedRoot(t *testing.T) {
 		})
 	}
 }
+
+func TestCursorAgeOutlivesSeveralCoordinators(t *testing.T) {
+	const latestGeneration = 9
+	saveRecord := func(h *leaseHarness) {
+		h.coordinator.TakeRecords(h.now, func(record *peerpb.ConsumerRecord, _ bool) { h.saved = record })
+	}
+	replaceCoordinator := func(h *leaseHarness) {
+		h.coordinator = NewCoordinator([]*peerpb.ConsumerRecord{h.saved}, h.now)
+		h.coordinator.Retention = time.Hour
+		h.coordinator.RecordGenerations([]uint64{latestGeneration}, h.now)
+	}
+	// Each scenario starts at the stored generation 1, and returns the generation that it leaves stored.
+	for name, runScenario := range map[string]func(h *leaseHarness) uint64{
+		"undated_cursor": func(h *leaseHarness) uint64 {
+			replaceCoordinator(h)
+			h.startMember()
+			saveRecord(h)
+			return 1
+		},
+		"lagging_member": func(h *leaseHarness) uint64 {
+			lease := h.startMember()
+			saveRecord(h)
+			h.confirmReceipt(buildReceipt(lease, 2))
+			return 2
+		},
+		"rewound_cursor": func(h *leaseHarness) uint64 {
+			late := buildReceipt(h.startMember(), 2)
+			h.confirmReceipt(buildReceipt(h.startMember(), latestGeneration))
+			saveRecord(h)
+			h.confirmReceipt(late)
+			return 1
+		},
+	} {
+		for _, cursorAge := range []time.Duration{10 * time.Minute, 50 * time.Minute} {
+			t.Run(name+"_"+cursorAge.String(), func(t *testing.T) {
+				h := newLeaseHarness(t)
+				h.confirmReceipt(buildReceipt(h.startMember(), 1))
+				h.coordinator.RecordGenerations([]uint64{1}, h.now)
+				h.coordinator.RecordGenerations([]uint64{latestGeneration}, h.now.Add(time.Second))
+				h.now = h.now.Add(cursorAge)
+				expectedGeneration := runScenario(h)
+				replaceCoordinator(h)
+				unconfirmed := buildReceipt(h.startMember(), latestGeneration)
+				h.confirmReceipt(buildReceipt(h.startMember(), latestGeneration))
+
+				h.now = h.now.Add(20 * time.Minute)
+				if cursorAge+20*time.Minute > h.coordinator.Retention {
+					expectedGeneration = latestGeneration
+				}
+				h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "late", StoresCursors: true, IsLeaving: true, IsDisconnected: true, FinalReceipts: []string{unconfirmed}})
+				require.Equal(t, expectedGeneration, getOldestGeneration(h.startMember().Cursor))
+			})
+		}
+	}
+}

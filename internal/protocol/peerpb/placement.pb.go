@@ -715,6 +715,8 @@ type GroupProgress struct {
 	FinalBatchCount *uint64 `protobuf:"varint,9,opt,name=final_batch_count,json=finalBatchCount,proto3,oneof" json:"final_batch_count,omitempty"`
 	// Unless 0, every earlier lease from this ID on has confirmed all of its batches, or is in former_leases.
 	FirstTrackedLeaseId uint64 `protobuf:"varint,10,opt,name=first_tracked_lease_id,json=firstTrackedLeaseId,proto3" json:"first_tracked_lease_id,omitempty"`
+	// While superseded_unix_ms is 0: a lower bound of it. If this is 0 too, the bound is the record's reported_unix_ms.
+	MinSupersededUnixMs int64 `protobuf:"varint,11,opt,name=min_superseded_unix_ms,json=minSupersededUnixMs,proto3" json:"min_superseded_unix_ms,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -819,6 +821,13 @@ func (x *GroupProgress) GetFirstTrackedLeaseId() uint64 {
 	return 0
 }
 
+func (x *GroupProgress) GetMinSupersededUnixMs() int64 {
+	if x != nil {
+		return x.MinSupersededUnixMs
+	}
+	return 0
+}
+
 // GroupUpdate replaces the progress of some shards in the record of a group.
 type GroupUpdate struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -901,8 +910,10 @@ type FormerLease struct {
 	EndGeneration uint64 `protobuf:"varint,6,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
 	// When the root of safe_cursor was superseded, or 0 if that was after ended_unix_ms.
 	SupersededUnixMs int64 `protobuf:"varint,7,opt,name=superseded_unix_ms,json=supersededUnixMs,proto3" json:"superseded_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A heartbeat has named the lease since its end, so a rewind is due if it is unsettled when those heartbeats stop.
+	IsOpen        bool `protobuf:"varint,8,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FormerLease) Reset() {
@@ -982,6 +993,13 @@ func (x *FormerLease) GetSupersededUnixMs() int64 {
 		return x.SupersededUnixMs
 	}
 	return 0
+}
+
+func (x *FormerLease) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
 }
 
 type GroupHeartbeats struct {
@@ -2641,7 +2659,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x06 \x01(\tR\n" +
 	"credential\x12I\n" +
-	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReporters\"\xac\x03\n" +
+	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReporters\"\xe1\x03\n" +
 	"\rGroupProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +
@@ -2656,7 +2674,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\rformer_leases\x18\b \x03(\v2\x1d.rootdiff.peer.v1.FormerLeaseR\fformerLeases\x12/\n" +
 	"\x11final_batch_count\x18\t \x01(\x04H\x00R\x0ffinalBatchCount\x88\x01\x01\x123\n" +
 	"\x16first_tracked_lease_id\x18\n" +
-	" \x01(\x04R\x13firstTrackedLeaseIdB\x14\n" +
+	" \x01(\x04R\x13firstTrackedLeaseId\x123\n" +
+	"\x16min_superseded_unix_ms\x18\v \x01(\x03R\x13minSupersededUnixMsB\x14\n" +
 	"\x12_final_batch_count\"\x87\x02\n" +
 	"\vGroupUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2665,7 +2684,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x03(\v2+.rootdiff.peer.v1.GroupUpdate.ProgressEntryR\bprogress\x1a\\\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v1.GroupProgressR\x05value:\x028\x01\"\x9f\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v1.GroupProgressR\x05value:\x028\x01\"\xb8\x02\n" +
 	"\vFormerLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\x04R\n" +
@@ -2675,7 +2694,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vsafe_cursor\x18\x05 \x01(\tR\n" +
 	"safeCursor\x12%\n" +
 	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\x12,\n" +
-	"\x12superseded_unix_ms\x18\a \x01(\x03R\x10supersededUnixMsB\x14\n" +
+	"\x12superseded_unix_ms\x18\a \x01(\x03R\x10supersededUnixMs\x12\x17\n" +
+	"\ais_open\x18\b \x01(\bR\x06isOpenB\x14\n" +
 	"\x12_final_batch_count\"m\n" +
 	"\x0fGroupHeartbeats\x12\x1d\n" +
 	"\n" +
