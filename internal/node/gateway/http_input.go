@@ -19,7 +19,7 @@ import (
 
 const (
 	bodyReadTimeout = time.Minute
-	// maxListLength bounds the items of a parameter. An empty item takes 1 byte encoded and 16 decoded.
+	// maxListLength bounds the parameters of a form, and the items of a parameter. An empty item takes 1 byte encoded and 16 decoded.
 	maxListLength = 1 << 16
 	// drainTimeout bounds how long an oversized body is discarded before the refusal. Many clients
 	// report a reset connection instead of the response if it closes while they are still sending.
@@ -34,15 +34,24 @@ type query struct {
 	err        error
 }
 
+// addEncoded parses one parameter at a time, because url.ParseQuery refuses more than 10,000.
 func (q *query) addEncoded(encoded string) error {
-	values, err := url.ParseQuery(encoded)
-	if err != nil {
-		return newInvalidArgument("parameters are malformed: %v", err)
+	parameterCount := strings.Count(encoded, "&") + 1
+	if parameterCount > maxListLength {
+		return newInvalidArgument("the request has %d parameters, expected at most %d", parameterCount, maxListLength)
 	}
-	for name, earlier := range q.values {
-		values[name] = slices.Concat(earlier, values[name])
+	if q.values == nil {
+		q.values = url.Values{}
 	}
-	q.values = values
+	for parameter := range strings.SplitSeq(encoded, "&") {
+		parsed, err := url.ParseQuery(parameter)
+		if err != nil {
+			return newInvalidArgument("parameters are malformed: %v", err)
+		}
+		for name, values := range parsed {
+			q.values[name] = append(q.values[name], values...)
+		}
+	}
 	return nil
 }
 
