@@ -17,12 +17,14 @@ const (
 )
 
 func replaceOtherReporters(record *peerpb.ConsumerRecord, others []*peerpb.ConsumerRecord) *peerpb.ConsumerRecord {
-	return &peerpb.ConsumerRecord{Report: record.Report, ReportedUnixMs: record.ReportedUnixMs, EndGenerations: record.EndGenerations, Credential: record.Credential, OtherReporters: others}
+	return &peerpb.ConsumerRecord{Report: record.Report, ReportedUnixMs: record.ReportedUnixMs, EndGenerations: record.EndGenerations, Credential: record.Credential,
+		MinGenerationSum: record.MinGenerationSum, OtherReporters: others}
 }
 
 // addReport returns the record that follows old, which may be nil, once reported has arrived. It omits the reporters that have
-// been silent since before horizonUnixMs.
+// been silent since before horizonUnixMs. It takes ownership of reported.
 func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerpb.ConsumerRecord {
+	reported.MinGenerationSum = sumGenerations(reported.Report)
 	if old == nil {
 		return reported
 	}
@@ -33,7 +35,11 @@ func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerp
 	switch {
 	case index >= 0 && others[index].ReportedUnixMs > reported.ReportedUnixMs:
 		return old
+	case index >= 0 && isJoined(others[index]):
+		// The record also covers another reporter, which this report does not replace.
+		reported.MinGenerationSum, others[index] = 0, joinReporters(others[index], others[index], joinedReporterID)
 	case index >= 0:
+		reported.MinGenerationSum = min(reported.MinGenerationSum, others[index].MinGenerationSum)
 		others = slices.Delete(others, index, index+1)
 	case mayReplacePredecessor(reported, others):
 		others = removePredecessor(others, reported.Report)
@@ -44,11 +50,11 @@ func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerp
 }
 
 // mayReplacePredecessor reports whether reported is the first report of a process that has resumed cursors, and has not been
-// overtaken by that of its own successor, which may have replaced the predecessor already.
+// overtaken by that of its own successor, which may have replaced the predecessor already, nor by one of a predecessor that still runs.
 func mayReplacePredecessor(reported *peerpb.ConsumerRecord, others []*peerpb.ConsumerRecord) bool {
 	hasCursor := slices.ContainsFunc(reported.Report.Generations, func(generation uint64) bool { return generation > 0 })
 	return reported.Report.IsFirst && hasCursor && !slices.ContainsFunc(others, func(other *peerpb.ConsumerRecord) bool {
-		return other.Report.IsFirst && other.ReportedUnixMs > reported.ReportedUnixMs && mayPrecede(reported, other.Report)
+		return other.Report.IsFirst && other.ReportedUnixMs > reported.ReportedUnixMs && mayPrecede(reported, other.Report) || mayHavePassed(other, reported.Report)
 	})
 }
 
@@ -81,6 +87,26 @@ func mayPrecede(reporter *peerpb.ConsumerRecord, first *rootdiffv1.ConsumerRepor
 	return true
 }
 
+// mayHavePassed reports whether reporter can have had the generations of first, although it cannot be replaced by it.
+func mayHavePassed(reporter *peerpb.ConsumerRecord, first *rootdiffv1.ConsumerReport) bool {
+	if !slices.Equal(reporter.Report.Shards, first.Shards) || sumGenerations(first) < reporter.MinGenerationSum || mayPrecede(reporter, first) {
+		return false
+	}
+	for index, generation := range first.Generations {
+		if generation > getEndGeneration(reporter, index) {
+			return false
+		}
+	}
+	return true
+}
+
+func sumGenerations(report *rootdiffv1.ConsumerReport) (sum uint64) {
+	for _, generation := range report.Generations {
+		sum += generation
+	}
+	return sum
+}
+
 // getEndGeneration returns the last generation that a reporter can have of its shard at index, or openEnd.
 func getEndGeneration(record *peerpb.ConsumerRecord, index int) uint64 {
 	if index < len(record.EndGenerations) && record.EndGenerations[index] != 0 {
@@ -96,6 +122,9 @@ func limitReporters(reporters []*peerpb.ConsumerRecord, count int) []*peerpb.Con
 	}
 	return reporters
 }
+
+// isJoined reports whether record is a result of joinReporters. Every report of a consumer has a name.
+func isJoined(record *peerpb.ConsumerRecord) bool { return record.Report.Name == "" }
 
 // joinReporters returns a record whose held ranges cover those of first and second.
 func joinReporters(first, second *peerpb.ConsumerRecord, reporterID uint64) *peerpb.ConsumerRecord {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -27,5 +28,31 @@ func TestFirstReportKeepsTheHoldOfAnotherProcess(t *testing.T) {
 				Report: &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: r.reporterID, IsFirst: r.isFirst, Shards: []uint32{0}, Generations: []uint64{r.generation}}}, 0)
 		}
 		assert.True(t, isHeld(listHeldRanges(nil, consumerTable{{name: "customs"}: record}, "customs"), 9), name)
+	}
+}
+
+func TestOverlappingRestartKeepsTheHoldOfAnotherProcess(t *testing.T) {
+	// Reporter 1 has stopped at generation 9. Reporter 3 starts from the cursors of reporter 2, which still runs.
+	for name, reports := range map[string][]*rootdiffv1.ConsumerReport{
+		"predecessor_reports_afterwards": {{ReporterId: 3, IsFirst: true, Generations: []uint64{25}}, {ReporterId: 2, Generations: []uint64{30}}},
+		"predecessor_reports_before":     {{ReporterId: 2, Generations: []uint64{30}}, {ReporterId: 3, IsFirst: true, Generations: []uint64{25}}},
+	} {
+		reports = slices.Concat([]*rootdiffv1.ConsumerReport{{ReporterId: 1, Generations: []uint64{8}}, {ReporterId: 2, Generations: []uint64{20}}},
+			reports, []*rootdiffv1.ConsumerReport{{ReporterId: 2, Generations: []uint64{40}}, {ReporterId: 3, Generations: []uint64{40}}})
+		var record *peerpb.ConsumerRecord
+		for index, report := range reports {
+			report.Name, report.Shards = "customs", []uint32{0}
+			record = addReport(record, &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: int64(100 * (index + 1))}, 0)
+		}
+		assert.True(t, isHeld(listHeldRanges(nil, consumerTable{{name: "customs"}: record}, "customs"), 9), name)
+	}
+}
+
+func TestRestartsOfOneProcessHoldNothingExtra(t *testing.T) {
+	var record *peerpb.ConsumerRecord
+	for generation := uint64(2); generation < 100; generation++ {
+		report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: generation / 2, IsFirst: generation%2 == 0, Shards: []uint32{0}, Generations: []uint64{generation}}
+		record = addReport(record, &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: int64(100 * generation)}, 0)
+		assert.Empty(t, record.OtherReporters, "generation %d", generation)
 	}
 }

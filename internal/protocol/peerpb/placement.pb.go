@@ -614,8 +614,10 @@ type ConsumerRecord struct {
 	Credential string `protobuf:"bytes,6,opt,name=credential,proto3" json:"credential,omitempty"`
 	// The last records of the instance's other reporters, oldest first.
 	OtherReporters []*ConsumerRecord `protobuf:"bytes,7,rep,name=other_reporters,json=otherReporters,proto3" json:"other_reporters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The lowest sum of the generations in any report of this reporter, or 0 if that is unknown.
+	MinGenerationSum uint64 `protobuf:"varint,8,opt,name=min_generation_sum,json=minGenerationSum,proto3" json:"min_generation_sum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConsumerRecord) Reset() {
@@ -695,6 +697,13 @@ func (x *ConsumerRecord) GetOtherReporters() []*ConsumerRecord {
 		return x.OtherReporters
 	}
 	return nil
+}
+
+func (x *ConsumerRecord) GetMinGenerationSum() uint64 {
+	if x != nil {
+		return x.MinGenerationSum
+	}
+	return 0
 }
 
 // GroupProgress is a group's confirmed cursor for one shard.
@@ -2649,7 +2658,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\tHeldRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
-	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\xe3\x02\n" +
+	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\x91\x03\n" +
 	"\x0eConsumerRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12(\n" +
 	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\x12!\n" +
@@ -2659,7 +2668,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x06 \x01(\tR\n" +
 	"credential\x12I\n" +
-	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReporters\"\xe1\x03\n" +
+	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReporters\x12,\n" +
+	"\x12min_generation_sum\x18\b \x01(\x04R\x10minGenerationSum\"\xe1\x03\n" +
 	"\rGroupProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +
