@@ -56,8 +56,14 @@ func (h *Host) TransferLeaderships(ctx context.Context) error {
 }
 
 func (r *replica) canTakeOver(p *peer) bool {
-	return p != nil && p.isCaughtUp && p.reply.flags&flagAvoidsLeadership == 0 && r.configuration.isVoter(p.id) &&
-		p.reply.configurationIndex >= r.configuration.entry.index && r.canElectSuccessor()
+	return p != nil && p.isCaughtUp && (p.reply.flags&flagAvoidsLeadership == 0 || r.mustOverrideAvoidance(p)) &&
+		r.configuration.isVoter(p.id) && p.reply.configurationIndex >= r.configuration.entry.index && r.canElectSuccessor()
+}
+
+// mustOverrideAvoidance reports whether p can write its log and this leader cannot. Then p is the better leader even
+// if it is draining or unhealthy. Before format version 3, a peer does not report a full disk.
+func (r *replica) mustOverrideAvoidance(p *peer) bool {
+	return r.worker.isDiskStalled() && p.reply.flags&(flagCannotAppend|flagHasStalled) == 0 && r.hasFormatVersion3()
 }
 
 // canElectSuccessor reports whether a quorum can store its votes. Otherwise a transfer would leave the group

@@ -48,3 +48,32 @@ func TestLeaderWithTheOnlyFullDiskHandsOver(t *testing.T) {
 	s.exhaustDisk(1)
 	require.Less(t, s.write(0, 1), time.Second)
 }
+
+// Peers avoid leadership for 30 s after their own disks were full, and while they are unhealthy.
+func TestLeaderThatCannotWriteItsLogHandsOverToAPeerThatAvoidsLeadership(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	for _, node := range s.nodes[1:] {
+		node.process.host.drainUntil.Store(int64(node.process.host.getTimestamp()) + int64(drainDuration))
+	}
+	s.runFor(time.Second)
+	s.getNode(1).diskStalledUntil = s.now + time.Minute
+	s.startLoad(50 * time.Millisecond)
+	s.runUntil(3*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+	s.write(0, 1)
+	term := s.getStatus(2).Term
+	s.runFor(10 * time.Second)
+	require.Equal(t, term, s.getStatus(2).Term)
+}
+
+func TestLeaderStaysWhileAllDisksStallRepeatedly(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	term := s.getStatus(1).Term
+	s.startLoad(50 * time.Millisecond)
+	s.repeatFor(30*time.Second, 2100*time.Millisecond, func() {
+		for _, node := range s.nodes {
+			node.diskStalledUntil = s.now + 2*time.Second
+		}
+	})
+	s.runFor(30 * time.Second)
+	require.Equal(t, term, s.getStatus(1).Term)
+}

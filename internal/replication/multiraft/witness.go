@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
@@ -187,6 +188,10 @@ func (w *worker) handleTokenRequest(from NodeID, m *tokenRequest) {
 	switch {
 	case !m.isClaim:
 		s.announcedAt[from], s.tokens[m.token] = now, cmp.Or(token, &witnessedToken{announcedAt: now})
+		// This node could answer no poll after the sender's reboot. Its silence makes the sender count it as down.
+		if w.host.isLogBlocked() {
+			return
+		}
 	case token == nil || token.hasExpired(now):
 		reply.claimantID = s.processID
 	case failpoint.IsActive("witness_confirms_twice"):
@@ -196,6 +201,12 @@ func (w *worker) handleTokenRequest(from NodeID, m *tokenRequest) {
 		reply.claimantID = token.claimantID
 	}
 	w.sendToNode(from, reply)
+}
+
+// isLogBlocked reports whether the disk has no free space, or any worker's write to the log is stalled.
+func (h *Host) isLogBlocked() bool {
+	return h.config.IsDiskExhausted != nil && h.config.IsDiskExhausted() ||
+		h.config.Health != nil && h.config.Health.GetLongestWait(health.Log, h.scheduler.getTime()) >= time.Duration(stalledDiskTicks)*tickInterval
 }
 
 func (w *worker) handleTokenReply(from NodeID, m *tokenReply) {

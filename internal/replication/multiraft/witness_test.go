@@ -34,6 +34,20 @@ func (s *simulator) reboot(id NodeID) {
 	s.start(id)
 }
 
+func TestCleanRebootBesideANodeThatCannotWriteItsLogContinues(t *testing.T) {
+	for name, isExhausted := range map[string]bool{"full disk": true, "hung disk": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newThreeReplicaSimulator(t, 3)
+			s.getNode(3).isDiskExhausted, s.getNode(3).diskStalledUntil = isExhausted, s.now+time.Minute
+			s.write(0, 3)
+			s.runFor(2 * time.Second)
+			s.stopCleanly(2)
+			s.reboot(2)
+			require.NoError(t, s.checkWritable())
+		})
+	}
+}
+
 func TestCleanRebootBesideADeadNodeContinues(t *testing.T) {
 	for _, rebooted := range []NodeID{1, 2} {
 		s := newThreeReplicaSimulator(t, 3)
