@@ -15,7 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/test/planted"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
 )
 
@@ -128,4 +130,34 @@ func TestScenarioNodeThatLostItsLogRebuildsWithoutSpaceForASecondCopy(t *testing
 		return os.RemoveAll(filepath.Dir(paths[0]))
 	})
 	c.VerifyReplicas()
+}
+
+// The missed change sets have twice the free space, and the current state a twentieth.
+func TestScenarioReturningReplicaWithoutSpaceForItsMissedChangesFetchesTheState(t *testing.T) {
+	t.Parallel()
+	const freeBytes, roundBytes, keyCount = 48 << 20, 2 << 20, 500
+	binary := filepath.Join(t.TempDir(), "rootdiff")
+	require.NoError(t, planted.Build(binary, []string{failpoint.SmallLimits}))
+	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1, Binary: binary})
+	c.PutKeys("parcel/", keyCount, roundBytes/keyCount)
+	c.VerifyReplicas()
+	leader, followers := c.FindRoles(0)
+	returning := followers[0]
+	require.NoError(t, c.Terminate(returning))
+	for range 2 * freeBytes / roundBytes {
+		c.PutKeys("parcel/", keyCount, roundBytes/keyCount)
+	}
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		c.PutKeys("clock/", 1, 8)
+		if logBytes := c.ReadMetric(leader, "rootdiff_log_bytes"); logBytes > 3*roundBytes {
+			return fmt.Errorf("the leader's log still has %.0f bytes", logBytes)
+		}
+		return nil
+	})
+	disks[returning].fill(t, freeBytes)
+	c.StartNodes(returning)
+	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
+	c.VerifyReplicas()
+	disks[returning].free(t)
+	c.WaitUntilHealthy()
 }

@@ -44,12 +44,12 @@ func (n *node) isDiskExhausted() bool {
 	return n.fs.waiterCount.Load() > 0 || n.fullDisks.hasNoFreeSpace.Load()
 }
 
-// isFileOfRemovedReplica lets such a replica close on a full disk, which the deletion of its files then frees.
-func (n *node) isFileOfRemovedReplica(path string) bool {
+// abandonShardFile lets a removed replica close on a full disk, and a snapshot's replay end. The deletion of their files then frees it.
+func (n *node) abandonShardFile(path string) bool {
 	name, isShardFile := strings.CutPrefix(path, n.getPath(shardsDirectory)+string(filepath.Separator))
 	var shardIndex uint32
 	_, err := fmt.Sscanf(name, "%d", &shardIndex)
-	return isShardFile && err == nil && hasEnded(n.gates.started) && n.host.GetGroup(shardIndex) == nil
+	return isShardFile && err == nil && hasEnded(n.gates.started) && (n.host.GetGroup(shardIndex) == nil || n.shards.AbandonReplay(shardIndex, path))
 }
 
 // fullDisks records which of this node and its shard peers are short of space. A shard refuses writes

@@ -109,7 +109,7 @@ func runNode(parent context.Context, config Config) (err error) {
 	defer fail(nil)
 	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), health: health.NewMonitor(time.Now())}
 	n.fs = newWaitingFS(ctx, monitoredFS{vfs.Default, ctx, n.health, fail}, config.Logger)
-	n.fs.isAbandoned = n.isFileOfRemovedReplica
+	n.fs.isAbandoned = n.abandonShardFile
 	n.scheduler = admission.NewScheduler(ctx, &n.admission, runtime.GOMAXPROCS(0))
 	defer func() {
 		n.isStopping.Store(true)

@@ -75,6 +75,8 @@ type repairSlot struct {
 	formerMembers sync.Map
 	// retirementMutex is held while a store may be added to the retired ones.
 	retirementMutex sync.Mutex
+	// cancelReplay is set while AbandonReplay applies.
+	cancelReplay atomic.Pointer[context.CancelCauseFunc]
 
 	mutex sync.Mutex // Guards the fields below. It is held while a closed store is opened for reading.
 	// group is nil before the first Open, and after Destroy.

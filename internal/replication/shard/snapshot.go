@@ -187,16 +187,21 @@ func (t *fetchTask) getPath() string { return t.manager.getPath(t.shard, fetchSu
 // errNoStart means that the directory holds nothing to continue from.
 var errNoStart = errors.New("the directory has no usable root")
 
+var errReplayAbandoned = errors.New("the disk has no space for the replica's history and the change sets that it has missed")
+
+// fetchStart is one starting point of a fetchTask.
+type fetchStart struct {
+	prepare func(context.Context) (*historysync.Builder, error)
+	// mayHoldOwnHistory makes a full disk end the attempt. Nothing expires during a fetch, so waiting would free no space.
+	mayHoldOwnHistory bool
+}
+
 // run tries the starting points in order of cost: an interrupted transfer, the replica's own files, a peer's files, and nothing.
 func (t *fetchTask) run(ctx context.Context) (err error) {
-	for _, prepare := range []func(context.Context) (*historysync.Builder, error){t.resumeTransfer, t.linkOwnFiles, t.copyPeerFiles, t.startEmpty} {
-		var builder *historysync.Builder
-		builder, err = prepare(ctx)
-		if err == nil {
-			err = t.finishBuilder(ctx, builder)
-		}
+	for _, start := range []fetchStart{{t.resumeTransfer, !t.isRebuild}, {t.linkOwnFiles, true}, {t.copyPeerFiles, false}, {t.startEmpty, false}} {
+		err = t.fetchFrom(ctx, start)
 		// An unreachable replica may have the missing part, but the one that answered proves that there is another way.
-		isDeadEnd := errors.Is(err, errNoStart) || errors.Is(err, history.ErrCorrupt) || errors.Is(err, historysync.ErrRootMismatch) ||
+		isDeadEnd := errors.Is(err, errNoStart) || errors.Is(err, errReplayAbandoned) || errors.Is(err, history.ErrCorrupt) || errors.Is(err, historysync.ErrRootMismatch) ||
 			errors.Is(err, historysync.ErrUnreadable) && len(t.fetcher.Peers) > 0
 		if !isDeadEnd {
 			return err
@@ -209,6 +214,37 @@ func (t *fetchTask) run(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+func (t *fetchTask) fetchFrom(ctx context.Context, start fetchStart) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if start.mayHoldOwnHistory {
+		slot := t.manager.getSlot(t.shard)
+		slot.cancelReplay.Store(&cancel)
+		defer slot.cancelReplay.Store(nil)
+	}
+	builder, err := start.prepare(ctx)
+	if err == nil {
+		err = t.finishBuilder(ctx, builder)
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, errReplayAbandoned) {
+		// The open streams are about to be cancelled for the full disk. The next query opens new ones.
+		t.fetcher.Close()
+		return cause
+	}
+	return err
+}
+
+// AbandonReplay is called when the file at path, which belongs to shard, lacks space. It reports whether that has ended
+// the snapshot's attempt that writes the file, in favour of one that needs less.
+func (m *Manager) AbandonReplay(shard uint32, path string) bool {
+	cancel := m.getSlot(shard).cancelReplay.Load()
+	if cancel == nil || !strings.HasPrefix(path, m.getPath(shard, fetchSuffix)) {
+		return false
+	}
+	(*cancel)(errReplayAbandoned)
+	return true
 }
 
 func (t *fetchTask) finishBuilder(ctx context.Context, builder *historysync.Builder) (err error) {
