@@ -63,6 +63,27 @@ func TestSoleReplicaSurvivesDamageInAnIdempotencyFile(t *testing.T) {
 	c.VerifyReplicas()
 }
 
+// The shard has lost sequence numbers of the client's session, and refuses each later one as a gap.
+func TestSessionContinuesAfterASoleReplicaIsRolledBack(t *testing.T) {
+	c := startParallel(t, localcluster.Config{NodeCount: 1, ShardCount: 1})
+	node, image := c.Nodes()[0], filepath.Join(t.TempDir(), "image")
+	c.PutKeys("parcel/", 1, 8)
+	require.NoError(t, c.Terminate(0))
+	require.NoError(t, os.CopyFS(image, os.DirFS(node.DataDirectory)))
+	c.StartNodes(0)
+	c.PutKeys("lost/", 1, 8)
+	powerOffNodes(c, 0)
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, os.Rename(image, node.DataDirectory))
+	c.StartNodes(0)
+	_, err := c.NewClient().Put(c.newContext(), []byte("other"), []byte("value"))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err = c.Client.Put(ctx, []byte("later"), []byte("value"))
+	knownbug.ExpectFailure(t, "K2", err)
+}
+
 // The deleted segments hold no version, but the only shard state that the truncated logs continue.
 func TestShardRecoversIfEveryReplicaLosesItsNewestSegment(t *testing.T) {
 	c, key := startParallel(t, localcluster.Config{NodeCount: 1, ShardCount: 1}), []byte("key")

@@ -23,9 +23,19 @@ func (r *replica) canDropSuccessor() bool {
 		return false
 	}
 	// Any configuration in the log may have been committed, so each must need this replica for a quorum too.
-	return r.lastEntry.index >= r.configuration.entry.index && !slices.ContainsFunc(r.pendingConfigurations, func(pending *configuration) bool {
+	return r.hasConfigurationEntry() && !slices.ContainsFunc(r.pendingConfigurations, func(pending *configuration) bool {
 		return len(pending.voters) > 2 || pending.voters[0] != r.id
 	})
+}
+
+// hasConfigurationEntry is false while a configuration from a peer is ahead of the log, or the log has a stale entry at its index.
+func (r *replica) hasConfigurationEntry() bool {
+	entry := r.configuration.entry
+	if entry.index <= r.commitIndex {
+		return entry.index <= r.lastEntry.index
+	}
+	term, err := r.log.Term(entry.index)
+	return err == nil && term == entry.term
 }
 
 // dropSuccessor commits the whole log, and an entry of a new term that removes the second voter.

@@ -52,6 +52,25 @@ func TestSoleReplicaSurvivesTheLossOfItsSuccessorAfterStoringItsOwnRemoval(t *te
 	knownbug.ExpectFailure(t, "replication-9", violation)
 }
 
+// The test supplies the answer to a poll, since only a leader with a live first voter shrinks a group to two.
+func TestFirstOfTwoVotersCommitsNoStaleTail(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.listPossibleHosts = func(GroupID) []NodeID { return nil }
+	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+	s.isolate(1)
+	for range 20 {
+		s.submitWrite(0, func() {})
+		s.runFor(20 * time.Millisecond)
+	}
+	s.write(0, 3)
+	stale, shrunk := s.findReplica(1, 0), &configuration{entry: s.findReplica(2, 0).lastEntry, voters: []ReplicaID{1, 2}}
+	s.runFor(3 * time.Second)
+	require.GreaterOrEqual(t, stale.lastEntry.index, shrunk.entry.index)
+	stale.handlePollReply(2, &pollReply{configuration: shrunk})
+	s.runFor(10 * time.Second)
+	require.Equal(t, shrunk.voters, stale.configuration.voters)
+}
+
 func TestLastOfThreeReplicasAcknowledgesNoWrite(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	s.wipeDisk(3)
