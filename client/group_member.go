@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -123,8 +125,20 @@ func (m *groupMember) leaveGroup(mayReturn bool) {
 	})
 }
 
+// sendHeartbeat refuses the answers that only another cluster gives, whose nodes may be too old to check the cluster ID of a call.
+// A heartbeat has no foreign receipt, and from format version 3 on every node of the member's cluster names that version.
 func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, *Error) {
-	return callGroups(ctx, m.cluster, address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
+	m.mutex.Lock()
+	expectsVersion := m.formatVersion >= wire.FormatVersion3
+	m.mutex.Unlock()
+	renewMembership := func(node rootdiffv1.GroupsClient, ctx context.Context, request *rootdiffv1.GroupHeartbeat, options ...grpc.CallOption) (*rootdiffv1.GroupAssignment, error) {
+		assignment, err := node.RenewMembership(ctx, request, options...)
+		if err == nil && expectsVersion && assignment.FormatVersion == 0 || err != nil && apierror.Convert(err).Code == apierror.Resnapshot {
+			return nil, apierror.New(apierror.Unavailable, "expected a node of cluster %s, actual one of another cluster", m.cluster.id)
+		}
+		return assignment, err
+	}
+	return callGroups(ctx, m.cluster, address, renewMembership, heartbeat)
 }
 
 func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.GroupHeartbeat, endedLeaseCount int) {

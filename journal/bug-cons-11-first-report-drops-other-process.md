@@ -8,5 +8,8 @@
 - **Fix:** Neither replaces a reporter.
 - **Open:** A first report that is lost, or overtaken by two reports of its successor, can still leave a third process as the only candidate
   ([K29](bug-K29-held-diff-target.md)). Processes with distinct names are not affected.
+- **Tried:** Those reports equal the ones of a single process that restarts, so the only fix is that no first report replaces a reporter. That passes the open test, but a shard
+  has four ranges per hold. In a package test with a retention of 24 h and a limit of 72 h, a current consumer that restarts every 12, 6 or 1 h then held 36, 44 or 48 h of
+  the 48 h beyond the retention, in place of none. It was not kept, since it can triple the history of every held consumer to protect only those that share a name.
 - **Test:** `TestFirstReportKeepsTheHoldOfAnotherProcess`; expected failure: `TestRestartAfterALostReportKeepsTheHoldOfAnotherProcess`. Not run on real processes.
 - **Cost:** In those cases a predecessor stays held up to the limit.

@@ -5,6 +5,12 @@
   It also accepted consumer reports, which the real cluster's hold then missed.
 - **Cause:** Unlike streams, these calls did not name their cluster.
 - **Fix:** They do, and a node of another cluster answers `unavailable`, so the client tries another node. `ConfirmCursors` repeats itself on a replacement cluster, as other
-  calls do. A foreign node of an earlier release still ignores the name, and one that trusts the same CA but not the token still refuses it as `unauthenticated`.
+  calls do. A foreign node of an earlier release ignores the name, so a member also treats as `unavailable` a refusal of its receipts as foreign, and, once its cluster has
+  format version 3, an assignment without a version.
+- **Open:** Such a node still accepts reports, and can refuse a confirmation or a heartbeat with shards that it lacks. A node that trusts the same CA but not the token refuses
+  every call as `unauthenticated`, which ends `Follow`. Answering `unavailable` there was not built: a restored cluster has no tokens either, so after each restore the clients
+  would retry for ever instead of reporting that they need a new one.
 - **Test:** `TestOtherClusterRefusesHeartbeatsAndReportsAsUnavailable`, on real nodes. `TestIdleClientConfirmsToTheReplacementOfItsCluster` guards what worked before.
+  `TestMemberIgnoresAnotherClusterOfAnEarlierRelease` imitates the earlier release. Expected failures: `TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated`,
+  `TestMemberOutlivesAnotherClusterThatRefusesItsToken`.
 - **Cost:** One header per call.

@@ -6,6 +6,7 @@
 - **Cause:** The fix of [client-2](bug-client-2-foreign-cursor-ignored.md) finds such shards by their old cursors, and these were stored in the replaced cluster.
 - **Fix:** A member that outlives its cluster clears every vacated shard of its filter, once it has joined the new group.
 - **Open:** A member that starts after the restore, as every gRPC or HTTP stream does, has no state from which to learn the earlier shard count, and the new cluster has none
-  of the group.
+  of the group. A fix needs a new interface, which has not been built: the restore would record the backup's shard count in the cluster and in its later backups. As nothing
+  tells a continued group from a new one, every group would then get batches of shards that do not exist.
 - **Test:** `TestMemberWithStoredCursorsClearsTheShardsOfAReplacedCluster`, on real nodes; expected failure: `TestMemberThatStartsAfterARestoreClearsTheRemovedShards`.
 - **Cost:** Each member gets those empty snapshots.

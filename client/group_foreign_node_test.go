@@ -1,0 +1,121 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// imitateEarlierRelease makes the replacement answer as a node that neither checks a call's cluster nor names its format version.
+// onAnswer follows each call that it answers.
+func (r *addressReuse) imitateEarlierRelease(onAnswer func(request any, err error)) grpc.DialOption {
+	return grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		var server peer.Peer
+		err := invoke(metadata.NewOutgoingContext(ctx, nil), method, request, response, connection, append(options, grpc.Peer(&server))...)
+		if server.Addr != nil && server.Addr.String() == r.replacement.Endpoints()[0] {
+			assignment, isAssignment := response.(*rootdiffv1.GroupAssignment)
+			if isAssignment {
+				assignment.FormatVersion = 0
+			}
+			onAnswer(request, err)
+		}
+		return err
+	})
+}
+
+func TestMemberIgnoresAnotherClusterOfAnEarlierRelease(t *testing.T) {
+	for _, storesCursors := range []bool{false, true} {
+		t.Run(fmt.Sprint("stores_cursors_", storesCursors), func(t *testing.T) {
+			r := startAddressReuse(t, 1)
+			var batchCount, heartbeatCount atomic.Int64
+			var firstRequestID atomic.Value
+			store := r.newClient(1, r.imitateEarlierRelease(func(request any, _ error) {
+				heartbeat, isHeartbeat := request.(*rootdiffv1.GroupHeartbeat)
+				if isHeartbeat {
+					firstRequestID.CompareAndSwap(nil, heartbeat.RequestId)
+					assert.Equal(t, firstRequestID.Load(), heartbeat.RequestId, "the member has adopted an assignment")
+					heartbeatCount.Add(1)
+				}
+			}))
+			startFollow(t, store, client.FollowOptions{Group: "dock", StoreCursors: storesCursors}, func(context.Context, *client.Batch) error {
+				batchCount.Add(1)
+				return nil
+			})
+			waitUntil(t, func() bool { return batchCount.Load() > 0 })
+			r.switchClusters()
+			// Every fourth heartbeat has the cursors.
+			waitUntil(t, func() bool { return heartbeatCount.Load() > 5 || t.Failed() })
+		})
+	}
+}
+
+func TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated(t *testing.T) {
+	r := startAddressReuse(t, 1)
+	var acceptedReport atomic.Pointer[rootdiffv1.ConsumerReport]
+	var batchCount atomic.Int64
+	isRepeated := make(chan bool, 1)
+	store := r.newClient(1, r.imitateEarlierRelease(func(request any, err error) {
+		report, isReport := request.(*rootdiffv1.ConsumerReport)
+		if isReport && err == nil && !acceptedReport.CompareAndSwap(nil, report) && len(isRepeated) == 0 {
+			isRepeated <- report == acceptedReport.Load()
+		}
+	}))
+	stop := startFollow(t, store, client.FollowOptions{ConsumerName: "dock"}, func(context.Context, *client.Batch) error {
+		batchCount.Add(1)
+		return nil
+	})
+	waitUntil(t, func() bool { return batchCount.Load() > 0 })
+	r.switchClusters()
+	waitUntil(t, func() bool { return len(isRepeated) > 0 })
+	stop()
+	var violation error
+	if !<-isRepeated {
+		violation = errors.New("the consumer counts a report to another cluster as delivered")
+	}
+	knownbug.ExpectFailure(t, "cons-5", violation)
+}
+
+func TestMemberOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
+	r := startAddressReuse(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var refusalCount atomic.Int64
+	// The original cluster needs no token, so the client sends one only to the replacement.
+	addToken := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if !slices.Contains(r.replacement.Endpoints(), r.target.Load().(string)) || method != rootdiffv1.Groups_RenewMembership_FullMethodName {
+			return invoke(ctx, method, request, response, connection, options...)
+		}
+		err := invoke(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer unknown"), method, request, response, connection, options...)
+		if errors.Is(apierror.Convert(err), client.ErrUnauthenticated) && refusalCount.Add(1) > 5 {
+			cancel()
+		}
+		return err
+	}
+	switchClusters := sync.OnceFunc(r.switchClusters)
+	err := r.newClient(1, grpc.WithChainUnaryInterceptor(addToken)).Follow(ctx, client.FollowOptions{Group: "dock", OnError: func(error) {}}, func(context.Context, *client.Batch) error {
+		switchClusters()
+		return nil
+	})
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	} else {
+		require.ErrorIs(t, err, client.ErrUnauthenticated)
+	}
+	knownbug.ExpectFailure(t, "cons-5", err)
+}
