@@ -67,16 +67,15 @@ func (a *Agent) runVerifiedFileLoop() {
 }
 
 // ListPossibleHosts implements multiraft.Config.ListPossibleHosts. A restored disk has an old shard map, so that counts only
-// once it has been confirmed. Nothing can confirm the metadata group's own placement, which may have moved to any active node.
+// once it has been confirmed. Nothing can confirm the metadata group's own placement, which may have moved to any member,
+// since a drain can be cancelled.
 func (a *Agent) ListPossibleHosts(group multiraft.GroupID) []multiraft.NodeID {
 	isConfirmed, isSynced := a.confirmation.getTime().After(a.startedAt), a.tokenLease.syncedAt.Load() != nil
 	state := a.getState()
 	if group == multiraft.MetadataGroup {
-		nodeIDs := listHosts(state.Metadata)
-		for _, record := range state.Nodes {
-			if record.State == nodeActive {
-				nodeIDs = append(nodeIDs, record.Node.Id)
-			}
+		var nodeIDs []multiraft.NodeID
+		for _, record := range listMembers(state) {
+			nodeIDs = append(nodeIDs, record.Node.Id)
 		}
 		return nodeIDs
 	}

@@ -201,6 +201,22 @@ func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMoved(t *testing.T) {
 	}
 }
 
+func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMovedToAFormerlyDrainedNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startSoleReplicaCluster(t, 2)
+		restored, drained := c.getMetadataLeader(), c.getFollower()
+		setDrain := func(isCancelled bool) {
+			_, err := restored.getAdmin().Drain(c.newContext(testTimeout), &rootdiffv1.DrainRequest{NodeId: drained.getID(), Cancel: isCancelled})
+			require.NoError(t, err)
+			c.waitUntilSettled()
+		}
+		setDrain(false)
+		image := restored.copyDisk()
+		setDrain(true)
+		require.NoError(t, c.checkRestoredNodeLeadsNothing(restored, image))
+	})
+}
+
 // The image equals the current disk of a cluster that still has one node.
 func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMovedToALaterNode(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {

@@ -41,23 +41,32 @@ func writeSmallFile(filesystem vfs.FS, path, contents string) error {
 	return errors.Join(writeDurably(handle, []byte(contents), 0), handle.Close())
 }
 
-// eraseFormerMarker must precede the first frame of a run. A crash in it may leave a torn path, but only once the
-// former marker is gone.
-func (log *Log) eraseFormerMarker() error {
+// eraseFormerMarker must precede the first frame of a run. A crash in recordMarkerPath may leave a torn path, but only
+// once the former marker is gone.
+func (log *Log) eraseFormerMarker() (isRecordDue bool, _ error) {
 	config := &log.config
-	recordPath := config.FS.PathJoin(config.Directory, markerPathFileName)
-	record, err := readOptionalFile(config.FS, recordPath)
+	record, err := readOptionalFile(config.FS, config.FS.PathJoin(config.Directory, markerPathFileName))
 	formerPath := string(record)
 	if err != nil || formerPath == config.MarkerPath {
-		return classifyReadError(err)
+		return false, classifyReadError(err)
 	}
 	// A marker with another name belongs to another boot or disk, and is never read again.
 	if config.MarkerFS.PathBase(formerPath) == config.MarkerFS.PathBase(config.MarkerPath) {
 		if err := config.MarkerFS.Remove(formerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("delete the sync marker of the last run: %w", err)
+			return false, fmt.Errorf("delete the sync marker of the last run: %w", err)
 		}
 	}
-	if err := writeSmallFile(config.FS, recordPath, config.MarkerPath); err != nil {
+	if config.ManualSync {
+		return false, log.recordMarkerPath()
+	}
+	return true, nil
+}
+
+// recordMarkerPath runs in the background, because the path changes with each boot, and a node must start on a full disk.
+// Until it has ended, a later run cannot erase the marker, as if that were out of its reach.
+func (log *Log) recordMarkerPath() error {
+	config := &log.config
+	if err := writeSmallFile(config.FS, config.FS.PathJoin(config.Directory, markerPathFileName), config.MarkerPath); err != nil {
 		return err
 	}
 	return fsync.SyncDirectory(config.FS, config.Directory)

@@ -4,7 +4,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
 func TestMarkerInFormerDirectoryDoesNotProveRestoredDisk(t *testing.T) {
@@ -20,6 +23,26 @@ func TestMarkerInFormerDirectoryDoesNotProveRestoredDisk(t *testing.T) {
 	require.NoError(t, log.Close())
 
 	requireDiskState(t, PossiblyOld, oldDisk, markerFS, nil)
+}
+
+func TestLogOpensWhileTheMarkerPathWaitsForSpace(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		fs, spaceFreed := vfs.NewMem(), make(chan struct{})
+		config := newTestConfig(fs, vfs.NewMem())
+		config.ManualSync, config.FS = false, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && fs.PathBase(operation.Path) == markerPathFileName {
+				<-spaceFreed
+			}
+			return nil
+		}))
+		log := openLog(t, config)
+		writeEntries(t, log, 1, 1)
+		close(spaceFreed)
+		require.NoError(t, log.Close())
+		record, err := readOptionalFile(fs, fs.PathJoin(config.Directory, markerPathFileName))
+		require.NoError(t, err)
+		require.Equal(t, config.MarkerPath, string(record))
+	})
 }
 
 func TestMarkerDoesNotProveReattachedVolume(t *testing.T) {

@@ -31,14 +31,25 @@ func Open(config Config) (*Log, error) {
 	if err == nil {
 		log.directoryLock, err = log.config.FS.Lock(log.config.FS.PathJoin(config.Directory, "LOCK"))
 	}
+	var isRecordDue bool
 	if err == nil {
-		err = log.recoverState()
+		isRecordDue, err = log.eraseFormerMarker()
+		if err == nil {
+			err = log.recoverState()
+		}
 		if err != nil {
 			err = errors.Join(err, log.closeFiles())
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open write-ahead log %s: %w", config.Directory, err)
+	}
+	if isRecordDue {
+		log.workers.Go(func() {
+			if err := log.recordMarkerPath(); err != nil {
+				log.config.Logger.Warn("could not record the path of the sync marker", "error", err)
+			}
+		})
 	}
 	if !config.ManualSync {
 		// syncPending reports its error through the callbacks.
@@ -58,9 +69,6 @@ type recovery struct {
 }
 
 func (log *Log) recoverState() error {
-	if err := log.eraseFormerMarker(); err != nil {
-		return err
-	}
 	marker, err := log.readMarker()
 	if err != nil {
 		return fmt.Errorf("read sync marker: %w", err)
