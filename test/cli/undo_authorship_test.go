@@ -129,6 +129,21 @@ func TestUndoIgnoresChangesThatFollowedTheImportsWriteAndWereReverted(t *testing
 	require.Equal(t, "bulk/000\tearlier\nbulk/001\tearlier\n", s.runCommand("scan"))
 }
 
+func TestUndoRestoresOverwrittenUpdateOfAKeyThatWasDeletedAndRecreated(t *testing.T) {
+	s := newBulkShell(t)
+	const key = "bulk/060"
+	s.runCommand("put", key, "earlier")
+	process := s.startBulkWrite("import", "bulk.csv", "--undo-file=undo")
+	require.NoError(t, process.command.Process.Signal(syscall.SIGSTOP))
+	s.runCommand("put", key, "updated")
+	require.NoError(t, process.command.Process.Signal(syscall.SIGCONT))
+	s.waitUntil(func() bool { return s.countKeys("bulk/") > 62 })
+	require.Zero(t, process.finishAfter(func() { s.runCommand("del", key) }))
+	s.runCommand("put", key, "imported")
+	s.runCommand("undo", "undo", "--force")
+	require.Equal(t, key+"\tupdated\n", s.runCommand("scan"))
+}
+
 func TestUndoRestoresWriteAfterTheLastSavedRoot(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("put", "bulk/000", "earlier")

@@ -92,7 +92,11 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			}
 			foreign := earlierChanges[len(earlierChanges)-1]
 			isCreated := f.hasOutcome(change.Key, recordCreated) && !f.hasOutcome(change.Key, recordReplaced, recordUnknown)
-			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: change.Kind, Key: []byte(key), Value: change.Value, OldValue: foreign.value},
+			kind := change.Kind
+			if kind == client.ChangeAdd {
+				kind = client.ChangeUpdate // The key may have been deleted only after the command's write.
+			}
+			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: kind, Key: []byte(key), Value: change.Value, OldValue: foreign.value},
 				isCreated || foreign.kind == client.ChangeDelete))}
 		case !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
 			foreignChanges[key], overrides[key] = append(earlierChanges, foreignChange{change.Kind, bytes.Clone(change.Value), headerCount}), override{}
