@@ -176,8 +176,11 @@ func (c *Client) getConnection(address string) (*grpc.ClientConn, error) {
 
 // resetSilentConnection makes the next request to address dial anew. A handshake in progress is left
 // to finish: on a node that thousands of clients dial at once, restarting it only adds load. So is a connection that
-// still receives data, whose other streams would lose their partial messages.
+// still receives or uploads data, whose other streams would lose their partial messages.
 func (c *Client) resetSilentConnection(address string, connection *grpc.ClientConn) {
+	if current := c.cluster.Load(); current != nil && current.isUploadingTo(address) {
+		return
+	}
 	if connection.GetState() == connectivity.Ready && !rpc.HasReceivedWithin(c.pool.GetSocket(address), (exchangeSilenceTicks-1)*monitorInterval) {
 		c.pool.Reset(address, connection)
 	}

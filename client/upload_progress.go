@@ -2,27 +2,53 @@ package client
 
 import "time"
 
-// minUploadStepBytes exceeds what pings and window updates send while a stream is blocked.
-const minUploadStepBytes = 16 << 10
+const (
+	// minUploadStepBytes exceeds what pings and window updates send while a stream is blocked.
+	minUploadStepBytes = 2 << 10
+	// minBacklogBytes exceeds what small writes have in flight. The kernel of a paused node acknowledges those too.
+	minBacklogBytes = 16 << 10
+)
 
 // uploadProgress estimates from the connection's acknowledged bytes how much of a stream's writes has reached the node. Other
 // traffic on the connection makes it overestimate, so it never delays a timeout for longer than an upload takes.
 type uploadProgress struct {
 	sentBytes, uploadedBytes uint64
+	// backlogEndBytes is sentBytes as of the last step that left a backlog.
+	backlogEndBytes uint64
 	// acknowledgedBytes is the connection's count at the last step, and advancedAt the time of that step.
 	acknowledgedBytes uint64
 	advancedAt        time.Duration
 }
 
-func (p *uploadProgress) isPending() bool { return p.sentBytes-p.uploadedBytes >= minUploadStepBytes }
+// isPending reports whether a backlog of writes is on its way, down to its last bytes.
+func (p *uploadProgress) isPending() bool {
+	return p.uploadedBytes < p.backlogEndBytes || p.sentBytes-p.uploadedBytes >= minBacklogBytes
+}
 
+// recordAcknowledgedBytes reports whether a backlog has advanced, and is not at its end.
 func (p *uploadProgress) recordAcknowledgedBytes(byteCount uint64, now time.Duration) (hasAdvanced bool) {
 	if byteCount < p.acknowledgedBytes+minUploadStepBytes {
 		return false
 	}
 	p.uploadedBytes = min(p.sentBytes, p.uploadedBytes+byteCount-p.acknowledgedBytes)
 	p.acknowledgedBytes, p.advancedAt = byteCount, now
-	return true
+	if p.sentBytes-p.uploadedBytes >= minBacklogBytes {
+		p.backlogEndBytes = p.sentBytes
+	}
+	return p.isPending()
+}
+
+// isUploadingTo reports whether an upload to address has advanced within the silence limit.
+func (c *cluster) isUploadingTo(address string) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, node := range c.nodes {
+		advancedAt := time.Duration(node.uploadAdvancedAt.Load())
+		if node.address == address && advancedAt != 0 && getMonotonicTime()-advancedAt < (exchangeSilenceTicks-1)*monitorInterval {
+			return true
+		}
+	}
+	return false
 }
 
 // getUpload returns the progress as of the last tick.
