@@ -61,7 +61,8 @@ func (c *headerConnection) Read(buffer []byte) (int, error) {
 	}
 	c.mutex.Unlock()
 	byteCount, err := c.TCPConn.Read(buffer)
-	refusal := c.reserveHeaderBytes(byteCount)
+	// HTTP/2 may begin a read during one request, and end it with the body of the next.
+	refusal := c.reserveHeaderBytes(min(byteCount, headerReadBytes))
 	if refusal != nil {
 		_ = c.Close() // A later read would continue behind the discarded bytes.
 		return 0, refusal

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -38,4 +40,30 @@ func TestBodyThatTLSReadsWithTheHeadersNeedsNoRoomInTheBudget(t *testing.T) {
 		require.NoError(t, sendRequest(paddingBytes, 60<<10))
 	}
 	require.Error(t, sendRequest(100<<10, 0), "large headers still need room")
+}
+
+func TestReadThatBeganDuringARequestIsNotRefusedAsHeaders(t *testing.T) {
+	budget := NewBudget(BudgetConfig{LimitBytes: 1 << 20})
+	budget.OpenAccount(t.Context(), nil).Charge(1 << 20)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	sender, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer sender.Close()
+	receiver, err := budget.ChargeHeaders(listener).Accept()
+	require.NoError(t, err)
+	defer receiver.Close()
+
+	HandleConnectionState(receiver, http.StateActive)
+	result := make(chan error)
+	go func() {
+		_, err := receiver.Read(make([]byte, 64<<10))
+		result <- err
+	}()
+	time.Sleep(50 * time.Millisecond) // A read that has not begun by then is short, and passes too.
+	HandleConnectionState(receiver, http.StateIdle)
+	_, err = sender.Write(make([]byte, 60<<10))
+	require.NoError(t, err)
+	require.NoError(t, <-result)
 }
