@@ -28,6 +28,7 @@ func TestHungDiskBlocksTransfersUntilItAnswers(t *testing.T) {
 		require.False(t, n.isDiskBlocked())
 		time.Sleep(hungDiskTimeout)
 		require.True(t, n.isDiskBlocked())
+		require.NotEmpty(t, n.getReportedProblem(), "no peer has a faster disk")
 		time.Sleep(hungDiskTimeout)
 		require.False(t, n.isDiskBlocked())
 	})

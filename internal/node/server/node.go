@@ -331,11 +331,20 @@ func (n *node) getHeldBytes(shardIndex uint32, fromGeneration, toGeneration uint
 	return uint64(replica.GetStore().GetHeldBytes(history.Hold{FromGeneration: fromGeneration, ToGeneration: toGeneration}))
 }
 
+// getReportedProblem adds a hung disk, which the monitor misses if the peers' disks hang too.
+func (n *node) getReportedProblem() string {
+	problem := n.health.GetProblem()
+	if problem == "" && n.isDiskHung() {
+		return fmt.Sprintf("a file operation has lasted over %s", hungDiskTimeout)
+	}
+	return problem
+}
+
 func (n *node) getLoad() placement.Load {
 	usage := n.diskUsage.Load()
 	load := placement.Load{
 		WriteCounts: map[uint32]uint64{}, Contents: map[uint32]placement.ShardContents{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
-		IsDiskFull: n.isDiskFull.Load(), HealthProblem: n.health.GetProblem(), SubscriberCount: n.relay.Stats().SubscriberCount,
+		IsDiskFull: n.isDiskFull.Load(), HealthProblem: n.getReportedProblem(), SubscriberCount: n.relay.Stats().SubscriberCount,
 	}
 	for shardIndex, replica := range n.shards.ListReplicas() {
 		load.WriteCounts[shardIndex] = replica.GetWriteCount()

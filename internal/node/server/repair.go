@@ -49,9 +49,11 @@ func (n *node) listDesiredNodes(shardIndex uint32) []uint32 {
 const hungDiskTimeout = 10 * time.Second
 
 // isDiskBlocked reports whether a transfer to this node may wait for its disk indefinitely.
-func (n *node) isDiskBlocked() bool {
+func (n *node) isDiskBlocked() bool { return n.isDiskExhausted() || n.isDiskHung() }
+
+func (n *node) isDiskHung() bool {
 	now := time.Now()
-	return n.isDiskExhausted() || max(n.health.GetLongestWait(health.Writes, now), n.health.GetLongestWait(health.Files, now)) >= hungDiskTimeout
+	return max(n.health.GetLongestWait(health.Writes, now), n.health.GetLongestWait(health.Files, now)) >= hungDiskTimeout
 }
 
 // startRepairs must precede the first opening of a replica. The caller must call stop before it closes the host.
