@@ -191,15 +191,11 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		err = transfer.RemoveImportState(path)
 	}
 	err = cmp.Or(err, options.Undo.Close(err == nil))
-	var replacementErr error
-	if result.RecordCount > 0 {
-		_, replacementErr = command.client.GetShardCount(ctx) // The client knows the count, so only the pin of ctx can fail this.
-	}
 	switch {
 	case err == nil || result.NextLine == 0:
 		return result, err
-	case replacementErr != nil:
-		return result, fmt.Errorf("%w; the %d imported records are in the earlier cluster, so import the whole input again", err, result.RecordCount)
+	case isClusterReplaced(ctx, command.client):
+		return result, fmt.Errorf("%w; the imported records are in the earlier cluster, so import the whole input again", err)
 	case errors.Is(err, errInputModified):
 		return result, fmt.Errorf("%w; %d records of its earlier content are imported", err, result.RecordCount)
 	case options.resume:
@@ -208,4 +204,12 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		return result, fmt.Errorf("%w; %d records are imported, pass another --undo-file and continue with --start-line %d", err, result.RecordCount, result.NextLine)
 	}
 	return result, fmt.Errorf("%w; %d records are imported, continue with --start-line %d", err, result.RecordCount, result.NextLine)
+}
+
+// isClusterReplaced reports whether store has left the cluster of the pin of ctx. It does not wait.
+func isClusterReplaced(ctx context.Context, store *client.Client) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	_, _ = store.GetShardCount(ctx) // This checks the pin against the client's current cluster.
+	return rpc.GetClusterPin(ctx).IsReplaced()
 }

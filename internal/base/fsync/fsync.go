@@ -33,9 +33,14 @@ func CreateDirectory(filesystem vfs.FS, path string) error {
 	if err := filesystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	err := SyncDirectory(filesystem, parent)
+	return SyncReadableDirectory(filesystem, parent)
+}
+
+// SyncReadableDirectory is SyncDirectory, but does nothing without the read permission that opening path needs.
+func SyncReadableDirectory(filesystem vfs.FS, path string) error {
+	err := SyncDirectory(filesystem, path)
 	if errors.Is(err, fs.ErrPermission) {
-		return nil // A parent without read permission cannot be opened for a sync.
+		return nil
 	}
 	return err
 }

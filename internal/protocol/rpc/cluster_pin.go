@@ -9,7 +9,10 @@ import (
 
 // ClusterPin keeps the Go client's calls with one context on the first cluster that any of them has used. A job whose
 // earlier writes are lost with a replaced cluster must not complete on its successor.
-type ClusterPin struct{ clusterID atomic.Pointer[string] }
+type ClusterPin struct {
+	clusterID  atomic.Pointer[string]
+	isReplaced atomic.Bool
+}
 
 type clusterPinKey struct{}
 
@@ -34,7 +37,11 @@ func (p *ClusterPin) CheckCluster(clusterID []byte) error {
 	}
 	expected := *p.clusterID.Load()
 	if expected != string(clusterID) {
+		p.isReplaced.Store(true)
 		return apierror.New(apierror.Unavailable, "cluster ID changed from %x to %x; run the command again from its start", expected, string(clusterID))
 	}
 	return nil
 }
+
+// IsReplaced reports whether CheckCluster has failed.
+func (p *ClusterPin) IsReplaced() bool { return p.isReplaced.Load() }

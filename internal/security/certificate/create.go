@@ -136,7 +136,7 @@ func writeCertificate(directory, name string, template *x509.Certificate, period
 	if err := writeNewPEM(keyPath, 0o600, "PRIVATE KEY", keyBytes); err != nil {
 		return errors.Join(err, os.Remove(certificatePath))
 	}
-	return fsync.SyncDirectory(vfs.Default, directory)
+	return fsync.SyncReadableDirectory(vfs.Default, directory)
 }
 
 func writeNewPEM(path string, mode os.FileMode, blockType string, data []byte) error {
