@@ -6,4 +6,4 @@
 - **Fix:** The import saves the roots of the shards that it writes every second. It reads each key at the last saved root and makes that state the write's condition; after a conflict it saves a new root and repeats. So a saved root holds every replaced value, and `undo` restores it.
 - **What remains:** A key that changes during each of 16 attempts is overwritten without a condition, and `undo` names it and exits with 4. A writer in a tight loop on one key caused that in 3 of 3 runs. Retrying without a bound would stall the import, and a write's result cannot carry the old value, since results are replicated state of bounded size. In format version 1 the cluster has no range reads, so the last second is still missed there.
 - **Test:** `TestUndoRestoresConcurrentWritesThatTheImportOverwrote`, `TestUndoRestoresWriteAfterTheLastSavedRoot`, `TestImportWithUndoFileReplacesAdjacentKeys`; `TestUndoRestoresKeyThatChangesContinuously` is an expected failure.
-- **Cost:** An import of 500,000 records into 512 shards took 2.2-2.5 s instead of 1.2-1.3 s (two runs each on a busy machine). `--undo-file /dev/null` avoids the reads. One `ListShards` per second of import needs every shard, and `undo` reads a longer import's changes twice.
+- **Cost:** An import of 2,000,000 records into 512 shards took 8.5-16.7 s, against 2.6-5.5 s in the last release (three alternating runs). `--undo-file /dev/null` avoids the reads. One `ListShards` per second of import needs every shard, and `undo` reads a longer import's changes twice.

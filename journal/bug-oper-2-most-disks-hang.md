@@ -5,4 +5,4 @@
 - **Cause:** A health verdict is relative to the peers, and each hung node compared itself with the other.
 - **Fix:** A node also reports a problem to the metadata leader while one file operation has lasted 10 s.
 - **Test:** `TestHungDiskBlocksTransfersUntilItAnswers`.
-- **Cost:** None. `/readyz` still follows the verdict alone, so such nodes keep serving reads.
+- **Cost:** None measured.
