@@ -203,10 +203,9 @@ func (w *worker) handleTokenRequest(from NodeID, m *tokenRequest) {
 	w.sendToNode(from, reply)
 }
 
-// isLogBlocked reports whether the disk has no free space, or any worker's write to the log is stalled.
+// isLogBlocked reports whether any worker's write to the log is stalled. A full disk alone does not block it, since its files are preallocated.
 func (h *Host) isLogBlocked() bool {
-	return h.config.IsDiskExhausted != nil && h.config.IsDiskExhausted() ||
-		h.config.Health != nil && h.config.Health.GetLongestWait(health.Log, h.scheduler.getTime()) >= time.Duration(stalledDiskTicks)*tickInterval
+	return h.config.Health != nil && h.config.Health.GetLongestWait(health.Log, h.scheduler.getTime()) >= time.Duration(stalledDiskTicks)*tickInterval
 }
 
 func (w *worker) handleTokenReply(from NodeID, m *tokenReply) {

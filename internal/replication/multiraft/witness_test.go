@@ -164,6 +164,18 @@ func TestAnyMajorityStartsAfterTheClusterHasStopped(t *testing.T) {
 	s.verifyConvergence()
 }
 
+func TestAnyMajorityStartsAfterAStopBesideAFullDiskWhoseLogHasSpace(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.getNode(1).isDiskExhausted = true
+	for _, id := range []NodeID{2, 3, 1} {
+		s.stopCleanly(id)
+	}
+	s.getNode(1).isDiskExhausted = false
+	s.start(1)
+	s.start(2)
+	require.NoError(t, s.checkWritable())
+}
+
 // injectRestoredStop stops a node beside a dead one, and runs it again while one random minority is cut off. It then
 // restores the disk of that stop, and leaves it with that minority. An operator may confirm the first start.
 func (f *faultSchedule) injectRestoredStop() {
