@@ -5,4 +5,4 @@
 - **Cause:** A term's first entry is small and arrives, so every former leader qualifies as a successor again.
 - **Fix:** A leader stays if every candidate has stalled too.
 - **Test:** `TestLeadershipSettlesWhileAllNodesLoseOnlyLargeEntries`. It fails without that rule, and passes on the code before hist-1's fix.
-- **Cost and limits:** Each replica is tried once a minute while the fault lasts: 2 yields per shard with three replicas, against 1 before. No leader could commit the entries meanwhile. Every shard took a write 0.5 s after healing.
+- **Cost and limits:** Each replica is tried once a minute while the fault lasts: 2 yields per shard with three replicas, against 1 before. Every shard took a write 0.5 s after healing. If only some links heal, the rule delays a yield: [ttiming-2](bug-ttiming-2-all-peers-have-yielded.md).

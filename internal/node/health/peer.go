@@ -31,6 +31,8 @@ type peer struct {
 	baseline     wait.Baseline
 	// linkDelay is the longest in this period, and unreportedDelay the longest since the last probe.
 	linkDelay, unreportedDelay time.Duration
+	// stalledAt is the time of the last ObserveStall, or 0.
+	stalledAt time.Duration
 }
 
 // CreateProbe returns the Report for node, unless it got one less than minInterval ago.
@@ -54,13 +56,24 @@ func (m *Monitor) CreateProbe(node uint32, wallTime time.Time, minInterval time.
 	return report, true
 }
 
-// ObserveLink records a delay that the probes of node do not show. The next probe reports it.
-func (m *Monitor) ObserveLink(node uint32, delay time.Duration) {
+// ObserveStall records that large messages to node have waited for delay. The next probe reports that to node, unless
+// another link has stalled lately too: the fault is then this node's or the whole network's. It is no delay of this
+// node, because peers that send no large messages would have nothing to compare it with.
+func (m *Monitor) ObserveStall(node uint32, wallTime time.Time, delay time.Duration) {
+	now := m.convertTime(wallTime)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if p := m.links[node]; p != nil {
-		p.recordLinkDelay(delay)
+	p := m.links[node]
+	if p == nil {
+		return
 	}
+	p.stalledAt = now
+	for _, other := range m.links {
+		if other != p && other.stalledAt != 0 && now-other.stalledAt < periodCount*Period {
+			return
+		}
+	}
+	p.unreportedDelay = max(p.unreportedDelay, delay)
 }
 
 func (p *peer) recordLinkDelay(delay time.Duration) {

@@ -24,7 +24,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 			n.reportFullDisk(ctx)
 			// Leaderships that no peer with space can take stay here, and keep serving reads.
 			handoverContext, cancel := context.WithTimeout(ctx, reportTimeout)
-			_ = n.host.TransferLeaderships(handoverContext)
+			_ = n.host.AvoidLeadership(handoverContext, fullDiskLifetime)
 			cancel()
 		}
 		select {

@@ -94,3 +94,36 @@ func TestNodeThatCannotReceiveEntriesFromHalfOfItsPeersHandsItsLeadershipsOver(t
 	}
 	knownbug.ExpectFailure(t, "hist-3", violation)
 }
+
+// Only the links of leaders with writes carry entries.
+func TestEqualLossOnAllLinksGivesNoVerdict(t *testing.T) {
+	for _, senders := range [][]NodeID{{1}, {1, 2}, {1, 2, 3}} {
+		s := newHealthSimulator(t, 3)
+		s.bulkStatuses = map[[2]NodeID]transport.BulkStatus{}
+		for _, sender := range senders {
+			for _, node := range s.nodes {
+				s.bulkStatuses[[2]NodeID{sender, node.id}] = transport.BulkStatus{StallTime: 500 * time.Millisecond}
+			}
+		}
+		for range 15 {
+			s.runFor(time.Second)
+			require.Equal(t, []string{"", "", ""}, s.listProblems(), "senders %v", senders)
+		}
+	}
+}
+
+func TestLeaderThatAloneLosesEntriesYieldsToPeersThatHaveYieldedLately(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	for range 2 {
+		s.dropEntriesFrom(s.findLeader(0))
+		s.write(0, 1)
+		s.dropMessage = nil
+		s.runFor(5 * time.Second)
+	}
+	s.dropEntriesFrom(s.findLeader(0))
+	var violation error
+	if !s.tryWrite(0, 15*time.Second) {
+		violation = errors.New("nothing commits within 15 s beside two followers with working links")
+	}
+	knownbug.ExpectFailure(t, "ttiming-2", violation)
+}

@@ -49,7 +49,7 @@ func (r *replica) sendHealthProbe(to ReplicaID) {
 		r.send(to, &healthReport{probe})
 		// The probes are small, so they cross a link that loses only large packets.
 		if stallTime := host.config.Transport.GetBulkStatus(to.GetNodeID()).StallTime; stallTime > 0 {
-			host.config.Health.ObserveLink(to.GetNodeID(), stallTime)
+			host.config.Health.ObserveStall(to.GetNodeID(), host.convertTimestamp(r.worker.now), stallTime)
 		}
 	}
 }

@@ -23,7 +23,16 @@ const (
 // and makes this node avoid leadership for 30 s. It returns an error if ctx ends
 // first, or if a group with other voters has none that can take over.
 func (h *Host) TransferLeaderships(ctx context.Context) error {
-	h.drainUntil.Store(int64(h.getTimestamp()) + int64(drainDuration))
+	return h.AvoidLeadership(ctx, drainDuration)
+}
+
+// AvoidLeadership is TransferLeaderships with another duration. It does not shorten that of an earlier call.
+func (h *Host) AvoidLeadership(ctx context.Context, duration time.Duration) error {
+	for until := int64(h.getTimestamp()) + int64(duration); ; {
+		if previous := h.drainUntil.Load(); previous >= until || h.drainUntil.CompareAndSwap(previous, until) {
+			break
+		}
+	}
 	for {
 		var transferringCount, remainingCount atomic.Int32
 		counted := make(chan struct{})

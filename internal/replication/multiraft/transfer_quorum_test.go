@@ -49,7 +49,7 @@ func TestLeaderWithTheOnlyFullDiskHandsOver(t *testing.T) {
 	require.Less(t, s.write(0, 1), time.Second)
 }
 
-// Peers avoid leadership for 30 s after their own disks were full, and while they are unhealthy.
+// Peers avoid leadership while they stop, while their disks are low, and while they are unhealthy.
 func TestLeaderThatCannotWriteItsLogHandsOverToAPeerThatAvoidsLeadership(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	for _, node := range s.nodes[1:] {

@@ -20,10 +20,10 @@ const (
 	maxIdleBufferBytes = 4 << 20
 
 	// A batch is a probe, which the receiver acknowledges, if probeInterval or
-	// probeBytes have passed since the last. probeBytes is far below the
-	// flow-control window, so a blocked writer always has a probe outstanding.
+	// probeBytes have passed since the last. probeBytes is below gRPC's write quota of
+	// 64 KiB, so a blocked writer always has a probe outstanding.
 	probeInterval = 200 * time.Millisecond
-	probeBytes    = 256 << 10
+	probeBytes    = 32 << 10
 
 	// A probe's timeout is baseTimeoutTicks, plus a tick for each bytesPerTick that
 	// precede it, up to maxTimeoutTicks.

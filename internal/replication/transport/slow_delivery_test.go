@@ -76,3 +76,21 @@ func TestBulkStatusTellsASlowLinkFromLostPackets(t *testing.T) {
 		require.Zero(t, sender.GetBulkStatus(2))
 	})
 }
+
+// The backlog follows an acknowledged probe within probeInterval, and exceeds what gRPC and the socket accept.
+func TestWriterThatIsBlockedByASmallBacklogTimesOut(t *testing.T) {
+	runWithPair(t, func(t *testing.T, network *fakeNetwork, sender, _ *testNode) {
+		sender.Send(2, Bulk, []byte("connect"))
+		time.Sleep(time.Second)
+		sender.Send(2, Bulk, []byte("probe"))
+		time.Sleep(time.Millisecond)
+		network.setConditions(networkConditions{partitioned: true})
+		for range 12 {
+			sender.Send(2, Bulk, make([]byte, 20<<10))
+			time.Sleep(time.Millisecond)
+		}
+		var counter uint64
+		sendSequence(sender, Bulk, &counter, 3*time.Second)
+		require.NotZero(t, sender.counters.stalledStreams.Load())
+	})
+}
