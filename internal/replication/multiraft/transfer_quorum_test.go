@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 const exhaustionDuration = 10 * time.Second
@@ -76,4 +79,24 @@ func TestLeaderStaysWhileAllDisksStallRepeatedly(t *testing.T) {
 	})
 	s.runFor(30 * time.Second)
 	require.Equal(t, term, s.getStatus(1).Term)
+}
+
+func TestReadsContinueIfTheOtherDisksFillDuringAHandover(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.runFor(time.Second)
+	s.dropMessage = func(m message) bool {
+		if isRaftMessage(m, pb.MsgTimeoutNow) && !s.getNode(3).isDiskExhausted {
+			s.exhaustDisk(2)
+			s.exhaustDisk(3)
+		}
+		return false
+	}
+	s.exhaustDisk(1)
+	s.runFor(exhaustionDuration - 2*time.Second)
+	require.True(t, s.getNode(3).isDiskExhausted, "no handover has started")
+	readError := ErrNoLeader
+	s.submitRead(s.findReplica(3, 0), func(err error) { readError = err })
+	s.runFor(time.Second)
+	knownbug.ExpectFailure(t, "ttiming-5", readError)
+	s.verifyConvergence()
 }
