@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,11 +30,14 @@ type shardFixture struct {
 	environment *history.Environment
 	stores      []*history.Store
 	roots       []wire.Root
+	// formatVersion is 1, which has no merges, until a test raises it. A merge replaces the files that openSource has listed.
+	formatVersion atomic.Uint32
 }
 
 func newShardFixture(t *testing.T, seed uint64, rootCount int) *shardFixture {
 	f := &shardFixture{T: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem()}
-	f.environment = history.NewEnvironment(history.Config{FS: f.fs})
+	f.formatVersion.Store(1)
+	f.environment = history.NewEnvironment(history.Config{FS: f.fs, GetFormatVersion: f.formatVersion.Load})
 	t.Cleanup(func() { require.NoError(t, f.environment.Close()) })
 	for index := range 2 {
 		store, _, err := f.environment.Open(fmt.Sprint("/replica", index))
@@ -351,6 +355,7 @@ func TestHeldGapIsReplayedInBoundedSteps(t *testing.T) {
 // A hold that widens later serves such roots again, and a copy must agree with its source on that.
 func TestCopyOfRunsKeepsTheExpiredRootsOfItsSource(t *testing.T) {
 	f := newShardFixture(t, 10, 300)
+	f.formatVersion.Store(wire.LatestFormatVersion)
 	require.Eventually(t, func() bool { return f.stores[0].Stats().RunCount > 0 }, time.Minute, 10*time.Millisecond)
 	peer := &meteredSource{LocalSource: &LocalSource{Frozen: f.stores[0].Freeze()}, remainingQueries: math.MaxInt}
 	defer peer.LocalSource.Close()

@@ -1,0 +1,16 @@
+# K32: failures that were seen once (open)
+
+- **Found by:** runs of the checker, the benchmark and the tests on saturated machines; a review of the project's notes (a model) listed them.
+- **Symptom, cause and fix:**
+
+  | Failure | Cause | State |
+  |---|---|---|
+  | 1,226 healthy watches ended; a stalled relay was kept for 10 s; a proof read took over 2 s | Inferred in [health.md](health.md) and [separate-machines.md](separate-machines.md) | Changed there. None was reproduced, so no fix is shown |
+  | `commits_unaffected`, seed 3137 | It compares two periods, so outside load that begins between them fails it. Three concurrent checks on an overloaded host failed it together, with nearly equal medians | Probably the same; not shown |
+  | One test of `test/security`, whose name was not recorded | Probably `TestTokensWithoutMetadataLeader`, which killed a node that had confirmed a token and not saved it | The test waits for the save (8add01f). It has not failed since, in over 15 runs under CPU contention |
+  | `TestStreamsCountTowardsTheQuotaOfTheirToken` | A new metadata leader lacks the groups that were not saved, so the quota was not full | The test registers them until they are listed. With four suites on 4 cores it failed 6 times before, and in none of 4 runs after. A change of leader just after the listing would still fail it |
+  | `TestScanHoldsFewLargeValuesAndReturnsThoseOfItsRoots` | A collection counts pages that arrive and are discarded while it runs | The test waits for the retained memory, with half the former bound |
+  | `TestCopyContinuesWithTheSamePeer`, `TestBuilderResumesAfterEveryInterruption` | In a slow run, a background merge replaced the files of the fixture | The fixture merges only on request. A pause of 1.2 s failed both before, and neither after |
+
+- **Tests:** Those named. The first two rows have none, since nothing reproduces them.
+- **Cost:** None in the product.
