@@ -76,13 +76,12 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 	visitChange := func(change *client.Change, headerCount uint32) {
 		key := string(change.Key)
 		earlierChanges := foreignChanges[key]
-		isOwn := f.containsWrite(change)
+		writtenAfter, isOwn := f.findLastWrite(change, headerCount)
 		switch {
 		case isOwn && f.hasOutcome(change.Key, recordUnsaved):
 			overrides[key] = override{isUnrestorable: true}
 		case isOwn && len(earlierChanges) > 0:
 			// A change after the command's write was not overwritten by it, even if somebody has stored the same value again.
-			writtenAfter := f.findLastWrite(change)
 			for len(earlierChanges) > 0 && earlierChanges[len(earlierChanges)-1].headerCount > writtenAfter {
 				earlierChanges = earlierChanges[:len(earlierChanges)-1]
 			}
@@ -91,13 +90,12 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 				return
 			}
 			foreign := earlierChanges[len(earlierChanges)-1]
-			isCreated := f.hasOutcome(change.Key, recordCreated) && !f.hasOutcome(change.Key, recordReplaced, recordUnknown)
 			kind := change.Kind
 			if kind == client.ChangeAdd {
 				kind = client.ChangeUpdate // The key may have been deleted only after the command's write.
 			}
 			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: kind, Key: []byte(key), Value: change.Value, OldValue: foreign.value},
-				isCreated || foreign.kind == client.ChangeDelete))}
+				f.isCreatedAfter(change.Key, foreign.headerCount) || foreign.kind == client.ChangeDelete))}
 		case !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
 			foreignChanges[key], overrides[key] = append(earlierChanges, foreignChange{change.Kind, bytes.Clone(change.Value), headerCount}), override{}
 		}

@@ -146,15 +146,25 @@ func (f *UndoFile) containsWrite(change *client.Change) bool {
 	return len(findRecords(f.sortedIntents, target)) > len(findRecords(f.sortedNotApplied, target))
 }
 
-// findLastWrite returns the headerCount of the last intent of change that was not cancelled. containsWrite must be true.
-func (f *UndoFile) findLastWrite(change *client.Change) uint32 {
+// findLastWrite returns the headerCount of the last intent of change that precedes the header with endHeaderCount and was not cancelled.
+func (f *UndoFile) findLastWrite(change *client.Change, endHeaderCount uint32) (headerCount uint32, isFound bool) {
 	target := computeFingerprint(change.Key, change.Value, change.Kind == client.ChangeDelete)
-	intents, cancellations := findRecords(f.sortedIntents, target), findRecords(f.sortedNotApplied, target)
-	// A cancellation belongs to the last intent before it.
-	for len(cancellations) > 0 && cancellations[len(cancellations)-1].headerCount >= intents[len(intents)-1].headerCount {
-		intents, cancellations = intents[:len(intents)-1], cancellations[:len(cancellations)-1]
+	cancellations := findRecords(f.sortedNotApplied, target)
+	for _, intent := range slices.Backward(findRecords(f.sortedIntents, target)) {
+		// A cancellation belongs to the last intent before it.
+		if last := len(cancellations) - 1; last >= 0 && cancellations[last].headerCount >= intent.headerCount {
+			cancellations = cancellations[:last]
+		} else if intent.headerCount < endHeaderCount {
+			return intent.headerCount, true
+		}
 	}
-	return intents[len(intents)-1].headerCount
+	return 0, false
+}
+
+// isCreatedAfter reports whether the command created key after the header with headerCount.
+func (f *UndoFile) isCreatedAfter(key []byte, headerCount uint32) bool {
+	creations := findRecords(f.sortedOutcomes[recordCreated], computeFingerprint(key, nil, false))
+	return len(creations) > 0 && creations[len(creations)-1].headerCount >= headerCount
 }
 
 var errInvalidRecord = errors.New("invalid record")
