@@ -120,6 +120,21 @@ func TestInitOutsideJoinListFoundsOneCluster(t *testing.T) {
 	})
 }
 
+func TestRepeatedInitOutsideJoinListContinuesItsFirstAttempt(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for range 5 {
+			c.addNode()
+		}
+		request := &rootdiffv1.InitRequest{Config: newSmallConfig(), NodeCount: 5, RequestId: "repeated"}
+		// The first attempt has founded the cluster, which node 3 has not yet joined.
+		require.NoError(t, c.nodes[0].agent.foundCluster(c.newContext(time.Minute), request))
+		response, err := c.nodes[3].getAdmin().Init(c.newContext(time.Minute), request)
+		require.NoError(t, err)
+		require.EqualValues(t, 5, response.NodeCount)
+	})
+}
+
 // unreadableFS refuses to open one file.
 type unreadableFS struct {
 	vfs.FS

@@ -129,8 +129,12 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	seeds := a.listOtherSeeds()
 	responses := a.identifyNodes(ctx, seeds, identifyTimeout)
 	isSeed := len(seeds) == 0 || len(seeds) < len(a.config.JoinAddresses) || len(metadata.ValueFromIncomingContext(ctx, delegatedInitHeader)) > 0
+	isSeed = isSeed || slices.ContainsFunc(seeds, func(address string) bool { return responses[address].GetProcessId() == a.processID })
+	// An earlier attempt of this request may have founded that cluster, which only its members can tell.
+	if !isSeed && len(responses[a.config.JoinAddresses[0]].GetClusterId()) > 0 {
+		return true, errNotSeed
+	}
 	for _, address := range seeds {
-		isSeed = isSeed || responses[address].GetProcessId() == a.processID
 		switch response := responses[address]; {
 		case response == nil:
 			err = apierror.New(apierror.Unavailable, "--join node %s does not answer; each must confirm that it belongs to no cluster", address)
