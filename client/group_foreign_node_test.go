@@ -65,6 +65,25 @@ func TestMemberIgnoresAnotherClusterOfAnEarlierRelease(t *testing.T) {
 	}
 }
 
+func TestStartingMemberIgnoresAnotherClusterOfAnEarlierRelease(t *testing.T) {
+	r := startAddressReuse(t, 1)
+	var heartbeatCount atomic.Int64
+	var firstRequestID atomic.Value
+	store := r.newClient(1, r.imitateEarlierRelease(func(request any, _ error) {
+		heartbeat, isHeartbeat := request.(*rootdiffv1.GroupHeartbeat)
+		if isHeartbeat {
+			firstRequestID.CompareAndSwap(nil, heartbeat.RequestId)
+			assert.Equal(t, firstRequestID.Load(), heartbeat.RequestId, "the member has adopted an assignment")
+			heartbeatCount.Add(1)
+		}
+	}))
+	_, err := store.GetShardCount(t.Context())
+	require.NoError(t, err)
+	r.switchClusters()
+	startFollow(t, store, client.FollowOptions{Group: "dock"}, func(context.Context, *client.Batch) error { return nil })
+	waitUntil(t, func() bool { return heartbeatCount.Load() > 5 || t.Failed() })
+}
+
 func TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated(t *testing.T) {
 	r := startAddressReuse(t, 1)
 	var acceptedReport atomic.Pointer[rootdiffv1.ConsumerReport]

@@ -129,7 +129,7 @@ func (m *groupMember) leaveGroup(mayReturn bool) {
 // A heartbeat has no foreign receipt, and from format version 3 on every node of the member's cluster names that version.
 func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, *Error) {
 	m.mutex.Lock()
-	expectsVersion := m.formatVersion >= wire.FormatVersion3
+	expectsVersion := max(m.formatVersion, m.cluster.routing.Load().formatVersion) >= wire.FormatVersion3
 	m.mutex.Unlock()
 	renewMembership := func(node rootdiffv1.GroupsClient, ctx context.Context, request *rootdiffv1.GroupHeartbeat, options ...grpc.CallOption) (*rootdiffv1.GroupAssignment, error) {
 		assignment, err := node.RenewMembership(ctx, request, options...)
