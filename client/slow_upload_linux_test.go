@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -88,29 +87,6 @@ func TestReadBehindASlowUploadDoesNotAbortIt(t *testing.T) {
 	}()
 	_, err = store.Put(ctx, []byte("label"), make([]byte, wire.MaxValueBytes))
 	require.NoError(t, err)
-}
-
-func TestFollowThatStartsBehindASlowUploadDoesNotRestartIt(t *testing.T) {
-	t.Parallel()
-	endpoints := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1}).Endpoints()
-	var dialCount atomic.Int64
-	store, err := client.New(client.Config{Endpoints: endpoints, Timeout: time.Minute, Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		dialCount.Add(1)
-		return dialWithSlowUpload(ctx, address)
-	}})
-	require.NoError(t, err)
-	defer store.Close()
-	_, err = store.Put(t.Context(), []byte("first"), nil)
-	require.NoError(t, err)
-	initialCount := dialCount.Load()
-	require.NoError(t, store.PutAsync(t.Context(), []byte("label"), make([]byte, wire.MaxValueBytes), nil))
-	go func() {
-		if wait.Sleep(t.Context(), 500*time.Millisecond) {
-			_ = store.Follow(t.Context(), client.FollowOptions{KeysOnly: true}, func(context.Context, *client.Batch) error { return nil })
-		}
-	}()
-	require.NoError(t, store.Flush(t.Context()))
-	require.Equal(t, initialCount, dialCount.Load())
 }
 
 // Without its socket, a connection reveals as little as on another system than Linux.

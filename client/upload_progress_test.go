@@ -2,8 +2,12 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 func TestSlowUploadAdvancesUntilItsLastBytes(t *testing.T) {
@@ -16,4 +20,24 @@ func TestSlowUploadAdvancesUntilItsLastBytes(t *testing.T) {
 
 	upload.sentBytes += 2 * stepBytes
 	require.False(t, upload.isPending(), "small writes are no backlog")
+}
+
+func TestSilentRequestLeavesTheConnectionOfAnAdvancingUpload(t *testing.T) {
+	t.Parallel()
+	client := startFakeCluster(t, 1).newClient(t, Config{})
+	cluster, err := client.getCluster(t.Context())
+	require.NoError(t, err)
+	leader := cluster.getNode(1)
+	connection, err := client.pool.Get(leader.address)
+	require.NoError(t, err)
+	connection.Connect()
+	waitUntil(t, "the connection is ready and silent", func() bool {
+		return connection.GetState() == connectivity.Ready && !rpc.HasReceivedWithin(client.pool.GetSocket(leader.address), exchangeSilenceTicks*monitorInterval)
+	})
+
+	leader.uploadAdvancedAt.Store(int64(getMonotonicTime() + time.Hour))
+	client.resetSilentConnection(leader.address, connection)
+	current, err := client.pool.Get(leader.address)
+	require.NoError(t, err)
+	require.Same(t, connection, current)
 }

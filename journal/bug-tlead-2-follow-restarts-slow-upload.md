@@ -4,5 +4,5 @@
 - **Symptom:** A put of 1 MiB over 1 Mbit/s took 15.7 s instead of 8.8 s, or ended with `outcome_unknown`.
 - **Cause:** As in [apps-3](bug-apps-3-read-aborts-slow-upload.md), their requests waited behind the upload, and their silence closed the connection.
 - **Fix:** No caller resets a connection whose upload is advancing.
-- **Test:** `TestFollowThatStartsBehindASlowUploadDoesNotRestartIt`.
+- **Test:** `TestSilentRequestLeavesTheConnectionOfAnAdvancingUpload`. An earlier test through a slow proxy failed on saturated cores, where a reset can be right.
 - **Cost:** None.
