@@ -38,8 +38,10 @@ type Log struct {
 	lastFrame     frameIdentity
 	marker        vfs.File
 	markerEnabled bool
-	markerBuffer  [markerBytes]byte
-	idleFrame     pendingFrame // storage for the next pending frame
+	// isMarkerSuspended is true while a later run could not find the marker to erase it.
+	isMarkerSuspended bool
+	markerBuffer      [markerBytes]byte
+	idleFrame         pendingFrame // storage for the next pending frame
 
 	// readMutex is read-locked during entry reads, and locked to close a file.
 	readMutex sync.RWMutex

@@ -72,7 +72,7 @@ func (log *Log) EnableMarker() error {
 // caller holds syncMutex.
 func (log *Log) writeMarker() error {
 	frame := log.lastFrame
-	if !log.markerEnabled || frame.header.sequence == 0 {
+	if !log.markerEnabled || log.isMarkerSuspended || frame.header.sequence == 0 {
 		return nil
 	}
 	buffer := log.markerBuffer[:]

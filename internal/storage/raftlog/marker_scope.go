@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +20,8 @@ const (
 	markerPathFileName = "MARKER"
 	// attachmentSuffix names a file beside the marker that holds the AttachmentID of the last run.
 	attachmentSuffix = ".attachment"
+	// markerPathTimeout is how long Open waits for markerPathFileName, so that a run normally has a marker from its first frame.
+	markerPathTimeout = time.Second
 )
 
 // readOptionalFile returns nil if path does not exist.
@@ -62,8 +65,34 @@ func (log *Log) eraseFormerMarker() (isRecordDue bool, _ error) {
 	return true, nil
 }
 
-// recordMarkerPath runs in the background, because the path changes with each boot, and a node must start on a full disk.
-// Until it has ended, a later run cannot erase the marker, as if that were out of its reach.
+// suspendMarkerUntilRecorded records the marker's path in the background, because that changes with each boot, and a node
+// must start on a full disk. Until then the run has no marker, since a later run could not erase one.
+func (log *Log) suspendMarkerUntilRecorded() error {
+	log.isMarkerSuspended = true
+	if _, err := log.marker.WriteAt(make([]byte, markerBytes), 0); err != nil {
+		return fmt.Errorf("erase sync marker %s: %w", log.config.MarkerPath, err)
+	}
+	finished := make(chan struct{})
+	log.workers.Go(func() {
+		defer close(finished)
+		if err := log.recordMarkerPath(); err != nil {
+			log.config.Logger.Warn("could not record the path of the sync marker; the next start counts as a reboot", "error", err)
+			return
+		}
+		log.syncMutex.Lock()
+		defer log.syncMutex.Unlock()
+		log.isMarkerSuspended = false
+		if err := log.writeMarker(); err != nil {
+			_ = log.recordFailure(err) // The next write reports it.
+		}
+	})
+	select {
+	case <-finished:
+	case <-time.After(markerPathTimeout):
+	}
+	return nil
+}
+
 func (log *Log) recordMarkerPath() error {
 	config := &log.config
 	if err := writeSmallFile(config.FS, config.FS.PathJoin(config.Directory, markerPathFileName), config.MarkerPath); err != nil {

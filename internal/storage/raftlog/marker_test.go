@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
@@ -37,8 +38,14 @@ func TestLogOpensWhileTheMarkerPathWaitsForSpace(t *testing.T) {
 		}))
 		log := openLog(t, config)
 		writeEntries(t, log, 1, 1)
+		marker, err := log.readMarker()
+		assert.NoError(t, err)
+		assert.Zero(t, marker, "a later run could not erase this marker")
 		close(spaceFreed)
 		require.NoError(t, log.Close())
+		marker, err = log.readMarker()
+		require.NoError(t, err)
+		require.Equal(t, log.lastFrame, marker)
 		record, err := readOptionalFile(fs, fs.PathJoin(config.Directory, markerPathFileName))
 		require.NoError(t, err)
 		require.Equal(t, config.MarkerPath, string(record))

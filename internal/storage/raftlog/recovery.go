@@ -37,19 +37,15 @@ func Open(config Config) (*Log, error) {
 		if err == nil {
 			err = log.recoverState()
 		}
+		if err == nil && isRecordDue {
+			err = log.suspendMarkerUntilRecorded()
+		}
 		if err != nil {
 			err = errors.Join(err, log.closeFiles())
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open write-ahead log %s: %w", config.Directory, err)
-	}
-	if isRecordDue {
-		log.workers.Go(func() {
-			if err := log.recordMarkerPath(); err != nil {
-				log.config.Logger.Warn("could not record the path of the sync marker", "error", err)
-			}
-		})
 	}
 	if !config.ManualSync {
 		// syncPending reports its error through the callbacks.
