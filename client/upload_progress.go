@@ -25,13 +25,18 @@ func (p *uploadProgress) isPending() bool {
 	return p.uploadedBytes < p.backlogEndBytes || p.sentBytes-p.uploadedBytes >= minBacklogBytes
 }
 
-// recordAcknowledgedBytes reports whether a backlog has advanced, and is not at its end.
-func (p *uploadProgress) recordAcknowledgedBytes(byteCount uint64, now time.Duration) (hasAdvanced bool) {
+// recordAcknowledgedBytes reports whether a backlog has advanced, and is not at its end. Unless the socket has a backlog too,
+// the writes wait for the node's flow control and not for the network, and the acknowledged bytes are those of other requests.
+func (p *uploadProgress) recordAcknowledgedBytes(byteCount uint64, hasSocketBacklog bool, now time.Duration) (hasAdvanced bool) {
 	if byteCount < p.acknowledgedBytes+minUploadStepBytes {
 		return false
 	}
 	p.uploadedBytes = min(p.sentBytes, p.uploadedBytes+byteCount-p.acknowledgedBytes)
-	p.acknowledgedBytes, p.advancedAt = byteCount, now
+	p.acknowledgedBytes = byteCount
+	if !hasSocketBacklog {
+		return false
+	}
+	p.advancedAt = now
 	if p.sentBytes-p.uploadedBytes >= minBacklogBytes {
 		p.backlogEndBytes = p.sentBytes
 	}

@@ -14,9 +14,9 @@ func TestSlowUploadAdvancesUntilItsLastBytes(t *testing.T) {
 	const totalBytes, stepBytes = 100 << 10, 4 << 10
 	upload := uploadProgress{sentBytes: totalBytes}
 	for byteCount := uint64(stepBytes); byteCount < totalBytes; byteCount += stepBytes {
-		require.True(t, upload.isPending() && upload.recordAcknowledgedBytes(byteCount, 1), "at %d bytes", byteCount)
+		require.True(t, upload.isPending() && upload.recordAcknowledgedBytes(byteCount, true, 1), "at %d bytes", byteCount)
 	}
-	require.False(t, upload.recordAcknowledgedBytes(totalBytes, 1))
+	require.False(t, upload.recordAcknowledgedBytes(totalBytes, true, 1))
 
 	upload.sentBytes += 2 * stepBytes
 	require.False(t, upload.isPending(), "small writes are no backlog")
@@ -40,4 +40,11 @@ func TestSilentRequestLeavesTheConnectionOfAnAdvancingUpload(t *testing.T) {
 	current, err := client.pool.Get(leader.address)
 	require.NoError(t, err)
 	require.Same(t, connection, current)
+}
+
+func TestAcknowledgedReadsAreNoProgressOfBlockedWrites(t *testing.T) {
+	upload := uploadProgress{sentBytes: 8 << 20}
+	require.False(t, upload.recordAcknowledgedBytes(4<<20, false, 1))
+	require.False(t, upload.recordAcknowledgedBytes(4<<20+minUploadStepBytes, false, 2))
+	require.Zero(t, upload.advancedAt)
 }

@@ -38,6 +38,14 @@ func isDelivering(socket syscall.RawConn) (hasProgress bool) {
 	return hasProgress
 }
 
+func hasSendBacklog(socket syscall.RawConn, minInFlightBytes uint64) (hasBacklog bool) {
+	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		hasBacklog = err == nil && (info.Notsent_bytes > 0 || info.Bytes_sent >= info.Bytes_retrans+info.Bytes_acked+minInFlightBytes)
+	})
+	return hasBacklog
+}
+
 func hasReceivedWithin(socket syscall.RawConn, period time.Duration) (hasReceived bool) {
 	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)

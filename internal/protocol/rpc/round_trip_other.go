@@ -16,3 +16,5 @@ func isDelivering(syscall.RawConn) bool { return false }
 func hasReceivedWithin(syscall.RawConn, time.Duration) bool { return false }
 
 func getAcknowledgedBytes(syscall.RawConn) uint64 { return 0 }
+
+func hasSendBacklog(syscall.RawConn, uint64) bool { return false }

@@ -88,6 +88,13 @@ func GetAcknowledgedBytes(socket net.Conn) uint64 {
 	return getAcknowledgedBytes(raw)
 }
 
+// HasSendBacklog reports whether the kernel has bytes of socket that it cannot send yet, or minInFlightBytes on their way.
+// It is false if that is unknown, as outside Linux.
+func HasSendBacklog(socket net.Conn, minInFlightBytes uint64) bool {
+	raw := getRawSocket(socket)
+	return raw != nil && hasSendBacklog(raw, minInFlightBytes)
+}
+
 // GetMinTimeout returns the lower bound of a timeout on socket. The first response on a new connection takes
 // four round trips: for TCP, TLS, HTTP/2 and the request.
 func GetMinTimeout(socket net.Conn) time.Duration { return 5 * GetRoundTripTime(socket) }
