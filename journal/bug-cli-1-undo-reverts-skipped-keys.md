@@ -6,3 +6,4 @@
 - **Fix:** Version 2 of the undo file also records outcomes; a skipped, unchanged, refused or unsent write cancels its intent. After a kill, the writes in flight have no outcome and still count as the command's. No fix exists for that: a key has no author, so an applied write and another writer's equal one leave the same history. Leaving such keys alone would make every undo of a killed command partial.
 - **Test:** `TestUndoKeepsKeysThatTheImportSkipped`, `TestDeletePrefixAndItsUndoKeepConcurrentChanges`; `TestUndoKeepsForeignWriteThatEqualsAnUnsentOne` is an expected failure.
 - **Cost:** 34 bytes per write instead of 16.
+- **With `--if-absent` (tlead2-3):** an independent tester of `undo` (a model) showed that a key stays if another writer deleted it just before a write in flight created it. The same history results if that write was skipped and another writer stored the value, where deleting would lose data. `TestUndoDeletesKeyThatAKilledImportCreatedAfterAnUnsavedDeletion` expects the failure.

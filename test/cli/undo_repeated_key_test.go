@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
@@ -48,15 +50,37 @@ func TestUndoRestoresUpdateThatEqualsALaterLineOfItsKey(t *testing.T) {
 }
 
 func TestUndoRestoresUpdateOfACreatedKeyIfTheLastOutcomeIsLost(t *testing.T) {
-	const recordBytes = 17
 	s := newBulkShell(t)
-	content := s.importAroundUpdate("held", "received", "loaded")
-	// A kill before the last outcome leaves a shorter file, whose header names no more bytes than it has.
+	s.undoWithoutLastOutcome(s.importAroundUpdate("held", "received", "loaded"), 'r')
+	require.Equal(t, "parcel\theld\n", s.runCommand("scan"))
+}
+
+func TestUndoDeletesKeyThatAKilledImportCreatedAfterAnUnsavedDeletion(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("put", "parcel", "earlier")
+	file, err := os.Create(s.getPath("undo"))
+	require.NoError(t, err)
+	writer, err := transfer.NewUndoWriter(t.Context(), s.client, file, transfer.UndoRun{Command: "import", IfAbsent: true, Shards: transfer.NewShardCursors(s.listShards())})
+	require.NoError(t, err)
+	s.runCommand("del", "parcel")
+	_, err = transfer.Import(t.Context(), s.client, strings.NewReader(`{"key":"parcel","value":"imported"}`), transfer.ImportOptions{IfAbsent: true, Undo: writer})
+	require.NoError(t, errors.Join(err, writer.Close(false)))
+	s.undoWithoutLastOutcome([]byte(s.readFile("undo")), 'c')
+	var violation error
+	if s.countKeys("parcel") > 0 {
+		violation = errors.New("the key that the import created remains")
+	}
+	knownbug.ExpectRace(t, "cli-1", violation)
+}
+
+// undoWithoutLastOutcome reverts the undo file that a kill before the last record of content leaves.
+func (s shell) undoWithoutLastOutcome(content []byte, expectedKind byte) {
+	const recordBytes = 17
+	// The header of such a file names no more bytes than it has.
 	_, rest, _ := bytes.Cut(content, []byte(`,"command"`))
 	header := bytes.Repeat([]byte(" "), len(content)-len(rest)-len(`,"command"`))
 	copy(header, `{"undo_version":2`)
 	copy(content, header)
-	require.EqualValues(t, 'r', content[len(content)-recordBytes])
+	require.Equal(s, expectedKind, content[len(content)-recordBytes])
 	s.runCommand("undo", s.writeFile("killed", string(content[:len(content)-recordBytes])), "--force")
-	require.Equal(t, "parcel\theld\n", s.runCommand("scan"))
 }
