@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func TestUnconfirmedBatchRewindsOnlyToARetainedRoot(t *testing.T) {
@@ -105,6 +107,40 @@ func TestCursorAgeOutlivesSeveralCoordinators(t *testing.T) {
 				h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "late", StoresCursors: true, IsLeaving: true, IsDisconnected: true, FinalReceipts: []string{unconfirmed}})
 				require.Equal(t, expectedGeneration, getOldestGeneration(h.startMember().Cursor))
 			})
+		}
+	}
+}
+
+func TestUnconfirmedBatchRewindsToACursorThatWasSupersededWhileItsGroupWasOffline(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		h := newLeaseHarness(t)
+		saveRecord := func() {
+			h.coordinator.TakeRecords(h.now, func(record *peerpb.ConsumerRecord, _ bool) { h.saved = record })
+		}
+		h.confirmReceipt(buildReceipt(h.startMember(), 1))
+		h.coordinator.RecordGenerations([]uint64{1}, h.now)
+		saveRecord()
+		h.now = h.now.Add(55 * time.Minute)
+		h.coordinator.RecordGenerations([]uint64{1}, h.now)
+		h.now = h.now.Add(time.Second)
+		h.coordinator.RecordGenerations([]uint64{2}, h.now)
+		saveRecord()
+		if hasFailover {
+			h.coordinator = NewCoordinator([]*peerpb.ConsumerRecord{h.saved}, h.now)
+			h.coordinator.RecordGenerations([]uint64{2}, h.now)
+		}
+		h.coordinator.Retention = time.Hour
+		unconfirmed := buildReceipt(h.startMember(), 2)
+		h.confirmReceipt(buildReceipt(h.startMember(), 2))
+		h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "late", StoresCursors: true, IsLeaving: true, IsDisconnected: true, FinalReceipts: []string{unconfirmed}})
+		var violation error
+		if h.startMember().Cursor != buildCursor(1) {
+			violation = errors.New("the group does not rewind to a cursor that was superseded seconds ago")
+		}
+		if hasFailover {
+			knownbug.ExpectFailure(t, "tgroups2-3", violation)
+		} else {
+			require.NoError(t, violation)
 		}
 	}
 }
