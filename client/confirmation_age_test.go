@@ -56,10 +56,9 @@ func TestClientLeavesARelayWhoseFramesAreQueued(t *testing.T) {
 func TestWatchHeartbeatAfterASlowHandlerListsTheChangedShard(t *testing.T) {
 	t.Parallel()
 	client := startFakeCluster(t, 1).newClient(t, Config{})
-	// The first frame brings both a doorbell and a heartbeat.
-	isHandling, resume, heartbeats := make(chan struct{}, 2), make(chan struct{}), make(chan []uint32, 1)
+	isHandling, resume, heartbeats := make(chan struct{}, 3), make(chan struct{}), make(chan []uint32, 1)
 	options := WatchOptions{OnHeartbeat: func(staleShards []uint32) {
-		if len(isHandling) > 0 && len(heartbeats) == 0 {
+		if len(isHandling) > 1 && len(heartbeats) == 0 {
 			heartbeats <- staleShards
 		}
 	}}
@@ -74,7 +73,19 @@ func TestWatchHeartbeatAfterASlowHandlerListsTheChangedShard(t *testing.T) {
 		})
 	})
 	waitUntil(t, "the handler runs", func() bool { return len(isHandling) > 0 })
-	startWatch(t, client, WatchOptions{}).waitForWrite(t, putValue(t, client, "key", "written during the handler"))
+	// The second call is certain to start with a heartbeat taken. The first frame can arrive just after takeHeartbeat.
+	watch := startWatch(t, client, WatchOptions{})
+	watch.waitForWrite(t, putValue(t, client, "key", "written during the first call"))
+	cluster, err := client.getCluster(t.Context())
+	require.NoError(t, err)
+	waitUntil(t, "a heartbeat is due", func() bool {
+		cluster.hub.mutex.Lock()
+		defer cluster.hub.mutex.Unlock()
+		return cluster.hub.subscriptions[0].isHeartbeatDue
+	})
+	resume <- struct{}{}
+	waitUntil(t, "the handler runs again", func() bool { return len(isHandling) > 1 })
+	watch.waitForWrite(t, putValue(t, client, "key", "written during the second call"))
 	time.Sleep(staleLag + monitorInterval)
 	close(resume)
 	require.Equal(t, []uint32{0}, receive(t, heartbeats))
