@@ -296,7 +296,7 @@ func (e *exchange) handleTick(isLate bool) bool {
 		e.silence.Reset()
 	}
 	// A node sends nothing before it has a whole message. The kernel of a paused one takes what it can at once, and then no more.
-	if e.upload.isPending() && e.upload.recordAcknowledgedBytes(rpc.GetAcknowledgedBytes(e.getSocket()), rpc.HasSendBacklog(e.getSocket(), minBacklogBytes), getMonotonicTime()) {
+	if e.upload.isPending() && e.upload.recordAcknowledgedBytes(rpc.GetAcknowledgedBytes(e.getSocket()), rpc.GetSendBacklog(e.getSocket(), minBacklogBytes), getMonotonicTime()) {
 		e.node.uploadAdvancedAt.Store(int64(e.upload.advancedAt))
 	}
 	// The requests of every lane wait behind that message in their shared socket.

@@ -18,6 +18,8 @@ type uploadProgress struct {
 	// acknowledgedBytes is the connection's count at the last step, and advancedAt the time of that step.
 	acknowledgedBytes uint64
 	advancedAt        time.Duration
+	// socketEndBytes is the connection's count at which the socket's last backlog has arrived.
+	socketEndBytes uint64
 }
 
 // isPending reports whether a backlog of writes is on its way, down to its last bytes.
@@ -25,15 +27,18 @@ func (p *uploadProgress) isPending() bool {
 	return p.uploadedBytes < p.backlogEndBytes || p.sentBytes-p.uploadedBytes >= minBacklogBytes
 }
 
-// recordAcknowledgedBytes reports whether a backlog has advanced, and is not at its end. Unless the socket has a backlog too,
+// recordAcknowledgedBytes reports whether a backlog has advanced, and is not at its end. After the socket's own backlog,
 // the writes wait for the node's flow control and not for the network, and the acknowledged bytes are those of other requests.
-func (p *uploadProgress) recordAcknowledgedBytes(byteCount uint64, hasSocketBacklog bool, now time.Duration) (hasAdvanced bool) {
+func (p *uploadProgress) recordAcknowledgedBytes(byteCount, socketBacklogBytes uint64, now time.Duration) (hasAdvanced bool) {
 	if byteCount < p.acknowledgedBytes+minUploadStepBytes {
 		return false
 	}
 	p.uploadedBytes = min(p.sentBytes, p.uploadedBytes+byteCount-p.acknowledgedBytes)
 	p.acknowledgedBytes = byteCount
-	if !hasSocketBacklog {
+	if socketBacklogBytes > 0 {
+		p.socketEndBytes = byteCount + socketBacklogBytes
+	}
+	if byteCount > p.socketEndBytes {
 		return false
 	}
 	p.advancedAt = now

@@ -14,9 +14,13 @@ func TestSlowUploadAdvancesUntilItsLastBytes(t *testing.T) {
 	const totalBytes, stepBytes = 100 << 10, 4 << 10
 	upload := uploadProgress{sentBytes: totalBytes}
 	for byteCount := uint64(stepBytes); byteCount < totalBytes; byteCount += stepBytes {
-		require.True(t, upload.isPending() && upload.recordAcknowledgedBytes(byteCount, true, 1), "at %d bytes", byteCount)
+		socketBacklogBytes := totalBytes - byteCount
+		if socketBacklogBytes < minBacklogBytes {
+			socketBacklogBytes = 0
+		}
+		require.True(t, upload.isPending() && upload.recordAcknowledgedBytes(byteCount, socketBacklogBytes, 1), "at %d bytes", byteCount)
 	}
-	require.False(t, upload.recordAcknowledgedBytes(totalBytes, true, 1))
+	require.False(t, upload.recordAcknowledgedBytes(totalBytes, 0, 1))
 
 	upload.sentBytes += 2 * stepBytes
 	require.False(t, upload.isPending(), "small writes are no backlog")
@@ -44,7 +48,7 @@ func TestSilentRequestLeavesTheConnectionOfAnAdvancingUpload(t *testing.T) {
 
 func TestAcknowledgedReadsAreNoProgressOfBlockedWrites(t *testing.T) {
 	upload := uploadProgress{sentBytes: 8 << 20}
-	require.False(t, upload.recordAcknowledgedBytes(4<<20, false, 1))
-	require.False(t, upload.recordAcknowledgedBytes(4<<20+minUploadStepBytes, false, 2))
+	require.False(t, upload.recordAcknowledgedBytes(4<<20, 0, 1))
+	require.False(t, upload.recordAcknowledgedBytes(4<<20+minUploadStepBytes, 0, 2))
 	require.Zero(t, upload.advancedAt)
 }

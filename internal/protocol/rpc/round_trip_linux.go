@@ -38,12 +38,18 @@ func isDelivering(socket syscall.RawConn) (hasProgress bool) {
 	return hasProgress
 }
 
-func hasSendBacklog(socket syscall.RawConn, minInFlightBytes uint64) (hasBacklog bool) {
+func getSendBacklog(socket syscall.RawConn, minInFlightBytes uint64) (backlogBytes uint64) {
 	_ = socket.Control(func(descriptor uintptr) { // It fails only if socket is closed.
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		hasBacklog = err == nil && (info.Notsent_bytes > 0 || info.Bytes_sent >= info.Bytes_retrans+info.Bytes_acked+minInFlightBytes)
+		if err != nil {
+			return
+		}
+		inFlightBytes := info.Bytes_sent - min(info.Bytes_sent, info.Bytes_retrans+info.Bytes_acked)
+		if info.Notsent_bytes > 0 || inFlightBytes >= minInFlightBytes {
+			backlogBytes = uint64(info.Notsent_bytes) + inFlightBytes
+		}
 	})
-	return hasBacklog
+	return backlogBytes
 }
 
 func hasReceivedWithin(socket syscall.RawConn, period time.Duration) (hasReceived bool) {

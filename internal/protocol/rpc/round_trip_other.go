@@ -17,4 +17,4 @@ func hasReceivedWithin(syscall.RawConn, time.Duration) bool { return false }
 
 func getAcknowledgedBytes(syscall.RawConn) uint64 { return 0 }
 
-func hasSendBacklog(syscall.RawConn, uint64) bool { return false }
+func getSendBacklog(syscall.RawConn, uint64) uint64 { return 0 }

@@ -88,11 +88,14 @@ func GetAcknowledgedBytes(socket net.Conn) uint64 {
 	return getAcknowledgedBytes(raw)
 }
 
-// HasSendBacklog reports whether the kernel has bytes of socket that it cannot send yet, or minInFlightBytes on their way.
-// It is false if that is unknown, as outside Linux.
-func HasSendBacklog(socket net.Conn, minInFlightBytes uint64) bool {
+// GetSendBacklog returns the unacknowledged bytes of socket, if the kernel cannot send some yet or minInFlightBytes are on
+// their way. It is 0 otherwise, and if that is unknown, as outside Linux.
+func GetSendBacklog(socket net.Conn, minInFlightBytes uint64) uint64 {
 	raw := getRawSocket(socket)
-	return raw != nil && hasSendBacklog(raw, minInFlightBytes)
+	if raw == nil {
+		return 0
+	}
+	return getSendBacklog(raw, minInFlightBytes)
 }
 
 // GetMinTimeout returns the lower bound of a timeout on socket. The first response on a new connection takes
