@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -46,6 +47,7 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 		options.OnError = func(err error) { slog.WarnContext(ctx, "rootdiff follow is retrying", "error", err) }
 	}
 	options.AllowResnapshot = options.AllowResnapshot || options.ReadCopy != nil
+	options.behindSinceByShard = map[uint32]time.Duration{}
 	return c.retryOnReplacement(ctx, func() (bool, error) {
 		var hasEffect atomic.Bool
 		err := c.followClusters(ctx, options, selection, func(ctx context.Context, batch *Batch) error {
@@ -180,6 +182,8 @@ func (f *follower) run(ctx context.Context, selection *diffSelection, cursors ma
 	}
 	f.subscription = f.cluster.hub.subscribe(shards, f.options.OnHeartbeat != nil, f.cancel)
 	defer f.subscription.close()
+	f.restoreLags()
+	defer f.saveLags()
 	defer f.dropCalls()
 	var goroutines sync.WaitGroup
 	// The deferred calls also run when a handler panics on this goroutine.

@@ -77,3 +77,31 @@ func (f *follower) addOutdatedShards(staleShards []uint32) []uint32 {
 	slices.Sort(staleShards)
 	return slices.Compact(staleShards)
 }
+
+// saveLags passes the lag of each shard that has been current to the follower of the next assignment or cluster.
+func (f *follower) saveLags() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	unconfirmed := newShardSet(f.cluster.shardCount, f.shardIDs...)
+	unconfirmed.removeAll(f.cluster.hub.copyConfirmedShards())
+	staleShards, now := f.addOutdatedShards(unconfirmed.listShards()), getMonotonicTime()
+	for index, shardID := range f.shardIDs {
+		shard := &f.shards[index]
+		shard.markBehind(now)
+		if containsShard(staleShards, shardID) {
+			shard.markBehind(now - staleLag)
+		}
+		if shard.hasBeenCurrent {
+			f.options.behindSinceByShard[shardID] = shard.behindSince
+		}
+	}
+}
+
+func (f *follower) restoreLags() {
+	for index, shardID := range f.shardIDs {
+		if since, hasBeenCurrent := f.options.behindSinceByShard[shardID]; hasBeenCurrent {
+			f.shards[index].hasBeenCurrent = true
+			f.shards[index].markBehind(since)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -255,6 +256,9 @@ type FollowOptions struct {
 	// OnError receives each handler, LoadCursors or internal server error that Follow is about to
 	// retry. If it is nil, they are logged with log/slog.
 	OnError func(err error)
+
+	// behindSinceByShard is shared by the successive followers of one Follow call; see saveLags.
+	behindSinceByShard map[uint32]time.Duration
 }
 
 // Batch is a part of one shard's diff. Store Cursor in place of PreviousCursor in the same

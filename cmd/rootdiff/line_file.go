@@ -7,63 +7,112 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// streamLinePrefix starts every JSON line of follow and watch.
-	streamLinePrefix = `{"shard":`
-	// maxStreamLineBytes covers the largest key and two values with every byte escaped.
-	maxStreamLineBytes = 16 << 20
+// maxStreamLineBytes covers the largest key and two values with every byte escaped.
+const maxStreamLineBytes = 16 << 20
+
+var (
+	// streamLinePrefixes start the JSON lines of follow, watch and diff.
+	streamLinePrefixes = []string{`{"shard":`, `{"kind":`, `{"cursor":`, `{"done":`}
+	// changeLinePrefix matches what the change lines of one batch have in common.
+	changeLinePrefix = regexp.MustCompile(`^\{("shard":\d+,)?"kind":`)
 )
 
 // lineFile is a regular file to which several runs of a command append lines, possibly at the same time.
-type lineFile struct{ file *os.File }
+type lineFile struct {
+	file *os.File
+	// reader is nil if the file is unreadable. It stays open, since closing any descriptor releases the lock.
+	reader *os.File
+	// checkedBytes is the file's size after the last write of this process.
+	checkedBytes int64
+}
 
 // acquireLock keeps another process's repairEnd away from a write in progress. Some file systems have no locks.
-func (f lineFile) acquireLock() (release func(), isLocked bool) {
+func (f *lineFile) acquireLock() (release func(), isLocked bool) {
 	err := unix.FcntlFlock(f.file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK})
 	return func() { _ = unix.FcntlFlock(f.file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}) }, err == nil
 }
 
-func (f lineFile) Write(data []byte) (int, error) {
-	release, _ := f.acquireLock()
-	defer release()
-	return f.file.Write(data)
-}
-
-// repairEnd makes the next write start a line. It removes a partial line of follow or watch, which no cursor covers,
-// and terminates any other text.
-func (f lineFile) repairEnd() error {
-	// The shell opens the file only for writing. Closing any descriptor releases the lock, so this one is closed last.
-	reader, _ := os.Open(fmt.Sprintf("/dev/fd/%d", f.file.Fd())) // Reading from a nil file fails.
-	defer reader.Close()
+// Write first removes what another process has left of a write.
+func (f *lineFile) Write(data []byte) (int, error) {
 	release, isLocked := f.acquireLock()
 	defer release()
-	info, err := f.file.Stat()
-	if err != nil || info.Size() == 0 {
-		return err
+	if isLocked && f.reader != nil {
+		if err := f.repairEnd(isLocked); err != nil {
+			return 0, err
+		}
 	}
-	partialLine, err := readPartialLine(reader, info.Size())
-	if err == nil && len(partialLine) == 0 {
-		return nil
-	}
-	isStreamLine := bytes.HasPrefix(partialLine, []byte(streamLinePrefix[:min(len(partialLine), len(streamLinePrefix))]))
-	if err != nil || !isLocked || !isStreamLine || json.Valid(partialLine) {
-		_, err := f.file.WriteString("\n")
-		return err
-	}
-	completeBytes := info.Size() - int64(len(partialLine))
-	_, err = f.file.Seek(completeBytes, io.SeekStart)
-	return errors.Join(err, f.file.Truncate(completeBytes))
+	byteCount, err := f.file.Write(data)
+	f.checkedBytes += int64(byteCount)
+	return byteCount, err
 }
 
-// readPartialLine returns the bytes after the last line break.
-func readPartialLine(reader io.ReaderAt, fileBytes int64) ([]byte, error) {
-	tail := make([]byte, min(fileBytes, maxStreamLineBytes))
-	_, err := reader.ReadAt(tail, fileBytes-int64(len(tail)))
-	return tail[bytes.LastIndexByte(tail, '\n')+1:], err
+// repairEnd makes the next write start a line and a batch. It removes an unfinished batch or doorbell, which no cursor
+// covers, and terminates any other text.
+func (f *lineFile) repairEnd(isLocked bool) error {
+	info, err := f.file.Stat()
+	if err != nil || info.Size() == f.checkedBytes {
+		return err
+	}
+	f.checkedBytes = info.Size()
+	completeBytes, isTerminated, err := findCompleteEnd(f.reader, info.Size())
+	switch {
+	case err == nil && isLocked && completeBytes < info.Size():
+		f.checkedBytes, err = f.file.Seek(completeBytes, io.SeekStart)
+		return errors.Join(err, f.file.Truncate(completeBytes))
+	case isTerminated:
+		return nil
+	}
+	f.checkedBytes++
+	_, err = f.file.WriteString("\n")
+	return err
+}
+
+// findCompleteEnd returns the size of a file without its unfinished write, and whether the file ends with a line break.
+func findCompleteEnd(reader io.ReaderAt, fileBytes int64) (completeBytes int64, isTerminated bool, err error) {
+	partialLine, err := readPartialLine(reader, fileBytes)
+	isStreamLine := slices.ContainsFunc(streamLinePrefixes, func(prefix string) bool {
+		return bytes.HasPrefix(partialLine, []byte(prefix[:min(len(partialLine), len(prefix))]))
+	})
+	batchPrefix := changeLinePrefix.Find(partialLine)
+	if err != nil || !isStreamLine || batchPrefix == nil && json.Valid(partialLine) {
+		return fileBytes, false, err
+	}
+	completeBytes, isTerminated = fileBytes-int64(len(partialLine)), len(partialLine) == 0
+	batchOffset, followsCursor := completeBytes, false
+	for batchOffset > 0 {
+		line, err := readPartialLine(reader, batchOffset-1)
+		prefix := changeLinePrefix.Find(line)
+		if err != nil || prefix != nil && batchPrefix != nil && !bytes.Equal(prefix, batchPrefix) {
+			return completeBytes, isTerminated, err
+		}
+		if prefix == nil {
+			followsCursor = bytes.Contains(line, []byte(`"cursor":"`))
+			break
+		}
+		batchPrefix, batchOffset = prefix, batchOffset-int64(len(line))-1
+	}
+	// Like the lines of several shards, these are no batch: the user has removed the cursor lines.
+	if isTerminated && !followsCursor {
+		return completeBytes, isTerminated, nil
+	}
+	return batchOffset, isTerminated, nil
+}
+
+// readPartialLine returns the bytes between the last line break and endOffset.
+func readPartialLine(reader io.ReaderAt, endOffset int64) ([]byte, error) {
+	for byteCount := int64(512); ; byteCount *= 2 {
+		tail := make([]byte, min(endOffset, byteCount))
+		_, err := reader.ReadAt(tail, endOffset-int64(len(tail)))
+		if index := bytes.LastIndexByte(tail, '\n'); err != nil || index >= 0 || byteCount >= min(endOffset, maxStreamLineBytes) {
+			return tail[index+1:], err
+		}
+	}
 }
 
 // prepareLineOutput makes standard output, if it is a regular file, a lineFile that ends with a complete line.
@@ -72,8 +121,13 @@ func (c *dataCommand) prepareLineOutput() error {
 	if !mode.IsRegular() {
 		return nil
 	}
-	c.unbuffered.output = lineFile{file}
-	return lineFile{file}.repairEnd()
+	// The shell opens the file only for writing.
+	reader, _ := os.Open(fmt.Sprintf("/dev/fd/%d", file.Fd())) // Reading from a nil file fails.
+	output := &lineFile{file: file, reader: reader}
+	c.unbuffered.output = output
+	release, isLocked := output.acquireLock()
+	defer release()
+	return output.repairEnd(isLocked)
 }
 
 // getOutputFile returns os.ModeIrregular unless output is an open file.

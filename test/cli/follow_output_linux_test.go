@@ -46,7 +46,27 @@ func TestFollowGroupRepeatsLinesThatWereNotRead(t *testing.T) {
 func TestFollowAppendsAfterTheLastCompleteLine(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("put", "a", "1")
+	const (
+		change      = `{"shard":0,"kind":"add","key":"b","value":"2"}` + "\n"
+		otherChange = `{"shard":1,"kind":"add","key":"c","value":"3"}` + "\n"
+		batch       = change + `{"shard":0,"cursor":"c"}` + "\n"
+		diffChange  = `{"kind":"delete","key":"d"}` + "\n"
+		page        = diffChange + `{"cursor":"c"}` + "\n"
+	)
 	for existing, expected := range map[string]string{
+		batch:                               batch,
+		batch + change + change[:30]:        batch,
+		batch + change:                      batch,
+		batch + change[:len(change)-1]:      batch,
+		batch + batch[:len(batch)-3]:        batch,
+		batch[:len(batch)-1]:                batch,
+		change + change[:30]:                "",
+		page + diffChange + diffChange[:12]: page,
+		// The user has removed the cursor lines of these.
+		change + change:                    change + change,
+		otherChange + change:               otherChange + change,
+		otherChange + change + change[:30]: otherChange + change,
+
 		"{}\n" + `{"shard":0,"ki`: "{}\n",
 		`{"shard":0}`:             `{"shard":0}` + "\n",
 		"foreign text":            "foreign text\n",
@@ -60,6 +80,25 @@ func TestFollowAppendsAfterTheLastCompleteLine(t *testing.T) {
 		actual, _, _ := strings.Cut(s.readFile("out"), `{"shard":0,"kind":"add","key":"a"`)
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestRunningFollowRemovesTheUnfinishedBatchOfAnotherProcess(t *testing.T) {
+	s := newBulkShell(t)
+	output, err := os.OpenFile(s.getPath(s.writeFile("out", "")), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	process := s.startWithOutput(output, "follow")
+	s.waitUntil(func() bool { return strings.HasSuffix(s.readFile("out"), "\n") })
+	complete := s.readFile("out")
+	other, err := os.OpenFile(s.getPath("out"), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	_, err = other.WriteString(`{"shard":1,"kind":"delete","key":"b"}` + "\n" + `{"shard":1,"kind":"add","key":"c","val`)
+	require.NoError(t, err)
+	require.NoError(t, other.Close())
+	s.runCommand("put", "a", "1")
+	s.waitUntil(func() bool { return strings.Contains(s.readFile("out"), `"key":"a"`) })
+	require.Zero(t, process.stopProcess(syscall.SIGTERM))
+	require.True(t, strings.HasPrefix(s.readFile("out"), complete))
+	require.NotContains(t, s.readFile("out"), `"shard":1`)
 }
 
 func TestSignalEndsBlockedStreamsSuccessfully(t *testing.T) {

@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
+)
+
+func TestMemberListsAKeptShardThatFallsBehindAfterAReassignment(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 2})
+	store, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
+	require.NoError(t, err)
+	defer store.Close()
+	var otherMember sync.WaitGroup
+	defer otherMember.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	startOtherMember := sync.OnceFunc(func() {
+		otherMember.Go(func() {
+			_ = store.Follow(ctx, client.FollowOptions{Group: "dock", StoreCursors: true}, func(context.Context, *client.Batch) error { return nil })
+		})
+	})
+
+	var assignedShards []uint32
+	isCaughtUp, hasFailed := map[uint32]bool{}, false
+	options := client.FollowOptions{Group: "dock", StoreCursors: true, OnError: func(error) {}}
+	options.OnAssign = func(shards []uint32) { assignedShards = shards }
+	options.OnHeartbeat = func(staleShards []uint32) {
+		if hasFailed && slices.Equal(staleShards, assignedShards) {
+			cancel()
+		}
+	}
+	err = store.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
+		if len(assignedShards) == 1 {
+			hasFailed = true
+			return assert.AnError
+		}
+		isCaughtUp[batch.Shard] = batch.CaughtUp
+		if isCaughtUp[0] && isCaughtUp[1] {
+			startOtherMember()
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, context.Canceled, "no heartbeat listed the kept shard")
+}
