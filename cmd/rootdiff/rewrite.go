@@ -78,6 +78,8 @@ type rewriteJob struct {
 	run transfer.UndoRun
 	// revertedRuns holds the runs that an undo reverts.
 	revertedRuns []*transfer.UndoRun
+	// endRoots holds the roots at which the diffs end. Changes after them are kept.
+	endRoots []transfer.ShardCursor
 }
 
 // rewriteSummary is the output of a rewrite.
@@ -119,7 +121,7 @@ func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flag
 	var sentCount atomic.Int64
 	var unrestorableCount atomic.Int64
 	summary.UndoPath = undoPath
-	summary.RewriteResult, err = rewrite.Apply(ctx, transfer.RewriteOptions{RecordsPerSecond: flags.recordsPerSecond, Undo: undoWriter, StartRoots: rewrite.run.Shards, OnProgress: func(writeCount int) {
+	summary.RewriteResult, err = rewrite.Apply(ctx, transfer.RewriteOptions{RecordsPerSecond: flags.recordsPerSecond, Undo: undoWriter, StartRoots: rewrite.endRoots, OnProgress: func(writeCount int) {
 		progress.addRecords("writing", int64(writeCount), computeFraction(sentCount.Add(int64(writeCount)), totalCount))
 	}, OnUnrestorable: func(key []byte) {
 		unrestorableCount.Add(1)
@@ -201,7 +203,7 @@ func deletePrefix(ctx context.Context, command *dataCommand, prefixText string, 
 	if err != nil {
 		return err
 	}
-	job := rewriteJob{Rewrite: transfer.NewPrefixDeletion(command.client, roots, parsed[0]), run: transfer.UndoRun{Command: fmt.Sprintf("del --prefix %q", parsed[0]), DeletedPrefixes: parsed, Shards: roots}}
+	job := rewriteJob{Rewrite: transfer.NewPrefixDeletion(command.client, roots, parsed[0]), run: transfer.UndoRun{Command: fmt.Sprintf("del --prefix %q", parsed[0]), DeletedPrefixes: parsed, Shards: roots}, endRoots: roots}
 	return command.runRewrite(ctx, job, flags, "This deletes %d keys.", "deleted")
 }
 
@@ -268,7 +270,7 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 				inputRoots = slices.Concat(inputRoots, endRoots)
 			}
 			description := fmt.Sprintf("undo %q --prefix=%q (checksum %016x)", arguments[0], prefixes, xxhash.Sum64String(fmt.Sprint(inputRoots)))
-			job := rewriteJob{rewrite, transfer.UndoRun{Command: description, Shards: currentRoots}, file.Runs}
+			job := rewriteJob{rewrite, transfer.UndoRun{Command: description, Shards: currentRoots}, file.Runs, endRoots}
 			return command.runRewrite(ctx, job, &flags, "This reverts %d keys.", "reverted")
 		}),
 	}

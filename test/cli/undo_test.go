@@ -2,10 +2,12 @@ package cli_test
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
@@ -63,4 +65,31 @@ func TestUndoBetweenRootsKeepsLaterWrites(t *testing.T) {
 	require.Equal(t, "reverted 1 keys, and skipped 1 that others had changed\n", s.runCommand("undo", "before.json", "--until", "after.json", "--prefix", "between/", "--force"))
 	require.Equal(t, "between/a\tgood\nbetween/b\tlater\n", s.runCommand("scan", "between/"))
 	require.Equal(t, "bad\n", s.runCommand("get", "outside"))
+
+	saveRoots("before.json")
+	s.runCommand("del", "between/a")
+	saveRoots("after.json")
+	s.createAndDeleteKey("between/a")
+	require.Equal(t, "reverted 0 keys, and skipped 1 that others had changed\n", s.runCommand("undo", "before.json", "--until", "after.json", "--prefix", "between/", "--force"))
+	require.Equal(t, "between/b\tlater\n", s.runCommand("scan", "between/"))
+}
+
+// createAndDeleteKey publishes a root that has key.
+func (s *shell) createAndDeleteKey(key string) {
+	s.runCommand("put", key, "later")
+	s.listShards()
+	s.runCommand("del", key)
+}
+
+func TestUndoFileKeepsKeyThatChangedBackBeforeTheUndo(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("put", "queue/a", "earlier")
+	s.runCommand("del", "--prefix=queue/", "--force", "--undo-file=undo")
+	s.createAndDeleteKey("queue/a")
+	s.runCommand("undo", "undo", "--force")
+	var violation error
+	if s.countKeys("queue/") > 0 {
+		violation = errors.New("undo restored a key that another writer had created and deleted")
+	}
+	knownbug.ExpectFailure(t, "usr-4", violation)
 }

@@ -29,6 +29,7 @@ func TestHungDiskBlocksTransfersUntilItAnswers(t *testing.T) {
 		time.Sleep(hungDiskTimeout)
 		require.True(t, n.isDiskBlocked())
 		require.NotEmpty(t, n.getReportedProblem(), "no peer has a faster disk")
+		require.True(t, n.newHostConfig(nil, false).IsDiskExhausted(), "a leadership transfer would rely on this node's vote")
 		time.Sleep(hungDiskTimeout)
 		require.False(t, n.isDiskBlocked())
 	})

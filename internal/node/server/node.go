@@ -281,12 +281,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	})
 	n.addCleanup(n.transport.Close)
 	defer n.addCleanup(n.startRepairs())
-	n.host, err = multiraft.NewHost(multiraft.Config{
-		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: n.agent.WrapMachineFactory(n.shards),
-		Health: n.health, GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() },
-		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: n.agent.GetReplicaCount() == 1,
-		IsDiskExhausted: n.isDiskExhausted, ListPossibleHosts: n.agent.ListPossibleHosts, OnOldDisk: n.agent.HandleOldDisk,
-	})
+	n.host, err = multiraft.NewHost(n.newHostConfig(n.agent.WrapMachineFactory(n.shards), n.agent.GetReplicaCount() == 1))
 	if err != nil {
 		return err
 	}
@@ -308,6 +303,15 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 	})
 	n.addCleanup(n.catchup.Close)
 	return nil
+}
+
+func (n *node) newHostConfig(machines multiraft.MachineFactory, trustsSoleVoter bool) multiraft.Config {
+	return multiraft.Config{
+		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: machines,
+		Health: n.health, GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() },
+		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
+		IsDiskExhausted: n.isDiskBlocked, ListPossibleHosts: n.agent.ListPossibleHosts, OnOldDisk: n.agent.HandleOldDisk,
+	}
 }
 
 func (n *node) listShardGroups() []*multiraft.Group {

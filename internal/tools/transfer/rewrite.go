@@ -103,7 +103,7 @@ func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, ne
 type RewriteOptions struct {
 	RecordsPerSecond uint
 	Undo             *UndoWriter
-	// StartRoots holds the roots at the start of the command. A key that has changed since is skipped.
+	// A key that has changed since StartRoots is skipped.
 	StartRoots []ShardCursor
 	// OnProgress is called concurrently with the number of writes that have just ended.
 	OnProgress func(writeCount int)

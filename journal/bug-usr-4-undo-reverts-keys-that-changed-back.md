@@ -1,0 +1,8 @@
+# usr-4: undo reverted keys that others had changed and changed back (partly open)
+
+- **Found by:** an independent tester of the clients and the command line (a model).
+- **Symptom:** After a bulk delete, a service created and deleted one of its keys. `undo` brought the oldest value back, and exited with 0.
+- **Cause:** The undo looked for such changes only from its own start on.
+- **Fix:** With `--until`, it looks from those roots on. `undo FILE` is unchanged. It could start at roots saved when the command ended, but a change has no author: a later command and its undo look exactly like another writer that changes a key back, so the documented undo of several commands in turn would then revert nothing.
+- **Test:** The test of `--until` in `test/cli/undo_test.go`; expected failure: `TestUndoFileKeepsKeyThatChangedBackBeforeTheUndo`.
+- **Cost:** Two periods that changed the same keys must be reverted with one `--until`.
