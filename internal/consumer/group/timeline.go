@@ -1,12 +1,13 @@
 package group
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
 )
 
-// maxSampleCount bounds a timeline. Older samples are thinned out, so the error of an age grows with it.
+// maxSampleCount bounds a timeline. Older samples are thinned out, so an age is overstated by a few percent.
 const maxSampleCount = 512
 
 type generationSample struct {
@@ -26,13 +27,23 @@ func (t *timeline) addSample(now time.Time, generations []uint64) {
 		}
 	}
 	if len(samples) >= maxSampleCount {
-		const thinnedCount = maxSampleCount / 4
-		for index := range thinnedCount {
-			samples[index] = samples[2*index]
-		}
-		samples = slices.Delete(samples, thinnedCount, 2*thinnedCount)
+		index := samples.findRedundantIndex(now)
+		samples = slices.Delete(samples, index, index+1)
 	}
 	*t = append(samples, generationSample{now, generations})
+}
+
+// findRedundantIndex returns the inner sample whose removal leaves the shortest gap relative to the age of that gap.
+func (t timeline) findRedundantIndex(now time.Time) int {
+	bestIndex, minRatio := 1, math.Inf(1)
+	for index := 1; index < len(t)-1; index++ {
+		startUnixMs, endUnixMs := t[index-1].takenAt.UnixMilli(), t[index+1].takenAt.UnixMilli()
+		ratio := float64(endUnixMs-startUnixMs) / float64(max(now.UnixMilli()-endUnixMs, 1))
+		if ratio < minRatio {
+			bestIndex, minRatio = index, ratio
+		}
+	}
+	return bestIndex
 }
 
 // findSupersededTime returns the last time at which shard had not passed generation, or the zero time if
