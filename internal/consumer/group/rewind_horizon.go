@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 )
 
@@ -61,6 +63,45 @@ func (g *group) recordMinSupersededTime(index int, isExact bool) {
 	if minUnixMs != g.progress[index].MinSupersededUnixMs {
 		g.editProgress(index, func(progress *peerpb.GroupProgress) { progress.MinSupersededUnixMs = minUnixMs })
 	}
+}
+
+// BuildCursorAgeUpdate returns what the timeline adds to the cursor ages in a replicated record, or nil. An offline group gets no new
+// record, so a later coordinator would otherwise date its cursors by the last contact. A cursor that stays current is updated once per interval.
+func (c *Coordinator) BuildCursorAgeUpdate(record *peerpb.ConsumerRecord, interval time.Duration) *peerpb.GroupUpdate {
+	var update *peerpb.GroupUpdate
+	for index, progress := range record.Progress {
+		dated := c.addCursorAge(record.Report.Shards[index], progress, record.ReportedUnixMs, interval)
+		if dated == progress {
+			continue
+		}
+		if update == nil {
+			update = &peerpb.GroupUpdate{Name: record.Report.Name, Instance: record.Report.Instance, MemberCount: record.MemberCount, Progress: map[uint32]*peerpb.GroupProgress{}}
+		}
+		update.Progress[uint32(index)] = dated
+	}
+	return update
+}
+
+// addCursorAge returns a copy of progress with the time at which its cursor was superseded, or else was last current. It returns
+// progress itself if the timeline has neither, or if the latter is within interval of the bound in a record of reportedUnixMs.
+func (c *Coordinator) addCursorAge(shard uint32, progress *peerpb.GroupProgress, reportedUnixMs int64, interval time.Duration) *peerpb.GroupProgress {
+	if progress.Generation == 0 || progress.SupersededUnixMs != 0 {
+		return progress
+	}
+	supersededAt, isExact := c.generations.findSupersededTime(shard, progress.Generation)
+	if !isExact {
+		return progress
+	}
+	sampledUnixMs := c.generations[len(c.generations)-1].takenAt.UnixMilli()
+	switch {
+	case !supersededAt.IsZero():
+		progress = proto.CloneOf(progress)
+		progress.SupersededUnixMs, progress.MinSupersededUnixMs = supersededAt.UnixMilli(), 0
+	case sampledUnixMs > cmp.Or(progress.MinSupersededUnixMs, reportedUnixMs)+interval.Milliseconds():
+		progress = proto.CloneOf(progress)
+		progress.MinSupersededUnixMs = sampledUnixMs
+	}
+	return progress
 }
 
 // getMinSupersededUnixMs returns the MinSupersededUnixMs of progress once its cursor has moved to generation. No root is

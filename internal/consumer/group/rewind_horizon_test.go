@@ -1,7 +1,7 @@
 package group
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +9,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func TestUnconfirmedBatchRewindsOnlyToARetainedRoot(t *testing.T) {
@@ -112,35 +111,54 @@ func TestCursorAgeOutlivesSeveralCoordinators(t *testing.T) {
 }
 
 func TestUnconfirmedBatchRewindsToACursorThatWasSupersededWhileItsGroupWasOffline(t *testing.T) {
-	for _, hasFailover := range []bool{false, true} {
-		h := newLeaseHarness(t)
-		saveRecord := func() {
-			h.coordinator.TakeRecords(h.now, func(record *peerpb.ConsumerRecord, _ bool) { h.saved = record })
-		}
-		h.confirmReceipt(buildReceipt(h.startMember(), 1))
-		h.coordinator.RecordGenerations([]uint64{1}, h.now)
-		saveRecord()
-		h.now = h.now.Add(55 * time.Minute)
-		h.coordinator.RecordGenerations([]uint64{1}, h.now)
-		h.now = h.now.Add(time.Second)
-		h.coordinator.RecordGenerations([]uint64{2}, h.now)
-		saveRecord()
-		if hasFailover {
-			h.coordinator = NewCoordinator([]*peerpb.ConsumerRecord{h.saved}, h.now)
-			h.coordinator.RecordGenerations([]uint64{2}, h.now)
-		}
-		h.coordinator.Retention = time.Hour
-		unconfirmed := buildReceipt(h.startMember(), 2)
-		h.confirmReceipt(buildReceipt(h.startMember(), 2))
-		h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "late", StoresCursors: true, IsLeaving: true, IsDisconnected: true, FinalReceipts: []string{unconfirmed}})
-		var violation error
-		if h.startMember().Cursor != buildCursor(1) {
-			violation = errors.New("the group does not rewind to a cursor that was superseded seconds ago")
-		}
-		if hasFailover {
-			knownbug.ExpectFailure(t, "tgroups2-3", violation)
-		} else {
-			require.NoError(t, violation)
-		}
+	for steps, expectedGeneration := range map[string]uint64{
+		"wait write":                          1,
+		"wait write failover":                 1,
+		"failover wait write failover":        1,
+		"wait write_during_failover":          1,
+		"wait write join failover":            1,
+		"wait join write_during_failover":     1,
+		"write wait failover":                 2,
+		"write_during_failover wait failover": 2,
+		"wait write failover wait failover":   2,
+	} {
+		t.Run(steps, func(t *testing.T) {
+			h, generation := newLeaseHarness(t), uint64(1)
+			runRound := func() {
+				h.coordinator.RecordGenerations([]uint64{generation}, h.now)
+				h.coordinator.TakeRecords(h.now, func(record *peerpb.ConsumerRecord, _ bool) { h.saved = record })
+				update := h.coordinator.BuildCursorAgeUpdate(h.saved, time.Minute)
+				if update != nil {
+					h.saved = ApplyUpdate(h.saved, update)
+				}
+				h.now = h.now.Add(time.Second)
+				h.coordinator.RecordGenerations([]uint64{generation}, h.now)
+				require.Nil(t, h.coordinator.BuildCursorAgeUpdate(h.saved, time.Minute))
+			}
+			h.confirmReceipt(buildReceipt(h.startMember(), 1))
+			runRound()
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "wait":
+					h.now = h.now.Add(55 * time.Minute)
+				case "write":
+					generation = 2
+				case "write_during_failover":
+					generation = 2
+					fallthrough
+				case "failover":
+					h.coordinator = NewCoordinator([]*peerpb.ConsumerRecord{h.saved}, h.now)
+				case "join":
+					h.startMember()
+					continue // The failover precedes the next record.
+				}
+				runRound()
+			}
+			h.coordinator.Retention = time.Hour
+			unconfirmed := buildReceipt(h.startMember(), 2)
+			h.confirmReceipt(buildReceipt(h.startMember(), 2))
+			h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "late", StoresCursors: true, IsLeaving: true, IsDisconnected: true, FinalReceipts: []string{unconfirmed}})
+			require.Equal(t, buildCursor(expectedGeneration), h.startMember().Cursor)
+		})
 	}
 }

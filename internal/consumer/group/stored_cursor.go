@@ -193,7 +193,8 @@ func (c *Coordinator) TakeLeaseChanges(now time.Time) (entries []*peerpb.Metadat
 		if g.hasSavedRecord {
 			update := &peerpb.GroupUpdate{Name: id.Name, Instance: id.Instance, MemberCount: g.countMembers(now), Progress: map[uint32]*peerpb.GroupProgress{}}
 			for index := range g.unsavedIndexes {
-				update.Progress[uint32(index)] = g.progress[index]
+				// g.progress lacks the ages that BuildCursorAgeUpdate has added to the replicated record.
+				update.Progress[uint32(index)] = c.addCursorAge(g.shards[index], g.progress[index], 0, 0)
 			}
 			entry.GroupUpdates = append(entry.GroupUpdates, update)
 		} else {

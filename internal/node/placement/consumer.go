@@ -101,8 +101,8 @@ func (a *Agent) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerR
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	key := getQueueKey(report)
-	if len(a.consumerReports) >= maxConsumerCount && a.consumerReports[key].report == nil {
+	key := getQueueKey(report, report.IsFirst)
+	if len(a.consumerReports) >= maxConsumerCount && a.consumerReports[key].report == nil && a.consumerReports[getQueueKey(report, true)].report == nil {
 		return apierror.New(apierror.Overloaded, "%d consumer reports are already queued", maxConsumerCount)
 	}
 	a.consumerReports[key] = queuedReport{report, time.Now(), auth.GetQuotaName(ctx)}
@@ -116,22 +116,34 @@ type queuedReport struct {
 	credential string
 }
 
-// getQueueKey lets a report replace only an earlier one of its own reporter.
-func getQueueKey(report *rootdiffv1.ConsumerReport) consumerKey {
-	return consumerKey{report.Name, fmt.Sprintf("%x %s", report.ReporterId, report.Instance)}
+// getQueueKey lets a report replace only an earlier one of its own reporter, and not the first, which identifies the predecessor.
+func getQueueKey(report *rootdiffv1.ConsumerReport, isFirst bool) consumerKey {
+	return consumerKey{report.Name, fmt.Sprintf("%x %t %s", report.ReporterId, isFirst, report.Instance)}
 }
 
+// listConsumerReports returns the reports of one heartbeat, oldest first. No reporter's later report is sent without its queued first one.
 func (a *Agent) listConsumerReports() []*peerpb.AgedConsumerReport {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	var reports []*peerpb.AgedConsumerReport
+	var selected []queuedReport
 	byteCount := 0
-	for _, queued := range a.consumerReports {
-		byteCount += queued.report.SizeVT()
-		if byteCount > maxHeartbeatReportBytes {
-			break
+	for _, isFirst := range []bool{true, false} {
+		for _, queued := range a.consumerReports {
+			if queued.report.IsFirst != isFirst {
+				continue
+			}
+			byteCount += queued.report.SizeVT()
+			if byteCount > maxHeartbeatReportBytes {
+				break
+			}
+			selected = append(selected, queued)
 		}
-		reports = append(reports, &peerpb.AgedConsumerReport{Report: queued.report, AgeMs: time.Since(queued.receivedAt).Milliseconds(), Credential: queued.credential})
+	}
+	slices.SortStableFunc(selected, func(a, b queuedReport) int { return a.receivedAt.Compare(b.receivedAt) })
+	var reports []*peerpb.AgedConsumerReport
+	now := time.Now()
+	for _, queued := range selected {
+		reports = append(reports, &peerpb.AgedConsumerReport{Report: queued.report, AgeMs: now.Sub(queued.receivedAt).Milliseconds(), Credential: queued.credential})
 	}
 	return reports
 }
@@ -141,7 +153,7 @@ func (a *Agent) dropConsumerReports(delivered []*peerpb.AgedConsumerReport) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, aged := range delivered {
-		if key := getQueueKey(aged.Report); a.consumerReports[key].report == aged.Report {
+		if key := getQueueKey(aged.Report, aged.Report.IsFirst); a.consumerReports[key].report == aged.Report {
 			delete(a.consumerReports, key)
 		}
 	}
@@ -206,6 +218,7 @@ func (l *leader) saveConsumers(now time.Time) {
 	if refusedCount > 0 {
 		l.agent.config.Logger.Warn(`new consumers are not listed, because the list or their credential's share of it is full; see "rootdiff consumer remove"`, "count", refusedCount)
 	}
+	entry.GroupUpdates = l.listCursorAgeUpdates(saved, getSilenceLimit(state), maxConsumerEntryBytes-entryBytes)
 	var times []int64
 	for _, record := range saved {
 		if !isPermanent(record, state) {
@@ -219,7 +232,7 @@ func (l *leader) saveConsumers(now time.Time) {
 	}
 	if len(times) > 0 && slices.Min(times) < horizon {
 		entry.ConsumerHorizonUnixMs = horizon
-	} else if len(entry.Consumers) == 0 {
+	} else if len(entry.Consumers) == 0 && len(entry.GroupUpdates) == 0 {
 		return
 	}
 	entry.BaseVersion = l.machine.getVersion()

@@ -33,7 +33,7 @@ func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerp
 	})
 	index := slices.IndexFunc(others, func(other *peerpb.ConsumerRecord) bool { return other.Report.ReporterId == reported.Report.ReporterId })
 	switch {
-	case index >= 0 && others[index].ReportedUnixMs > reported.ReportedUnixMs:
+	case index >= 0 && isOutdated(reported, others[index]):
 		return old
 	case index >= 0 && isJoined(others[index]):
 		// The record also covers another reporter, which this report does not replace.
@@ -49,12 +49,20 @@ func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerp
 	return record
 }
 
+// isOutdated reports whether reported precedes own, the record with its reporter ID. The time of own may have been raised to
+// that of another reporter, so it does not count if own is a first report. The ID 0 is shared.
+func isOutdated(reported, own *peerpb.ConsumerRecord) bool {
+	followsFirstReport := own.Report.IsFirst && !reported.Report.IsFirst && reported.Report.ReporterId != 0
+	return own.ReportedUnixMs > reported.ReportedUnixMs && !followsFirstReport
+}
+
 // mayReplacePredecessor reports whether reported is the first report of a process that has resumed cursors, and has not been
 // overtaken by that of its own successor, which may have replaced the predecessor already, nor by one of a predecessor that still runs.
 func mayReplacePredecessor(reported *peerpb.ConsumerRecord, others []*peerpb.ConsumerRecord) bool {
 	hasCursor := slices.ContainsFunc(reported.Report.Generations, func(generation uint64) bool { return generation > 0 })
 	return reported.Report.IsFirst && hasCursor && !slices.ContainsFunc(others, func(other *peerpb.ConsumerRecord) bool {
-		return other.Report.IsFirst && other.ReportedUnixMs > reported.ReportedUnixMs && mayPrecede(reported, other.Report) || mayHavePassed(other, reported.Report)
+		mayBeSuccessor := other.Report.IsFirst || other.MinGenerationSum > reported.MinGenerationSum
+		return mayBeSuccessor && other.ReportedUnixMs > reported.ReportedUnixMs && mayPrecede(reported, other.Report) || mayHavePassed(other, reported.Report)
 	})
 }
 

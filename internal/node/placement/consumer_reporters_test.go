@@ -18,9 +18,11 @@ func TestFirstReportKeepsTheHoldOfAnotherProcess(t *testing.T) {
 	}
 	// Reporter 1 has stopped at generation 9, after its only report.
 	for name, reports := range map[string][]report{
-		"both_without_cursors": {{1, 0, true, 100}, {2, 0, true, 200}, {2, 50, false, 300}},
-		"restarts_in_order":    {{1, 8, false, 100}, {2, 5, false, 200}, {3, 10, true, 300}, {4, 20, true, 400}},
-		"restarts_reordered":   {{1, 8, false, 100}, {2, 5, false, 200}, {4, 20, true, 400}, {3, 10, true, 300}},
+		"both_without_cursors":  {{1, 0, true, 100}, {2, 0, true, 200}, {2, 50, false, 300}},
+		"restarts_in_order":     {{1, 8, false, 100}, {2, 5, false, 200}, {3, 10, true, 300}, {4, 20, true, 400}},
+		"restarts_reordered":    {{1, 8, false, 100}, {2, 5, false, 200}, {4, 20, true, 400}, {3, 10, true, 300}},
+		"first_report_repeated": {{1, 8, false, 100}, {2, 5, false, 200}, {3, 10, true, 300}, {4, 20, true, 400}, {4, 30, false, 500}, {3, 10, true, 300}},
+		"overtaken_twice":       {{1, 8, false, 100}, {2, 5, false, 200}, {4, 20, true, 400}, {4, 30, false, 500}, {3, 10, true, 300}},
 	} {
 		var record *peerpb.ConsumerRecord
 		for _, r := range reports {
@@ -54,5 +56,14 @@ func TestRestartsOfOneProcessHoldNothingExtra(t *testing.T) {
 		report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: generation / 2, IsFirst: generation%2 == 0, Shards: []uint32{0}, Generations: []uint64{generation}}
 		record = addReport(record, &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: int64(100 * generation)}, 0)
 		assert.Empty(t, record.OtherReporters, "generation %d", generation)
+	}
+}
+
+func TestDelayedReportReplacesTheFirstOfItsReporter(t *testing.T) {
+	record := &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: 1}, ReportedUnixMs: 900}
+	for index, generation := range []uint64{10, 20} {
+		report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: 2, IsFirst: index == 0, Shards: []uint32{0}, Generations: []uint64{generation}}
+		record = addReport(record, &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: int64(100 * (index + 1))}, 0)
+		assert.Same(t, report, record.Report)
 	}
 }

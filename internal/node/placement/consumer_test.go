@@ -149,3 +149,42 @@ func TestPrefixesStoredByEarlierReleaseAreDropped(t *testing.T) {
 	require.Less(t, proto.Size(consumers[consumerKey{}]), 200)
 	require.EqualValues(t, expected, consumers[consumerKey{}].Progress[0].Cursor)
 }
+
+func TestQueuedReportsOfRestartedProcessesArriveInOrder(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		agent := c.getFollower().agent
+		const lastGeneration = 21
+		for generation := uint64(2); generation <= lastGeneration; generation++ {
+			report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: generation / 2, IsFirst: generation%2 == 0, Shards: []uint32{0}, Generations: []uint64{generation}}
+			require.NoError(t, agent.ReportConsumer(c.newContext(testTimeout), report))
+			time.Sleep(time.Microsecond)
+		}
+		time.Sleep(3 * heartbeatInterval)
+		record := c.getMetadataLeader().agent.leader.Load().getConsumers()[consumerKey{name: "customs"}]
+		require.Empty(t, record.OtherReporters)
+		require.Equal(t, []uint64{lastGeneration}, record.Report.Generations)
+		require.Empty(t, agent.listConsumerReports())
+	})
+}
+
+func TestCursorAgeOfAnOfflineGroupIsReplicated(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		l := c.getMetadataLeader().agent.leader.Load()
+		record := &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{Name: "archive", Shards: []uint32{0}, Generations: []uint64{1}},
+			ReportedUnixMs: time.Now().Add(-time.Hour).UnixMilli(), EndGenerations: []uint64{1}, MemberCount: 1, Progress: []*peerpb.GroupProgress{{Generation: 1}}}
+		expected, now := proto.CloneOf(record), time.Now()
+		expected.Progress[0].SupersededUnixMs = l.consumerClock.convertTime(now).UnixMilli()
+		l.proposalMutex.Lock()
+		isApplied := l.propose(&peerpb.MetadataEntry{BaseVersion: l.machine.getVersion(), Consumers: []*peerpb.ConsumerRecord{record}})
+		for _, generation := range []uint64{1, 2} {
+			l.collectGroupRecords(slices.Repeat([]uint64{generation}, len(l.agent.getState().Shards)), now)
+		}
+		l.proposalMutex.Unlock()
+		require.True(t, isApplied)
+		time.Sleep(3 * heartbeatInterval)
+		actual := l.machine.getConsumers()[consumerKey{name: "archive"}]
+		require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
+	})
+}

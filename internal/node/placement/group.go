@@ -206,6 +206,26 @@ func (l *leader) collectGroupRecords(generations []uint64, now time.Time) {
 	})
 }
 
+// listCursorAgeUpdates returns the updates that are due for the groups without an unsaved record. They exceed maxBytes by at most
+// one update. The caller has held l.proposalMutex since it read saved, so no update overwrites a later change.
+func (l *leader) listCursorAgeUpdates(saved consumerTable, interval time.Duration, maxBytes int) (updates []*peerpb.GroupUpdate) {
+	l.groupMutex.Lock()
+	defer l.groupMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for key, record := range saved {
+		if maxBytes <= 0 || l.unsavedConsumers[key] != nil {
+			continue
+		}
+		update := l.groups.BuildCursorAgeUpdate(record, interval)
+		if update != nil {
+			updates = append(updates, update)
+			maxBytes -= proto.Size(update)
+		}
+	}
+	return updates
+}
+
 // listGenerations returns the published generation of each shard according to its leader, or 0.
 func listGenerations(state *peerpb.ClusterState, reports nodeReports) []uint64 {
 	generations := make([]uint64, len(state.Shards))

@@ -33,3 +33,29 @@ func TestRestartAfterALostReportKeepsTheHoldOfAnotherProcess(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "cons-11", violation)
 }
+
+func TestRestartsBesideAnotherProcessHoldNoHistoryBetweenThem(t *testing.T) {
+	const restartCount, runGenerationCount, runningID = 8, 100, 1
+	var record *peerpb.ConsumerRecord
+	sendReport := func(reporterID, generation uint64, isFirst bool) {
+		report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: reporterID, IsFirst: isFirst, Shards: []uint32{0}, Generations: []uint64{generation}}
+		record = addReport(record, &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: int64(100 * generation)}, 0)
+	}
+	sendReport(runningID, 1, true)
+	for run := uint64(1); run <= restartCount; run++ {
+		stopGeneration := run * runGenerationCount
+		sendReport(runningID+run, stopGeneration-1, false)
+		sendReport(runningID, stopGeneration+1, false)
+		sendReport(runningID+run+1, stopGeneration, true)
+		for _, other := range record.OtherReporters {
+			if other.Report.ReporterId == runningID+run {
+				other.EndGenerations = []uint64{stopGeneration + 5}
+			}
+		}
+	}
+	var violation error
+	if isHeld(listHeldRanges(nil, consumerTable{{name: "customs"}: record}, "customs"), 150) {
+		violation = errors.New("generation 150, between the restarts at 100 and 200, is held")
+	}
+	knownbug.ExpectFailure(t, "tgroups2-2", violation)
+}
