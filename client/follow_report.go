@@ -62,12 +62,20 @@ func (c *cluster) sendReport(ctx context.Context, report *rootdiffv1.ConsumerRep
 		}
 		callContext, cancel := context.WithTimeout(rpc.WithClusterID(ctx, c.id[:]), reportAttemptTimeout)
 		defer cancel()
-		_, err = rootdiffv1.NewReplicaClient(connection).ReportConsumer(callContext, report)
+		response, err := rootdiffv1.NewReplicaClient(connection).ReportConsumer(callContext, report)
 		if err != nil {
 			return apierror.Convert(err)
 		}
+		// A node of an earlier release does not check the cluster ID.
+		if response.FormatVersion == 0 && c.routing.Load().formatVersion >= wire.FormatVersion3 {
+			return c.newForeignNodeError()
+		}
 		return nil
 	})
+}
+
+func (c *cluster) newForeignNodeError() *Error {
+	return apierror.New(apierror.Unavailable, "expected a node of cluster %s, actual one of another cluster", c.id)
 }
 
 // describeInstance names the selected shards. shards is sorted.

@@ -29,9 +29,11 @@ func (r *addressReuse) imitateEarlierRelease(onAnswer func(request any, err erro
 		var server peer.Peer
 		err := invoke(metadata.NewOutgoingContext(ctx, nil), method, request, response, connection, append(options, grpc.Peer(&server))...)
 		if server.Addr != nil && server.Addr.String() == r.replacement.Endpoints()[0] {
-			assignment, isAssignment := response.(*rootdiffv1.GroupAssignment)
-			if isAssignment {
-				assignment.FormatVersion = 0
+			switch response := response.(type) {
+			case *rootdiffv1.GroupAssignment:
+				response.FormatVersion = 0
+			case *rootdiffv1.ReportConsumerResponse:
+				response.FormatVersion = 0
 			}
 			onAnswer(request, err)
 		}
@@ -89,12 +91,20 @@ func TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated(t *testing.T) {
 	var acceptedReport atomic.Pointer[rootdiffv1.ConsumerReport]
 	var batchCount atomic.Int64
 	isRepeated := make(chan bool, 1)
+	checkFormatVersion := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		reportResponse, isReport := response.(*rootdiffv1.ReportConsumerResponse)
+		if isReport && err == nil {
+			assert.NotZero(t, reportResponse.FormatVersion, "a node of this release omits its format version")
+		}
+		return err
+	}
 	store := r.newClient(1, r.imitateEarlierRelease(func(request any, err error) {
 		report, isReport := request.(*rootdiffv1.ConsumerReport)
 		if isReport && err == nil && !acceptedReport.CompareAndSwap(nil, report) && len(isRepeated) == 0 {
 			isRepeated <- report == acceptedReport.Load()
 		}
-	}))
+	}), grpc.WithChainUnaryInterceptor(checkFormatVersion))
 	stop := startFollow(t, store, client.FollowOptions{ConsumerName: "dock"}, func(context.Context, *client.Batch) error {
 		batchCount.Add(1)
 		return nil
@@ -103,11 +113,7 @@ func TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated(t *testing.T) {
 	r.switchClusters()
 	waitUntil(t, func() bool { return len(isRepeated) > 0 })
 	stop()
-	var violation error
-	if !<-isRepeated {
-		violation = errors.New("the consumer counts a report to another cluster as delivered")
-	}
-	knownbug.ExpectFailure(t, "cons-5", violation)
+	require.True(t, <-isRepeated, "the consumer counts a report to another cluster as delivered")
 }
 
 func TestMemberOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {

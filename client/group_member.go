@@ -134,7 +134,7 @@ func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartb
 	renewMembership := func(node rootdiffv1.GroupsClient, ctx context.Context, request *rootdiffv1.GroupHeartbeat, options ...grpc.CallOption) (*rootdiffv1.GroupAssignment, error) {
 		assignment, err := node.RenewMembership(ctx, request, options...)
 		if err == nil && expectsVersion && assignment.FormatVersion == 0 || err != nil && apierror.Convert(err).Code == apierror.Resnapshot {
-			return nil, apierror.New(apierror.Unavailable, "expected a node of cluster %s, actual one of another cluster", m.cluster.id)
+			return nil, m.cluster.newForeignNodeError()
 		}
 		return assignment, err
 	}

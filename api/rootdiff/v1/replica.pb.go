@@ -1710,7 +1710,9 @@ func (x *ConsumerReport) GetIsFirst() bool {
 }
 
 type ReportConsumerResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's format version, or 0. From 3 on, only a node of another cluster omits it.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1743,6 +1745,13 @@ func (x *ReportConsumerResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReportConsumerResponse.ProtoReflect.Descriptor instead.
 func (*ReportConsumerResponse) Descriptor() ([]byte, []int) {
 	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReportConsumerResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 var File_api_rootdiff_v1_replica_proto protoreflect.FileDescriptor
@@ -1909,8 +1918,9 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\vreporter_id\x18\n" +
 	" \x01(\x06R\n" +
 	"reporterId\x12\x19\n" +
-	"\bis_first\x18\v \x01(\bR\aisFirst\"\x18\n" +
-	"\x16ReportConsumerResponse2\xa9\x02\n" +
+	"\bis_first\x18\v \x01(\bR\aisFirst\"?\n" +
+	"\x16ReportConsumerResponse\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion2\xa9\x02\n" +
 	"\aReplica\x12E\n" +
 	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +
 	"\bExchange\x12\x15.rootdiff.v1.Requests\x1a\x16.rootdiff.v1.Responses(\x010\x01\x12D\n" +

@@ -96,7 +96,7 @@ func (s *replicaService) ReportConsumer(ctx context.Context, report *rootdiffv1.
 		return nil, err
 	}
 	report.Name = principal.QualifyConsumerName(report.Name)
-	return &rootdiffv1.ReportConsumerResponse{}, s.node.agent.ReportConsumer(ctx, report)
+	return &rootdiffv1.ReportConsumerResponse{FormatVersion: s.node.agent.GetTopology().GetFormatVersion()}, s.node.agent.ReportConsumer(ctx, report)
 }
 
 // getServingReplica returns this node's replica of shardIndex if it may answer requests.
