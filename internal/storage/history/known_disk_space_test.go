@@ -4,11 +4,13 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
 func TestExpiryFreesADiskWithNoFreeSpace(t *testing.T) {
@@ -48,4 +50,52 @@ func TestMergesAfterAnUpgradeLeaveTheWriteReserve(t *testing.T) {
 	disk.availableBytes.Store(reserveBytes)
 	require.NoError(t, h.store.compact())
 	require.Positive(t, h.environment.Stats().MergeCount)
+}
+
+// newExpiredHarness returns a store without runs, whose segments have all expired.
+func newExpiredHarness(t *testing.T, availableBytes uint64) *harness {
+	disk := fullDisk{vfs.NewMem(), new(atomic.Uint64)}
+	disk.availableBytes.Store(availableBytes)
+	h := newHarness(t, 1, Config{FS: disk}, smallPolicy)
+	h.keyCount = 20
+	h.writeSegments(31)
+	h.expireBefore(len(h.roots) - 1)
+	return h
+}
+
+func TestExpiryFreesItsSegmentsBeforeAnotherStoreGetsItsSlot(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		h := newExpiredHarness(t, 1<<30)
+		slots, initialBytes := h.environment.compactionSlots, h.store.Stats().DiskBytes
+		h.environment.backlogSlots = nil
+		for range cap(slots) {
+			slots <- struct{}{}
+		}
+		done := make(chan error)
+		go func() { done <- h.store.compact() }()
+		time.Sleep(time.Millisecond)
+		diskBytes := initialBytes
+		go func() {
+			slots <- struct{}{}
+			diskBytes = h.store.Stats().DiskBytes
+			<-slots
+			done <- nil
+		}()
+		time.Sleep(time.Millisecond)
+		<-slots
+		require.NoError(t, errors.Join(<-done, <-done))
+		require.Less(t, diskBytes, initialBytes)
+	})
+}
+
+func TestCompactionOfValuesWithoutSpaceRunsOnlyAlone(t *testing.T) {
+	h := newExpiredHarness(t, 1)
+	h.environment.reservedDiskBytes.Store(1)
+	require.NoError(t, h.store.compact())
+	require.Zero(t, h.environment.Stats().CompactionCount)
+
+	h.environment.reservedDiskBytes.Store(0)
+	require.NoError(t, h.store.compact())
+	require.Positive(t, h.environment.Stats().CompactionCount)
+	require.Zero(t, h.environment.reservedDiskBytes.Load())
 }

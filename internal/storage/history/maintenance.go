@@ -49,7 +49,8 @@ func (s *Store) scheduleMaintenance(now time.Time) {
 	})
 }
 
-// compact runs merges and compactions until none is due. It takes a slot for each, so the stores take turns.
+// compact runs merges and compactions until none is due. It takes a slot for each, so the stores take turns. A merge keeps
+// its slot until its segments are compacted, or every store would write its copy before the first had freed any space.
 func (s *Store) compact() error {
 	for {
 		slots, backlogSlots := s.environment.compactionSlots, s.environment.backlogSlots
@@ -63,12 +64,26 @@ func (s *Store) compact() error {
 		case <-s.closed:
 			return ErrClosed
 		}
-		hasWorked, err := s.runMaintenanceStep()
-		s.RecordDamage(err)
-		err = errors.Join(err, s.deleteObsoleteFiles())
+		hasWorked, err := s.runStepsInSlot()
 		<-slots
 		if !hasWorked || err != nil {
 			return err
+		}
+	}
+}
+
+// runStepsInSlot runs one step, and further ones while merged segments are due for compaction.
+func (s *Store) runStepsInSlot() (hasWorked bool, err error) {
+	for {
+		hasWorked, err = s.runMaintenanceStep()
+		s.RecordDamage(err)
+		err = errors.Join(err, s.deleteObsoleteFiles())
+		if !hasWorked || err != nil {
+			return hasWorked, err
+		}
+		current := s.view.Load()
+		if base, _ := s.listDueWork(current); base == nil || len(current.runs) == 0 {
+			return true, nil
 		}
 	}
 }
@@ -88,6 +103,14 @@ func (s *Store) runMaintenanceStep() (hasWorked bool, err error) {
 	}
 	if base == nil {
 		return false, nil
+	}
+	if e := s.environment; len(current.runs) == 0 {
+		// The output has the live values too. The estimate is an upper bound, so it stops no compaction that runs alone.
+		task := merge{isForExpiry: true, outputBytes: min(base.End.estimateBaseBytes(), e.policy.compactedFileBytes)}
+		if !e.reserveDiskSpace(s.directory, &task) && !e.reservedDiskBytes.CompareAndSwap(0, int64(task.outputBytes)) {
+			return false, nil
+		}
+		defer e.reservedDiskBytes.Add(-int64(task.outputBytes))
 	}
 	return true, s.postponeIfDamaged(0, s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1]))
 }
@@ -128,6 +151,12 @@ func (e *Environment) EstimateExpiryBytes() uint64 {
 		maxLiveBytes = max(maxLiveBytes, store.view.Load().active.estimateBaseBytes())
 	}
 	return uint64(e.unflushedBytes.Load()) + maxLiveBytes
+}
+
+// IsBelowDiskReserve measures whether the disk of directory has no Config.GetWritableBytes left.
+func (e *Environment) IsBelowDiskReserve(directory string) bool {
+	usage, err := e.config.FS.GetDiskUsage(directory)
+	return err == nil && e.config.GetWritableBytes(usage) == 0
 }
 
 // reserveDiskSpace reports whether the disk can hold the output of task. A merge that ran out of space would
