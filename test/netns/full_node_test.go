@@ -132,24 +132,38 @@ func TestScenarioNodeThatLostItsLogRebuildsWithoutSpaceForASecondCopy(t *testing
 	c.VerifyReplicas()
 }
 
-// The missed change sets have twice the free space, and the current state a twentieth.
+// The missed change sets have twice the free space, and the current state a twentieth or a quarter. With several shards,
+// the change sets of any one would fit, and beyond 16 some snapshots end before others begin.
 func TestScenarioReturningReplicaWithoutSpaceForItsMissedChangesFetchesTheState(t *testing.T) {
 	t.Parallel()
-	const freeBytes, roundBytes, keyCount = 48 << 20, 2 << 20, 500
 	binary := filepath.Join(t.TempDir(), "rootdiff")
 	require.NoError(t, planted.Build(binary, []string{failpoint.SmallLimits}))
-	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1, Binary: binary})
-	c.PutKeys("parcel/", keyCount, roundBytes/keyCount)
+	for _, test := range []struct{ shardCount, prefixCount int }{{1, 1}, {16, 6}, {32, 6}} {
+		t.Run(fmt.Sprint(test.shardCount, "_shards"), func(t *testing.T) {
+			t.Parallel()
+			verifyReturnWithoutSpace(t, localcluster.Config{ShardCount: test.shardCount, Binary: binary}, test.prefixCount)
+		})
+	}
+}
+
+// verifyReturnWithoutSpace overwrites the keys of one of prefixCount prefixes in each round.
+func verifyReturnWithoutSpace(t *testing.T, config localcluster.Config, prefixCount int) {
+	const freeBytes, roundBytes, keyCount = 48 << 20, 2 << 20, 500
+	c, disks := startOnDisks(t, config)
+	writeRounds := func(roundCount int) {
+		for round := range roundCount {
+			c.PutKeys(fmt.Sprint("parcel/", round%prefixCount, "/"), keyCount, roundBytes/keyCount)
+		}
+	}
+	writeRounds(prefixCount)
 	c.VerifyReplicas()
 	leader, followers := c.FindRoles(0)
 	returning := followers[0]
 	require.NoError(t, c.Terminate(returning))
-	for range 2 * freeBytes / roundBytes {
-		c.PutKeys("parcel/", keyCount, roundBytes/keyCount)
-	}
+	writeRounds(2 * freeBytes / roundBytes)
 	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
 		c.PutKeys("clock/", 1, 8)
-		if logBytes := c.ReadMetric(leader, "rootdiff_log_bytes"); logBytes > 3*roundBytes {
+		if logBytes := c.ReadMetric(leader, "rootdiff_log_bytes"); logBytes > float64(3*roundBytes*prefixCount) {
 			return fmt.Errorf("the leader's log still has %.0f bytes", logBytes)
 		}
 		return nil
@@ -157,6 +171,9 @@ func TestScenarioReturningReplicaWithoutSpaceForItsMissedChangesFetchesTheState(
 	disks[returning].fill(t, freeBytes)
 	c.StartNodes(returning)
 	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
+	c.VerifyReplicas()
+	// The snapshots must have left space for further writes.
+	writeRounds(prefixCount)
 	c.VerifyReplicas()
 	disks[returning].free(t)
 	c.WaitUntilHealthy()

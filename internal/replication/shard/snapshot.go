@@ -3,6 +3,7 @@ package shard
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -156,6 +157,11 @@ func (m *Manager) restoreReference(ctx context.Context, shard uint32, input io.R
 			return err
 		}
 		task.fetcher.Pace = task.releaseDamagedStoreIfDiskLow
+	} else if source, err := m.openClosedSource(m.getPath(shard, "")); err == nil {
+		if len(source.ListFiles()) > 0 {
+			task.stateBytes, task.fetcher.Pace = source.EstimateStateBytes(), task.abandonReplayIfBelowReserve
+		}
+		source.Close()
 	}
 	if err := task.run(ctx); err != nil {
 		return err
@@ -180,6 +186,8 @@ type fetchTask struct {
 	fetcher   *historysync.Fetcher
 	// isRebuild is true if the replica's own files are damaged or diverged.
 	isRebuild bool
+	// attemptBytes is what the current attempt has fetched, and stateBytes the size of the records in the replica's own files.
+	attemptBytes, stateBytes uint64
 }
 
 func (t *fetchTask) getPath() string { return t.manager.getPath(t.shard, fetchSuffix) }
@@ -192,13 +200,13 @@ var errReplayAbandoned = errors.New("the disk has no space for the replica's his
 // fetchStart is one starting point of a fetchTask.
 type fetchStart struct {
 	prepare func(context.Context) (*historysync.Builder, error)
-	// mayHoldOwnHistory makes a full disk end the attempt. Nothing expires during a fetch, so waiting would free no space.
-	mayHoldOwnHistory bool
+	// mayAddHistory makes a lack of space end the attempt. Nothing expires during a fetch, so waiting would free none.
+	mayAddHistory bool
 }
 
 // run tries the starting points in order of cost: an interrupted transfer, the replica's own files, a peer's files, and nothing.
 func (t *fetchTask) run(ctx context.Context) (err error) {
-	for _, start := range []fetchStart{{t.resumeTransfer, !t.isRebuild}, {t.linkOwnFiles, true}, {t.copyPeerFiles, false}, {t.startEmpty, false}} {
+	for _, start := range []fetchStart{{t.resumeTransfer, !t.isRebuild}, {t.linkOwnFiles, true}, {t.copyPeerFiles, !t.isRebuild}, {t.startEmpty, false}} {
 		err = t.fetchFrom(ctx, start)
 		// An unreachable replica may have the missing part, but the one that answered proves that there is another way.
 		isDeadEnd := errors.Is(err, errNoStart) || errors.Is(err, errReplayAbandoned) || errors.Is(err, history.ErrCorrupt) || errors.Is(err, historysync.ErrRootMismatch) ||
@@ -219,11 +227,12 @@ func (t *fetchTask) run(ctx context.Context) (err error) {
 func (t *fetchTask) fetchFrom(ctx context.Context, start fetchStart) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if start.mayHoldOwnHistory {
+	if start.mayAddHistory {
 		slot := t.manager.getSlot(t.shard)
 		slot.cancelReplay.Store(&cancel)
 		defer slot.cancelReplay.Store(nil)
 	}
+	t.attemptBytes = 0
 	builder, err := start.prepare(ctx)
 	if err == nil {
 		err = t.finishBuilder(ctx, builder)
@@ -231,16 +240,28 @@ func (t *fetchTask) fetchFrom(ctx context.Context, start fetchStart) error {
 	if cause := context.Cause(ctx); errors.Is(cause, errReplayAbandoned) {
 		// The open streams are about to be cancelled for the full disk. The next query opens new ones.
 		t.fetcher.Close()
-		return cause
+		return cmp.Or(t.manager.removeDirectory(t.shard, copySuffix), cause)
 	}
 	return err
+}
+
+// abandonReplayIfBelowReserve is the pacer of a returning replica. The history that a finished attempt has added stays on
+// the disk, so it must leave the reserve to the log, to expiry and to the states of the other shards. An attempt may
+// always fetch as much as the state, since the last one needs that too.
+func (t *fetchTask) abandonReplayIfBelowReserve(ctx context.Context, byteCount int) error {
+	m := t.manager
+	t.attemptBytes += uint64(byteCount)
+	if t.attemptBytes > t.stateBytes && m.config.History.IsBelowDiskReserve(m.config.Directory) {
+		m.AbandonReplay(t.shard, t.getPath())
+	}
+	return context.Cause(ctx)
 }
 
 // AbandonReplay is called when the file at path, which belongs to shard, lacks space. It reports whether that has ended
 // the snapshot's attempt that writes the file, in favour of one that needs less.
 func (m *Manager) AbandonReplay(shard uint32, path string) bool {
 	cancel := m.getSlot(shard).cancelReplay.Load()
-	if cancel == nil || !strings.HasPrefix(path, m.getPath(shard, fetchSuffix)) {
+	if cancel == nil || !strings.HasPrefix(path, m.getPath(shard, fetchSuffix)) && !strings.HasPrefix(path, m.getPath(shard, copySuffix)) {
 		return false
 	}
 	(*cancel)(errReplayAbandoned)

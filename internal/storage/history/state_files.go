@@ -30,6 +30,15 @@ func (f *Frozen) ListStateFiles() (files []FileInfo, partialSince uint64) {
 	return files[undoCount:], current.runs[undoCount].End.Root.Generation
 }
 
+// EstimateStateBytes returns the uncompressed size of the records at the last flush.
+func (f *Frozen) EstimateStateBytes() uint64 {
+	files := f.store.view.Load().files
+	if len(files) == 0 {
+		return 0
+	}
+	return files[len(files)-1].End.estimateBaseBytes()
+}
+
 // CompleteStateFiles adds the empty run that stands for omitted undo runs.
 func (e *Environment) CompleteStateFiles(directory string) error {
 	filesystem := e.config.FS
