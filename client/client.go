@@ -178,7 +178,7 @@ func (c *Client) getConnection(address string) (*grpc.ClientConn, error) {
 // to finish: on a node that thousands of clients dial at once, restarting it only adds load. So is a connection that
 // still receives or uploads data, whose other streams would lose their partial messages.
 func (c *Client) resetSilentConnection(address string, connection *grpc.ClientConn) {
-	if current := c.cluster.Load(); current != nil && current.isUploadingTo(address) {
+	if current := c.cluster.Load(); current != nil && current.isUploadingTo(address, getMonotonicTime()) {
 		return
 	}
 	if connection.GetState() == connectivity.Ready && !rpc.HasReceivedWithin(c.pool.GetSocket(address), (exchangeSilenceTicks-1)*monitorInterval) {

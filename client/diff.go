@@ -264,6 +264,14 @@ func (c *Client) readDiff(ctx context.Context, options DiffOptions, handler func
 	if err := cmp.Or(cluster.refuseForeignCursors(options.From, options.To), wire.ValidateShard(options.Shard, cluster.shardCount)); err != nil {
 		return err
 	}
+	if options.RevertedKeys {
+		if err := cluster.refreshFormatVersion(ctx, wire.FormatVersion2); err != nil {
+			return err
+		}
+		if !cluster.hasFormatVersion(wire.FormatVersion2) {
+			return newFormatVersionError("listing the keys that changed and changed back", wire.FormatVersion2)
+		}
+	}
 	reader := diffReader{cluster: cluster, selection: selection, shard: options.Shard, includesRevertedKeys: options.RevertedKeys}
 	if _, err := reader.seek(options.From); err != nil {
 		return err

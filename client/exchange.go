@@ -108,7 +108,7 @@ func (e *exchange) register(id uint64, request pendingRequest) *Error {
 		if request.writer != nil {
 			e.window.timeout = request.timeout
 			e.window.recordSend(request.sentAt, request.byteCount)
-			e.upload.sentBytes += uint64(request.byteCount)
+			e.upload.recordSentBytes(uint64(request.byteCount), e.getSocket)
 			request.batch.uploadEndBytes = e.upload.sentBytes
 		}
 	}

@@ -1,6 +1,14 @@
 package client
 
-import "context"
+import (
+	"context"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+func newFormatVersionError(feature string, version uint32) error {
+	return apierror.New(apierror.Unavailable, "%s needs format version %d, which the cluster reaches once every node is upgraded", feature, version)
+}
 
 // hasFormatVersion reports whether the cluster is known to have reached version. If not, it starts a refresh, since no failure
 // tells the client of an upgrade.

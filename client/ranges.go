@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -71,7 +70,7 @@ func (c *Client) readRangePages(ctx context.Context, options RangeOptions, handl
 		return err
 	}
 	if !reader.cluster.hasRangeReads() {
-		return apierror.New(apierror.Unavailable, "reading key ranges needs format version %d, which the cluster reaches once every node is upgraded", wire.FormatVersion2)
+		return newFormatVersionError("reading key ranges", wire.FormatVersion2)
 	}
 	if len(options.Ranges) == 0 {
 		return handler(&RangePage{Root: reader.getTargetRoot(), Done: true})

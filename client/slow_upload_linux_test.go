@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -87,6 +88,28 @@ func TestReadBehindASlowUploadDoesNotAbortIt(t *testing.T) {
 	}()
 	_, err = store.Put(ctx, []byte("label"), make([]byte, wire.MaxValueBytes))
 	require.NoError(t, err)
+}
+
+func TestReadsBeforeASlowUploadDoNotAbortIt(t *testing.T) {
+	t.Parallel()
+	endpoints := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1}).Endpoints()
+	var dialCount atomic.Int32
+	store, err := client.New(client.Config{Endpoints: endpoints, Timeout: time.Minute, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return dialWithSlowUpload(ctx, address)
+	}})
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Put(t.Context(), []byte("label"), nil)
+	require.NoError(t, err)
+	for range 100 {
+		_, err = store.Get(t.Context(), make([]byte, wire.MaxKeyBytes))
+		require.ErrorIs(t, err, client.ErrNotFound)
+	}
+	earlierDialCount := dialCount.Load()
+	_, err = store.Put(t.Context(), []byte("label"), make([]byte, 100*wire.MaxKeyBytes))
+	require.NoError(t, err)
+	require.Equal(t, earlierDialCount, dialCount.Load())
 }
 
 // Without its socket, a connection reveals as little as on another system than Linux.

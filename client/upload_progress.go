@@ -1,6 +1,11 @@
 package client
 
-import "time"
+import (
+	"net"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
 
 const (
 	// minUploadStepBytes exceeds what pings and window updates send while a stream is blocked.
@@ -27,14 +32,26 @@ func (p *uploadProgress) isPending() bool {
 	return p.uploadedBytes < p.backlogEndBytes || p.sentBytes-p.uploadedBytes >= minBacklogBytes
 }
 
+// recordSentBytes adds a write. One that begins a backlog gets no credit for the connection's earlier traffic.
+func (p *uploadProgress) recordSentBytes(byteCount uint64, getSocket func() net.Conn) {
+	if !p.isPending() && p.sentBytes+byteCount-p.uploadedBytes >= minBacklogBytes {
+		p.creditAcknowledgedBytes(max(p.acknowledgedBytes, rpc.GetAcknowledgedBytes(getSocket())))
+	}
+	p.sentBytes += byteCount
+}
+
+func (p *uploadProgress) creditAcknowledgedBytes(byteCount uint64) {
+	p.uploadedBytes = min(p.sentBytes, p.uploadedBytes+byteCount-p.acknowledgedBytes)
+	p.acknowledgedBytes = byteCount
+}
+
 // recordAcknowledgedBytes reports whether a backlog has advanced, and is not at its end. After the socket's own backlog,
 // the writes wait for the node's flow control and not for the network, and the acknowledged bytes are those of other requests.
 func (p *uploadProgress) recordAcknowledgedBytes(byteCount, socketBacklogBytes uint64, now time.Duration) (hasAdvanced bool) {
 	if byteCount < p.acknowledgedBytes+minUploadStepBytes {
 		return false
 	}
-	p.uploadedBytes = min(p.sentBytes, p.uploadedBytes+byteCount-p.acknowledgedBytes)
-	p.acknowledgedBytes = byteCount
+	p.creditAcknowledgedBytes(byteCount)
 	if socketBacklogBytes > 0 {
 		p.socketEndBytes = byteCount + socketBacklogBytes
 	}
@@ -49,12 +66,12 @@ func (p *uploadProgress) recordAcknowledgedBytes(byteCount, socketBacklogBytes u
 }
 
 // isUploadingTo reports whether an upload to address has advanced within the silence limit.
-func (c *cluster) isUploadingTo(address string) bool {
+func (c *cluster) isUploadingTo(address string, now time.Duration) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, node := range c.nodes {
 		advancedAt := time.Duration(node.uploadAdvancedAt.Load())
-		if node.address == address && advancedAt != 0 && getMonotonicTime()-advancedAt < (exchangeSilenceTicks-1)*monitorInterval {
+		if node.address == address && advancedAt != 0 && now-advancedAt < (exchangeSilenceTicks-1)*monitorInterval {
 			return true
 		}
 	}

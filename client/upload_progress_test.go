@@ -39,7 +39,10 @@ func TestSilentRequestLeavesTheConnectionOfAnAdvancingUpload(t *testing.T) {
 		return connection.GetState() == connectivity.Ready && !rpc.HasReceivedWithin(client.pool.GetSocket(leader.address), exchangeSilenceTicks*monitorInterval)
 	})
 
-	leader.uploadAdvancedAt.Store(int64(getMonotonicTime() + time.Hour))
+	advancedAt := getMonotonicTime() + time.Hour
+	leader.uploadAdvancedAt.Store(int64(advancedAt))
+	require.True(t, cluster.isUploadingTo(leader.address, advancedAt+699*time.Millisecond))
+	require.False(t, cluster.isUploadingTo(leader.address, advancedAt+700*time.Millisecond))
 	client.resetSilentConnection(leader.address, connection)
 	current, err := client.pool.Get(leader.address)
 	require.NoError(t, err)

@@ -224,7 +224,7 @@ func (c *cluster) validateWrite(operations []Operation, option *WriteOption) (ui
 	shard, err := wire.ValidateTransaction(option.depth, operations, c.shardCount)
 	// A node would refuse the whole batch, with the other writes in it.
 	if err == nil && option.condition == wire.ConditionAny && !c.hasFormatVersion(wire.FormatVersion2) {
-		return 0, apierror.New(apierror.Unavailable, "ReportReplacement needs format version %d, which the cluster reaches once every node is upgraded", wire.FormatVersion2)
+		return 0, newFormatVersionError("ReportReplacement", wire.FormatVersion2)
 	}
 	return shard, err
 }

@@ -75,7 +75,7 @@ func TestUndoBetweenRootsKeepsLaterWrites(t *testing.T) {
 }
 
 // createAndDeleteKey publishes a root that has key.
-func (s *shell) createAndDeleteKey(key string) {
+func (s shell) createAndDeleteKey(key string) {
 	s.runCommand("put", key, "later")
 	s.listShards()
 	s.runCommand("del", key)

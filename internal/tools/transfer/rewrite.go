@@ -13,6 +13,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -26,6 +27,7 @@ type Rewrite struct {
 	getOperation func(*client.Change) (_ client.Operation, isSelected bool)
 	// findOverrides, if set, returns writes by key that take the place of those derived from a diff.
 	findOverrides func(context.Context, client.DiffOptions) (map[string]override, error)
+	isUndo        bool
 }
 
 type override struct {
@@ -121,10 +123,16 @@ type RewriteResult struct {
 
 // Apply makes the writes. After an error, those that the result does not count may or may not have applied.
 func (r *Rewrite) Apply(ctx context.Context, options RewriteOptions) (RewriteResult, error) {
+	topology, err := r.store.GetTopology(ctx)
+	if err != nil {
+		return RewriteResult{}, err
+	}
+	// An undo cannot wait for an upgrade, since its roots expire.
+	tracksRevertedKeys := !r.isUndo || topology.FormatVersion >= wire.FormatVersion2
 	writer := rewriteWriter{store: r.store, undo: options.Undo}
 	limiter := newLimiter(options.RecordsPerSecond)
-	err := r.visitShards(ctx, func(diff client.DiffOptions) operationVisitor {
-		tracker := newChangeTracker(r.store, diff, options.StartRoots)
+	err = r.visitShards(ctx, func(diff client.DiffOptions) operationVisitor {
+		tracker := newChangeTracker(r.store, diff, options.StartRoots, tracksRevertedKeys)
 		return func(ctx context.Context, operations []client.Operation) error {
 			for chunk := range slices.Chunk(operations, limiter.Burst()) {
 				if err := limiter.WaitN(ctx, len(chunk)); err != nil {

@@ -18,7 +18,7 @@ func NewUndo(store *client.Client, file *UndoFile, endRoots []ShardCursor, prefi
 	if !slices.EqualFunc(startRoots, endRoots, func(start, end ShardCursor) bool { return start.Shard == end.Shard }) {
 		return nil, apierror.New(apierror.InvalidArgument, "the earlier roots list %d shards and the later ones %d, expected the same shards in the same order", len(startRoots), len(endRoots))
 	}
-	rewrite := &Rewrite{store: store, getOperation: func(change *client.Change) (client.Operation, bool) {
+	rewrite := &Rewrite{store: store, isUndo: true, getOperation: func(change *client.Change) (client.Operation, bool) {
 		return invertChange(change, file.hasOutcome(change.Key, recordCreated)), file.isOwnChange(change)
 	}, findOverrides: func(ctx context.Context, diff client.DiffOptions) (map[string]override, error) {
 		return file.findOverwrittenChanges(ctx, store, diff)
