@@ -41,8 +41,8 @@ func TestSilentRequestLeavesTheConnectionOfAnAdvancingUpload(t *testing.T) {
 
 	advancedAt := getMonotonicTime() + time.Hour
 	leader.uploadAdvancedAt.Store(int64(advancedAt))
-	require.True(t, cluster.isUploadingTo(leader.address, advancedAt+699*time.Millisecond))
-	require.False(t, cluster.isUploadingTo(leader.address, advancedAt+700*time.Millisecond))
+	require.True(t, cluster.isUploadingTo(leader.address, advancedAt+(exchangeSilenceTicks-1)*monitorInterval-1))
+	require.False(t, cluster.isUploadingTo(leader.address, advancedAt+exchangeSilenceTicks*monitorInterval))
 	client.resetSilentConnection(leader.address, connection)
 	current, err := client.pool.Get(leader.address)
 	require.NoError(t, err)
