@@ -135,6 +135,17 @@ func TestRepeatedInitOutsideJoinListContinuesItsFirstAttempt(t *testing.T) {
 	})
 }
 
+func TestRepeatedInitOutsideJoinListWaitsForASilentFounder(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		c.nodes[0].stop()
+		c.nodes[1].stop() // Without a quorum, the new node cannot join.
+		isFinal, err := c.addNode().agent.tryFounding(c.newContext(time.Minute), &rootdiffv1.InitRequest{Config: newSmallConfig(), NodeCount: 4})
+		require.ErrorIs(t, err, apierror.Unavailable)
+		require.False(t, isFinal)
+	})
+}
+
 // unreadableFS refuses to open one file.
 type unreadableFS struct {
 	vfs.FS

@@ -138,6 +138,7 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 		switch response := responses[address]; {
 		case response == nil:
 			err = apierror.New(apierror.Unavailable, "--join node %s does not answer; each must confirm that it belongs to no cluster", address)
+		case !isSeed && responses[a.config.JoinAddresses[0]] == nil: // Only that node's answer can end the request.
 		case len(response.ClusterId) > 0:
 			return true, apierror.New(apierror.ConditionFailed, "--join node %s already belongs to cluster %x, which this node will join", address, response.ClusterId)
 		case response.IsFounding && response.ProcessId != a.processID:

@@ -140,7 +140,7 @@ func (l *leader) awaitDistribution(ctx context.Context) (unconfirmedIDs []uint32
 		h, found := l.heartbeats[record.Node.Id]
 		return !found || isUnconfirmed(h) && !h.isDisconnected && time.Since(h.receivedAt) < livenessTimeout
 	}
-	for slices.ContainsFunc(members, isPending) && l.ctx.Err() == nil && wait.Sleep(ctx, 5*time.Millisecond) {
+	for slices.ContainsFunc(members, isPending) && wait.Sleep(ctx, 5*time.Millisecond) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -69,6 +69,19 @@ func TestEvidenceOfLeaderAgesWhileNodeDoesNotRun(t *testing.T) {
 	})
 }
 
+func TestTokenCreationWaitsForItsNodesAfterALeadershipEnds(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, node, _ := startTokenCluster(t)
+		c.waitUntilSettled()
+		require.NoError(t, node.fs.RemoveAll("/placement")) // It then confirms no change.
+		leader, startedAt := c.getMetadataLeader(), time.Now()
+		time.AfterFunc(distributionTimeout/4, leader.agent.leader.Load().cancel)
+		_, err := leader.getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(startedAt), distributionTimeout)
+	})
+}
+
 // The two failures exclude each other: a node cannot tell a dead metadata group from one that revokes tokens behind a partition.
 func TestKnownBugTokensOnCutOffNode(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
