@@ -6,4 +6,4 @@
 - **Fix:** A lack of space ends that attempt and deletes its files. The replica fetches the state, and a repair then copies the history.
 - **Test:** `TestScenarioReturningReplicaWithoutSpaceForItsMissedChangesFetchesTheState`.
 - **Cost:** The disk is full for a moment, and the abandoned transfer is wasted. An interrupted transfer of the state that meets a full disk when it resumes also starts again.
-- **Rejected:** Ending the attempt below the disk reserve would cost a nearly full node all its history after any short outage.
+- **Rejected:** Ending the attempt below the disk reserve would cost a nearly full node all its history after any short outage. [tlate-2](bug-tlate-2-finished-replays-fill-the-disk.md) does so for long ones.
