@@ -211,6 +211,7 @@ func (m *groupMember) loadInitialCursors(ctx context.Context, hasLoaded bool) (m
 			return nil, err
 		}
 		m.options.OnError(err)
+		m.sendHeartbeatNotification(m.listStaleShards())
 		if err := wait.SleepOrError(ctx, wait.GetBackoff(failureCount, initialReloadDelay, maxReloadDelay)); err != nil {
 			return nil, err
 		}

@@ -17,6 +17,12 @@ import (
 
 func TestMemberListsAKeptShardThatFallsBehindAfterAReassignment(t *testing.T) {
 	t.Parallel()
+	t.Run("the handler fails", func(t *testing.T) { testKeptShardIsListed(t, false) })
+	t.Run("LoadCursors fails", func(t *testing.T) { testKeptShardIsListed(t, true) })
+}
+
+func testKeptShardIsListed(t *testing.T, loadsCursors bool) {
+	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 2})
 	store, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
 	require.NoError(t, err)
@@ -25,15 +31,27 @@ func TestMemberListsAKeptShardThatFallsBehindAfterAReassignment(t *testing.T) {
 	defer otherMember.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	otherOptions := client.FollowOptions{Group: "dock", StoreCursors: !loadsCursors, OnError: func(error) {}}
+	if loadsCursors {
+		otherOptions.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) { return nil, nil }
+	}
 	startOtherMember := sync.OnceFunc(func() {
 		otherMember.Go(func() {
-			_ = store.Follow(ctx, client.FollowOptions{Group: "dock", StoreCursors: true}, func(context.Context, *client.Batch) error { return nil })
+			_ = store.Follow(ctx, otherOptions, func(context.Context, *client.Batch) error { return nil })
 		})
 	})
 
 	var assignedShards []uint32
 	isCaughtUp, hasFailed := map[uint32]bool{}, false
-	options := client.FollowOptions{Group: "dock", StoreCursors: true, OnError: func(error) {}}
+	options := otherOptions
+	if loadsCursors {
+		options.LoadCursors = func(context.Context) (map[uint32]client.Cursor, error) {
+			if hasFailed = len(assignedShards) == 1; hasFailed {
+				return nil, assert.AnError
+			}
+			return nil, nil
+		}
+	}
 	options.OnAssign = func(shards []uint32) { assignedShards = shards }
 	options.OnHeartbeat = func(staleShards []uint32) {
 		if hasFailed && slices.Equal(staleShards, assignedShards) {

@@ -200,10 +200,15 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		return result, fmt.Errorf("%w; %d records of its earlier content are imported", err, result.RecordCount)
 	case options.resume:
 		return result, fmt.Errorf("%w; the lines before %d are imported, run the command again to continue", err, result.NextLine)
-	case options.IsStream && options.Undo != nil && command.Flags().Changed("undo-file"):
-		return result, fmt.Errorf("%w; %d records are imported, pass another --undo-file and continue with --start-line %d", err, result.RecordCount, result.NextLine)
 	}
-	return result, fmt.Errorf("%w; %d records are imported, continue with --start-line %d", err, result.RecordCount, result.NextLine)
+	advice := fmt.Sprintf("continue with --start-line %d", result.NextLine)
+	if options.IsStream && options.Undo != nil && command.Flags().Changed("undo-file") {
+		advice = "pass another --undo-file and " + advice
+	}
+	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown) {
+		advice = "but if the cluster is replaced or restored, import the whole input again; otherwise " + advice
+	}
+	return result, fmt.Errorf("%w; %d records are imported, %s", err, result.RecordCount, advice)
 }
 
 // isClusterReplaced reports whether store has left the cluster of the pin of ctx. It does not wait.

@@ -38,7 +38,7 @@ func (f *lineFile) acquireLock() (release func(), isLocked bool) {
 	return func() { _ = unix.FcntlFlock(f.file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}) }, err == nil
 }
 
-// Write first removes what another process has left of a write.
+// Write first removes what another process has left of a write. If it fails, it leaves nothing of its own.
 func (f *lineFile) Write(data []byte) (int, error) {
 	release, isLocked := f.acquireLock()
 	defer release()
@@ -48,8 +48,20 @@ func (f *lineFile) Write(data []byte) (int, error) {
 		}
 	}
 	byteCount, err := f.file.Write(data)
+	startBytes := f.checkedBytes
 	f.checkedBytes += int64(byteCount)
-	return byteCount, err
+	if err == nil || !isLocked {
+		return byteCount, err
+	}
+	if info, statErr := f.file.Stat(); statErr != nil || info.Size() != f.checkedBytes {
+		return byteCount, err
+	}
+	return 0, errors.Join(err, f.truncateFile(startBytes))
+}
+
+func (f *lineFile) truncateFile(byteCount int64) (err error) {
+	f.checkedBytes, err = f.file.Seek(byteCount, io.SeekStart)
+	return errors.Join(err, f.file.Truncate(byteCount))
 }
 
 // repairEnd makes the next write start a line and a batch. It removes an unfinished batch or doorbell, which no cursor
@@ -63,8 +75,7 @@ func (f *lineFile) repairEnd(isLocked bool) error {
 	completeBytes, isTerminated, err := findCompleteEnd(f.reader, info.Size())
 	switch {
 	case err == nil && isLocked && completeBytes < info.Size():
-		f.checkedBytes, err = f.file.Seek(completeBytes, io.SeekStart)
-		return errors.Join(err, f.file.Truncate(completeBytes))
+		return f.truncateFile(completeBytes)
 	case isTerminated:
 		return nil
 	}
@@ -83,25 +94,26 @@ func findCompleteEnd(reader io.ReaderAt, fileBytes int64) (completeBytes int64, 
 	if err != nil || !isStreamLine || batchPrefix == nil && json.Valid(partialLine) {
 		return fileBytes, false, err
 	}
-	completeBytes, isTerminated = fileBytes-int64(len(partialLine)), len(partialLine) == 0
-	batchOffset, followsCursor := completeBytes, false
-	for batchOffset > 0 {
+	if len(partialLine) == 0 {
+		return fileBytes, true, nil
+	}
+	completeBytes = fileBytes - int64(len(partialLine))
+	for batchOffset := completeBytes; batchOffset > 0; {
 		line, err := readPartialLine(reader, batchOffset-1)
-		prefix := changeLinePrefix.Find(line)
-		if err != nil || prefix != nil && batchPrefix != nil && !bytes.Equal(prefix, batchPrefix) {
-			return completeBytes, isTerminated, err
+		if err != nil {
+			return fileBytes, false, err
 		}
-		if prefix == nil {
-			followsCursor = bytes.Contains(line, []byte(`"cursor":"`))
+		prefix := changeLinePrefix.Find(line)
+		if prefix == nil && bytes.Contains(line, []byte(`"cursor":"`)) {
+			return batchOffset, false, nil
+		}
+		if prefix == nil || batchPrefix != nil && !bytes.Equal(prefix, batchPrefix) {
 			break
 		}
 		batchPrefix, batchOffset = prefix, batchOffset-int64(len(line))-1
 	}
-	// Like the lines of several shards, these are no batch: the user has removed the cursor lines.
-	if isTerminated && !followsCursor {
-		return completeBytes, isTerminated, nil
-	}
-	return batchOffset, isTerminated, nil
+	// These may be finished batches whose cursor lines the user has removed.
+	return completeBytes, false, nil
 }
 
 // readPartialLine returns the bytes between the last line break and endOffset.

@@ -69,11 +69,23 @@ func TestRestoreStaysOutOfAReplacingCluster(t *testing.T) {
 }
 
 func TestImportAdvisesNoStartLineAfterItsClusterIsReplaced(t *testing.T) {
+	require.NotContains(t, importAcrossReplacement(t, true), "--start-line")
+}
+
+func TestImportThatLosesItsClusterAdvisesAStartLineOnlyForThatCluster(t *testing.T) {
+	require.Contains(t, importAcrossReplacement(t, false), "otherwise continue with --start-line")
+}
+
+// importAcrossReplacement returns the standard error of the failed import.
+func importAcrossReplacement(t *testing.T, reachesReplacement bool) string {
 	s := shell{T: t, directory: t.TempDir()}
 	original, replacement := s.withEmptyCluster(1), s.withEmptyCluster(1)
 	var target atomic.Value
 	target.Store(original.cluster.Endpoints()[0])
 	command := original.newCommand("import", "--endpoints", s.startForwarder(&target)+","+s.startForwarder(&target))
+	if !reachesReplacement {
+		command = original.newCommand("import", "--timeout=10s")
+	}
 	var stderr strings.Builder
 	command.Stdin, command.Stderr = nil, &stderr
 	input, err := command.StdinPipe()
@@ -95,4 +107,5 @@ func TestImportAdvisesNoStartLineAfterItsClusterIsReplaced(t *testing.T) {
 	require.NoError(t, input.Close())
 	require.Error(t, command.Wait())
 	require.Contains(t, stderr.String(), "import the whole input again")
+	return stderr.String()
 }

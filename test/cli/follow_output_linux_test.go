@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"net"
 	"os"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // startWithOutput starts a command that writes to output, and closes this process's copy of it.
@@ -56,13 +59,13 @@ func TestFollowAppendsAfterTheLastCompleteLine(t *testing.T) {
 	for existing, expected := range map[string]string{
 		batch:                               batch,
 		batch + change + change[:30]:        batch,
-		batch + change:                      batch,
 		batch + change[:len(change)-1]:      batch,
 		batch + batch[:len(batch)-3]:        batch,
 		batch[:len(batch)-1]:                batch,
-		change + change[:30]:                "",
 		page + diffChange + diffChange[:12]: page,
 		// The user has removed the cursor lines of these.
+		page + diffChange:                  page + diffChange,
+		change + change[:30]:               change,
 		change + change:                    change + change,
 		otherChange + change:               otherChange + change,
 		otherChange + change + change[:30]: otherChange + change,
@@ -80,6 +83,29 @@ func TestFollowAppendsAfterTheLastCompleteLine(t *testing.T) {
 		actual, _, _ := strings.Cut(s.readFile("out"), `{"shard":0,"kind":"add","key":"a"`)
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestFollowRemovesItsOwnFailedWrite(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("import", "bulk.csv")
+	command := s.newCommand("follow")
+	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -f 4; exec "$@" >>out`, "sh"}, command.Args...)
+	require.EqualError(t, command.Run(), "exit status 1")
+	require.Empty(t, s.readFile("out"))
+}
+
+func TestFollowRemovesAFirstBatchThatAKillCutShort(t *testing.T) {
+	s := newBulkShell(t)
+	output, err := os.OpenFile(s.getPath(s.writeFile("out", `{"shard":0,"kind":"add","key":"deleted","value":""}`+"\n"+`{"sha`)), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	process := s.startWithOutput(output, "follow")
+	s.waitUntil(func() bool { return strings.Contains(s.readFile("out"), `"caught_up":true`) })
+	require.Zero(t, process.stopProcess(syscall.SIGTERM))
+	var violation error
+	if strings.Contains(s.readFile("out"), "deleted") {
+		violation = errors.New("the snapshot's batch has a key that the shard lacks")
+	}
+	knownbug.ExpectFailure(t, "usr-1", violation)
 }
 
 func TestRunningFollowRemovesTheUnfinishedBatchOfAnotherProcess(t *testing.T) {

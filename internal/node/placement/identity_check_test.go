@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -135,15 +136,24 @@ func TestRepeatedInitOutsideJoinListContinuesItsFirstAttempt(t *testing.T) {
 	})
 }
 
-func TestRepeatedInitOutsideJoinListWaitsForASilentFounder(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		c := startCluster(t, 3, newSmallConfig())
-		c.nodes[0].stop()
-		c.nodes[1].stop() // Without a quorum, the new node cannot join.
-		isFinal, err := c.addNode().agent.tryFounding(c.newContext(time.Minute), &rootdiffv1.InitRequest{Config: newSmallConfig(), NodeCount: 4})
-		require.ErrorIs(t, err, apierror.Unavailable)
-		require.False(t, isFinal)
-	})
+func TestRepeatedInitBesideASilentFounderReachesAnotherMember(t *testing.T) {
+	for name, header := range map[string]metadata.MD{"outside --join": nil, "as a --join node": metadata.Pairs(delegatedInitHeader, "true")} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 3, newSmallConfig())
+				c.waitUntilSettled()
+				request := &rootdiffv1.InitRequest{Config: newSmallConfig(), RequestId: c.nodes[2].agent.getState().InitRequestId}
+				c.nodes[0].stop()
+				c.nodes[1].stop() // Without a quorum, the new node cannot join.
+				admin := c.addNode().getAdmin()
+				_, err := admin.Init(metadata.NewIncomingContext(c.newContext(time.Minute), header), request)
+				require.ErrorIs(t, err, apierror.Unavailable)
+				request.RequestId = "another"
+				_, err = admin.Init(metadata.NewIncomingContext(c.newContext(time.Minute), header), request)
+				require.ErrorIs(t, err, apierror.ConditionFailed)
+			})
+		})
+	}
 }
 
 // unreadableFS refuses to open one file.

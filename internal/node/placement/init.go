@@ -38,8 +38,10 @@ const (
 	delegatedInitHeader = "rootdiff-delegated-init"
 )
 
-// errNotSeed means that the node is not in its own --join list, so the others would never find a cluster that it founded.
-var errNotSeed = errors.New("the node is not a --join node")
+// initRedirectError names the --join node that must answer an init request.
+type initRedirectError struct{ address string }
+
+func (e initRedirectError) Error() string { return "the request is for --join node " + e.address }
 
 func checkDurations(config *rootdiffv1.ClusterConfig) error {
 	for name, milliseconds := range map[string]uint64{"retention": config.RetentionMs, "repair grace": config.RepairGraceMs} {
@@ -84,9 +86,9 @@ func (s adminService) Init(ctx context.Context, request *rootdiffv1.InitRequest)
 	defer cancel()
 	if !isForwarded(ctx) {
 		err := s.agent.foundCluster(ctx, request)
-		if errors.Is(err, errNotSeed) {
+		if redirect, isRedirect := errors.AsType[initRedirectError](err); isRedirect {
 			ctx = metadata.NewOutgoingContext(ctx, metadata.Pairs(delegatedInitHeader, "true"))
-			return callOnce[rootdiffv1.InitResponse](ctx, s.agent, s.agent.config.JoinAddresses[0], forwardTimeout, rootdiffv1.Admin_Init_FullMethodName, request)
+			return callOnce[rootdiffv1.InitResponse](ctx, s.agent, redirect.address, forwardTimeout, rootdiffv1.Admin_Init_FullMethodName, request)
 		} else if err != nil {
 			return nil, err
 		}
@@ -130,17 +132,13 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	responses := a.identifyNodes(ctx, seeds, identifyTimeout)
 	isSeed := len(seeds) == 0 || len(seeds) < len(a.config.JoinAddresses) || len(metadata.ValueFromIncomingContext(ctx, delegatedInitHeader)) > 0
 	isSeed = isSeed || slices.ContainsFunc(seeds, func(address string) bool { return responses[address].GetProcessId() == a.processID })
-	// An earlier attempt of this request may have founded that cluster, which only its members can tell.
-	if !isSeed && len(responses[a.config.JoinAddresses[0]].GetClusterId()) > 0 {
-		return true, errNotSeed
-	}
 	for _, address := range seeds {
 		switch response := responses[address]; {
 		case response == nil:
 			err = apierror.New(apierror.Unavailable, "--join node %s does not answer; each must confirm that it belongs to no cluster", address)
-		case !isSeed && responses[a.config.JoinAddresses[0]] == nil: // Only that node's answer can end the request.
 		case len(response.ClusterId) > 0:
-			return true, apierror.New(apierror.ConditionFailed, "--join node %s already belongs to cluster %x, which this node will join", address, response.ClusterId)
+			// An earlier attempt of this request may have founded that cluster, which only its members can tell.
+			return true, initRedirectError{address}
 		case response.IsFounding && response.ProcessId != a.processID:
 			err = apierror.New(apierror.Unavailable, "--join node %s is initializing a cluster", address)
 		}
@@ -149,7 +147,8 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 		return false, err
 	}
 	if !isSeed {
-		return true, errNotSeed
+		// The others would never find a cluster that this node founded.
+		return true, initRedirectError{a.config.JoinAddresses[0]}
 	}
 	const nodeID = 1
 	diskID := rand.Uint64()

@@ -148,7 +148,8 @@ func TestScenarioWipedFollower(t *testing.T) {
 		require.ErrorIs(t, err, apierror.Unavailable)
 		c.nodes[1].start().waitUntilRunning()
 		_, err = founder.getAdmin().Init(c.newContext(time.Second), &rootdiffv1.InitRequest{})
-		require.ErrorContains(t, err, "already belongs to cluster")
+		require.ErrorIs(t, err, apierror.ConditionFailed)
+		require.ErrorContains(t, err, "is already initialized")
 
 		c.nodes[2].start()
 		rejoined := *founder.waitUntilRunning().agent.identity.Load()
