@@ -124,9 +124,9 @@ func newFollower(ctx context.Context, c *cluster, options *FollowOptions, handle
 }
 
 // FollowChanges is Follow with a handler per change, whose context carries that change's depth. commit,
-// which may be nil, is called after the changes of each batch, to store its cursor. The changes since the
-// last commit are delivered again after a failure. A consumer that needs SnapshotBegin before the
-// changes should use Follow.
+// which may be nil, is called after the changes of each batch, to store its cursor. After a failure it
+// delivers the net diff from the stored cursor, which omits a handled key that has changed back, so effects
+// should become durable only in commit. A consumer that needs SnapshotBegin before the changes should use Follow.
 func (c *Client) FollowChanges(ctx context.Context, options FollowOptions, handler func(ctx context.Context, shard uint32, change *Change) error, commit func(context.Context, *Batch) error) error {
 	return c.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
 		contexts := causeContexts{parent: ctx, last: ctx, lastDepth: batch.Depth}

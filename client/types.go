@@ -230,7 +230,7 @@ type FollowOptions struct {
 	ReuseBytes bool
 	// LoadCursors returns the stored cursors by shard. A shard without one starts with a snapshot. It
 	// is called at the start, after each assignment of a Group and, with backoff, after a handler error, never while a handler runs. If
-	// it is nil, every shard starts with a snapshot and a handler error ends Follow.
+	// it is nil and StoreCursors is false, every shard starts with a snapshot and a handler error ends Follow.
 	LoadCursors func(ctx context.Context) (map[uint32]Cursor, error)
 	// AllowResnapshot starts a new snapshot of a shard whose cursor is refused, instead of failing with
 	// ErrResnapshotRequired. It recovers from an outage longer than the retention period unattended. It
@@ -251,8 +251,8 @@ type FollowOptions struct {
 	// With StoreCursors, Batch.Cursor then also names the member's lease, and only ConfirmCursors accepts it.
 	DeferConfirmation bool
 	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler, and also
-	// lists the shards that are at least 1.5 s behind and whose last read failed. After an outage a shard
-	// stays listed until the handler has the changes that were made during it.
+	// lists the shards that are at least 1.5 s behind, if they had caught up or their last read failed. After
+	// an outage a shard stays listed until the handler has the changes that were made during it.
 	OnHeartbeat func(staleShards []uint32)
 	// OnError receives each handler, LoadCursors or internal server error that Follow is about to
 	// retry. If it is nil, they are logged with log/slog.

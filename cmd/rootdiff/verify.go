@@ -73,7 +73,7 @@ func newVerifyCommand(global *globalFlags) *cobra.Command {
 	flags.StringSliceVar(&options.shardTexts, "shard", nil, "check only the records of these shards")
 	flags.Uint32Var(&options.shardCount, "shard-count", 0, "the cluster's shard count, for --root with --shard (default: ask the cluster), or for a --roots file without one")
 	flags.StringArrayVar(&options.prefixes, "prefix", nil, "check only the keys with this prefix, against the cluster; may be repeated")
-	flags.Uint32Var(&options.maxKeyCount, "max-keys", 100, "how many differing keys to name per shard; 0 compares only roots")
+	flags.Uint32Var(&options.maxKeyCount, "max-keys", 100, "how many differing keys to name per shard; 0 compares only roots, unless --prefix is set")
 	addHexFlag(command)
 	flags.BoolVar(&options.isProof, "proof", false, `FILE is the output of "get --proof"`)
 	return command
