@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
@@ -58,4 +60,23 @@ func TestRestartsBesideAnotherProcessHoldNoHistoryBetweenThem(t *testing.T) {
 		violation = errors.New("generation 150, between the restarts at 100 and 200, is held")
 	}
 	knownbug.ExpectFailure(t, "tgroups2-2", violation)
+}
+
+func TestOvertakenFirstReportEndsTheHoldOfItsPredecessor(t *testing.T) {
+	newRecord := func(reporterID, generation uint64, isFirst bool, reportedUnixMs int64) *peerpb.ConsumerRecord {
+		report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: reporterID, IsFirst: isFirst, Shards: []uint32{0}, Generations: []uint64{generation}}
+		return &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: reportedUnixMs}
+	}
+	checkRelease := func(arrivals ...*peerpb.ConsumerRecord) error {
+		record := newRecord(1, 10, false, 100)
+		for _, arrival := range arrivals {
+			record = addReport(record, arrival, 0)
+		}
+		if isHeld(listHeldRanges(nil, consumerTable{{name: "customs"}: record}, "customs"), 10) {
+			return errors.New("generation 10 is held, although the restarted process has reached 20")
+		}
+		return nil
+	}
+	require.NoError(t, checkRelease(newRecord(2, 10, true, 200), newRecord(2, 20, false, 300)))
+	knownbug.ExpectFailure(t, "tgroups2-4", checkRelease(newRecord(2, 20, false, 300), newRecord(2, 10, true, 200)))
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,6 +80,22 @@ func TestTokenCreationWaitsForItsNodesAfterALeadershipEnds(t *testing.T) {
 		_, err := leader.getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, time.Since(startedAt), distributionTimeout)
+	})
+}
+
+func TestTokenCreationWithAShortDeadlineWaitsForItsNodes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, node, _ := startTokenCluster(t)
+		c.waitUntilSettled()
+		require.NoError(t, node.fs.RemoveAll("/placement")) // It then confirms no change.
+		leader, startedAt := c.getMetadataLeader(), time.Now()
+		_, err := leader.getAdmin().CreateToken(c.newContext(distributionTimeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
+		require.NoError(t, err)
+		var violation error
+		if elapsed := time.Since(startedAt); elapsed < distributionTimeout {
+			violation = fmt.Errorf("CreateToken succeeded after %v, but a node without the token trusts its list for %v", elapsed, distributionTimeout)
+		}
+		knownbug.ExpectFailure(t, "tcli-4", violation)
 	})
 }
 
