@@ -159,7 +159,7 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.
 		}
 	}
 	if m.options.DeferConfirmation {
-		heartbeat.Cursors = nil
+		heartbeat.Cursors, heartbeat.IsConfirmationOptional = nil, !m.options.StoreCursors
 	}
 	return heartbeat, endedLeaseCount
 }

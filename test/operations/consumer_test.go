@@ -4,9 +4,11 @@ package operations
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -57,6 +59,35 @@ func TestUnreadHTTPStreamHasUnknownLag(t *testing.T) {
 	assert.True(t, c.listConsumers(t)["dock:"].IsLagUnknown)
 	assert.Regexp(t, `(?m)^dock .* unknown +unknown +unknown `, c.requireExitCode(0, "consumer", "list"))
 	assert.Equal(t, 1.0, c.sumMetric("rootdiff_cluster_unknown_lag_consumers"))
+}
+
+func TestUnconfirmedHTTPGroupLagsOnlyWithStoredCursors(t *testing.T) {
+	c := startCluster(t, localcluster.Config{})
+	for _, query := range []string{"group=own&member=a", "group=stored"} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+c.Nodes()[0].HTTPAddress+"/v1/follow?"+query, nil)
+		require.NoError(t, err)
+		var reader sync.WaitGroup
+		t.Cleanup(reader.Wait)
+		reader.Go(func() {
+			for t.Context().Err() == nil { // A stream with its own cursors ends when it gains shards.
+				response, err := http.DefaultClient.Do(request)
+				if err == nil {
+					_, _ = io.Copy(io.Discard, response.Body)
+					_ = response.Body.Close()
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	c.requireExitCode(0, "put", "a", "1")
+	var consumers map[string]consumerStatus
+	c.waitUntil(func(collect *assert.CollectT) {
+		consumers = c.listConsumers(collect)
+		assert.True(collect, consumers["own:group"].IsOnline)
+		assert.Greater(collect, consumers["stored:group"].LagMs, int64(3000))
+	})
+	assert.True(t, consumers["own:group"].IsLagUnknown)
+	assert.Zero(t, consumers["own:group"].LagMs)
 }
 
 func TestConsumersWithOneNameAreDistinctAndRemovable(t *testing.T) {

@@ -159,9 +159,12 @@ type GroupHeartbeat struct {
 	Credential string `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
 	// With stores_cursors: the shard and id of each lease that may have ended, and under which the member may still be applying a batch.
 	// If it falls silent before it has settled one, the shard is rewound.
-	OpenLeases    []*ShardLease `protobuf:"bytes,15,rep,name=open_leases,json=openLeases,proto3" json:"open_leases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OpenLeases []*ShardLease `protobuf:"bytes,15,rep,name=open_leases,json=openLeases,proto3" json:"open_leases,omitempty"`
+	// The sender is a proxy for a consumer that has its own cursors and need not confirm them. A shard of this member
+	// has no lag until its first confirmation.
+	IsConfirmationOptional bool `protobuf:"varint,16,opt,name=is_confirmation_optional,json=isConfirmationOptional,proto3" json:"is_confirmation_optional,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
@@ -297,6 +300,13 @@ func (x *GroupHeartbeat) GetOpenLeases() []*ShardLease {
 		return x.OpenLeases
 	}
 	return nil
+}
+
+func (x *GroupHeartbeat) GetIsConfirmationOptional() bool {
+	if x != nil {
+		return x.IsConfirmationOptional
+	}
+	return false
 }
 
 type GroupAssignment struct {
@@ -460,7 +470,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x18\n" +
 	"\acursors\x18\x03 \x03(\tR\acursors\x12\x16\n" +
 	"\x06member\x18\x04 \x01(\tR\x06member\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\x91\x04\n" +
+	"\x16ConfirmCursorsResponse\"\xcb\x04\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -482,7 +492,8 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"credential\x18\x0e \x01(\tR\n" +
 	"credential\x128\n" +
 	"\vopen_leases\x18\x0f \x03(\v2\x17.rootdiff.v1.ShardLeaseR\n" +
-	"openLeases\"\xdc\x01\n" +
+	"openLeases\x128\n" +
+	"\x18is_confirmation_optional\x18\x10 \x01(\bR\x16isConfirmationOptional\"\xdc\x01\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +

@@ -112,6 +112,8 @@ func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shar
 		return nil, apierror.New(apierror.Overloaded, "group %q has its limit of %d members", heartbeat.Group, maxMembersPerGroup)
 	default:
 		g.renewMember(heartbeat.Member, heartbeat.Shards, leaseStart, now)
+		g.lastRenewedMember = g.members[heartbeat.Member]
+		g.lastRenewedMember.mustConfirm = !heartbeat.IsConfirmationOptional
 	}
 	return g, nil
 }

@@ -22,6 +22,8 @@ const (
 type member struct {
 	joinIndex uint64
 	renewedAt time.Time
+	// mustConfirm is false if the member can be current without ever confirming a cursor.
+	mustConfirm bool
 }
 
 // lease is the state of one shard. It moves from owner to target only once the owner has released it or

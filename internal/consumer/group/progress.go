@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,8 @@ type group struct {
 	keepAlives map[string]time.Time
 	// openLeases has the last heartbeat that named each.
 	openLeases map[openLease]time.Time
+	// lastRenewedMember is nil before the first heartbeat of this term. It may have left.
+	lastRenewedMember *member
 }
 
 func newGroup(shards []uint32, saved *peerpb.ConsumerRecord, quota *quota, generations *timeline, credential string) *group {
@@ -127,12 +130,19 @@ func (g *group) buildRecord(id ID, generations timeline, now time.Time) *peerpb.
 			g.recordMinSupersededTime(index, isExact)
 		}
 		report.IsLagUnknown = report.IsLagUnknown || !isExact || progress.Cursor == ""
-		if !supersededAt.IsZero() {
+		if !supersededAt.IsZero() && g.expectsConfirmation(index) {
 			report.BehindShardCount++
 			report.LagMs = max(report.LagMs, uint64(max(g.contactAt.Sub(supersededAt).Milliseconds(), 0)))
 		}
 	}
 	return &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: g.contactAt.UnixMilli(), Progress: slices.Clone(g.progress), MemberCount: g.countMembers(now), Credential: g.credential}
+}
+
+// expectsConfirmation reports whether unconfirmed changes of the shard at index count as lag. For a shard without
+// an owner, the member that was renewed last decides.
+func (g *group) expectsConfirmation(index int) bool {
+	reader := cmp.Or(g.leases[index].owner, g.lastRenewedMember)
+	return g.progress[index].Cursor != "" || g.progress[index].Holder != "" || reader != nil && reader.mustConfirm
 }
 
 func (g *group) countMembers(now time.Time) (memberCount uint32) {

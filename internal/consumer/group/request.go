@@ -50,6 +50,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
 		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
 		StoresCursors: heartbeat.StoresCursors, NeedsLeases: heartbeat.NeedsLeases, RequestId: heartbeat.RequestId, IsDisconnected: heartbeat.IsDisconnected,
+		IsConfirmationOptional: heartbeat.IsConfirmationOptional,
 	}
 	if err := checkCursorBytes(valid, slices.Concat(heartbeat.Cursors, heartbeat.FinalReceipts), topology.ShardCount); err != nil {
 		return nil, err
