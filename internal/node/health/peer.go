@@ -57,8 +57,8 @@ func (m *Monitor) CreateProbe(node uint32, wallTime time.Time, minInterval time.
 }
 
 // ObserveStall records that large messages to node have waited for delay. The next probe reports that to node, unless
-// another link has stalled lately too: the fault is then this node's or the whole network's. It is no delay of this
-// node, because peers that send no large messages would have nothing to compare it with.
+// another link has stalled lately too, or no other peer is heard: the fault may then be this node's or the whole
+// network's. It is no delay of this node, because peers that send no large messages would have nothing to compare it with.
 func (m *Monitor) ObserveStall(node uint32, wallTime time.Time, delay time.Duration) {
 	now := m.convertTime(wallTime)
 	m.mutex.Lock()
@@ -68,12 +68,20 @@ func (m *Monitor) ObserveStall(node uint32, wallTime time.Time, delay time.Durat
 		return
 	}
 	p.stalledAt = now
+	hasOtherPeer := false
 	for _, other := range m.links {
 		if other != p && other.stalledAt != 0 && now-other.stalledAt < periodCount*Period {
 			return
 		}
+		hasOtherPeer = hasOtherPeer || other != p && other.hasRecentReport(now)
 	}
-	p.unreportedDelay = max(p.unreportedDelay, delay)
+	if hasOtherPeer {
+		p.unreportedDelay = max(p.unreportedDelay, delay)
+	}
+}
+
+func (p *peer) hasRecentReport(now time.Duration) bool {
+	return p.heardAt != 0 && now-p.heardAt <= Period
 }
 
 func (p *peer) recordLinkDelay(delay time.Duration) {
@@ -110,7 +118,7 @@ func (m *Monitor) endPeerPeriods(now time.Duration) {
 	m.peers = m.peers[:0]
 	for node, p := range m.links {
 		// An older summary may predate a slowdown that has reached its node too.
-		if p.heardAt != 0 && now-p.heardAt <= Period {
+		if p.hasRecentReport(now) {
 			m.peers, delays = append(m.peers, p), append(delays, p.linkDelay)
 		} else if now-max(p.probedAt, p.heardAt) > peerLifetime {
 			delete(m.links, node)

@@ -17,10 +17,12 @@ type BulkStatus struct {
 	StallTime time.Duration
 }
 
-// bulkMeter is written by a link's supervisor.
+// bulkMeter is written by a link's supervisor and its connection attempts.
 type bulkMeter struct {
 	deliveredAt atomic.Pointer[time.Time]
 	stall       atomic.Pointer[bulkStall]
+	// handshakeConnection is the newest TCP connection while its handshake runs, or nil.
+	handshakeConnection atomic.Pointer[peerConnection]
 	// busyTicks and waitingTicks count the consecutive ticks with bytes under way, and without an acknowledgement.
 	busyTicks, waitingTicks int
 }
@@ -42,6 +44,17 @@ func (m *bulkMeter) recordTick(isBusy, isWaiting, isRetransmitting bool) {
 		m.deliveredAt.Store(new(time.Now()))
 	} else if isRetransmitting {
 		m.stall.Store(&bulkStall{time.Now(), time.Duration(m.waitingTicks) * tickInterval})
+	}
+}
+
+// recordHandshakeStall records a stall if the kernel is retransmitting the newest handshake, which has large packets
+// under TLS. Other dial failures may be this node's own fault, and the stalled session's retransmission backoff can
+// outlast the packet loss, so neither counts.
+func (l *link) recordHandshakeStall() {
+	if connection := l.meter.handshakeConnection.Load(); l.class == Bulk && connection != nil {
+		if duration := l.transport.getUnacknowledgedTime(connection.socket); duration > 0 {
+			l.meter.stall.Store(&bulkStall{time.Now(), duration})
+		}
 	}
 }
 

@@ -77,6 +77,7 @@ func (s *supervisor) connectSession() bool {
 			if s.stopIfIdle(1, min(dialIdleTimeout, s.transport.config.IdleTimeout)) {
 				return false
 			}
+			s.recordHandshakeStall()
 			tickCount++
 			if tickCount == unreachableTicks && !hasFailure {
 				s.reportEvent(PeerUnreachable, errors.New("no response to connection attempts"))
@@ -137,7 +138,9 @@ func (l *link) runAttempt(ctx context.Context, handshakeCount *atomic.Int32, res
 	if err == nil {
 		handshakeContext, cancel := context.WithTimeout(ctx, rpc.HandshakeTimeout)
 		handshakeCount.Add(1)
+		l.meter.handshakeConnection.Store(connection)
 		opened, err = openSession(handshakeContext, l, connection)
+		l.meter.handshakeConnection.CompareAndSwap(connection, nil)
 		handshakeCount.Add(-1)
 		cancel()
 	}

@@ -94,3 +94,38 @@ func TestWriterThatIsBlockedByASmallBacklogTimesOut(t *testing.T) {
 		require.NotZero(t, sender.counters.stalledStreams.Load())
 	})
 }
+
+// A TLS handshake has large packets, so a link that loses those never gets a session.
+func TestBulkStatusReportsOnlyRetransmittedHandshakesWhileDialling(t *testing.T) {
+	pauseDelivery := func(network *fakeNetwork, _ *testNode) {
+		network.setConditions(networkConditions{pausedUntil: time.Now().Add(time.Hour)})
+	}
+	partitionNetwork := func(network *fakeNetwork, _ *testNode) { network.setConditions(networkConditions{partitioned: true}) }
+	stopReceiver := func(_ *fakeNetwork, receiver *testNode) { receiver.stopProcess() }
+	for name, test := range map[string]struct {
+		injectFault                           func(network *fakeNetwork, receiver *testNode)
+		unacknowledgedTime, expectedStallTime time.Duration
+	}{
+		"handshake is retransmitted":              {pauseDelivery, time.Second, time.Second},
+		"handshake is acknowledged without reply": {pauseDelivery, 0, 0},
+		"only the old session is retransmitted":   {partitionNetwork, time.Second, 0},
+		"connections are refused":                 {stopReceiver, time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPair(t, func(t *testing.T, network *fakeNetwork, sender, receiver *testNode) {
+				sender.getUnacknowledgedTime = func(net.Conn) time.Duration { return test.unacknowledgedTime }
+				var counter uint64
+				sendSequence(sender, Bulk, &counter, time.Second)
+				test.injectFault(network, receiver)
+				sendSequence(sender, Bulk, &counter, 2*time.Second)
+				for range 30 {
+					sendSequence(sender, Bulk, &counter, time.Second)
+					require.Equal(t, BulkStatus{StallTime: test.expectedStallTime}, sender.GetBulkStatus(2))
+				}
+				network.setConditions(networkConditions{})
+				sendSequence(sender, Bulk, &counter, 3*time.Second)
+				require.Zero(t, sender.GetBulkStatus(2))
+			})
+		})
+	}
+}
