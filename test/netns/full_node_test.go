@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
@@ -161,13 +162,7 @@ func verifyReturnWithoutSpace(t *testing.T, config localcluster.Config, prefixCo
 	returning := followers[0]
 	require.NoError(t, c.Terminate(returning))
 	writeRounds(2 * freeBytes / roundBytes)
-	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
-		c.PutKeys("clock/", 1, 8)
-		if logBytes := c.ReadMetric(leader, "rootdiff_log_bytes"); logBytes > float64(3*roundBytes*prefixCount) {
-			return fmt.Errorf("the leader's log still has %.0f bytes", logBytes)
-		}
-		return nil
-	})
+	waitForLogTruncation(t, c, leader, 3*roundBytes*prefixCount)
 	disks[returning].fill(t, freeBytes)
 	c.StartNodes(returning)
 	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
@@ -175,6 +170,86 @@ func verifyReturnWithoutSpace(t *testing.T, config localcluster.Config, prefixCo
 	// The snapshots must have left space for further writes.
 	writeRounds(prefixCount)
 	c.VerifyReplicas()
+	disks[returning].free(t)
+	c.WaitUntilHealthy()
+}
+
+func waitForLogTruncation(t *testing.T, c *scenarios.Cluster, leader, maxLogBytes int) {
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		c.PutKeys("clock/", 1, 8)
+		if logBytes := c.ReadMetric(leader, "rootdiff_log_bytes"); logBytes > float64(maxLogBytes) {
+			return fmt.Errorf("the leader's log still has %.0f bytes", logBytes)
+		}
+		return nil
+	})
+}
+
+// The missed inserts exceed the old state, and their replay ends below the reserve. The new state exceeds the free space.
+func TestScenarioReturningReplicaFinishesAReplayThatIsSmallerThanTheState(t *testing.T) {
+	t.Parallel()
+	const oldBytes, missedBytes, freeBytes, roundBytes, keyCount = 32 << 20, 48 << 20, 72 << 20, 2 << 20, 128
+	binary := filepath.Join(t.TempDir(), "rootdiff")
+	require.NoError(t, planted.Build(binary, []string{failpoint.SmallLimits}))
+	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1, Binary: binary})
+	insertBytes := func(prefix string, byteCount int) {
+		for round := range byteCount / roundBytes {
+			c.PutKeys(fmt.Sprint(prefix, round, "/"), keyCount, roundBytes/keyCount)
+		}
+	}
+	insertBytes("old/", oldBytes)
+	c.VerifyReplicas()
+	leader, followers := c.FindRoles(0)
+	returning := followers[0]
+	// A replay also needs space for a copy of the old segments that it merges, since the replica's directory still links them.
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		c.PutKeys("clock/", 1, 64<<10)
+		paths, err := filepath.Glob(filepath.Join(disks[returning].mountPath, "shards", "0000", "*.segment"))
+		var segmentBytes int64
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil {
+				segmentBytes += info.Size()
+			}
+		}
+		if segmentBytes > 2*roundBytes {
+			return fmt.Errorf("the unmerged segments still have %d bytes", segmentBytes)
+		}
+		return err
+	})
+	require.NoError(t, c.Terminate(returning))
+	insertBytes("new/", missedBytes)
+	waitForLogTruncation(t, c, leader, 3*roundBytes)
+	disks[returning].fill(t, freeBytes)
+	c.StartNodes(returning)
+	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
+	c.VerifyReplicas()
+	c.WaitUntilHealthy()
+}
+
+// The repair can copy more than the free space between two periodic measurements of the disk.
+func TestScenarioRepairWithoutSpaceForTheHistoryLeavesTheReserveFree(t *testing.T) {
+	t.Parallel()
+	const volumeBytes, freeBytes, historyBytes, roundBytes, keyCount = 400 << 20, 56 << 20, 96 << 20, 2 << 20, 128
+	binary := filepath.Join(t.TempDir(), "rootdiff")
+	require.NoError(t, planted.Build(binary, []string{failpoint.SmallLimits}))
+	c, disks := startOnSizedDisks(t, localcluster.Config{ShardCount: 1, Binary: binary}, volumeBytes)
+	c.PutKeys("parcel/", keyCount, roundBytes/keyCount)
+	c.VerifyReplicas()
+	leader, followers := c.FindRoles(0)
+	returning := followers[0]
+	require.NoError(t, c.Terminate(returning))
+	for range historyBytes / roundBytes {
+		c.PutKeys("parcel/", keyCount, roundBytes/keyCount)
+	}
+	waitForLogTruncation(t, c, leader, 3*roundBytes)
+	disks[returning].fill(t, freeBytes)
+	c.StartNodes(returning)
+	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
+	c.VerifyReplicas()
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		var usage unix.Statfs_t
+		require.NoError(t, unix.Statfs(disks[returning].mountPath, &usage))
+		require.Greater(t, usage.Bavail, usage.Blocks/20, "the free blocks are below the reserve")
+	}
 	disks[returning].free(t)
 	c.WaitUntilHealthy()
 }

@@ -39,6 +39,12 @@ func (n *node) isDiskLow() bool {
 	return usage != nil && placement.LacksCopySpace(usage.AvailBytes, usage.TotalBytes)
 }
 
+// isDiskLowNow is isDiskLow with a new measurement. A copy of a shard can fill the disk between two periodic ones.
+func (n *node) isDiskLowNow() bool {
+	usage, err := n.fs.GetDiskUsage(n.config.DataDirectory)
+	return err == nil && placement.LacksCopySpace(n.getFreeBytes(usage), usage.TotalBytes)
+}
+
 // isDiskExhausted reports whether a write waits for space, or the next is likely to.
 func (n *node) isDiskExhausted() bool {
 	return n.fs.waiterCount.Load() > 0 || n.fullDisks.hasNoFreeSpace.Load()

@@ -1,6 +1,7 @@
 package historysync
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ var ErrRootMismatch = errors.New("the replayed contents have another root")
 type Builder struct {
 	// OmitsHistory is history.Seed.OmitsHistory for the root of StartAt.
 	OmitsHistory bool
+	// OnReplay, unless it is nil, is called after each span that leaves no write staged. Its arguments are the size of
+	// the keys and values that the builder has replayed, and the size of the records at the store's root.
+	OnReplay func(replayedBytes, stateBytes uint64)
 
 	environment *history.Environment
 	directory   string
@@ -31,6 +35,8 @@ type Builder struct {
 	// isResumable is false before StartAt, and while the store holds writes that no source can continue from.
 	isResumable  bool
 	hasUnflushed bool
+	// replayedBytes counts only the last version of a key in each change set.
+	replayedBytes uint64
 }
 
 // encodeProgress returns the state of a flush before Finish. No shard state begins with a zero byte.
@@ -149,19 +155,27 @@ func (b *Builder) Advance(ctx context.Context, fetcher *Fetcher, target wire.Roo
 		return fetcher.fetchSpans(ctx, from, target, emit)
 	}
 	return runPipeline(ctx, fetch, func(next *span) error {
-		for index, set := range next.changes {
-			if err := b.stageChanges(set); err != nil {
-				return err
-			}
-			if next.isIncomplete {
-				return b.publishStep(next.roots[0], next.roots[1].Root)
-			}
-			if err := b.publishRoot(next.roots[index+1].Root, next.roots[index].SupersededMs); err != nil {
-				return err
-			}
+		err := b.applySpan(next)
+		if err == nil && b.isResumable && b.OnReplay != nil {
+			b.OnReplay(b.replayedBytes, b.store.EstimateStateBytes())
 		}
-		return nil
+		return err
 	})
+}
+
+func (b *Builder) applySpan(next *span) error {
+	for index, set := range next.changes {
+		if err := b.stageChanges(set); err != nil {
+			return err
+		}
+		if next.isIncomplete {
+			return b.publishStep(next.roots[0], next.roots[1].Root)
+		}
+		if err := b.publishRoot(next.roots[index+1].Root, next.roots[index].SupersededMs); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *Builder) stageChanges(set changeSet) error {
@@ -170,7 +184,11 @@ func (b *Builder) stageChanges(set changeSet) error {
 		return err
 	}
 	for index := range set.writes {
-		b.store.Stage(&set.writes[index], set.depths[index])
+		write := &set.writes[index]
+		if index+1 == len(set.writes) || !bytes.Equal(write.Key, set.writes[index+1].Key) {
+			b.replayedBytes += uint64(len(write.Key) + len(write.Value))
+		}
+		b.store.Stage(write, set.depths[index])
 	}
 	return nil
 }

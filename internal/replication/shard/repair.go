@@ -51,7 +51,7 @@ type RepairConfig struct {
 	SpanBytes int
 	// Yield follows each step of a repair, and may delay the next.
 	Yield func(ctx context.Context, worked time.Duration)
-	// IsDiskLow must not block.
+	// IsDiskLow must measure the disk at each call, since a write that finds it full waits without calling the pacer again.
 	IsDiskLow func() bool
 	Logger    *slog.Logger
 }

@@ -159,7 +159,7 @@ func (m *Manager) restoreReference(ctx context.Context, shard uint32, input io.R
 		task.fetcher.Pace = task.releaseDamagedStoreIfDiskLow
 	} else if source, err := m.openClosedSource(m.getPath(shard, "")); err == nil {
 		if len(source.ListFiles()) > 0 {
-			task.stateBytes, task.fetcher.Pace = source.EstimateStateBytes(), task.abandonReplayIfBelowReserve
+			task.isReturning, task.ownStateBytes = true, source.EstimateStateBytes()
 		}
 		source.Close()
 	}
@@ -186,8 +186,11 @@ type fetchTask struct {
 	fetcher   *historysync.Fetcher
 	// isRebuild is true if the replica's own files are damaged or diverged.
 	isRebuild bool
-	// attemptBytes is what the current attempt has fetched, and stateBytes the size of the records in the replica's own files.
-	attemptBytes, stateBytes uint64
+	// isReturning is true if the replica has intact files. ownStateBytes is then the size of their records.
+	isReturning   bool
+	ownStateBytes uint64
+	// copiedBytes is the size of the peer's files that the current attempt has copied.
+	copiedBytes uint64
 }
 
 func (t *fetchTask) getPath() string { return t.manager.getPath(t.shard, fetchSuffix) }
@@ -232,7 +235,7 @@ func (t *fetchTask) fetchFrom(ctx context.Context, start fetchStart) error {
 		slot.cancelReplay.Store(&cancel)
 		defer slot.cancelReplay.Store(nil)
 	}
-	t.attemptBytes = 0
+	t.copiedBytes = 0
 	builder, err := start.prepare(ctx)
 	if err == nil {
 		err = t.finishBuilder(ctx, builder)
@@ -245,16 +248,15 @@ func (t *fetchTask) fetchFrom(ctx context.Context, start fetchStart) error {
 	return err
 }
 
-// abandonReplayIfBelowReserve is the pacer of a returning replica. The history that a finished attempt has added stays on
-// the disk, so it must leave the reserve to the log, to expiry and to the states of the other shards. An attempt may
-// always fetch as much as the state, since the last one needs that too.
-func (t *fetchTask) abandonReplayIfBelowReserve(ctx context.Context, byteCount int) error {
+// abandonReplayIfBelowReserve ends an attempt of a returning replica that has written attemptBytes. The history that a
+// finished attempt has added stays on the disk, so it must leave the reserve to the log, to expiry and to the states of
+// the other shards. The last attempt writes the target's state, which must therefore be smaller. For a replay,
+// stateBytes is the state that it has reached: each further write adds at least as much to the replay as to the state.
+func (t *fetchTask) abandonReplayIfBelowReserve(attemptBytes, stateBytes uint64) {
 	m := t.manager
-	t.attemptBytes += uint64(byteCount)
-	if t.attemptBytes > t.stateBytes && m.config.History.IsBelowDiskReserve(m.config.Directory) {
+	if t.isReturning && attemptBytes > stateBytes && m.config.History.IsBelowDiskReserve(m.config.Directory) {
 		m.AbandonReplay(t.shard, t.getPath())
 	}
-	return context.Cause(ctx)
 }
 
 // AbandonReplay is called when the file at path, which belongs to shard, lacks space. It reports whether that has ended
@@ -274,6 +276,9 @@ func (t *fetchTask) finishBuilder(ctx context.Context, builder *historysync.Buil
 		return errNoStart
 	}
 	builder.OmitsHistory = true
+	builder.OnReplay = func(replayedBytes, stateBytes uint64) {
+		t.abandonReplayIfBelowReserve(t.copiedBytes+replayedBytes, stateBytes)
+	}
 	if err := builder.Advance(ctx, t.fetcher, t.reference.Root); err != nil {
 		return err
 	}
@@ -329,6 +334,15 @@ func (m *Manager) linkStore(shard uint32, source *historysync.LocalSource, parti
 
 func (t *fetchTask) copyPeerFiles(ctx context.Context) (*historysync.Builder, error) {
 	m, copyPath := t.manager, t.manager.getPath(t.shard, copySuffix)
+	if t.isReturning {
+		// The files contain the peer's state, so they are never smaller than that, however much it has grown.
+		t.fetcher.Pace = func(ctx context.Context, byteCount int) error {
+			t.copiedBytes += uint64(byteCount)
+			t.abandonReplayIfBelowReserve(t.copiedBytes, t.ownStateBytes)
+			return context.Cause(ctx)
+		}
+		defer func() { t.fetcher.Pace = nil }()
+	}
 	partialSince, err := t.fetcher.CopyStateFiles(ctx, m.config.History, copyPath, t.reference.Root, maxCopiedStateBytes)
 	if errors.Is(err, historysync.ErrStateTooLarge) || errors.Is(err, historysync.ErrNoIntactPeer) && len(t.fetcher.Peers) > 0 && ctx.Err() == nil {
 		return nil, errNoStart

@@ -39,6 +39,9 @@ func (f *Frozen) EstimateStateBytes() uint64 {
 	return files[len(files)-1].End.estimateBaseBytes()
 }
 
+// EstimateStateBytes returns the uncompressed size of the records at the current root.
+func (s *Store) EstimateStateBytes() uint64 { return s.view.Load().active.estimateBaseBytes() }
+
 // CompleteStateFiles adds the empty run that stands for omitted undo runs.
 func (e *Environment) CompleteStateFiles(directory string) error {
 	filesystem := e.config.FS
