@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -51,7 +52,9 @@ func dialWithSlowUpload(ctx context.Context, address string) (net.Conn, error) {
 	}()
 	go func() {
 		defer server.Close()
-		for err := error(nil); err == nil; time.Sleep(8 * time.Millisecond) {
+		// The burst makes up for late timers, which would lower the rate on a busy host.
+		limiter := rate.NewLimiter(128<<10, 32<<10)
+		for err := error(nil); err == nil; time.Sleep(limiter.ReserveN(time.Now(), 1<<10).Delay()) {
 			_, err = io.CopyN(server, proxy, 1<<10)
 		}
 	}()
@@ -119,4 +122,27 @@ func TestSlowUploadWithoutSocketStatisticsIsSaved(t *testing.T) {
 		connection, err := dialWithSlowUpload(ctx, address)
 		return struct{ net.Conn }{connection}, err
 	}))
+}
+
+func TestFollowThatStartsBehindASlowUploadDoesNotRestartIt(t *testing.T) {
+	t.Parallel()
+	endpoints := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1}).Endpoints()
+	var dialCount atomic.Int64
+	store, err := client.New(client.Config{Endpoints: endpoints, Timeout: time.Minute, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return dialWithSlowUpload(ctx, address)
+	}})
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Put(t.Context(), []byte("first"), nil)
+	require.NoError(t, err)
+	initialCount := dialCount.Load()
+	require.NoError(t, store.PutAsync(t.Context(), []byte("label"), make([]byte, wire.MaxValueBytes), nil))
+	go func() {
+		if wait.Sleep(t.Context(), 500*time.Millisecond) {
+			_ = store.Follow(t.Context(), client.FollowOptions{KeysOnly: true}, func(context.Context, *client.Batch) error { return nil })
+		}
+	}()
+	require.NoError(t, store.Flush(t.Context()))
+	require.Equal(t, initialCount, dialCount.Load())
 }

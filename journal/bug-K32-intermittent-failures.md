@@ -11,6 +11,7 @@
   | `TestStreamsCountTowardsTheQuotaOfTheirToken` | A new metadata leader lacks the groups that were not saved, so the quota was not full | The test registers them until they are listed. With four suites on 4 cores it failed 6 times before, and in none of 4 runs after. A change of leader just after the listing would still fail it |
   | `TestScanHoldsFewLargeValuesAndReturnsThoseOfItsRoots` | A collection counts pages that arrive and are discarded while it runs | The test waits for the retained memory, with half the former bound |
   | `TestCopyContinuesWithTheSamePeer`, `TestBuilderResumesAfterEveryInterruption` | In a slow run, a background merge replaced the files of the fixture | The fixture merges only on request. A pause of 1.2 s failed both before, and neither after |
+  | `TestFollowThatStartsBehindASlowUploadDoesNotRestartIt` | Probably its proxy, which slept after each KiB, and so fell far below its stated rate on a busy host | The proxy has a rate limiter. A unit test that had replaced this one proved weaker, so both run |
   | `TestWatchHeartbeatAfterASlowHandlerListsTheChangedShard` | The test assumed that the first frame arrives before `takeHeartbeat`. If it arrives just after, the next heartbeat follows the new doorbell and is rightly empty | The test blocks a call that starts with a heartbeat due. A delay of 50 ms there failed the former test and not this one, which still fails without `refreshHeartbeat` |
   | `TestReadsOfTheLargestValuesStayWithinTheMemoryLimit/Diff/HTTP`: a heap of 752 MiB at a limit of 256 MiB, on an overloaded host | Probably garbage that outran the collector. The node allocates 4.4 GB in that test, about half of it for JSON of control characters | Open. 15 runs on 4 cores stayed under 253 MiB. Pooling those buffers saved only 8%, and was dropped |
   | `cluster_recovers`, seed 21 of `-small-limits` for 290 s on 4 cores: after `drain_node`, two new replicas fetched history for 65 s | In two traced repeats, the copy of the files outlasted the retention of 8 s and was discarded. The repair then replayed from the first generations, in the small pages of that build, and slept for three quarters of the time, which is the most that it yields | Slow, not starved, and unchanged. It repeated in 3 of 3 runs of `--faults drain_node` at 4,000 or 5,000 writes/s on 4 cores beside busy loops. The traced repairs read at least 15 pages in every 3 s, towards a fixed root. A repair waits without bound only while the node receives snapshots, which is intended |

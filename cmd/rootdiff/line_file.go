@@ -30,6 +30,8 @@ type lineFile struct {
 	reader *os.File
 	// checkedBytes is the file's size after the last write of this process.
 	checkedBytes int64
+	// writeError is permanent, since the file may still end with a part of that write.
+	writeError error
 }
 
 // acquireLock keeps another process's repairEnd away from a write in progress. Some file systems have no locks.
@@ -40,6 +42,9 @@ func (f *lineFile) acquireLock() (release func(), isLocked bool) {
 
 // Write first removes what another process has left of a write. If it fails, it leaves nothing of its own.
 func (f *lineFile) Write(data []byte) (int, error) {
+	if f.writeError != nil {
+		return 0, f.writeError
+	}
 	release, isLocked := f.acquireLock()
 	defer release()
 	if isLocked && f.reader != nil {
@@ -49,7 +54,7 @@ func (f *lineFile) Write(data []byte) (int, error) {
 	}
 	byteCount, err := f.file.Write(data)
 	startBytes := f.checkedBytes
-	f.checkedBytes += int64(byteCount)
+	f.checkedBytes, f.writeError = startBytes+int64(byteCount), err
 	if err == nil || !isLocked {
 		return byteCount, err
 	}

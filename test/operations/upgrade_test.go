@@ -192,11 +192,11 @@ func TestUpgradeFromRelease(t *testing.T) {
 	t.Run("metadata leader first", func(t *testing.T) { testRollingUpgrade(t, built, true) })
 	t.Run("metadata leader last", func(t *testing.T) { testRollingUpgrade(t, built, false) })
 	t.Run("dead node and downgrade", func(t *testing.T) { testFormatSwitch(t, built) })
-	t.Run("bulk commands", func(t *testing.T) { testBulkCommandsBeforeUpgrade(t, built) })
+	t.Run("new commands", func(t *testing.T) { testNewCommandsBeforeUpgrade(t, built) })
 }
 
-// The first release cannot list the keys that changed and changed back.
-func testBulkCommandsBeforeUpgrade(t *testing.T, built programs) {
+// The first release cannot list the keys that changed and changed back, and ignores the consumer names of a token.
+func testNewCommandsBeforeUpgrade(t *testing.T, built programs) {
 	f := startReleasedCluster(t, built, localcluster.Config{ShardCount: shardCount})
 	inputPath, undoPath := filepath.Join(t.TempDir(), "parcels.csv"), filepath.Join(t.TempDir(), "undo")
 	require.NoError(t, os.WriteFile(inputPath, []byte("key,value\nparcels/1,loaded\n"), 0o600))
@@ -205,6 +205,7 @@ func testBulkCommandsBeforeUpgrade(t *testing.T, built programs) {
 	f.requireExitCode(0, "get", "parcels/1")
 	f.requireExitCode(0, "undo", undoPath, "--force", "--undo-file", os.DevNull)
 	f.requireExitCode(3, "get", "parcels/1")
+	f.requireExitCode(5, "token", "create", "billing-2", "--consumer", "billing")
 }
 
 func testRollingUpgrade(t *testing.T, built programs, isLeaderFirst bool) {

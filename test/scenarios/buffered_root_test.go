@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"context"
 	"errors"
 	"strconv"
 	"testing"
@@ -43,4 +44,29 @@ func TestRootThatWaitedInTheReadersBufferIsDiffable(t *testing.T) {
 		violation = c.Client.Diff(ctx, client.DiffOptions{From: client.Cursor(response.Doorbells[0].Cursor)}, ignorePage)
 	}
 	knownbug.ExpectFailure(t, "K30", violation)
+}
+
+func TestRootOfAPageThatWaitedForTheHandlerIsDiffable(t *testing.T) {
+	c := startParallel(t, localcluster.Config{ShardCount: 2, Retention: 2 * time.Second})
+	ctx, roots, writeCount := c.newContext(), c.ListRoots(), 0
+	var violation error
+	require.NoError(t, c.Client.Follow(ctx, client.FollowOptions{AllowResnapshot: true}, func(_ context.Context, batch *client.Batch) error {
+		if writeCount > 0 {
+			violation = c.Client.Diff(ctx, client.DiffOptions{Shard: batch.Shard, From: batch.Cursor}, ignorePage)
+			return client.StopFollow(nil)
+		}
+		time.Sleep(time.Second) // The other shard's page arrives.
+		other := roots[1-batch.Shard]
+		WaitUntil(t, Timeout, func() error {
+			writeCount++
+			_, err := c.Client.Put(ctx, []byte(strconv.Itoa(writeCount)), nil)
+			require.NoError(t, err)
+			if !errors.Is(c.Client.Diff(ctx, client.DiffOptions{Shard: other.Shard, From: other.Cursor}, ignorePage), client.ErrResnapshotRequired) {
+				return errors.New("the root of the waiting page has not expired")
+			}
+			return nil
+		})
+		return nil
+	}))
+	knownbug.ExpectRace(t, "rec-2", violation)
 }

@@ -80,7 +80,7 @@ func (r *replica) mustOverrideAvoidance(p *peer) bool {
 func (r *replica) canElectSuccessor() bool {
 	w, voteCount := r.worker, 0
 	w.updateExhaustedAt()
-	if w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks {
+	if w.canStoreVote() {
 		voteCount++
 	}
 	for _, p := range r.leadership.peers {
@@ -89,6 +89,10 @@ func (r *replica) canElectSuccessor() bool {
 		}
 	}
 	return voteCount >= getQuorumSize(len(r.configuration.voters))
+}
+
+func (w *worker) canStoreVote() bool {
+	return w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks
 }
 
 func (w *worker) updateExhaustedAt() {

@@ -24,6 +24,9 @@ func TestLeaderKeepsServingReadsIfNoQuorumCanStoreVotes(t *testing.T) {
 	for name, injectFaults := range map[string]func(*simulator){
 		"two full disks":       func(s *simulator) { s.exhaustDisk(1); s.exhaustDisk(2) },
 		"full disk, dead node": func(s *simulator) { s.kill(2); s.exhaustDisk(1) },
+		"two hung disks": func(s *simulator) {
+			s.getNode(1).diskStalledUntil, s.getNode(2).diskStalledUntil = s.now+exhaustionDuration, s.now+exhaustionDuration
+		},
 		"hung disk, dead node": func(s *simulator) {
 			s.kill(2)
 			s.runFor(time.Second)
