@@ -82,12 +82,18 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 	return results
 }
 
+// MinSilenceLimit is the shortest absence after which the record of a consumer gets end generations.
+const MinSilenceLimit = 15 * time.Second
+
 func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) (*group, error) {
 	g, err := c.openGroup(heartbeat, shardCount)
 	if err != nil {
 		return nil, err
 	}
 	leaseStart := g.getLeaseStart(heartbeat, now)
+	if now.UnixMilli()-max(g.contactAt.UnixMilli(), g.savedUnixMs) >= MinSilenceLimit.Milliseconds() {
+		g.hasSavedRecord = false // An update would keep its end generations, at which a hold ends.
+	}
 	g.contactAt, g.hasHold = now, c.findHold(heartbeat.Group) != nil
 	g.recordOpenLeases(heartbeat, now)
 	for _, cursor := range heartbeat.Cursors {

@@ -90,3 +90,17 @@ func TestRecordSizeDoesNotDependOnPrefixes(t *testing.T) {
 	require.Equal(t, buildCursor(3), h.startMember().Cursor)
 	require.Less(t, proto.Size(h.saved), 1000)
 }
+
+// A hold ends at the end generations, so they must be gone before a returning member gets an answer.
+func TestGrantToAReturningGroupClearsItsEndGenerations(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		h := newLeaseHarness(t)
+		h.confirmReceipt(buildReceipt(h.startMember(), 1))
+		h.now, h.saved.EndGenerations = h.now.Add(MinSilenceLimit), []uint64{1}
+		if hasFailover {
+			h.coordinator = NewCoordinator([]*peerpb.ConsumerRecord{h.saved}, h.now)
+		}
+		h.startMember()
+		require.Empty(t, h.saved.EndGenerations, "hasFailover is %t", hasFailover)
+	}
+}

@@ -31,7 +31,7 @@ const (
 	maxRangesPerShard = 4
 	openEnd           = math.MaxUint64
 	// minSilenceLimit covers the interval between two reports, and the age of a live node's heartbeat.
-	minSilenceLimit = 15 * time.Second
+	minSilenceLimit = group.MinSilenceLimit
 )
 
 // getSilenceLimit returns for how long a consumer may apply batches while its reports are lost. Each hold
