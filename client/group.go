@@ -136,6 +136,7 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 	clearVacatedShards func(context.Context) error) error {
 	ctx, cancel := c.bindContext(ctx)
 	m := newGroupMember(c, options, selection.prefixes)
+	m.isProxy = rpc.GetPageQuota(ctx) != nil
 	// The lease outlasts ctx until the last handler has returned.
 	leaseContext, endLease := context.WithCancel(context.WithoutCancel(ctx))
 	var heartbeats sync.WaitGroup

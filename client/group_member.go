@@ -36,6 +36,8 @@ type groupMember struct {
 	prefixes       [][]byte
 	id             string
 	firstRequestID uint64
+	// isProxy is true if a node runs the member for a gRPC or HTTP stream.
+	isProxy bool
 	// isReassigned signals a change of assignedShards, and isReleased the end of the follower that read a shard.
 	isReassigned, isReleased chan struct{}
 
@@ -159,7 +161,7 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.
 		}
 	}
 	if m.options.DeferConfirmation {
-		heartbeat.Cursors, heartbeat.IsConfirmationOptional = nil, !m.options.StoreCursors
+		heartbeat.Cursors, heartbeat.IsConfirmationOptional = nil, m.isProxy && !m.options.StoreCursors
 	}
 	return heartbeat, endedLeaseCount
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
@@ -70,4 +72,13 @@ func testKeptShardIsListed(t *testing.T, loadsCursors bool) {
 		return nil
 	})
 	require.ErrorIs(t, err, context.Canceled, "no heartbeat listed the kept shard")
+}
+
+func TestDeferringMemberMustConfirm(t *testing.T) {
+	store := newClientFromBeforeUpgrade(t, wire.LatestFormatVersion, func(request any) {
+		heartbeat, _ := request.(*rootdiffv1.GroupHeartbeat)
+		assert.False(t, heartbeat.GetIsConfirmationOptional(), "a stuck member would have no lag")
+	})
+	options := client.FollowOptions{Group: "billing", DeferConfirmation: true, LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return nil, nil }}
+	require.NoError(t, store.Follow(t.Context(), options, func(context.Context, *client.Batch) error { return client.StopFollow(nil) }))
 }

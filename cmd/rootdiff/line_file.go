@@ -103,19 +103,23 @@ func findCompleteEnd(reader io.ReaderAt, fileBytes int64) (completeBytes int64, 
 		return fileBytes, true, nil
 	}
 	completeBytes = fileBytes - int64(len(partialLine))
-	for batchOffset := completeBytes; batchOffset > 0; {
-		line, err := readPartialLine(reader, batchOffset-1)
+	for batchOffset, lineOffset := completeBytes, completeBytes; lineOffset > 0; {
+		line, err := readPartialLine(reader, lineOffset-1)
 		if err != nil {
 			return fileBytes, false, err
 		}
-		prefix := changeLinePrefix.Find(line)
+		prefix, isAdjacent := changeLinePrefix.Find(line), lineOffset == batchOffset
+		lineOffset -= int64(len(line)) + 1
+		if bytes.HasPrefix(line, []byte("rootdiff: ")) { // Standard error may share the file.
+			continue
+		}
 		if prefix == nil && bytes.Contains(line, []byte(`"cursor":"`)) {
 			return batchOffset, false, nil
 		}
-		if prefix == nil || batchPrefix != nil && !bytes.Equal(prefix, batchPrefix) {
+		if prefix == nil || !isAdjacent || batchPrefix != nil && !bytes.Equal(prefix, batchPrefix) {
 			break
 		}
-		batchPrefix, batchOffset = prefix, batchOffset-int64(len(line))-1
+		batchPrefix, batchOffset = prefix, lineOffset
 	}
 	// These may be finished batches whose cursor lines the user has removed.
 	return completeBytes, false, nil

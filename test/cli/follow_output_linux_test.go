@@ -53,22 +53,25 @@ func TestFollowAppendsAfterTheLastCompleteLine(t *testing.T) {
 		change      = `{"shard":0,"kind":"add","key":"b","value":"2"}` + "\n"
 		otherChange = `{"shard":1,"kind":"add","key":"c","value":"3"}` + "\n"
 		batch       = change + `{"shard":0,"cursor":"c"}` + "\n"
+		notice      = "rootdiff: 0 shards are stale\n"
 		diffChange  = `{"kind":"delete","key":"d"}` + "\n"
 		page        = diffChange + `{"cursor":"c"}` + "\n"
 	)
 	for existing, expected := range map[string]string{
-		batch:                               batch,
-		batch + change + change[:30]:        batch,
-		batch + change[:len(change)-1]:      batch,
-		batch + batch[:len(batch)-3]:        batch,
-		batch[:len(batch)-1]:                batch,
-		page + diffChange + diffChange[:12]: page,
+		batch:                                          batch,
+		batch + change + change[:30]:                   batch,
+		batch + change[:len(change)-1]:                 batch,
+		batch + batch[:len(batch)-3]:                   batch,
+		batch[:len(batch)-1]:                           batch,
+		page + diffChange + diffChange[:12]:            page,
+		batch + notice + notice + change + change[:30]: batch + notice + notice,
 		// The user has removed the cursor lines of these.
-		page + diffChange:                  page + diffChange,
-		change + change[:30]:               change,
-		change + change:                    change + change,
-		otherChange + change:               otherChange + change,
-		otherChange + change + change[:30]: otherChange + change,
+		change + notice + change + change[:30]: change + notice + change,
+		page + diffChange:                      page + diffChange,
+		change + change[:30]:                   change,
+		change + change:                        change + change,
+		otherChange + change:                   otherChange + change,
+		otherChange + change + change[:30]:     otherChange + change,
 
 		"{}\n" + `{"shard":0,"ki`: "{}\n",
 		`{"shard":0}`:             `{"shard":0}` + "\n",

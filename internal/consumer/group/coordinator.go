@@ -42,6 +42,8 @@ func NewCoordinator(records []*peerpb.ConsumerRecord, now time.Time) *Coordinato
 type Result struct {
 	Assignment *rootdiffv1.GroupAssignment
 	Err        error
+	// NeedsQuorum is true if the function of that name is, or if the group's hold depends on an unsaved record.
+	NeedsQuorum bool
 }
 
 // ApplyHeartbeats answers heartbeats that ValidateHeartbeat returned. It plans each group once, so a burst of
@@ -54,6 +56,10 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 	isPlanned := map[*group]bool{}
 	for index, heartbeat := range heartbeats {
 		g := groups[index]
+		results[index].NeedsQuorum = NeedsQuorum(heartbeat)
+		if g != nil && g.hasHold && !g.hasSavedRecord {
+			results[index].NeedsQuorum, g.unsavedIndexes[0] = true, true
+		}
 		if g == nil || heartbeat.IsConfirmation {
 			continue
 		}

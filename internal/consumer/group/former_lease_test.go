@@ -104,3 +104,15 @@ func TestGrantToAReturningGroupClearsItsEndGenerations(t *testing.T) {
 		require.Empty(t, h.saved.EndGenerations, "hasFailover is %t", hasFailover)
 	}
 }
+
+func TestReturnOfAHeldGroupWithItsOwnCursorsIsReplicatedBeforeItsAnswer(t *testing.T) {
+	h := newLeaseHarness(t)
+	h.coordinator.Holds = &peerpb.HoldSet{Records: []*peerpb.HoldRecord{{Name: "archive"}}}
+	for _, absence := range []time.Duration{time.Hour, time.Second, MinSilenceLimit, time.Second} {
+		h.now = h.now.Add(absence)
+		result := h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "archive", Member: "a"}}, 1, h.now)[0]
+		entries := h.coordinator.TakeLeaseChanges(h.now)
+		require.Equal(t, absence >= MinSilenceLimit, result.NeedsQuorum, "absence %s", absence)
+		require.Equal(t, result.NeedsQuorum, len(entries) == 1 && len(entries[0].Consumers) == 1)
+	}
+}

@@ -129,7 +129,7 @@ func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHear
 	l.groups.Retention, l.groups.Holds = getRetention(state), state.Holds
 	results := l.groups.ApplyHeartbeats(request.Heartbeats, state.Config.ShardCount, l.consumerClock.convertTime(time.Now()))
 	l.groupMutex.Unlock()
-	if slices.ContainsFunc(request.Heartbeats, group.NeedsQuorum) {
+	if slices.ContainsFunc(results, func(result group.Result) bool { return result.NeedsQuorum }) {
 		if err := l.saveLeases(ctx); err != nil {
 			return nil, err
 		}

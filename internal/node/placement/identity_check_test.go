@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"io/fs"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,6 +155,29 @@ func TestRepeatedInitBesideASilentFounderReachesAnotherMember(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestInitFailsIfAnotherRequestReplacesItsSettings(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		for range 3 {
+			c.addNode()
+		}
+		admin, ctx, firstResult := c.nodes[0].getAdmin(), c.newContext(time.Minute), make(chan error, 1)
+		go func() {
+			_, err := admin.Init(ctx, &rootdiffv1.InitRequest{Config: &rootdiffv1.ClusterConfig{ShardCount: 7}, NodeCount: 4})
+			firstResult <- err
+		}()
+		c.waitUntil("the first request waits for a fourth node", func() bool {
+			return slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+				leader := node.agent.leader.Load()
+				return leader != nil && leader.initCallCount.Load() > 0
+			})
+		})
+		_, err := admin.Init(ctx, &rootdiffv1.InitRequest{Config: newSmallConfig()})
+		require.NoError(t, err)
+		require.ErrorIs(t, <-firstResult, apierror.ConditionFailed)
+	})
 }
 
 // unreadableFS refuses to open one file.

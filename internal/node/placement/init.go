@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -178,6 +179,9 @@ func (l *leader) completeInit(ctx context.Context, request *rootdiffv1.InitReque
 	defer l.initCallCount.Add(-1)
 	for {
 		state := l.agent.getState()
+		if err := checkInitPending(state, request); err != nil && !proto.Equal(state.Config, request.Config) {
+			return nil, err
+		}
 		reason := describeInitWait(state, l.getReports(time.Now()))
 		if reason == "" {
 			return &rootdiffv1.InitResponse{ClusterId: hex.EncodeToString(state.ClusterId), Config: state.Config, NodeCount: uint32(len(listMembers(state)))}, nil
