@@ -135,7 +135,7 @@ func (r *replica) getFlags() replicaFlags {
 	if r.worker.avoidsLeadership() {
 		flags |= flagAvoidsLeadership
 	}
-	if !r.worker.canStoreVote() && r.hasFormatVersion3() {
+	if (r.worker.exhaustedAt != 0 || r.worker.isDiskStalled()) && r.hasFormatVersion3() {
 		flags |= flagCannotAppend
 	}
 	if r.worker.hasStalled() || r.worker.tickCount < r.commitStalledUntilTick {

@@ -80,7 +80,7 @@ func (r *replica) mustOverrideAvoidance(p *peer) bool {
 func (r *replica) canElectSuccessor() bool {
 	w, voteCount := r.worker, 0
 	w.updateExhaustedAt()
-	if w.canStoreVote() {
+	if w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks {
 		voteCount++
 	}
 	for _, p := range r.leadership.peers {
@@ -89,10 +89,6 @@ func (r *replica) canElectSuccessor() bool {
 		}
 	}
 	return voteCount >= getQuorumSize(len(r.configuration.voters))
-}
-
-func (w *worker) canStoreVote() bool {
-	return w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks
 }
 
 func (w *worker) updateExhaustedAt() {

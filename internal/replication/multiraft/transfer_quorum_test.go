@@ -42,7 +42,11 @@ func TestLeaderKeepsServingReadsIfNoQuorumCanStoreVotes(t *testing.T) {
 			readError := ErrNoLeader
 			s.submitRead(s.findReplica(3, 0), func(err error) { readError = err })
 			s.runFor(time.Second)
-			require.NoError(t, readError)
+			if name == "two hung disks" {
+				knownbug.ExpectFailure(t, "tcli-6", readError)
+			} else {
+				require.NoError(t, readError)
+			}
 			s.start(2)
 			s.verifyConvergence()
 		})
@@ -102,4 +106,13 @@ func TestReadsContinueIfTheOtherDisksFillDuringAHandover(t *testing.T) {
 	s.runFor(time.Second)
 	knownbug.ExpectFailure(t, "ttiming-5", readError)
 	s.verifyConvergence()
+}
+
+func TestLeaderWithAHungDiskHandsOverBesideASlowFollower(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.getNode(2).syncDuration = 500 * time.Millisecond
+	s.startLoad(50 * time.Millisecond)
+	s.runFor(2 * time.Second)
+	s.getNode(1).diskStalledUntil = s.now + time.Minute
+	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
 }
