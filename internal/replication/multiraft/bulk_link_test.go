@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -65,11 +66,13 @@ func TestLeadershipSettlesWhileAllNodesLoseOnlyLargeEntries(t *testing.T) {
 	require.Equal(t, term, s.getStatus(1).Term)
 }
 
-// stallBulkLinksTo reports lost packets on the Bulk links from the other nodes to target.
-func (s *simulator) stallBulkLinksTo(target NodeID) {
+// stallBulkLinksTo reports lost packets on the Bulk links from the other nodes to targets.
+func (s *simulator) stallBulkLinksTo(targets ...NodeID) {
 	s.bulkStatuses = map[[2]NodeID]transport.BulkStatus{}
 	for _, node := range s.nodes {
-		s.bulkStatuses[[2]NodeID{node.id, target}] = transport.BulkStatus{StallTime: 500 * time.Millisecond}
+		for _, target := range targets {
+			s.bulkStatuses[[2]NodeID{node.id, target}] = transport.BulkStatus{StallTime: 500 * time.Millisecond}
+		}
 	}
 }
 
@@ -126,4 +129,49 @@ func TestLeaderThatAloneLosesEntriesYieldsToPeersThatHaveYieldedLately(t *testin
 		violation = errors.New("nothing commits within 15 s beside two followers with working links")
 	}
 	knownbug.ExpectFailure(t, "ttiming-2", violation)
+}
+
+// Nodes 1 and 4 share no group, like two nodes of one zone. Each other node leads a group with either of them.
+func TestTwoNodesThatCannotReceiveEntriesHandTheirLeadershipsOver(t *testing.T) {
+	checkHandover := func(targets ...NodeID) error {
+		s, groups := newSimulator(t, 1, 6), map[GroupID][]NodeID{}
+		for index := range NodeID(6) {
+			for _, offset := range []NodeID{1, 4} {
+				groups[GroupID(len(groups))] = []NodeID{index + 1, (index+offset)%6 + 1, (index+offset+1)%6 + 1}
+			}
+		}
+		s.bootstrap(groups)
+		s.startLoad(20 * time.Millisecond)
+		s.runFor(6 * time.Second)
+		s.stallBulkLinksTo(targets...)
+		s.runFor(15 * time.Second)
+		for _, target := range targets {
+			if leaderCount := s.getStats(target).LeaderCount; leaderCount > 0 {
+				return fmt.Errorf("node %d still leads %d groups after 15 s", target, leaderCount)
+			}
+		}
+		return nil
+	}
+	require.NoError(t, checkHandover(1))
+	knownbug.ExpectFailure(t, "tnode-4", checkHandover(1, 4))
+}
+
+// Node 3 has received more entries than node 2 when node 1 starts to lose all its entries.
+func TestLeaderThatLosesEntriesYieldsBesideASlowFollower(t *testing.T) {
+	checkWrite := func(syncDuration time.Duration) error {
+		s := newHealthSimulator(t, 3)
+		s.getNode(3).syncDuration = syncDuration
+		s.runFor(8 * time.Second)
+		s.dropMessage = func(m message) bool {
+			return isRaftMessage(m, pb.MsgApp) && m.from.GetNodeID() == 1 && m.to.GetNodeID() == 2
+		}
+		s.write(0, 1)
+		s.dropEntriesFrom(1)
+		if !s.tryWrite(0, 15*time.Second) {
+			return fmt.Errorf("nothing commits within 15 s beside a follower whose syncs take %s", syncDuration)
+		}
+		return nil
+	}
+	require.NoError(t, checkWrite(2*time.Millisecond))
+	knownbug.ExpectFailure(t, "tnode-5", checkWrite(180*time.Millisecond))
 }
