@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // leaseHarness is a group with stored cursors and one shard.
@@ -115,4 +117,16 @@ func TestReturnOfAHeldGroupWithItsOwnCursorsIsReplicatedBeforeItsAnswer(t *testi
 		require.Equal(t, absence >= MinSilenceLimit, result.NeedsQuorum, "absence %s", absence)
 		require.Equal(t, result.NeedsQuorum, len(entries) == 1 && len(entries[0].Consumers) == 1)
 	}
+}
+
+func TestReturnOfAGroupThatIsHeldOnlyLaterIsReplicated(t *testing.T) {
+	h := newLeaseHarness(t)
+	var violation error
+	for range 2 {
+		h.now, violation = h.now.Add(MinSilenceLimit), nil
+		if !h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "archive", Member: "a"}}, 1, h.now)[0].NeedsQuorum {
+			violation = errors.New("the return is answered before it is replicated")
+		}
+	}
+	knownbug.ExpectFailure(t, "tuser-6", violation)
 }

@@ -188,3 +188,25 @@ func TestCursorAgeOfAnOfflineGroupIsReplicated(t *testing.T) {
 		require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
 	})
 }
+
+// The next coordinator continues from the replicated cursor.
+func TestHoldKeepsTheReplicatedCursorOfAGroup(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		l := startCluster(t, 3, newSmallConfig()).getMetadataLeader().agent.leader.Load()
+		buildRecord := func(generation uint64) *peerpb.ConsumerRecord {
+			return &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{Name: "archive", Shards: []uint32{0}, Generations: []uint64{generation}},
+				ReportedUnixMs: time.Now().UnixMilli() + int64(generation), Progress: []*peerpb.GroupProgress{{Generation: generation}}}
+		}
+		key := consumerKey{name: "archive"}
+		l.mutex.Lock()
+		l.machine.mutex.Lock()
+		l.machine.consumers[key], l.unsavedConsumers[key] = buildRecord(10), buildRecord(20)
+		l.machine.mutex.Unlock()
+		l.mutex.Unlock()
+		_, err := l.holdConsumer(t.Context(), &rootdiffv1.HoldConsumerRequest{Name: "archive", LimitMs: uint64(2 * DefaultRetention.Milliseconds())})
+		require.NoError(t, err)
+		require.True(t, isHeld(findHold(l.agent.getState(), "archive").Ranges, 10))
+		time.Sleep(consumerSaveInterval / 2)
+		require.True(t, isHeld(findHold(l.agent.getState(), "archive").Ranges, 10))
+	})
+}

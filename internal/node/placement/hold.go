@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -87,7 +88,7 @@ func (l *leader) holdConsumer(ctx context.Context, request *rootdiffv1.HoldConsu
 	err := l.mutate(ctx, func(d *draft) error {
 		retentionMs, nowUnixMs := d.Config.RetentionMs, l.consumerClock.convertTime(time.Now()).UnixMilli()
 		hold := &peerpb.HoldRecord{
-			Name: request.Name, LimitMs: request.LimitMs, EffectiveUnixMs: getExpiryHorizon(d.ClusterState, nowUnixMs), Ranges: listHeldRanges(d.ClusterState, l.getConsumers(), request.Name),
+			Name: request.Name, LimitMs: request.LimitMs, EffectiveUnixMs: getExpiryHorizon(d.ClusterState, nowUnixMs), Ranges: l.newRangeLister(d.ClusterState)(request.Name),
 		}
 		records := slices.Clone(d.Holds.GetRecords())
 		index, found := searchHold(records, request.Name)
@@ -132,6 +133,18 @@ func listReportedShards(state *peerpb.ClusterState, report *rootdiffv1.ConsumerR
 	}
 	shards, _ := wire.SelectShards(nil, state.Config.ShardCount) // Only a listed shard can be invalid.
 	return shards
+}
+
+// newRangeLister returns listHeldRanges of the newest records, and of the replicated ones of groups, from which the next
+// coordinator would continue.
+func (l *leader) newRangeLister(state *peerpb.ClusterState) func(name string) []*peerpb.HeldRange {
+	savedGroups, newest := l.machine.getConsumers(), l.getConsumers()
+	maps.DeleteFunc(savedGroups, func(key consumerKey, record *peerpb.ConsumerRecord) bool {
+		return !isGroup(record) || record == newest[key]
+	})
+	return func(name string) []*peerpb.HeldRange {
+		return mergeRanges(append(listHeldRanges(state, newest, name), listHeldRanges(state, savedGroups, name)...))
+	}
 }
 
 // listHeldRanges returns the roots that the instances of a consumer may have as cursors.
@@ -215,11 +228,11 @@ func (l *leader) refreshHolds(d *draft, now time.Time) {
 	if len(d.Holds.GetRecords()) == 0 {
 		return
 	}
-	consumers, records := l.getConsumers(), slices.Clone(d.Holds.Records)
+	listRanges, records := l.newRangeLister(d.ClusterState), slices.Clone(d.Holds.Records)
 	mayNarrow := now.Sub(l.holdsChangedAt) >= getRetention(d.ClusterState)/100
 	isDue := false
 	for index, old := range records {
-		records[index] = &peerpb.HoldRecord{Name: old.Name, LimitMs: old.LimitMs, EffectiveUnixMs: old.EffectiveUnixMs, Ranges: listHeldRanges(d.ClusterState, consumers, old.Name)}
+		records[index] = &peerpb.HoldRecord{Name: old.Name, LimitMs: old.LimitMs, EffectiveUnixMs: old.EffectiveUnixMs, Ranges: listRanges(old.Name)}
 		if len(records[index].Ranges) == 0 {
 			records[index] = old // The consumer's first report was lost with the last leader.
 		}
