@@ -17,6 +17,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/test/planted"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
@@ -187,6 +188,24 @@ func waitForLogTruncation(t *testing.T, c *scenarios.Cluster, leader, maxLogByte
 // The missed inserts exceed the old state, and their replay ends below the reserve. The new state exceeds the free space.
 func TestScenarioReturningReplicaFinishesAReplayThatIsSmallerThanTheState(t *testing.T) {
 	t.Parallel()
+	c, returning := startReturnAfterInserts(t, true)
+	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
+	c.VerifyReplicas()
+	c.WaitUntilHealthy()
+}
+
+func TestScenarioReturningReplicaFinishesAReplayOverUnmergedSegments(t *testing.T) {
+	t.Parallel()
+	c, returning := startReturnAfterInserts(t, false)
+	time.Sleep(15 * time.Second)
+	var violation error
+	if c.ReadMetric(returning, "rootdiff_snapshots_received_total") == 0 {
+		violation = errors.New("the replica has not caught up, although its missed inserts fit")
+	}
+	knownbug.ExpectRace(t, "tnode-6", violation)
+}
+
+func startReturnAfterInserts(t *testing.T, waitsForMerges bool) (_ *scenarios.Cluster, returningIndex int) {
 	const oldBytes, missedBytes, freeBytes, roundBytes, keyCount = 32 << 20, 48 << 20, 72 << 20, 2 << 20, 128
 	binary := filepath.Join(t.TempDir(), "rootdiff")
 	require.NoError(t, planted.Build(binary, []string{failpoint.SmallLimits}))
@@ -210,7 +229,7 @@ func TestScenarioReturningReplicaFinishesAReplayThatIsSmallerThanTheState(t *tes
 				segmentBytes += info.Size()
 			}
 		}
-		if segmentBytes > 2*roundBytes {
+		if waitsForMerges && segmentBytes > 2*roundBytes {
 			return fmt.Errorf("the unmerged segments still have %d bytes", segmentBytes)
 		}
 		return err
@@ -220,9 +239,8 @@ func TestScenarioReturningReplicaFinishesAReplayThatIsSmallerThanTheState(t *tes
 	waitForLogTruncation(t, c, leader, 3*roundBytes)
 	disks[returning].fill(t, freeBytes)
 	c.StartNodes(returning)
-	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
-	c.VerifyReplicas()
-	c.WaitUntilHealthy()
+	t.Cleanup(func() { disks[returning].free(t) })
+	return c, returning
 }
 
 // The repair can copy more than the free space between two periodic measurements of the disk.

@@ -109,10 +109,18 @@ func TestReadsContinueIfTheOtherDisksFillDuringAHandover(t *testing.T) {
 }
 
 func TestLeaderWithAHungDiskHandsOverBesideASlowFollower(t *testing.T) {
-	s := newThreeReplicaSimulator(t, 3)
-	s.getNode(2).syncDuration = 500 * time.Millisecond
-	s.startLoad(50 * time.Millisecond)
-	s.runFor(2 * time.Second)
+	s := newSimulator(t, 1, 3)
+	// Group 1 keeps the slow disk busy.
+	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}, 1: {3, 2, 1}})
+	s.write(0, 3)
+	s.getNode(2).syncDuration = 600 * time.Millisecond
+	s.startLoad(10 * time.Millisecond)
+	// A real log's oldest write is never younger than one sync, so a flag that a slow sync sets would be permanent.
+	for range 40 {
+		s.runFor(50 * time.Millisecond)
+		require.EqualValues(t, 1, s.findLeader(0))
+		require.Zero(t, s.findReplica(1, 0).findPeer(2).reply.flags&flagCannotAppend)
+	}
 	s.getNode(1).diskStalledUntil = s.now + time.Minute
 	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
 }

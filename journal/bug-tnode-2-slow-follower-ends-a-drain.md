@@ -1,0 +1,8 @@
+# tnode-2: beside a slow follower, a stopping node gave up its handover
+
+- **Found by:** an independent tester of the fixes of storage and liveness (a model). No release has it.
+- **Symptom:** With syncs of 180 ms on one node, 4 of 10 clean stops left shards to an election.
+- **Cause:** That of [tnode-1](bug-tnode-1-slow-follower-blocks-a-handover.md).
+- **Fix:** The same. The finder then saw it in none of 5 stops.
+- **Test:** None of its own.
+- **Cost:** None.
