@@ -55,6 +55,9 @@ type leadership struct {
 	audit                                  audit
 	// addedLearners were added in this term and never promoted, so they hold only what the voters have sent them.
 	addedLearners []ReplicaID
+	// A voter gets the recovery numbers until it answers a heartbeat that was sent after recoveryNumbersChangedAt.
+	// Before format version 3 none can be sent, so that time advances with each heartbeat.
+	recoveryNumbersChangedAt timestamp
 }
 
 // peer is a leader's view of another member.
@@ -301,8 +304,11 @@ func (r *replica) updateCaughtUpPeers() {
 func (r *replica) sendHeartbeats() {
 	l := r.leadership
 	r.confirmLeadership()
+	if !r.hasFormatVersion3() {
+		l.recoveryNumbersChangedAt = r.worker.now
+	}
 	for _, p := range l.peers {
-		if r.configuration.isLearner(p.id) {
+		if r.configuration.isLearner(p.id) || p.reply.heartbeatSentAt <= l.recoveryNumbersChangedAt {
 			r.sendRecoveryNumbers(p.id)
 		}
 		r.send(p.id, &heartbeat{
@@ -319,6 +325,7 @@ func (r *replica) handleHeartbeatReply(from ReplicaID, reply *heartbeatReply, re
 		return
 	}
 	p.reply, p.replyTick = *reply, r.worker.tickCount
+	r.recordPeerRecovery(recoveryNotice{from, recoveryNumber})
 	r.recordDigest(p, reply.digest)
 	r.confirmLeadership()
 	if p.unconfirmedAt == 0 {

@@ -13,7 +13,8 @@ import (
 // other voter before it acknowledges anything. From format version 3 on, that leaves a trace outside the node:
 //
 //  1. Each recovery has a higher number than the replica's last. Its polls carry it, and the peers log it before they answer.
-//  2. A leader passes the numbers on to its learners, and each answer to a recovery has them, since an old disk lacks some.
+//  2. A leader also logs the numbers in heartbeat replies, and passes all on to the members, which may have missed the polls.
+//     Each answer to a recovery has them too, since an old disk lacks some.
 //  3. Votes, acknowledgements and heartbeat replies carry the sender's number. A peer that knows a higher one drops them, and says so.
 //  4. The sender then starts a recovery.
 //
@@ -150,6 +151,9 @@ func (r *replica) recordPeerRecovery(notice recoveryNotice) {
 	}
 	r.peerRecoveries = append(slices.DeleteFunc(r.peerRecoveries, func(known recoveryNotice) bool { return known.id == notice.id }), notice)
 	r.saveRecord()
+	if r.leadership != nil {
+		r.leadership.recoveryNumbersChangedAt = r.worker.now
+	}
 }
 
 // forgetRemovedPeers keeps a replica that neither configuration has, since both may precede its addition.
@@ -177,7 +181,7 @@ func hasRecoveryNumber(m *pb.Message) bool {
 	return m.GetType() == pb.MsgAppResp && !m.GetReject()
 }
 
-// sendRecoveryNumbers precedes each heartbeat to a learner.
+// sendRecoveryNumbers precedes each heartbeat to a learner, or to a voter that may lack a number.
 func (r *replica) sendRecoveryNumbers(to ReplicaID) {
 	if !r.hasFormatVersion3() {
 		return

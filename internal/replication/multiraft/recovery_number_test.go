@@ -22,12 +22,16 @@ func (s *simulator) runWithoutMarker() (restore func()) {
 	disk, markerFS := s.copyDisk(2), node.markerFS
 	s.reboot(2)
 	s.waitUntilHealthy()
-	return func() {
-		s.replaceDisk(2, disk)
-		node.markerFS = markerFS
-		s.start(2)
-		require.Equal(s.t, raftlog.Current, node.process.log.GetDiskState())
-	}
+	return func() { s.restoreWithMarker(disk, markerFS) }
+}
+
+// restoreWithMarker restarts node 2 from disk, which the marker in markerFS must match.
+func (s *simulator) restoreWithMarker(disk simulatedDisk, markerFS *vfs.MemFS) {
+	node := s.getNode(2)
+	s.replaceDisk(2, disk)
+	node.markerFS = markerFS
+	s.start(2)
+	require.Equal(s.t, raftlog.Current, node.process.log.GetDiskState())
 }
 
 // checkRestoredDiskElectsNoLeader has nodes 1 and 2 commit without lagging, which then meets the restored node 2 alone.
@@ -78,6 +82,59 @@ func TestLeftoverMarkerDoesNotProveARestoredDiskInFormatVersion2(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	s.formatVersion = wire.FormatVersion2
 	knownbug.ExpectFailure(t, "hist-5", s.checkRestoredDiskElectsNoLeader(3, s.runWithoutMarker()))
+}
+
+func TestLeftoverMarkerFromFormatVersion2DoesNotProveADiskRestoredAfterTheUpgrade(t *testing.T) {
+	for _, desired := range [][]NodeID{{1, 2, 3}, {2, 1, 3}} {
+		s := newThreeReplicaSimulator(t, 3)
+		s.formatVersion = wire.FormatVersion2
+		restore := s.runWithoutMarker()
+		s.setDesiredNodes(0, desired...)
+		s.runFor(15 * time.Second)
+		require.Equal(t, desired[0], s.findLeader(0))
+		s.formatVersion = wire.FormatVersion3
+		s.runFor(time.Second)
+		require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, restore))
+	}
+}
+
+// Node 3 is down during the recovery of node 2, and so gets no poll.
+func TestLeftoverMarkerDoesNotProveARestoredDiskToAVoterThatMissedTheRecovery(t *testing.T) {
+	for name, hasWitness := range map[string]bool{"witness": true, "confirm-disk": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newThreeReplicaSimulator(t, 3)
+			s.kill(2)
+			disk, markerFS := s.copyDisk(2), vfs.NewMem()
+			_, err := vfs.Clone(s.getNode(2).markerFS, markerFS, "marker", "marker")
+			require.NoError(t, err)
+			s.kill(3)
+			if hasWitness {
+				s.start(2)
+				s.write(0, 1)
+				s.stopCleanly(2)
+			}
+			s.reboot(2)
+			s.runFor(time.Second)
+			if !hasWitness {
+				s.getNode(2).process.host.visitAllReplicas((*replica).confirmDisk)
+			}
+			s.write(0, 1)
+			s.start(3)
+			s.verifyConvergence()
+			require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, func() { s.restoreWithMarker(disk, markerFS) }))
+		})
+	}
+}
+
+func TestLeaderStopsSendingRecoveryNumbersThatItsVotersHave(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.runWithoutMarker()
+	s.runFor(15 * time.Second)
+	s.dropMessage = func(m message) bool {
+		require.NotEqual(t, kindRecoveryNotice, m.body.getKind())
+		return false
+	}
+	s.runFor(time.Second)
 }
 
 // Node 1 resumes as the leader of a term that the restored node 2 has not seen end.
