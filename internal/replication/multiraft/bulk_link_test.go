@@ -173,5 +173,50 @@ func TestLeaderThatLosesEntriesYieldsBesideASlowFollower(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkWrite(2*time.Millisecond))
-	knownbug.ExpectFailure(t, "tnode-5", checkWrite(180*time.Millisecond))
+	require.NoError(t, checkWrite(180*time.Millisecond))
+}
+
+// The election needs the vote of node 3, whose sync outlasts a campaign of the former leader.
+func TestYieldSucceedsWithASlowVoter(t *testing.T) {
+	for name, prepare := range map[string]func(*simulator){
+		"equal logs": func(*simulator) {},
+		"slow voter has the longest log": func(s *simulator) {
+			s.dropMessage = func(m message) bool { return isRaftMessage(m, pb.MsgApp) && m.group == 0 && m.to.GetNodeID() == 2 }
+			s.write(0, 1)
+		},
+		"no entry of the term has arrived": func(s *simulator) {
+			s.dropEntriesFrom(1)
+			s.runFor(time.Second)
+			s.kill(1)
+			s.dropMessage = func(m message) bool {
+				return m.group == 0 && (isRaftMessage(m, pb.MsgApp) || isRaftMessage(m, pb.MsgPreVote) && m.from.GetNodeID() != 1)
+			}
+			s.start(1)
+			s.runUntil(10*time.Second, "node 1 as the leader", func() bool { return s.findReplica(1, 0) != nil && s.findReplica(1, 0).leadership != nil })
+			s.runFor(500 * time.Millisecond)
+		},
+	} {
+		for _, syncDuration := range []time.Duration{50 * time.Millisecond, 180 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%s/%s", name, syncDuration), func(t *testing.T) {
+				s := newHealthSimulator(t, 3)
+				s.getNode(3).syncDuration = syncDuration
+				s.runFor(8 * time.Second)
+				prepare(s)
+				require.NotNil(t, s.findReplica(1, 0).leadership)
+				s.dropEntriesFrom(1)
+				s.runUntil(8*time.Second, "the healthy node as the leader", func() bool { return s.findLeader(0) == 2 })
+				s.write(0, 1)
+			})
+		}
+	}
+}
+
+// The heartbeats of many groups share a packet, which is then lost too and stalls the Control link until its redial.
+func TestLeaderThatLosesEntriesYieldsAlthoughItsHeartbeatsAreIntermittent(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.dropMessage = func(m message) bool {
+		isControlStalled := m.to.GetNodeID() == 3 && s.now%time.Second < 700*time.Millisecond
+		return m.from.GetNodeID() == 1 && (isRaftMessage(m, pb.MsgApp) || isControlStalled)
+	}
+	require.Less(t, s.write(0, 1), 6*time.Second)
 }

@@ -20,30 +20,37 @@ const (
 	commitStallMemoryTicks = 60 * ticksPerSecond
 )
 
-// commitProgress holds the commit index that a leader has had since tick, while it could have advanced.
+// commitProgress holds the commit index that a leader had at tick, and for how many ticks it had it beside a possible successor.
 type commitProgress struct {
-	index uint64
-	tick  int64
+	index                uint64
+	tick, stallTickCount int64
 }
+
+func (p *peer) hasYielded() bool { return p.reply.flags&flagHasYielded != 0 }
 
 // yieldIfCommitsStall reports whether it has asked a follower to campaign.
 func (r *replica) yieldIfCommitsStall() bool {
 	l, tick := r.leadership, r.worker.tickCount
-	var successor *peer
-	if l.commitProgress.tick != 0 && r.commitIndex == l.commitProgress.index && r.commitIndex < r.lastEntry.index {
-		successor = r.findIndependentSuccessor()
-	}
-	stallTickCount := tick - l.commitProgress.tick
-	if successor != nil && (stallTickCount < commitStallTicks || stallTickCount < slowCommitTicks && r.isNextEntryInTransit()) {
+	previous := l.commitProgress
+	l.commitProgress = commitProgress{index: r.commitIndex, tick: tick}
+	if previous.tick == 0 || r.commitIndex != previous.index || r.commitIndex == r.lastEntry.index {
 		return false
 	}
-	l.commitProgress = commitProgress{r.commitIndex, tick}
-	if successor == nil {
+	// Heartbeats can fill a large packet too. The followers are then live only intermittently, which must not restart the count.
+	successor, stallTickCount := r.findIndependentSuccessor(), previous.stallTickCount
+	if successor != nil {
+		stallTickCount += tick - previous.tick
+	}
+	l.commitProgress.stallTickCount = stallTickCount
+	if successor == nil || stallTickCount < commitStallTicks || stallTickCount < slowCommitTicks && r.isNextEntryInTransit() {
 		return false
 	}
-	r.logger.Warn("entries reach no quorum although heartbeats do; handing the leadership over",
-		"stall", time.Duration(stallTickCount)*tickInterval, "successor", successor.id.GetNodeID())
-	r.commitStalledUntilTick = tick + commitStallMemoryTicks
+	// The request is repeated with each heartbeat, since it can be lost with them.
+	if tick >= r.earliestCampaignTick {
+		r.logger.Warn("entries reach no quorum although heartbeats do; handing the leadership over",
+			"stall", time.Duration(stallTickCount)*tickInterval, "successor", successor.id.GetNodeID())
+	}
+	r.commitStalledUntilTick, r.earliestCampaignTick = tick+commitStallMemoryTicks, tick+commitStallTicks
 	r.sendRaftMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.id)), To: new(uint64(successor.id)), Term: new(l.term)})
 	return true
 }
@@ -61,15 +68,17 @@ func (r *replica) findIndependentSuccessor() (successor *peer) {
 	// A peer that has stalled as the leader has a longer log than its match index shows, until it has an entry of this term.
 	canVote := func(p *peer) bool {
 		return r.configuration.isVoter(p.id) && r.isPeerLive(p) && !p.isReceivingSnapshot && p.reply.flags&(flagCannotAppend|flagRestoring) == 0 &&
-			(!p.hasStalled() || p.matchIndex >= r.leadership.firstIndex)
+			(!p.hasYielded() || p.matchIndex >= r.leadership.firstIndex)
 	}
+	// Such a peer is the successor only if its log is the longest. It replicates that log, and then hands over if it avoids leadership.
+	isImpaired := func(p *peer) bool { return p.reply.flags&(flagHasStalled|flagAvoidsLeadership) != 0 }
 	hasUntriedCandidate := false
 	for _, p := range r.leadership.peers {
-		if !canVote(p) || p.reply.flags&(flagDamaged|flagAvoidsLeadership) != 0 {
+		if !canVote(p) || p.reply.flags&flagDamaged != 0 {
 			continue
 		}
-		hasUntriedCandidate = hasUntriedCandidate || !p.hasStalled()
-		if successor == nil || p.matchIndex > successor.matchIndex || p.matchIndex == successor.matchIndex && successor.hasStalled() {
+		hasUntriedCandidate = hasUntriedCandidate || !isImpaired(p)
+		if successor == nil || p.matchIndex > successor.matchIndex || p.matchIndex == successor.matchIndex && isImpaired(successor) {
 			successor = p
 		}
 	}

@@ -45,6 +45,9 @@ type electionState struct {
 	hasCampaigned bool
 	// hasConceded means that the current pre-vote is left to another candidate.
 	hasConceded bool
+	// earliestCampaignTick leaves the election after yieldIfCommitsStall to the followers. This replica has the longest
+	// log, and would win with one fast voter before a slow one has stored its vote for the successor.
+	earliestCampaignTick int64
 }
 
 // listVotersByPreference returns the voters in the order of the desired nodes, then the others.
@@ -134,7 +137,7 @@ func (r *replica) tickElection() {
 		// All replicas may share the slow storage, so it only ranks this one last in the first round.
 		timeout += int64(len(r.configuration.voters)-1) * rankDelayTicks
 	}
-	if r.electionTicks >= timeout && !r.isLeaderAlive() && !w.isDiskStalled() {
+	if r.electionTicks >= timeout && w.tickCount >= r.earliestCampaignTick && !r.isLeaderAlive() && !w.isDiskStalled() {
 		r.campaign()
 	}
 }

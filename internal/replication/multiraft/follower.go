@@ -138,8 +138,14 @@ func (r *replica) getFlags() replicaFlags {
 	if (r.worker.exhaustedAt != 0 || r.worker.isDiskStalled()) && r.hasFormatVersion3() {
 		flags |= flagCannotAppend
 	}
-	if r.worker.hasStalled() || r.worker.tickCount < r.commitStalledUntilTick {
+	if r.worker.hasStalled() {
 		flags |= flagHasStalled
+	}
+	if r.worker.tickCount < r.commitStalledUntilTick {
+		flags |= flagHasStalled | flagHasYielded
+	}
+	if r.worker.isSyncOverdue {
+		flags |= flagSyncOverdue
 	}
 	if r.group.getHistoryProblem() != "" {
 		flags |= flagIncompleteHistory

@@ -91,6 +91,10 @@ const (
 	flagHasStalled
 	// flagCannotAppend: the node's disk is exhausted or hangs, so it cannot store a vote. It needs format version 3.
 	flagCannotAppend
+	// flagHasYielded: the replica has lately yielded because it could not commit; see commit_stall.go. It implies flagHasStalled.
+	flagHasYielded
+	// flagSyncOverdue: the node's log has completed no write for stallTicks, although one waits.
+	flagSyncOverdue
 )
 
 type heartbeatReply struct {

@@ -15,6 +15,9 @@ const stallTicks = ticksPerSecond / 4
 type stallState struct {
 	// stalledUntilTick is slowDiskMemoryTicks after the last stall.
 	stalledUntilTick int64
+	// isSyncOverdue is true if a write of any worker has waited for stallTicks, in which the log has completed none.
+	// A disk that is merely slow clears it with each sync, however old its oldest write is.
+	isSyncOverdue bool
 	// exhaustedAt is since when Config.IsDiskExhausted has been true, or 0.
 	exhaustedAt timestamp
 	// pausedUntilTick is shortly after the last pause, and stutteringUntilTick after the last that closely followed
@@ -39,6 +42,19 @@ func (w *worker) recordLateness(now timestamp, lateness time.Duration) {
 		w.stutteringUntilTick = untilTick
 	}
 	w.pausedUntilTick, w.previousResumedAt, w.resumedAt = untilTick, w.resumedAt, now
+}
+
+func (w *worker) updateSyncOverdue() {
+	host, limit := w.host, time.Duration(stallTicks)*tickInterval
+	w.isSyncOverdue = w.now-timestamp(host.syncedAt.Load()) >= timestamp(limit) && host.getLongestLogWait() >= limit
+}
+
+// getLongestLogWait returns the age of the oldest write of any worker that is not yet durable, or 0.
+func (h *Host) getLongestLogWait() time.Duration {
+	if h.config.Health == nil {
+		return 0
+	}
+	return h.config.Health.GetLongestWait(health.Log, h.scheduler.getTime())
 }
 
 func (w *worker) hasStalled() bool { return w.tickCount < w.stalledUntilTick }

@@ -72,6 +72,7 @@ func (w *worker) tick(at timestamp) {
 		w.stalledUntilTick = w.tickCount + slowDiskMemoryTicks
 	}
 	w.updateExhaustedAt()
+	w.updateSyncOverdue()
 	w.visitReplicas((*replica).tick)
 	w.sendTokenRequests()
 	if w.tickCount%truncationIntervalTicks == 0 {

@@ -80,11 +80,11 @@ func (r *replica) mustOverrideAvoidance(p *peer) bool {
 func (r *replica) canElectSuccessor() bool {
 	w, voteCount := r.worker, 0
 	w.updateExhaustedAt()
-	if w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks {
+	if w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks && !w.isSyncOverdue {
 		voteCount++
 	}
 	for _, p := range r.leadership.peers {
-		if r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.reply.flags&flagCannotAppend == 0 && p.reply.heartbeatSentAt >= w.exhaustedAt {
+		if r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.reply.flags&(flagCannotAppend|flagSyncOverdue) == 0 && p.reply.heartbeatSentAt >= w.exhaustedAt {
 			voteCount++
 		}
 	}
@@ -114,7 +114,8 @@ func (r *replica) yieldLeadership() bool {
 	if r.leadership.transferTarget != 0 {
 		return true
 	}
-	return r.transferToFirst((*peer).hasCompleteHistory) || r.transferToFirst(func(*peer) bool { return true })
+	return r.transferToFirst(func(p *peer) bool { return p.hasCompleteHistory() && !p.hasYielded() }) ||
+		r.transferToFirst((*peer).hasCompleteHistory) || r.transferToFirst(func(*peer) bool { return true })
 }
 
 // transferToFirst starts a transfer to the most preferred voter that can take over and is eligible.

@@ -42,11 +42,7 @@ func TestLeaderKeepsServingReadsIfNoQuorumCanStoreVotes(t *testing.T) {
 			readError := ErrNoLeader
 			s.submitRead(s.findReplica(3, 0), func(err error) { readError = err })
 			s.runFor(time.Second)
-			if name == "two hung disks" {
-				knownbug.ExpectFailure(t, "tcli-6", readError)
-			} else {
-				require.NoError(t, readError)
-			}
+			require.NoError(t, readError)
 			s.start(2)
 			s.verifyConvergence()
 		})
@@ -123,4 +119,22 @@ func TestLeaderWithAHungDiskHandsOverBesideASlowFollower(t *testing.T) {
 	}
 	s.getNode(1).diskStalledUntil = s.now + time.Minute
 	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+}
+
+// The only write belongs to group 1. Node 3 notices that its disk hangs only if it is a member of that group.
+func TestIdleGroupKeepsServingReadsBesideAnIdleHungDisk(t *testing.T) {
+	checkRead := func(writtenNodes ...NodeID) error {
+		s := newSimulator(t, 1, 4)
+		s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}, 1: writtenNodes})
+		s.runFor(time.Second)
+		s.getNode(1).diskStalledUntil, s.getNode(3).diskStalledUntil = s.now+exhaustionDuration, s.now+exhaustionDuration
+		s.submitWrite(1, func() {})
+		s.runFor(exhaustionDuration - 2*time.Second)
+		readError := ErrNoLeader
+		s.submitRead(s.findReplica(2, 0), func(err error) { readError = err })
+		s.runFor(time.Second)
+		return readError
+	}
+	require.NoError(t, checkRead(1, 3, 4))
+	knownbug.ExpectFailure(t, "tcli-6", checkRead(1, 2, 4))
 }

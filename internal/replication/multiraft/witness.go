@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
-	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
@@ -205,7 +204,7 @@ func (w *worker) handleTokenRequest(from NodeID, m *tokenRequest) {
 
 // isLogBlocked reports whether any worker's write to the log is stalled. A full disk alone does not block it, since its files are preallocated.
 func (h *Host) isLogBlocked() bool {
-	return h.config.Health != nil && h.config.Health.GetLongestWait(health.Log, h.scheduler.getTime()) >= time.Duration(stalledDiskTicks)*tickInterval
+	return h.getLongestLogWait() >= time.Duration(stalledDiskTicks)*tickInterval
 }
 
 func (w *worker) handleTokenReply(from NodeID, m *tokenReply) {
