@@ -20,6 +20,8 @@ type Report struct {
 	// LinkDelay is the prober's latest delay of the link between the two nodes. A node that leads nothing sends
 	// no probes, and one whose messages are lost gets no replies, so both learn it this way.
 	LinkDelay time.Duration
+	// HasStall means that LinkDelay includes a wait of large messages; see ObserveStall.
+	HasStall bool
 }
 
 // peer is a node with which this one exchanges reports.
@@ -31,8 +33,12 @@ type peer struct {
 	baseline     wait.Baseline
 	// linkDelay is the longest in this period, and unreportedDelay the longest since the last probe.
 	linkDelay, unreportedDelay time.Duration
-	// stalledAt is the time of the last ObserveStall, or 0.
-	stalledAt time.Duration
+	// stalledAt is the time of the last ObserveStall, and largeMessageAt that of the last ObserveLargeMessage, or 0.
+	stalledAt, largeMessageAt time.Duration
+	hasUnreportedStall        bool
+	// isProber is true if the peer has sent a probe in this period. stallDelay is the longest LinkDelay of those with HasStall.
+	isProber   bool
+	stallDelay time.Duration
 }
 
 // CreateProbe returns the Report for node, unless it got one less than minInterval ago.
@@ -51,14 +57,23 @@ func (m *Monitor) CreateProbe(node uint32, wallTime time.Time, minInterval time.
 		p.unansweredAt = now
 	}
 	p.recordLinkDelay(now - p.unansweredAt - p.baseline.GetMinimum())
-	report := Report{Summary: m.summary, SentAt: now, LinkDelay: p.unreportedDelay}
-	p.probedAt, p.unreportedDelay = now, 0
+	report := Report{Summary: m.summary, SentAt: now, LinkDelay: p.unreportedDelay, HasStall: p.hasUnreportedStall}
+	p.probedAt, p.unreportedDelay, p.hasUnreportedStall = now, 0, false
 	return report, true
 }
 
-// ObserveStall records that large messages to node have waited for delay. The next probe reports that to node, unless
-// another link has stalled lately too, or no other peer is heard: the fault may then be this node's or the whole
-// network's. It is no delay of this node, because peers that send no large messages would have nothing to compare it with.
+// ObserveLargeMessage records that a large message has lately been sent to node.
+func (m *Monitor) ObserveLargeMessage(node uint32, wallTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if p := m.links[node]; p != nil {
+		p.largeMessageAt = m.convertTime(wallTime)
+	}
+}
+
+// ObserveStall records that large messages to node have waited for delay. The next probe reports that to node if another
+// peer gets large messages without a stall, or if another is heard and no other link has stalled lately. Otherwise the fault may be this
+// node's or the whole network's. It is no delay of this node, because peers that send no large messages would have nothing to compare it with.
 func (m *Monitor) ObserveStall(node uint32, wallTime time.Time, delay time.Duration) {
 	now := m.convertTime(wallTime)
 	m.mutex.Lock()
@@ -68,15 +83,17 @@ func (m *Monitor) ObserveStall(node uint32, wallTime time.Time, delay time.Durat
 		return
 	}
 	p.stalledAt = now
-	hasOtherPeer := false
+	var hasOtherStall, hasOtherPeer, hasWorkingLink bool
 	for _, other := range m.links {
-		if other != p && other.stalledAt != 0 && now-other.stalledAt < periodCount*Period {
-			return
+		if other.stalledAt != 0 && now-other.stalledAt < periodCount*Period {
+			hasOtherStall = hasOtherStall || other != p
+		} else if other.hasRecentReport(now) {
+			hasOtherPeer = true
+			hasWorkingLink = hasWorkingLink || other.largeMessageAt != 0 && now-other.largeMessageAt <= Period
 		}
-		hasOtherPeer = hasOtherPeer || other != p && other.hasRecentReport(now)
 	}
-	if hasOtherPeer {
-		p.unreportedDelay = max(p.unreportedDelay, delay)
+	if hasWorkingLink || hasOtherPeer && !hasOtherStall {
+		p.unreportedDelay, p.hasUnreportedStall = max(p.unreportedDelay, delay), true
 	}
 }
 
@@ -100,7 +117,10 @@ func (m *Monitor) HandleReport(node uint32, wallTime time.Time, report Report) (
 	}
 	p.summary, p.heardAt = report.Summary, now
 	if !report.IsReply {
-		p.linkDelay = max(p.linkDelay, report.LinkDelay, 1)
+		p.linkDelay, p.isProber = max(p.linkDelay, report.LinkDelay, 1), true
+		if report.HasStall {
+			p.stallDelay = max(p.stallDelay, report.LinkDelay)
+		}
 		return Report{Summary: m.summary, IsReply: true, SentAt: report.SentAt}, true
 	}
 	// The range excludes a reply to this node's previous process.
@@ -112,9 +132,10 @@ func (m *Monitor) HandleReport(node uint32, wallTime time.Time, report Report) (
 }
 
 // endPeerPeriods updates m.peers, and measures the network by the lower median of the links to them. A link is
-// slow if either end is, so only the end whose other links are slow too takes the blame.
+// slow if either end is, so only the end whose other links are slow too takes the blame. Only probers send large
+// messages, so stalls also have a median among those alone.
 func (m *Monitor) endPeerPeriods(now time.Duration) {
-	var delays []time.Duration
+	var delays, stallDelays []time.Duration
 	m.peers = m.peers[:0]
 	for node, p := range m.links {
 		// An older summary may predate a slowdown that has reached its node too.
@@ -123,10 +144,22 @@ func (m *Monitor) endPeerPeriods(now time.Duration) {
 		} else if now-max(p.probedAt, p.heardAt) > peerLifetime {
 			delete(m.links, node)
 		}
-		p.linkDelay = 0
+		if p.isProber {
+			stallDelays = append(stallDelays, p.stallDelay)
+		}
+		p.linkDelay, p.stallDelay, p.isProber = 0, 0, false
 	}
 	if len(delays) > 0 {
-		slices.Sort(delays)
-		m.Observe(Network, delays[(len(delays)-1)/2])
+		m.Observe(Network, findLowerMedian(delays))
 	}
+	// One prober's stall may be the fault of that link alone.
+	if len(stallDelays) > 1 {
+		m.Observe(Network, findLowerMedian(stallDelays))
+	}
+}
+
+// findLowerMedian sorts delays, which must not be empty.
+func findLowerMedian(delays []time.Duration) time.Duration {
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
 }

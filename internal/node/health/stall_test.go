@@ -26,3 +26,48 @@ func TestStallIsReportedOnlyWhileAnotherPeerIsHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoStallsAreReportedOnlyBesideALinkThatCarriesLargeMessages(t *testing.T) {
+	for _, hasLargeMessages := range []bool{false, true} {
+		now := time.Now()
+		monitor := NewMonitor(now)
+		for _, node := range []uint32{2, 3, 4} {
+			monitor.HandleReport(node, now, Report{})
+		}
+		monitor.ObserveLargeMessage(2, now)
+		monitor.ObserveLargeMessage(3, now)
+		if hasLargeMessages {
+			monitor.ObserveLargeMessage(4, now)
+		}
+		monitor.ObserveStall(2, now, time.Second)
+		monitor.ObserveStall(3, now, time.Second)
+		probe, _ := monitor.CreateProbe(3, now, 0)
+		require.Equal(t, hasLargeMessages, probe.HasStall)
+	}
+}
+
+func TestVerdictNeedsStallsFromMostProbersAndAtLeastTwo(t *testing.T) {
+	const peerCount = 8
+	for _, test := range []struct {
+		proberCount, slowCount uint32
+		hasStall, isUnhealthy  bool
+	}{{1, 1, true, false}, {2, 1, true, false}, {2, 2, true, true}, {3, 2, true, true}, {4, 2, true, false}, {2, 2, false, false}} {
+		now := time.Now()
+		monitor := NewMonitor(now)
+		for range 2 * periodCount {
+			for node := range uint32(peerCount) {
+				report := Report{IsReply: node >= test.proberCount}
+				if node < test.slowCount {
+					report.LinkDelay, report.HasStall = time.Second, test.hasStall
+				} else if report.IsReply {
+					probe, _ := monitor.CreateProbe(node, now, 0)
+					report.SentAt = probe.SentAt
+				}
+				monitor.HandleReport(node, now, report)
+			}
+			now = now.Add(Period)
+			monitor.Update(now)
+		}
+		require.Equal(t, test.isUnhealthy, monitor.GetProblem() != "", "%+v", test)
+	}
+}

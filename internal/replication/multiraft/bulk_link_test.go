@@ -9,12 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func (p *simulatedProcess) GetBulkStatus(to NodeID) transport.BulkStatus {
 	return p.simulator.bulkStatuses[[2]NodeID{p.node.id, to}]
+}
+
+// HasSentLargeBatch counts every Bulk packet as large.
+func (p *simulatedProcess) HasSentLargeBatch(to NodeID) bool {
+	return p.simulator.now-p.simulator.linkBusyUntil[[3]uint32{p.node.id, to, uint32(transport.Bulk)}] < time.Second
 }
 
 func (s *simulator) dropEntriesFrom(node NodeID) {
@@ -91,6 +97,26 @@ func TestNodeThatCannotReceiveEntriesFromHalfOfItsPeersHandsItsLeadershipsOver(t
 	s := newHealthSimulator(t, 7)
 	s.stallBulkLinksTo(1)
 	s.runFor(10 * time.Second)
+	require.Greater(t, s.findLeader(0), NodeID(1))
+	require.Equal(t, make([]string, 6), s.listProblems()[1:], "the other nodes are healthy")
+}
+
+func TestStallReportInFormatVersion2HasAReleasedKind(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	s.formatVersion = wire.FormatVersion2
+	s.dropMessage = func(m message) bool {
+		require.NotEqual(t, kindHealthWithStall, m.body.getKind())
+		return false
+	}
+	s.stallBulkLinksTo(1)
+	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+}
+
+// Node 1 follows no leader, so no node sends it entries.
+func TestOnlyLeaderThatCannotReceiveLargePacketsHandsItsLeadershipOver(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.stallBulkLinksTo(1)
+	s.runFor(10 * time.Second)
 	var violation error
 	if s.findLeader(0) == 1 {
 		violation = errors.New("node 1 still leads group 0 after 10 s")
@@ -153,7 +179,7 @@ func TestTwoNodesThatCannotReceiveEntriesHandTheirLeadershipsOver(t *testing.T) 
 		return nil
 	}
 	require.NoError(t, checkHandover(1))
-	knownbug.ExpectFailure(t, "tnode-4", checkHandover(1, 4))
+	require.NoError(t, checkHandover(1, 4))
 }
 
 // Node 3 has received more entries than node 2 when node 1 starts to lose all its entries.

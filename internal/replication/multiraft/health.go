@@ -13,10 +13,18 @@ import (
 // kindHealth needs format version 2. Its number leaves room for the kinds that concern one group.
 const kindHealth messageKind = 20
 
+// kindHealthWithStall is kindHealth with Report.HasStall. It needs format version 3.
+const kindHealthWithStall messageKind = 21
+
 // healthReport concerns two nodes. It is addressed like the heartbeat that it accompanies.
 type healthReport struct{ health.Report }
 
-func (*healthReport) getKind() messageKind { return kindHealth }
+func (m *healthReport) getKind() messageKind {
+	if m.HasStall {
+		return kindHealthWithStall
+	}
+	return kindHealth
+}
 
 func (m *healthReport) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, encodeBool(m.IsReply), encodeBool(m.IsUnhealthy), uint64(m.SentAt), uint64(m.LinkDelay), uint64(len(m.Delays)))
@@ -27,9 +35,9 @@ func (m *healthReport) appendTo(buffer []byte) []byte {
 }
 
 // readHealthReport skips the resources of a later release.
-func readHealthReport(decoder *wire.Decoder) *healthReport {
+func readHealthReport(decoder *wire.Decoder, hasStall bool) *healthReport {
 	readDuration := func() time.Duration { return time.Duration(min(decoder.ReadUvarint(), math.MaxInt64/8)) }
-	m := &healthReport{}
+	m := &healthReport{health.Report{HasStall: hasStall}}
 	m.IsReply, m.IsUnhealthy, m.SentAt, m.LinkDelay = readBool(decoder), readBool(decoder), readDuration(), readDuration()
 	for index := range readCount(decoder) {
 		if delay := readDuration(); index < len(m.Delays) {
@@ -46,7 +54,11 @@ func (r *replica) sendHealthProbe(to ReplicaID) {
 		return
 	}
 	if probe, isDue := host.config.Health.CreateProbe(to.GetNodeID(), host.convertTimestamp(r.worker.now), tickInterval); isDue {
+		probe.HasStall = probe.HasStall && r.hasFormatVersion3()
 		r.send(to, &healthReport{probe})
+		if host.config.Transport.HasSentLargeBatch(to.GetNodeID()) {
+			host.config.Health.ObserveLargeMessage(to.GetNodeID(), host.convertTimestamp(r.worker.now))
+		}
 		// The probes are small, so they cross a link that loses only large packets.
 		if stallTime := host.config.Transport.GetBulkStatus(to.GetNodeID()).StallTime; stallTime > 0 {
 			host.config.Health.ObserveStall(to.GetNodeID(), host.convertTimestamp(r.worker.now), stallTime)

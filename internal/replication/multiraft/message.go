@@ -315,8 +315,8 @@ func readMessage(d *wire.Decoder) message {
 		m.body = &createRequest{readConfiguration(d)}
 	case kindCreateReply:
 		m.body = &createReply{d.ReadUvarint()}
-	case kindHealth:
-		m.body = readHealthReport(d)
+	case kindHealth, kindHealthWithStall:
+		m.body = readHealthReport(d, kind == kindHealthWithStall)
 	case kindLogReset:
 		m.body = &logReset{readSnapshotTrailer(d)}
 	case kindTokenRequest:

@@ -9,6 +9,9 @@ import (
 // long it still counts after that. A session whose packets are all lost also looks busy, until its second retransmission.
 const deliveryTicks = 10
 
+// largeBatchBytes is Ethernet's MTU.
+const largeBatchBytes = 1500
+
 // BulkStatus tells a slow Bulk link from one whose packets are lost. It is zero where the kernel does not report that.
 type BulkStatus struct {
 	// IsDelivering is true if the network has lately been busy with the link's bytes.
@@ -17,10 +20,10 @@ type BulkStatus struct {
 	StallTime time.Duration
 }
 
-// bulkMeter is written by a link's supervisor and its connection attempts.
+// bulkMeter is written by a link's supervisor, its connection attempts and its session's writer.
 type bulkMeter struct {
-	deliveredAt atomic.Pointer[time.Time]
-	stall       atomic.Pointer[bulkStall]
+	deliveredAt, largeBatchSentAt atomic.Pointer[time.Time]
+	stall                         atomic.Pointer[bulkStall]
 	// handshakeConnection is the newest TCP connection while its handshake runs, or nil.
 	handshakeConnection atomic.Pointer[peerConnection]
 	// busyTicks and waitingTicks count the consecutive ticks with bytes under way, and without an acknowledgement.
@@ -67,4 +70,10 @@ func (t *GRPC) GetBulkStatus(to NodeID) (status BulkStatus) {
 		status.StallTime = stall.duration
 	}
 	return status
+}
+
+// HasSentLargeBatch implements Transport.
+func (t *GRPC) HasSentLargeBatch(to NodeID) bool {
+	sentAt := t.getPeer(to).links[Bulk].meter.largeBatchSentAt.Load()
+	return sentAt != nil && time.Since(*sentAt) < time.Second
 }

@@ -197,6 +197,9 @@ func (s *session) writeBatch(batchBytes int) error {
 	counters.sentBatches.Add(1)
 	counters.sentMessages.Add(uint64(len(batch.Messages)))
 	counters.sentBytes.Add(uint64(batchBytes))
+	if batchBytes > largeBatchBytes {
+		s.link.meter.largeBatchSentAt.Store(new(time.Now()))
+	}
 	// The codec copies the messages before Send returns.
 	err := s.stream.Send(batch)
 	clear(batch.Messages)

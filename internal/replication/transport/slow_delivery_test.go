@@ -129,3 +129,17 @@ func TestBulkStatusReportsOnlyRetransmittedHandshakesWhileDialling(t *testing.T)
 		})
 	}
 }
+
+func TestOnlyARecentLargeBulkBatchIsReported(t *testing.T) {
+	runWithPair(t, func(t *testing.T, _ *fakeNetwork, sender, _ *testNode) {
+		sender.Send(2, Bulk, make([]byte, 100))
+		sender.Send(2, Control, make([]byte, 2*largeBatchBytes))
+		time.Sleep(500 * time.Millisecond)
+		require.False(t, sender.HasSentLargeBatch(2))
+		sender.Send(2, Bulk, make([]byte, 2*largeBatchBytes))
+		time.Sleep(500 * time.Millisecond)
+		require.True(t, sender.HasSentLargeBatch(2))
+		time.Sleep(time.Second)
+		require.False(t, sender.HasSentLargeBatch(2))
+	})
+}

@@ -60,6 +60,8 @@ type Transport interface {
 
 	// GetBulkStatus never blocks.
 	GetBulkStatus(to NodeID) BulkStatus
+	// HasSentLargeBatch reports whether the Bulk link to a node has written more than an Ethernet packet at once in the last second.
+	HasSentLargeBatch(to NodeID) bool
 
 	// SendSnapshot streams header and the output of writeBody to the peer's
 	// HandleSnapshot on a dedicated connection, and returns once that handler has.
