@@ -6,4 +6,5 @@
 - **Fix:** Such a run has no marker of its own, so it polls every other voter. The polls now carry a number, which the voters log and pass on to learners. Votes and acknowledgements carry it too, and a peer that knows a higher one drops them and has their sender recover. No property of the filesystem is involved.
 - **Test:** `TestLeftoverMarkerDoesNotProveARestoredDisk`, `TestLeftoverMarkerDoesNotProveARestoredDiskToALaterMember`, `TestRestoredDiskAcknowledgesNothingToADeposedLeader`, `TestSimulationWithLeftoverMarkers`.
 - **Cost:** A peer syncs its log once per shard before it answers a recovery, and each acknowledgement is 5 bytes longer after one. Neither was timed.
-- **Remains:** The run without a marker precedes format version 3, as in the start that upgrades the program. Released peers record nothing, and the restored disk and marker are then those of a node that never ran, so there is no fix. `TestLeftoverMarkerDoesNotProveARestoredDiskInFormatVersion2` expects that failure. Nor is a run covered that skipped a voter's answer through `confirm-disk` or its witnesses, or a shard with one replica (K2).
+- **Second fix:** Only the polls carried a new number, so a voter that `confirm-disk` or the witnesses had skipped never learned it, and no voter did if the run preceded format version 3. A leader now logs the numbers in heartbeat replies, and sends all numbers to each voter until that has answered a later heartbeat. It costs a few small messages per term. Tests: `TestLeftoverMarkerDoesNotProveARestoredDiskToAVoterThatMissedTheRecovery`, `TestLeftoverMarkerFromFormatVersion2DoesNotProveADiskRestoredAfterTheUpgrade`.
+- **Remains, with no fix:** The disk is restored while no running voter can have recorded the run: the cluster is below format version 3, in which released peers record nothing, or the skipped voter has not rejoined. The restored disk, its marker and that voter are then exactly as after a plain restart beside a dead node. Refusing both would stop a majority after every restart of a process. `TestLeftoverMarkerDoesNotProveARestoredDiskInFormatVersion2` and `TestLeftoverMarkerOfAnUnobservedRunDoesNotKeepARevokedToken` expect that failure. A run of a released program has no number, and a shard with one replica has no other voter (K2).

@@ -37,5 +37,6 @@
 ## What remains
 
 - Before format version 3, a rebuild or a reset still drops a damaged replica's unflushed entries. The released leaders remove the replica or reset its log, and the released followers accept nothing else. `TestDamagedReplicaKeepsItsUnflushedEntriesInFormatVersion2` expects that failure.
+  Two fixes were tried in the simulator. A follower that ignores the reset still loses the entries, because its leader removes it. If the leader keeps it too, the test passes, but damaged replicas are no longer rebuilt, and the simulations and scenarios of format version 2 fail to converge. What is missing is the rebuild in place, which is format version 3.
 - A removed replica keeps no entries that it cannot flush: if it is damaged, on a low disk, or between two publishes.
 - A diverged store is never a source, since its roots cannot be told from the right ones.

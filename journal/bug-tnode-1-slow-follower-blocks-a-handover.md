@@ -5,4 +5,4 @@
 - **Cause:** Under load, the slow node always had a write older than 250 ms, and so always withdrew its vote.
 - **Fix:** That fix was undone: it kept reads beside two faulty disks, and lost writes beside a working majority.
 - **Test:** `TestLeaderWithAHungDiskHandsOverBesideASlowFollower`.
-- **Cost:** tcli-6 is open again.
+- **Cost:** That reopened [tcli-6](bug-tcli-6-handover-counts-a-stalled-peer.md).

@@ -246,3 +246,15 @@ func TestLeaderThatLosesEntriesYieldsAlthoughItsHeartbeatsAreIntermittent(t *tes
 	}
 	require.Less(t, s.write(0, 1), 6*time.Second)
 }
+
+func TestYieldRepeatsALostRequest(t *testing.T) {
+	s, requestCount := newThreeReplicaSimulator(t, 3), 0
+	s.dropMessage = func(m message) bool {
+		if isRaftMessage(m, pb.MsgTimeoutNow) {
+			requestCount++
+			return requestCount <= 3
+		}
+		return isRaftMessage(m, pb.MsgApp) && m.from.GetNodeID() == 1
+	}
+	require.Less(t, s.write(0, 1), 4*time.Second)
+}
