@@ -43,6 +43,9 @@ type electionState struct {
 	goneUntilTick int64
 	// hasCampaigned is true from a campaign until the next leader is known.
 	hasCampaigned bool
+	// mayBeOnlyElectable is true until the next leader is known, once a peer has shown that it may lack this
+	// replica's last entry. It reduces extraCampaignDelayTicks to the delay of the last rank.
+	mayBeOnlyElectable bool
 	// hasConceded means that the current pre-vote is left to another candidate.
 	hasConceded bool
 	// earliestCampaignTick leaves the election after yieldIfCommitsStall to the followers. This replica has the longest
@@ -97,6 +100,7 @@ func (r *replica) restartElectionTimer(previousTerm uint64, previousLeader Repli
 	switch {
 	case r.leader != 0:
 		r.lastLeader, r.leaderlessTerms, r.silentTicks, r.hasCampaigned = r.leader, 0, 0, false
+		r.mayBeOnlyElectable = false
 		r.setElectionTimer(electionTimeoutTicks)
 	case previousLeader == r.id && (r.term == previousTerm || r.vote == 0):
 		// Deposed with no successor in sight, for example by a recovering replica's term.
@@ -110,12 +114,12 @@ func (r *replica) restartElectionTimer(previousTerm uint64, previousLeader Repli
 
 // adoptTermOfRejection steps a rejected pre-vote that has a higher term. That term need not have a
 // candidate, since a recovering replica takes one for itself, so the vote timeout does not apply.
-// The rank has already delayed the pre-vote, and is not counted again.
+// The rank and any extra delay have already preceded the pre-vote, and are not counted again.
 func (r *replica) adoptTermOfRejection(m *pb.Message) {
 	r.step(m)
 	r.handleReady()
 	if r.node != nil && r.leader == 0 {
-		r.electionTicks, r.campaignTicks = 0, 1
+		r.electionTicks, r.campaignTicks = extraCampaignDelayTicks, 1
 	}
 }
 
@@ -130,12 +134,16 @@ func (r *replica) tickElection() {
 		return
 	}
 	r.electionTicks++
-	timeout := r.campaignTicks
+	timeout, lastRankTicks := r.campaignTicks, int64(len(r.configuration.voters)-1)*rankDelayTicks
 	if r.electionTicks >= timeout && (!r.hasOpenMachine() && r.machineState != machineRestarting || w.isWithdrawing()) {
-		timeout += extraCampaignDelayTicks
+		if r.mayBeOnlyElectable {
+			timeout += min(lastRankTicks, extraCampaignDelayTicks)
+		} else {
+			timeout += extraCampaignDelayTicks
+		}
 	} else if w.isDiskSlow() && !r.hasCampaigned && r.leaderlessTerms == 0 {
 		// All replicas may share the slow storage, so it only ranks this one last in the first round.
-		timeout += int64(len(r.configuration.voters)-1) * rankDelayTicks
+		timeout += lastRankTicks
 	}
 	if r.electionTicks >= timeout && w.tickCount >= r.earliestCampaignTick && !r.isLeaderAlive() && !w.isDiskStalled() {
 		r.campaign()
@@ -195,6 +203,9 @@ func (r *replica) prepareVote(from ReplicaID, m *pb.Message) bool {
 	lastEntry := entryID{m.GetLogTerm(), m.GetIndex()}
 	if m.GetType() == pb.MsgPreVote && m.GetTerm() > r.term && lastEntry == r.lastEntry && r.isPreferredToSelf(from) {
 		r.hasConceded = true
+	}
+	if m.GetType() == pb.MsgPreVote && r.leader == 0 && lastEntry.isBehind(r.lastEntry) {
+		r.mayBeOnlyElectable = true
 	}
 	return r.node != nil && r.canVoteFor(lastEntry)
 }

@@ -158,6 +158,9 @@ func (r *replica) handlePoll(from ReplicaID, m *poll) {
 	if p := r.findPeer(from); p != nil && m.nonce != 0 {
 		p.recoveryPollTick = r.worker.tickCount
 	}
+	if m.nonce != 0 {
+		r.mayBeOnlyElectable = true
+	}
 	reply := &pollReply{
 		nonce: m.nonce, isAddressee: true, term: r.term, lastEntry: r.lastEntry,
 		configuration: r.configuration, pendingConfigurations: slices.Clone(r.pendingConfigurations),

@@ -69,9 +69,12 @@ func (r *replica) canTakeOver(p *peer) bool {
 		r.configuration.isVoter(p.id) && p.reply.configurationIndex >= r.configuration.entry.index && r.canElectSuccessor()
 }
 
-// mustOverrideAvoidance reports whether p can write its log and this leader cannot. Then p is the better leader even
-// if it is draining or unhealthy. Before format version 3, a peer does not report a full disk.
+// mustOverrideAvoidance reports whether p can write its log and this leader cannot, or serves nothing because it is damaged.
+// Then p is the better leader even if it is draining or unhealthy. Before format version 3, a peer does not report a full disk.
 func (r *replica) mustOverrideAvoidance(p *peer) bool {
+	if r.machineState == machineDamaged {
+		return p.reply.flags&flagCannotAppend == 0
+	}
 	return r.worker.isDiskStalled() && p.reply.flags&(flagCannotAppend|flagHasStalled) == 0 && r.hasFormatVersion3()
 }
 
@@ -114,8 +117,10 @@ func (r *replica) yieldLeadership() bool {
 	if r.leadership.transferTarget != 0 {
 		return true
 	}
-	return r.transferToFirst(func(p *peer) bool { return p.hasCompleteHistory() && !p.hasYielded() }) ||
-		r.transferToFirst((*peer).hasCompleteHistory) || r.transferToFirst(func(*peer) bool { return true })
+	isUnimpaired := func(p *peer) bool {
+		return p.hasCompleteHistory() && p.reply.flags&(flagHasYielded|flagAvoidsLeadership) == 0
+	}
+	return r.transferToFirst(isUnimpaired) || r.transferToFirst((*peer).hasCompleteHistory) || r.transferToFirst(func(*peer) bool { return true })
 }
 
 // transferToFirst starts a transfer to the most preferred voter that can take over and is eligible.
