@@ -167,6 +167,7 @@ func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, requ
 		}
 		return g.client.Diff(ctx, options, func(page client.Page) error {
 			if err := grow(getDiffBytes(&page)); err != nil {
+				rpc.RecycleBuffer(page.Encoded)
 				return err
 			}
 			if !page.Done || priority == admission.Bulk {

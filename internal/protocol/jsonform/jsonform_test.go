@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -81,6 +82,10 @@ func BenchmarkAppendChange(b *testing.B) {
 
 func TestValueOfControlCharactersIsQuotedInOneAllocation(t *testing.T) {
 	text := string(make([]byte, 1<<20))
-	// The opening quote is the other one. The race detector allocates twice for each growth.
-	require.LessOrEqual(t, testing.AllocsPerRun(3, func() { AppendString(nil, text) }), 3.0)
+	// A count of allocations would include those with which a sync.Pool recovers from each collection.
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	quoted := AppendString(nil, text)
+	runtime.ReadMemStats(&after)
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), len(quoted)*5/4)
 }
