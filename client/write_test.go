@@ -335,6 +335,14 @@ func (c waitObservingContext) Done() <-chan struct{} {
 	return c.Context.Done()
 }
 
+// deadlineOnlyContext does not end at its deadline, so a write reaches the buffer however late it starts.
+type deadlineOnlyContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c deadlineOnlyContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
 func TestFullBufferBlocksAndLargeWritesAreSplit(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
@@ -351,6 +359,9 @@ func TestFullBufferBlocksAndLargeWritesAreSplit(t *testing.T) {
 	err := client.PutAsync(waitObservingContext{ctx, startTimeout}, testKey, value, nil)
 	require.ErrorIs(t, err, ErrOverloaded)
 	require.ErrorIs(t, err, context.Canceled)
+	err = client.PutAsync(deadlineOnlyContext{t.Context(), time.Now().Add(50 * time.Millisecond)}, testKey, value, nil)
+	require.ErrorIs(t, err, ErrOverloaded)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
 		return &writeAnswer{Outcomes: []byte{wire.OutcomeChanged}}
 	})

@@ -55,6 +55,15 @@ func readOwnLiveHeapBytes() int {
 	return int(stats.HeapAlloc)
 }
 
+// readOwnEarlierLiveHeapBytes is readOwnLiveHeapBytes without what is allocated during the call.
+func readOwnEarlierLiveHeapBytes() int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	liveBytes := readOwnLiveHeapBytes()
+	runtime.ReadMemStats(&after)
+	return liveBytes - int(after.TotalAlloc-before.TotalAlloc)
+}
+
 func TestScanHoldsFewLargeValuesAndReturnsThoseOfItsRoots(t *testing.T) {
 	const shardCount = 128
 	f := newFixture(t, shardCount)
@@ -77,6 +86,8 @@ func TestScanHoldsFewLargeValuesAndReturnsThoseOfItsRoots(t *testing.T) {
 			}
 			require.True(t, bytes.Equal(expected, record.Value), "the value of %s has %d bytes", key, len(record.Value))
 			if len(actualKeys) == 0 || len(actualKeys) == len(expectedKeys)-1 {
+				// While pages arrive, each thread may also be decompressing one.
+				require.Less(t, readOwnEarlierLiveHeapBytes()-initialBytes, 40<<20+runtime.GOMAXPROCS(0)*2*wire.MaxValueBytes)
 				// A collection counts the pages that arrive while it runs, even those that the scan discards at once.
 				require.EventuallyWithT(t, func(collect *assert.CollectT) {
 					assert.Less(collect, readOwnLiveHeapBytes()-initialBytes, 24<<20)

@@ -139,5 +139,6 @@ func TestUnfinishedUnaryRequestIsChargedAtItsSize(t *testing.T) {
 		require.NoError(t, stream.SendMsg(&rootdiffv1.PutRequest{Value: make([]byte, valueBytes)}))
 		stalledBytes := f.waitForMetric(stalledMetric, func(stalledBytes int) bool { return stalledBytes >= valueBytes })
 		require.Less(t, stalledBytes, valueBytes+3<<19)
+		require.Less(t, f.readNumber("/metrics", budgetMetric), valueBytes+3<<19)
 	}
 }

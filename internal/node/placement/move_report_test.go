@@ -68,14 +68,17 @@ func TestNewLeaderLearnsThePeakRateFromTheReplicas(t *testing.T) {
 			return successor != nil
 		})
 		time.Sleep(5 * time.Second)
-		var peakRate float64
+		var runningPeakRate, peakRate float64
 		require.NoError(t, successor.submitMutation(c.newContext(testTimeout), mutation{edit: func(d *draft) error {
+			runningPeakRate = successor.peakMeanWriteRate
 			// The first round of a term can already move replicas.
 			successor.peakMeanWriteRate, successor.plannedAt = 0, time.Time{}
 			successor.planRound(d, &moveMonitor{}, time.Now())
 			peakRate = successor.peakMeanWriteRate
 			return nil
 		}}))
-		require.InEpsilon(t, planner.DecayPeakRate(loadRate, time.Since(startedAt)-loadDuration), peakRate, 0.05)
+		expectedRate := planner.DecayPeakRate(loadRate, time.Since(startedAt)-loadDuration)
+		require.InEpsilon(t, expectedRate, runningPeakRate, 0.05)
+		require.InEpsilon(t, expectedRate, peakRate, 0.05)
 	})
 }
