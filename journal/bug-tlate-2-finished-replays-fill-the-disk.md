@@ -6,4 +6,4 @@
 - **Fix:** Below the disk reserve, a replay or a copy ends once it has fetched more than the size of the replica's own state. The replica then fetches the state alone. A short outage still costs a nearly full node no history. [tgrp-1](bug-tgrp-1-replay-abandoned-for-a-larger-state.md) changed the comparison, which reopened this bug for inserts: [tnode-3](bug-tnode-3-replays-of-inserts-fill-the-disk.md).
 - **Test:** `TestScenarioReturningReplicaWithoutSpaceForItsMissedChangesFetchesTheState`. Before the fix, 1 of 3 runs failed with 16 shards, and 2 of 2 with 32.
 - **Cost:** A replica whose missed changes would have fitted in the reserve now has partial history, until twice the reserve is free and its repair has ended.
-- **Limit:** The states in transit, at most 16, must still fit beside the replicas' old files.
+- **Limit:** One state must still fit beside the replicas' old files. Replays keep their history until the reserve is reached, so a node ends below it if the remaining states exceed the files that they replace.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/test/planted"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
@@ -188,24 +187,6 @@ func waitForLogTruncation(t *testing.T, c *scenarios.Cluster, leader, maxLogByte
 // The missed inserts exceed the old state, and their replay ends below the reserve. The new state exceeds the free space.
 func TestScenarioReturningReplicaFinishesAReplayThatIsSmallerThanTheState(t *testing.T) {
 	t.Parallel()
-	c, returning := startReturnAfterInserts(t, true)
-	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
-	c.VerifyReplicas()
-	c.WaitUntilHealthy()
-}
-
-func TestScenarioReturningReplicaFinishesAReplayOverUnmergedSegments(t *testing.T) {
-	t.Parallel()
-	c, returning := startReturnAfterInserts(t, false)
-	time.Sleep(15 * time.Second)
-	var violation error
-	if c.ReadMetric(returning, "rootdiff_snapshots_received_total") == 0 {
-		violation = errors.New("the replica has not caught up, although its missed inserts fit")
-	}
-	knownbug.ExpectRace(t, "tnode-6", violation)
-}
-
-func startReturnAfterInserts(t *testing.T, waitsForMerges bool) (_ *scenarios.Cluster, returningIndex int) {
 	const oldBytes, missedBytes, freeBytes, roundBytes, keyCount = 32 << 20, 48 << 20, 72 << 20, 2 << 20, 128
 	binary := filepath.Join(t.TempDir(), "rootdiff")
 	require.NoError(t, planted.Build(binary, []string{failpoint.SmallLimits}))
@@ -219,28 +200,15 @@ func startReturnAfterInserts(t *testing.T, waitsForMerges bool) (_ *scenarios.Cl
 	c.VerifyReplicas()
 	leader, followers := c.FindRoles(0)
 	returning := followers[0]
-	// A replay also needs space for a copy of the old segments that it merges, since the replica's directory still links them.
-	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
-		c.PutKeys("clock/", 1, 64<<10)
-		paths, err := filepath.Glob(filepath.Join(disks[returning].mountPath, "shards", "0000", "*.segment"))
-		var segmentBytes int64
-		for _, path := range paths {
-			if info, err := os.Stat(path); err == nil {
-				segmentBytes += info.Size()
-			}
-		}
-		if waitsForMerges && segmentBytes > 2*roundBytes {
-			return fmt.Errorf("the unmerged segments still have %d bytes", segmentBytes)
-		}
-		return err
-	})
 	require.NoError(t, c.Terminate(returning))
 	insertBytes("new/", missedBytes)
 	waitForLogTruncation(t, c, leader, 3*roundBytes)
 	disks[returning].fill(t, freeBytes)
 	c.StartNodes(returning)
 	t.Cleanup(func() { disks[returning].free(t) })
-	return c, returning
+	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
+	c.VerifyReplicas()
+	c.WaitUntilHealthy()
 }
 
 // The repair can copy more than the free space between two periodic measurements of the disk.
@@ -270,4 +238,31 @@ func TestScenarioRepairWithoutSpaceForTheHistoryLeavesTheReserveFree(t *testing.
 	}
 	disks[returning].free(t)
 	c.WaitUntilHealthy()
+}
+
+// The missed inserts exceed the free space. Each shard's new state is smaller than its old files, which are mostly history.
+func TestScenarioReturningNodeReplacesItsHistoryWithMissedInserts(t *testing.T) {
+	t.Parallel()
+	const historyBytes, missedBytes, freeBytes, roundBytes, keyCount = 72 << 20, 56 << 20, 48 << 20, 2 << 20, 500
+	binary := filepath.Join(t.TempDir(), "rootdiff")
+	require.NoError(t, planted.Build(binary, []string{failpoint.SmallLimits}))
+	c, disks := startOnSizedDisks(t, localcluster.Config{ShardCount: 64, Binary: binary}, 640<<20)
+	for range historyBytes / roundBytes {
+		c.PutKeys("old/", keyCount, roundBytes/keyCount)
+	}
+	c.VerifyReplicas()
+	leader, followers := c.FindRoles(0)
+	returning := followers[0]
+	// A log that is released after the return would add to freeBytes.
+	waitForLogTruncation(t, c, returning, 3*roundBytes)
+	require.NoError(t, c.Terminate(returning))
+	for round := range missedBytes / roundBytes {
+		c.PutKeys(fmt.Sprint("new/", round, "/"), keyCount, roundBytes/keyCount)
+	}
+	waitForLogTruncation(t, c, leader, 3*roundBytes)
+	disks[returning].fill(t, freeBytes)
+	c.StartNodes(returning)
+	t.Cleanup(func() { disks[returning].free(t) })
+	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)
+	c.VerifyReplicas()
 }

@@ -48,11 +48,22 @@ func encodeProgress(stepOrigin *wire.Root) []byte {
 }
 
 // OpenBuilder opens or creates the store in directory, which may also be a copy of a replica's.
-func OpenBuilder(environment *history.Environment, directory string) (_ *Builder, err error) {
+func OpenBuilder(environment *history.Environment, directory string) (*Builder, error) {
+	return openBuilder(environment, directory, environment.Open)
+}
+
+// OpenLinkedBuilder is OpenBuilder for a directory that may consist of links to a replica's files.
+func OpenLinkedBuilder(environment *history.Environment, directory string) (*Builder, error) {
+	return openBuilder(environment, directory, environment.OpenLinked)
+}
+
+type storeOpener func(directory string) (store *history.Store, state []byte, err error)
+
+func openBuilder(environment *history.Environment, directory string, open storeOpener) (_ *Builder, err error) {
 	b := &Builder{environment: environment, directory: directory}
 	b.seedRoot, b.isResumable, err = environment.FindSeed(directory)
 	if err == nil && !b.isResumable {
-		err = b.openStore()
+		err = b.openStore(open)
 	}
 	if err != nil {
 		return nil, err
@@ -60,8 +71,8 @@ func OpenBuilder(environment *history.Environment, directory string) (_ *Builder
 	return b, nil
 }
 
-func (b *Builder) openStore() error {
-	store, state, err := b.environment.Open(b.directory)
+func (b *Builder) openStore(open storeOpener) error {
+	store, state, err := open(b.directory)
 	if err != nil {
 		return err
 	}
@@ -137,7 +148,7 @@ func (b *Builder) finishSeed(ctx context.Context, fetcher *Fetcher) error {
 	if err := errors.Join(err, seed.Close()); err != nil {
 		return err
 	}
-	return b.openStore()
+	return b.openStore(b.environment.Open)
 }
 
 // Advance replays the change sets from the store's root to target.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -51,11 +52,14 @@ type Manager struct {
 	// preloads maps a shard to its unclaimed *preload.
 	preloads sync.Map
 	repairs  repairs
+	// fetchPermits is held during each attempt of a returning replica's snapshot.
+	fetchPermits *semaphore.Weighted
 }
 
 // NewManager prepares config.Directory.
 func NewManager(config Config) (*Manager, error) {
 	manager := &Manager{config: config, idempotency: idempotency.Environment{FS: config.FS, MaxIndexBytes: config.IdempotencyIndexBytes}}
+	manager.fetchPermits = semaphore.NewWeighted(allFetchPermits)
 	return manager, manager.prepareDirectory()
 }
 

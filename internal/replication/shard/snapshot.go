@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"strings"
 
@@ -205,11 +206,34 @@ type fetchStart struct {
 	prepare func(context.Context) (*historysync.Builder, error)
 	// mayAddHistory makes a lack of space end the attempt. Nothing expires during a fetch, so waiting would free none.
 	mayAddHistory bool
+	// runsAlone excludes the attempts of the node's other returning replicas. Such an attempt follows only a lack of space.
+	runsAlone bool
 }
 
-// run tries the starting points in order of cost: an interrupted transfer, the replica's own files, a peer's files, and nothing.
+// allFetchPermits is the size of Manager.fetchPermits. An attempt takes one, or all if it runs alone.
+const allFetchPermits = math.MaxInt32
+
+// listStarts returns the starting points in order of cost: an interrupted transfer, the replica's own files, a peer's files, and nothing.
+func (t *fetchTask) listStarts() []fetchStart {
+	starts := []fetchStart{
+		{prepare: t.resumeTransfer, mayAddHistory: !t.isRebuild},
+		{prepare: t.linkOwnFiles, mayAddHistory: true},
+		{prepare: t.copyPeerFiles, mayAddHistory: !t.isRebuild},
+		{prepare: t.startEmpty},
+	}
+	if t.isReturning {
+		// States that fill the disk together would wait for each other, and only a finished one frees the replica's old files.
+		starts = append(starts, fetchStart{prepare: t.startEmpty, runsAlone: true})
+	}
+	return starts
+}
+
+// run tries the starting points in order.
 func (t *fetchTask) run(ctx context.Context) (err error) {
-	for _, start := range []fetchStart{{t.resumeTransfer, !t.isRebuild}, {t.linkOwnFiles, true}, {t.copyPeerFiles, !t.isRebuild}, {t.startEmpty, false}} {
+	for _, start := range t.listStarts() {
+		if start.runsAlone && !errors.Is(err, errReplayAbandoned) {
+			break
+		}
 		err = t.fetchFrom(ctx, start)
 		// An unreachable replica may have the missing part, but the one that answered proves that there is another way.
 		isDeadEnd := errors.Is(err, errNoStart) || errors.Is(err, errReplayAbandoned) || errors.Is(err, history.ErrCorrupt) || errors.Is(err, historysync.ErrRootMismatch) ||
@@ -228,9 +252,20 @@ func (t *fetchTask) run(ctx context.Context) (err error) {
 }
 
 func (t *fetchTask) fetchFrom(ctx context.Context, start fetchStart) error {
+	if t.isReturning {
+		permitCount := int64(1)
+		if start.runsAlone {
+			permitCount = allFetchPermits
+		}
+		if err := t.manager.fetchPermits.Acquire(ctx, permitCount); err != nil {
+			return err
+		}
+		defer t.manager.fetchPermits.Release(permitCount)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if start.mayAddHistory {
+	// A returning replica waits for space only while it runs alone.
+	if start.mayAddHistory || t.isReturning && !start.runsAlone {
 		slot := t.manager.getSlot(t.shard)
 		slot.cancelReplay.Store(&cancel)
 		defer slot.cancelReplay.Store(nil)
@@ -259,6 +294,26 @@ func (t *fetchTask) abandonReplayIfBelowReserve(attemptBytes, stateBytes uint64)
 	}
 }
 
+// abandonReplayIfStateFreesSpace ends an attempt that has reached the target with attemptBytes, if its disk is below the
+// reserve and fetching the state lets the node delete the replica's old history. The state needs at most the old records
+// in addition to the space of the attempt, so only at the target is it known to fit. The running snapshots share the
+// free space. After a short outage, with attemptBytes up to ownStateBytes, the replica keeps its history.
+func (t *fetchTask) abandonReplayIfStateFreesSpace(attemptBytes uint64) {
+	m := t.manager
+	if !t.isReturning || attemptBytes <= t.ownStateBytes || !m.config.History.IsBelowDiskReserve(m.config.Directory) {
+		return
+	}
+	source, err := m.openClosedSource(m.getPath(t.shard, ""))
+	if err != nil {
+		return
+	}
+	defer source.Close()
+	shareBytes := m.config.History.MeasureAvailableBytes(m.config.Directory) / uint64(max(m.repairs.restoreCount.Load(), 1))
+	if source.IsMostlyHistory() && source.EstimateSeedBytes() <= shareBytes {
+		m.AbandonReplay(t.shard, t.getPath())
+	}
+}
+
 // AbandonReplay is called when the file at path, which belongs to shard, lacks space. It reports whether that has ended
 // the snapshot's attempt that writes the file, in favour of one that needs less.
 func (m *Manager) AbandonReplay(shard uint32, path string) bool {
@@ -276,18 +331,27 @@ func (t *fetchTask) finishBuilder(ctx context.Context, builder *historysync.Buil
 		return errNoStart
 	}
 	builder.OmitsHistory = true
+	var attemptBytes uint64
 	builder.OnReplay = func(replayedBytes, stateBytes uint64) {
-		t.abandonReplayIfBelowReserve(t.copiedBytes+replayedBytes, stateBytes)
+		attemptBytes = t.copiedBytes + replayedBytes
+		t.abandonReplayIfBelowReserve(attemptBytes, stateBytes)
 	}
 	if err := builder.Advance(ctx, t.fetcher, t.reference.Root); err != nil {
 		return err
 	}
-	return builder.Finish(t.state)
+	if err := builder.Finish(t.state); err != nil {
+		return err
+	}
+	t.abandonReplayIfStateFreesSpace(attemptBytes)
+	return nil
 }
 
 func (t *fetchTask) resumeTransfer(context.Context) (*historysync.Builder, error) {
 	if !t.manager.hasDirectory(t.shard, fetchSuffix) {
 		return nil, errNoStart
+	}
+	if t.isReturning {
+		return historysync.OpenLinkedBuilder(t.manager.config.History, t.getPath())
 	}
 	return historysync.OpenBuilder(t.manager.config.History, t.getPath())
 }

@@ -123,7 +123,7 @@ func (s *Store) listDueWork(current *view) (base *segmentFile, merges []merge) {
 	if !isPostponed(merge{}) {
 		base = s.findDueBase(current)
 	}
-	return base, slices.DeleteFunc(s.listDueMerges(current), isPostponed)
+	return s.selectSpaceSavingWork(current, base, slices.DeleteFunc(s.listDueMerges(current), isPostponed))
 }
 
 func (s *Store) postponeIfDamaged(kind mergeKind, err error) error {
@@ -157,6 +157,12 @@ func (e *Environment) EstimateExpiryBytes() uint64 {
 func (e *Environment) IsBelowDiskReserve(directory string) bool {
 	usage, err := e.config.FS.GetDiskUsage(directory)
 	return err == nil && e.config.GetWritableBytes(usage) == 0
+}
+
+// MeasureAvailableBytes returns the free space on the disk of directory, including the reserve, or 0 if it is unknown.
+func (e *Environment) MeasureAvailableBytes(directory string) uint64 {
+	usage, _ := e.config.FS.GetDiskUsage(directory)
+	return usage.AvailBytes
 }
 
 // reserveDiskSpace reports whether the disk can hold the output of task. A merge that ran out of space would

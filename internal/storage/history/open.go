@@ -10,6 +10,10 @@ import (
 // Open opens the store in directory, and creates it if it is absent. The store is exactly at its
 // last durable Flush, whose state Open returns (nil if there was none).
 func (e *Environment) Open(directory string) (store *Store, state []byte, err error) {
+	return e.openStore(directory, false)
+}
+
+func (e *Environment) openStore(directory string, isLinked bool) (store *Store, state []byte, err error) {
 	defer func() {
 		if err != nil {
 			store, state, err = nil, nil, fmt.Errorf("open store %s: %w", directory, err)
@@ -25,6 +29,9 @@ func (e *Environment) Open(directory string) (store *Store, state []byte, err er
 	}
 	store = &Store{environment: e, id: e.allocateStoreID(), directory: directory, catalogEnd: end}
 	store.loader.store, store.closed = store, make(chan struct{})
+	if isLinked {
+		store.lastLinkedNumber = loaded.getDurableNumber()
+	}
 	if count := len(loaded.files); count > 0 {
 		store.startMemtable(loaded.files[count-1].End)
 	} else {

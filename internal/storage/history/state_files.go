@@ -30,13 +30,30 @@ func (f *Frozen) ListStateFiles() (files []FileInfo, partialSince uint64) {
 	return files[undoCount:], current.runs[undoCount].End.Root.Generation
 }
 
-// EstimateStateBytes returns the uncompressed size of the records at the last flush.
-func (f *Frozen) EstimateStateBytes() uint64 {
+func (f *Frozen) getDurableBoundary() *boundary {
 	files := f.store.view.Load().files
 	if len(files) == 0 {
-		return 0
+		return &boundary{}
 	}
-	return files[len(files)-1].End.estimateBaseBytes()
+	return &files[len(files)-1].End
+}
+
+// EstimateStateBytes returns the uncompressed size of the records at the last flush.
+func (f *Frozen) EstimateStateBytes() uint64 { return f.getDurableBoundary().estimateBaseBytes() }
+
+// EstimateSeedBytes is EstimateStateBytes with the tree of those records.
+func (f *Frozen) EstimateSeedBytes() uint64 {
+	return f.EstimateStateBytes() + nodeBytesPerKey*f.getDurableBoundary().KeyCount
+}
+
+// IsMostlyHistory reports whether the stored versions have more than twice the size of the records at the last flush.
+func (f *Frozen) IsMostlyHistory() bool {
+	current := f.store.view.Load()
+	versionBytes := sumHistoryBytes(current.getRetainedFiles())
+	for _, run := range current.runs {
+		versionBytes += run.PayloadBytes
+	}
+	return versionBytes > 2*f.EstimateStateBytes()
 }
 
 // EstimateStateBytes returns the uncompressed size of the records at the current root.

@@ -15,6 +15,8 @@ type Store struct {
 	environment *Environment
 	id          uint64
 	directory   string
+	// lastLinkedNumber is the last segment that OpenLinked found, and 0 after Open.
+	lastLinkedNumber uint32
 
 	view                      atomic.Pointer[view] // replaced under viewMutex
 	writeBackDeleteGeneration atomic.Uint64
