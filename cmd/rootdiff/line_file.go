@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,7 +22,17 @@ var (
 	streamLinePrefixes = []string{`{"shard":`, `{"kind":`, `{"cursor":`, `{"done":`}
 	// changeLinePrefix matches what the change lines of one batch have in common.
 	changeLinePrefix = regexp.MustCompile(`^\{("shard":\d+,)?"kind":`)
+	// diagnosticPrefix matches the start of a line of standard error, which may share the file.
+	diagnosticPrefix = compileDiagnosticPrefix()
 )
+
+func compileDiagnosticPrefix() *regexp.Regexp {
+	prefixes := []string{`rootdiff: `, `\{"code":"\w+","message":`, `\d{4}/\d\d/\d\d \d\d:\d\d:\d\d [A-Z]+ rootdiff`}
+	for _, candidate := range connectionHints {
+		prefixes = append(prefixes, regexp.QuoteMeta(candidate.hint))
+	}
+	return regexp.MustCompile(strings.Join(prefixes, "|"))
+}
 
 // lineFile is a regular file to which several runs of a command append lines, possibly at the same time.
 type lineFile struct {
@@ -73,30 +84,72 @@ func (f *lineFile) truncateFile(byteCount int64) (err error) {
 // covers, and terminates any other text.
 func (f *lineFile) repairEnd(isLocked bool) error {
 	info, err := f.file.Stat()
-	if err != nil || info.Size() == f.checkedBytes {
-		return err
+	for err == nil && info.Size() != f.checkedBytes {
+		fileBytes := info.Size()
+		f.checkedBytes = fileBytes
+		completeBytes, isTerminated, readErr := findCompleteEnd(f.reader, findPartialLineEnd(f.reader, fileBytes))
+		if isTerminated {
+			return nil
+		}
+		// The end may be that of a write in progress, since earlier releases and other programs take no lock.
+		f.waitForWrites()
+		info, err = f.file.Stat()
+		if err != nil || info.Size() != fileBytes {
+			continue
+		}
+		if readErr != nil || !isLocked || completeBytes == fileBytes {
+			f.checkedBytes++
+			_, err = f.file.WriteString("\n")
+			return err
+		}
+		if err := f.truncateFile(completeBytes); err != nil {
+			return err
+		}
+		f.checkedBytes = 0 // A complete line that diagnostics followed still lacks its line break.
+		info, err = f.file.Stat()
 	}
-	f.checkedBytes = info.Size()
-	completeBytes, isTerminated, err := findCompleteEnd(f.reader, info.Size())
-	switch {
-	case err == nil && isLocked && completeBytes < info.Size():
-		return f.truncateFile(completeBytes)
-	case isTerminated:
-		return nil
-	}
-	f.checkedBytes++
-	_, err = f.file.WriteString("\n")
 	return err
+}
+
+// waitForWrites returns after any write call that another process has started. Linux holds the inode's lock during
+// such a call, and takes it for a chown even if that changes nothing or is refused.
+func (f *lineFile) waitForWrites() { _ = f.file.Chown(-1, -1) }
+
+func isDiagnostic(line []byte) bool {
+	match := diagnosticPrefix.FindIndex(line)
+	return match != nil && match[0] == 0
+}
+
+func isStreamLine(partialLine []byte) bool {
+	return slices.ContainsFunc(streamLinePrefixes, func(prefix string) bool {
+		return bytes.HasPrefix(partialLine, []byte(prefix[:min(len(partialLine), len(prefix))]))
+	})
+}
+
+// findPartialLineEnd returns the end offset of a partial JSON line that only diagnostics follow, and otherwise fileBytes.
+func findPartialLineEnd(reader io.ReaderAt, fileBytes int64) int64 {
+	for endOffset := fileBytes; endOffset > 0; endOffset-- {
+		line, err := readPartialLine(reader, endOffset)
+		if err == nil && len(line) == 0 && endOffset == fileBytes {
+			continue
+		}
+		endOffset -= int64(len(line))
+		match := diagnosticPrefix.FindIndex(line)
+		if err != nil || match == nil || match[0] > 0 && (!isStreamLine(line[:match[0]]) || json.Valid(line)) {
+			break
+		}
+		if match[0] > 0 {
+			return endOffset + int64(match[0])
+		}
+	}
+	return fileBytes
 }
 
 // findCompleteEnd returns the size of a file without its unfinished write, and whether the file ends with a line break.
 func findCompleteEnd(reader io.ReaderAt, fileBytes int64) (completeBytes int64, isTerminated bool, err error) {
 	partialLine, err := readPartialLine(reader, fileBytes)
-	isStreamLine := slices.ContainsFunc(streamLinePrefixes, func(prefix string) bool {
-		return bytes.HasPrefix(partialLine, []byte(prefix[:min(len(partialLine), len(prefix))]))
-	})
 	batchPrefix := changeLinePrefix.Find(partialLine)
-	if err != nil || !isStreamLine || batchPrefix == nil && json.Valid(partialLine) {
+	if err != nil || !isStreamLine(partialLine) || batchPrefix == nil && json.Valid(partialLine) {
 		return fileBytes, false, err
 	}
 	if len(partialLine) == 0 {
@@ -110,7 +163,7 @@ func findCompleteEnd(reader io.ReaderAt, fileBytes int64) (completeBytes int64, 
 		}
 		prefix, isAdjacent := changeLinePrefix.Find(line), lineOffset == batchOffset
 		lineOffset -= int64(len(line)) + 1
-		if bytes.HasPrefix(line, []byte("rootdiff: ")) { // Standard error may share the file.
+		if prefix == nil && isDiagnostic(line) {
 			continue
 		}
 		if prefix == nil && bytes.Contains(line, []byte(`"cursor":"`)) {

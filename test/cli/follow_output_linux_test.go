@@ -54,6 +54,8 @@ func TestFollowAppendsAfterTheLastCompleteLine(t *testing.T) {
 		otherChange = `{"shard":1,"kind":"add","key":"c","value":"3"}` + "\n"
 		batch       = change + `{"shard":0,"cursor":"c"}` + "\n"
 		notice      = "rootdiff: 0 shards are stale\n"
+		hint        = "A node closed the connection at once. If it uses TLS, pass --cacert.\n"
+		warning     = "2027/01/09 12:00:00 WARN rootdiff follow is retrying\n"
 		diffChange  = `{"kind":"delete","key":"d"}` + "\n"
 		page        = diffChange + `{"cursor":"c"}` + "\n"
 	)
@@ -65,6 +67,14 @@ func TestFollowAppendsAfterTheLastCompleteLine(t *testing.T) {
 		batch[:len(batch)-1]:                           batch,
 		page + diffChange + diffChange[:12]:            page,
 		batch + notice + notice + change + change[:30]: batch + notice + notice,
+		batch + warning + change + change[:30]:         batch + warning,
+		// Standard error has continued the partial line of these.
+		batch + change + change[:30] + notice + notice:                               batch,
+		batch + change + change[:30] + `{"code":"unavailable","message":""}` + "\n":  batch,
+		batch[:len(batch)-1] + notice:                                                batch,
+		batch + strings.Replace(change, "2", "rootdiff: value", 1) + notice:          batch + strings.Replace(change, "2", "rootdiff: value", 1) + notice,
+		"foreign text " + notice:                                                     "foreign text " + notice,
+		batch + hint + notice + change + change[:30] + hint + notice + hint + notice: batch + hint + notice,
 		// The user has removed the cursor lines of these.
 		change + notice + change + change[:30]: change + notice + change,
 		page + diffChange:                      page + diffChange,
