@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -90,7 +91,10 @@ func (m *mockAdmin) ConfirmDisk(context.Context, *rootdiffv1.ConfirmDiskRequest)
 	return &rootdiffv1.ConfirmDiskResponse{}, nil
 }
 
-func (m *mockAdmin) CreateToken(context.Context, *rootdiffv1.CreateTokenRequest) (*rootdiffv1.CreateTokenResponse, error) {
+func (m *mockAdmin) CreateToken(_ context.Context, request *rootdiffv1.CreateTokenRequest) (*rootdiffv1.CreateTokenResponse, error) {
+	if request.Name == "unconfirmed" {
+		return &rootdiffv1.CreateTokenResponse{Secret: "secret", RemainingWaitMs: 300}, nil
+	}
 	return nil, apierror.New(apierror.Unavailable, "the metadata group has no reachable leader")
 }
 
@@ -111,6 +115,15 @@ func TestClusterInitRepeatsOneRequest(t *testing.T) {
 		"config": {"shard_count": 8, "replica_count": 3, "retention_ms": 86400000, "repair_grace_ms": 900000}}`, output)
 	require.NotEmpty(t, mock.initRequestIDs[0])
 	require.Equal(t, mock.initRequestIDs[0], mock.initRequestIDs[2])
+}
+
+func TestTokenCreateWaitsForUnconfirmedNodes(t *testing.T) {
+	mock := startMockAdmin(t)
+	startedAt := time.Now()
+	output, err := mock.runCommand("", "token create unconfirmed")
+	require.NoError(t, err)
+	require.Equal(t, "secret\n", output)
+	require.GreaterOrEqual(t, time.Since(startedAt), 300*time.Millisecond)
 }
 
 func TestStatusNamesStalledShard(t *testing.T) {

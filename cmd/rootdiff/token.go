@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -51,6 +52,10 @@ func newTokenCreateCommand(global *globalFlags) *cobra.Command {
 			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.CreateToken, request)
 			if err != nil {
 				return err
+			}
+			// The secret cannot be shown again, so a signal only ends the wait.
+			if wait.Sleep(command.Context(), time.Duration(response.RemainingWaitMs)*time.Millisecond) {
+				response.RemainingWaitMs = 0
 			}
 			return printResponse(command, global, response, func(output io.Writer) { fmt.Fprintln(output, response.Secret) })
 		},

@@ -1924,9 +1924,11 @@ type CreateTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The cluster stores only its hash.
-	Secret        string `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Secret string `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	// How long the caller must wait before it uses the secret. Until then, a node that has not confirmed the token may refuse it as unknown.
+	RemainingWaitMs uint32 `protobuf:"varint,3,opt,name=remaining_wait_ms,json=remainingWaitMs,proto3" json:"remaining_wait_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateTokenResponse) Reset() {
@@ -1971,6 +1973,13 @@ func (x *CreateTokenResponse) GetSecret() string {
 		return x.Secret
 	}
 	return ""
+}
+
+func (x *CreateTokenResponse) GetRemainingWaitMs() uint32 {
+	if x != nil {
+		return x.RemainingWaitMs
+	}
+	return 0
 }
 
 type ListTokensRequest struct {
@@ -2290,10 +2299,11 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06rights\x18\x02 \x03(\tR\x06rights\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12\x1c\n" +
-	"\tconsumers\x18\x04 \x03(\tR\tconsumers\"W\n" +
+	"\tconsumers\x18\x04 \x03(\tR\tconsumers\"\x83\x01\n" +
 	"\x13CreateTokenResponse\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.rootdiff.v1.TokenR\x05token\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x13\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\x12*\n" +
+	"\x11remaining_wait_ms\x18\x03 \x01(\rR\x0fremainingWaitMs\"\x13\n" +
 	"\x11ListTokensRequest\"@\n" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.rootdiff.v1.TokenR\x06tokens\"(\n" +

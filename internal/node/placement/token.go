@@ -114,8 +114,11 @@ func (l *leader) createToken(ctx context.Context, request *rootdiffv1.CreateToke
 	if err != nil {
 		return nil, err
 	}
-	l.awaitDistribution(ctx)
-	return &rootdiffv1.CreateTokenResponse{Token: record.Token, Secret: secret}, nil
+	response, usableAt := &rootdiffv1.CreateTokenResponse{Token: record.Token, Secret: secret}, time.Now().Add(distributionTimeout)
+	if len(l.awaitDistribution(ctx)) > 0 {
+		response.RemainingWaitMs = uint32((max(time.Until(usableAt), 0) + time.Millisecond - 1).Milliseconds())
+	}
+	return response, nil
 }
 
 // listTokens reads through mutate, because a deposed leader's own state may hold a revoked token.

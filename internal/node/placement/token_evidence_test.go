@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -89,13 +88,9 @@ func TestTokenCreationWithAShortDeadlineWaitsForItsNodes(t *testing.T) {
 		c.waitUntilSettled()
 		require.NoError(t, node.fs.RemoveAll("/placement")) // It then confirms no change.
 		leader, startedAt := c.getMetadataLeader(), time.Now()
-		_, err := leader.getAdmin().CreateToken(c.newContext(distributionTimeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
+		response, err := leader.getAdmin().CreateToken(c.newContext(distributionTimeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
 		require.NoError(t, err)
-		var violation error
-		if elapsed := time.Since(startedAt); elapsed < distributionTimeout {
-			violation = fmt.Errorf("CreateToken succeeded after %v, but a node without the token trusts its list for %v", elapsed, distributionTimeout)
-		}
-		knownbug.ExpectFailure(t, "tcli-4", violation)
+		require.GreaterOrEqual(t, time.Since(startedAt)+time.Duration(response.RemainingWaitMs)*time.Millisecond, distributionTimeout)
 	})
 }
 
