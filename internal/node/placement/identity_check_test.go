@@ -158,6 +158,14 @@ func TestRepeatedInitBesideASilentFounderReachesAnotherMember(t *testing.T) {
 }
 
 func TestInitFailsIfAnotherRequestReplacesItsSettings(t *testing.T) {
+	verifyReplacedInitFails(t, &rootdiffv1.ClusterConfig{ShardCount: 7})
+}
+
+func TestInitFailsIfAnotherRequestLowersItsNodeCount(t *testing.T) {
+	verifyReplacedInitFails(t, newSmallConfig())
+}
+
+func verifyReplacedInitFails(t *testing.T, config *rootdiffv1.ClusterConfig) {
 	runInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		for range 3 {
@@ -165,7 +173,7 @@ func TestInitFailsIfAnotherRequestReplacesItsSettings(t *testing.T) {
 		}
 		admin, ctx, firstResult := c.nodes[0].getAdmin(), c.newContext(time.Minute), make(chan error, 1)
 		go func() {
-			_, err := admin.Init(ctx, &rootdiffv1.InitRequest{Config: &rootdiffv1.ClusterConfig{ShardCount: 7}, NodeCount: 4})
+			_, err := admin.Init(ctx, &rootdiffv1.InitRequest{Config: config, NodeCount: 4})
 			firstResult <- err
 		}()
 		c.waitUntil("the first request waits for a fourth node", func() bool {

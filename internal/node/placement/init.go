@@ -179,7 +179,7 @@ func (l *leader) completeInit(ctx context.Context, request *rootdiffv1.InitReque
 	defer l.initCallCount.Add(-1)
 	for {
 		state := l.agent.getState()
-		if err := checkInitPending(state, request); err != nil && !proto.Equal(state.Config, request.Config) {
+		if err := checkInitPending(state, request); err != nil && (!proto.Equal(state.Config, request.Config) || state.InitialNodeCount < request.NodeCount) {
 			return nil, err
 		}
 		reason := describeInitWait(state, l.getReports(time.Now()))
