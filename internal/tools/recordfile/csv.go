@@ -164,8 +164,11 @@ func (c *csvChunk) decodeColumn(row []string, column int) (_ []byte, err error) 
 			return nil, err
 		}
 	}
-	if index := c.fieldIndexes[escapedColumn]; index >= 0 && slices.Contains(strings.Fields(row[index]), columnNames[column]) {
-		text = strings.TrimPrefix(text, textMarker)
+	if index := c.fieldIndexes[escapedColumn]; index >= 0 && strings.HasPrefix(text, textMarker) {
+		text, err = removeTextMarker(text, row[index], column)
+		if err != nil {
+			return nil, err
+		}
 	}
 	if index := c.fieldIndexes[column+base64Offset]; index >= 0 {
 		encoded = strings.TrimPrefix(strings.Trim(row[index], padding), textMarker)
@@ -181,6 +184,20 @@ func (c *csvChunk) decodeColumn(row []string, column int) (_ []byte, err error) 
 		return nil, fmt.Errorf("%s: %w", columnNames[column+base64Offset], err)
 	}
 	return decoded, nil
+}
+
+// removeTextMarker returns text without its leading textMarker if escapedCell names column.
+func removeTextMarker(text, escapedCell string, column int) (string, error) {
+	names := strings.Fields(escapedCell)
+	if findName(names, columnNames[column]) >= 0 {
+		return strings.TrimPrefix(text, textMarker), nil
+	}
+	for _, name := range names {
+		if findName(columnNames[:base64Offset], name) < 0 {
+			return "", fmt.Errorf(`escaped has %.40q, expected "key", "value", both or an empty cell`, name)
+		}
+	}
+	return text, nil
 }
 
 // locateField returns the lines from the one on which a field of the current row starts, and its offset in that line.

@@ -75,7 +75,7 @@ func findCSVHeader(start []byte, hasSwappedLineBreaks bool, options *Options) (_
 			case err == nil && fieldCount <= titleFieldCount && !layout.hasExactNames():
 				return nil, 0, fmt.Errorf("%w; if the header is on line %d, pass --header-line %[2]d", titleError, line)
 			case err == nil:
-				return layout, offset + length, layout.checkUniqueNames()
+				return layout, offset + length, cmp.Or(layout.checkUniqueNames(), layout.checkBase64Names())
 			case fieldCount > bestFieldCount:
 				// The first of the widest lines is most likely the header.
 				bestFieldCount, bestError = fieldCount, newLineError(line, err)
@@ -145,6 +145,22 @@ func (l *csvLayout) checkUniqueNames() error {
 			return newLineError(l.headerLine, fmt.Errorf("the CSV header has the column %q twice", name))
 		}
 		isSeen[name] = true
+	}
+	return nil
+}
+
+// checkBase64Names refuses a base64 column with another separator in its name. Ignoring it would import its values as empty.
+func (l *csvLayout) checkBase64Names() error {
+	if l.template != nil {
+		return nil
+	}
+	for column := base64Offset; column < escapedColumn; column++ {
+		for _, separator := range []string{" ", "-", ".", ""} {
+			index := findName(l.names, strings.ReplaceAll(columnNames[column], "_", separator))
+			if index >= 0 && l.fieldIndexes[column] < 0 {
+				return newLineError(l.headerLine, fmt.Errorf("the CSV header has the column %q; rename it to %q, or remove it", l.names[index], columnNames[column]))
+			}
+		}
 	}
 	return nil
 }

@@ -141,3 +141,17 @@ func TestArbitraryTablesAreReadOrRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestEditedExportIsNotMisread(t *testing.T) {
+	require.Equal(t, []record{{"007", "12.5"}, {"b", "text"}, {"c", "'kept"}},
+		readRecords(t, "key,value,escaped\n'007,'12.5,Key VALUE\nb,text,no\nc,'kept,key\n", Options{}))
+	for text, expected := range map[string]string{
+		"key,value,escaped\na,'12.5,value.\n":    `line 2: escaped has "value."`,
+		"key,value,Value Base64\na,,JVBERv8=\n":  `line 1: the CSV header has the column "Value Base64"; rename it to "value_base64"`,
+		"key,value,key-base64\n,text,JVBERv8=\n": `line 1: the CSV header has the column "key-base64"; rename it to "key_base64"`,
+	} {
+		t.Run(text, func(t *testing.T) {
+			require.ErrorContains(t, Read(t.Context(), strings.NewReader(text), Options{}, func([]Entry) error { return nil }), expected)
+		})
+	}
+}
