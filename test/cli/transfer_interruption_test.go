@@ -86,6 +86,24 @@ func TestExportKeepsFileThatAppearsMeanwhile(t *testing.T) {
 	require.Equal(t, s.runCommand("export"), s.readFile("out.jsonl"))
 }
 
+func TestExportDoesNotResumeAnotherCSVLayout(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("import", "bulk.csv")
+	process := s.startStream("export", "out.csv", "--rate=5")
+	s.waitUntil(func() bool {
+		info, err := os.Stat(s.getPath("out.csv.partial"))
+		return err == nil && info.Size() > 0
+	})
+	require.NotZero(t, process.stopProcess(syscall.SIGTERM))
+	partial := s.readFile("out.csv.partial")
+	// Release 0.1.0 has no column "escaped".
+	s.writeFile("out.csv.partial", strings.Replace(partial, ",escaped\n", "\nfirst,1,,\n", 1))
+	s.expectError(exitUsage, "to start over", "export", "out.csv", "--resume")
+	s.writeFile("out.csv.partial", partial)
+	s.runCommand("export", "out.csv", "--resume")
+	require.Equal(t, s.runCommand("export", "--format=csv"), s.readFile("out.csv"))
+}
+
 func TestFilteredExportCursorRefusesWiderFilter(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("import", "bulk.csv")

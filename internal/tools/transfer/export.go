@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -179,7 +180,7 @@ func ExportFile(ctx context.Context, store *client.Client, path string, resume b
 	statePath := path + partialSuffix + stateSuffix
 	saved := state[exportJob, ExportProgress]{Version: stateVersion,
 		Job: exportJob{client.ClusterID(topology.ClusterId).String(), options.Format, fmt.Sprintf("%q", options.Prefixes)}}
-	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(path+partialSuffix, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -197,6 +198,13 @@ func ExportFile(ctx context.Context, store *client.Client, path string, resume b
 		return nil, err
 	} else if info.Size() < progress.FileBytes {
 		return nil, apierror.New(apierror.InvalidArgument, "%s has %d bytes, expected at least %d; delete %s to start over", file.Name(), info.Size(), progress.FileBytes, statePath)
+	}
+	expectedHeader := options.Format.AppendHeader(nil)
+	header := make([]byte, min(int64(len(expectedHeader)), progress.FileBytes))
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return nil, err
+	} else if !bytes.HasPrefix(expectedHeader, header) {
+		return nil, apierror.New(apierror.InvalidArgument, "%s starts with %q, expected this release's header %q; delete %s to start over", file.Name(), header, expectedHeader, statePath)
 	}
 	// The state never describes more than the file durably holds, so it is saved before truncation.
 	saveState := func(current state[exportJob, ExportProgress]) error {
