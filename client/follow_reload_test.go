@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
@@ -71,4 +76,47 @@ func TestRunningFollowLoadsItsCursorsBeforeItClearsRemovedShards(t *testing.T) {
 	})
 	putValue(t, fake.newClient(t, Config{}), "key", "restored")
 	consumer.waitForContents(t, result, fake.getContents())
+}
+
+func TestHandlerErrorRestartsSnapshotsOnceIfCursorsAreStoredOnlyAtDone(t *testing.T) {
+	t.Parallel()
+	const shardCount, pagesPerShard = 8, 60
+	client := startFakeCluster(t, shardCount).newClient(t, Config{})
+	putKeys(t, client, "key", shardCount*pagesPerShard*fakePageChanges, "value")
+	var (
+		mutex                                    sync.Mutex
+		snapshotCounts                           [shardCount]atomic.Int64
+		callCount, runningCount, overlappedCount atomic.Int64
+	)
+	cursors, errFinished := map[uint32]Cursor{}, errors.New("every snapshot is finished")
+	options := FollowOptions{Concurrency: shardCount / 2, OnError: func(error) {}, LoadCursors: func(context.Context) (map[uint32]Cursor, error) {
+		overlappedCount.Add(runningCount.Load())
+		mutex.Lock()
+		defer mutex.Unlock()
+		return maps.Clone(cursors), nil
+	}}
+	result, _ := runInBackground(t, func(ctx context.Context) error {
+		return client.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
+			runningCount.Add(1)
+			defer runningCount.Add(-1)
+			if batch.SnapshotBegin && snapshotCounts[batch.Shard].Add(1) > 2 {
+				return StopFollow(fmt.Errorf("shard %d began a third snapshot after one handler error", batch.Shard))
+			}
+			if callCount.Add(1) == shardCount {
+				return errInjected
+			}
+			wait.Sleep(ctx, 5*time.Millisecond)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if batch.Done {
+				cursors[batch.Shard] = batch.Cursor
+			}
+			if len(cursors) == shardCount {
+				return StopFollow(errFinished)
+			}
+			return nil
+		})
+	})
+	require.ErrorIs(t, receive(t, result), errFinished)
+	require.Zero(t, overlappedCount.Load(), "handler calls that ran beside LoadCursors")
 }

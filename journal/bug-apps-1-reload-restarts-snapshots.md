@@ -4,5 +4,5 @@
 - **Symptom:** A consumer that stores cursors only at `Done` never finished its snapshots after handler errors.
 - **Cause:** `LoadCursors` ran while other shards were being handled.
 - **Fix:** That fix was undone; see [client-7](bug-client-7-handler-error-stalls-all-shards.md).
-- **Test:** None of its own: the code that had the fault is gone.
+- **Test:** `TestHandlerErrorRestartsSnapshotsOnceIfCursorsAreStoredOnlyAtDone`.
 - **Cost:** The stall of client-7 is open again.

@@ -4,5 +4,5 @@
 - **Symptom:** With syncs of 180 ms on one node, 4 of 10 clean stops left shards to an election.
 - **Cause:** That of [tnode-1](bug-tnode-1-slow-follower-blocks-a-handover.md).
 - **Fix:** The same. The finder then saw it in none of 5 stops.
-- **Test:** None of its own.
+- **Test:** `TestStoppingNodeHandsOverBesideASlowFollower`.
 - **Cost:** None.
