@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -96,7 +97,7 @@ func (r unmodifiedFileReader) Read(buffer []byte) (int, error) {
 var errInputModified = errors.New("the file was modified during the import")
 
 // startImportUndo sets options.Undo and options.undoPath, unless the import has no undo file.
-func startImportUndo(ctx context.Context, command *dataCommand, path string, checksum uint64, options *importFlags) error {
+func startImportUndo(ctx context.Context, command *dataCommand, path string, checksum uint64, lastKey []byte, options *importFlags) error {
 	if options.undoPath == os.DevNull {
 		return nil
 	}
@@ -108,7 +109,7 @@ func startImportUndo(ctx context.Context, command *dataCommand, path string, che
 		return err
 	}
 	run := transfer.UndoRun{Command: fmt.Sprintf("import %q %s (checksum %016x)", path, options.FormatFlags(), checksum),
-		IfAbsent: options.IfAbsent, IsStream: options.IsStream, Shards: roots}
+		IfAbsent: options.IfAbsent, IsStream: options.IsStream, ReadablePrefixes: [][]byte{lastKey}, Shards: roots}
 	if options.resume {
 		run.ResumedPath, err = filepath.Abs(path)
 		if err != nil {
@@ -145,6 +146,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	progress := newProgressBar(command.ErrOrStderr())
 	defer progress.clear()
 	var lastLine int64
+	var lastKey []byte
 	var input io.Reader = file
 	if isSeekable {
 		input = unmodifiedFileReader{file, info}
@@ -155,7 +157,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		err := recordfile.Read(ctx, io.TeeReader(input, checksum), options.Options, func(entries []recordfile.Entry) error {
 			result.RecordCount += int64(len(entries))
 			if len(entries) > 0 {
-				lastLine = entries[len(entries)-1].Line
+				lastLine, lastKey = entries[len(entries)-1].Line, bytes.Clone(entries[len(entries)-1].Key)
 			}
 			offset, _ := file.Seek(0, io.SeekCurrent)
 			progress.addRecords("checking", int64(len(entries)), computeFraction(offset, info.Size()))
@@ -173,7 +175,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		}
 	}
 	progress.clear()
-	if err := startImportUndo(ctx, command, path, checksum.Sum64(), options); err != nil {
+	if err := startImportUndo(ctx, command, path, checksum.Sum64(), lastKey, options); err != nil {
 		return result, err
 	}
 	var reportedCount int64
@@ -205,10 +207,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	if options.IsStream && options.Undo != nil && command.Flags().Changed("undo-file") {
 		advice = "pass another --undo-file and " + advice
 	}
-	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown) {
-		advice = "but if the cluster is replaced or restored, import the whole input again; otherwise " + advice
-	}
-	return result, fmt.Errorf("%w; %d records are imported, %s", err, result.RecordCount, advice)
+	return result, fmt.Errorf("%w; %d records are imported, but if the cluster is replaced or restored, import the whole input again; otherwise %s", err, result.RecordCount, advice)
 }
 
 // isClusterReplaced reports whether store has left the cluster of the pin of ctx. It does not wait.

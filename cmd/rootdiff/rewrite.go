@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,8 @@ type rewriteJob struct {
 	revertedRuns []*transfer.UndoRun
 	// endRoots holds the roots at which the diffs end. Changes after them are kept.
 	endRoots []transfer.ShardCursor
+	// undoLog is nil unless the job reverts an undo file that has a path.
+	undoLog *transfer.UndoLog
 }
 
 // rewriteSummary is the output of a rewrite.
@@ -102,15 +105,28 @@ func (c *dataCommand) countWrites(ctx context.Context, rewrite *transfer.Rewrite
 	return writeCount.Load(), err
 }
 
+// removeRevertedProgress makes the command of run start over if it is repeated.
+func removeRevertedProgress(run *transfer.UndoRun) error {
+	switch {
+	case run.ResumedPath != "":
+		return transfer.RemoveImportState(run.ResumedPath)
+	case run.RevertedPath != "":
+		return transfer.RemoveUndoLog(run.RevertedPath)
+	}
+	return nil
+}
+
 // applyRewrite takes a totalCount of 0 if that is unknown.
 func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flags *rewriteFlags, totalCount int64) (summary rewriteSummary, _ error) {
 	for _, run := range rewrite.revertedRuns {
-		if run.ResumedPath == "" {
-			continue
+		if err := removeRevertedProgress(run); err != nil {
+			return summary, fmt.Errorf("remove the progress of the reverted command: %w", err)
 		}
-		if err := transfer.RemoveImportState(run.ResumedPath); err != nil {
-			return summary, fmt.Errorf("remove the progress of the reverted import: %w", err)
-		}
+	}
+	if err := rewrite.undoLog.RecordStart(); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: %v; a repetition of this undo would revert keys that others have changed back\n", err)
+	} else if err != nil {
+		return summary, fmt.Errorf("record the start of the undo: %w", err)
 	}
 	undoPath, undoWriter, err := c.createUndoFile(ctx, flags.undoPath, rewrite.run)
 	if err != nil {
@@ -220,6 +236,19 @@ func readUndoFile(path string) (*transfer.UndoFile, error) {
 	return undoFile, nil
 }
 
+// resolveUndoPath returns the absolute path of file without symbolic links, or "" if it has none or is a list of roots.
+func resolveUndoPath(path string, file *transfer.UndoFile) string {
+	info, err := os.Stat(path)
+	if path == "-" || err != nil || !info.Mode().IsRegular() || !file.HasFingerprints() {
+		return ""
+	}
+	if directory, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
+		path = directory + "/" + path // filepath.Abs would apply ".." before the links in directory.
+	}
+	resolvedPath, _ := filepath.EvalSymlinks(path) // It is empty after an error, as for a deleted file in /dev/fd.
+	return resolvedPath
+}
+
 func newUndoCommand(global *globalFlags) *cobra.Command {
 	var flags rewriteFlags
 	var prefixTexts []string
@@ -253,6 +282,11 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 			if err := command.useBulkTimeout(ctx); err != nil {
 				return err
 			}
+			if !flags.isDryRun {
+				if err := file.FenceWrites(ctx, command.client, prefixes); err != nil {
+					return err
+				}
+			}
 			currentRoots, err := command.listCurrentRoots(ctx)
 			if err != nil {
 				return err
@@ -261,7 +295,15 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rewrite, err := transfer.NewUndo(command.client, file, endRoots, prefixes)
+			var undoLog *transfer.UndoLog
+			revertedPath := resolveUndoPath(arguments[0], file)
+			if revertedPath != "" {
+				undoLog, err = transfer.ReadUndoLog(revertedPath, file, prefixes, currentRoots)
+				if err != nil {
+					return err
+				}
+			}
+			rewrite, err := transfer.NewUndo(command.client, file, undoLog, endRoots, prefixes)
 			if err != nil {
 				return err
 			}
@@ -270,7 +312,7 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 				inputRoots = slices.Concat(inputRoots, endRoots)
 			}
 			description := fmt.Sprintf("undo %q --prefix=%q (checksum %016x)", arguments[0], prefixes, xxhash.Sum64String(fmt.Sprint(inputRoots)))
-			job := rewriteJob{rewrite, transfer.UndoRun{Command: description, Shards: currentRoots}, file.Runs, endRoots}
+			job := rewriteJob{rewrite, transfer.UndoRun{Command: description, RevertedPath: revertedPath, ReadablePrefixes: prefixes, Shards: currentRoots}, file.Runs, endRoots, undoLog}
 			return command.runRewrite(ctx, job, &flags, "This reverts %d keys.", "reverted")
 		}),
 	}

@@ -47,9 +47,5 @@ func TestUndoCoversWritesThatAProxyDeliversLate(t *testing.T) {
 	s.cluster.Network.Heal() // The bytes in the proxy keep their delay.
 	s.runCommand("undo", "undo", "--force")
 	time.Sleep(proxyDelay)
-	var violation error
-	if keyCount := s.countKeys(""); keyCount > 0 {
-		violation = fmt.Errorf("%d imported keys exist after the undo", keyCount)
-	}
-	knownbug.ExpectRace(t, "cli-4", violation)
+	require.Zero(t, s.countKeys(""))
 }

@@ -28,6 +28,22 @@ func TestImportOfOtherInputRefusesUndoFile(t *testing.T) {
 	s.runCommand(append(arguments, "--start-line=3")...)
 }
 
+func TestTokenWithAPrefixContinuesItsUndoFiles(t *testing.T) {
+	s := newBulkShell(t)
+	s.writeFile("token", s.runCommand("token", "create", "loader", "--rights=read,write", "--prefix=bulk/"))
+	for _, step := range []struct {
+		arguments        []string
+		expectedKeyCount int
+	}{
+		{[]string{"import", "bulk.csv", "--resume", "--undo-file=undo", "--token-file=token"}, bulkKeyCount},
+		{[]string{"undo", "undo", "--prefix=bulk/", "--force", "--undo-file=redo", "--token-file=token"}, 0},
+	} {
+		s.startBulkWrite(step.arguments...).stopProcess(os.Kill)
+		s.runCommand(step.arguments...)
+		require.Equal(t, step.expectedKeyCount, s.countKeys(""))
+	}
+}
+
 func TestPipedImportRefusesUndoFile(t *testing.T) {
 	s := newBulkShell(t)
 	for _, step := range []struct{ input, expected string }{

@@ -206,6 +206,7 @@ func testNewCommandsBeforeUpgrade(t *testing.T, built programs) {
 	f.requireExitCode(0, "undo", undoPath, "--force", "--undo-file", os.DevNull)
 	f.requireExitCode(3, "get", "parcels/1")
 	f.requireExitCode(5, "token", "create", "billing-2", "--consumer", "billing")
+	verifyUndoRestoresWritesAfterTheLastSavedRoot(t, f)
 }
 
 func testRollingUpgrade(t *testing.T, built programs, isLeaderFirst bool) {

@@ -19,11 +19,7 @@ type changeTracker struct {
 // newChangeTracker tracks the changes to the keys of diff after its shard's entry in roots.
 func newChangeTracker(store *client.Client, diff client.DiffOptions, roots []ShardCursor, tracksRevertedKeys bool) *changeTracker {
 	options := client.DiffOptions{Shard: diff.Shard, Prefixes: diff.Prefixes, KeysOnly: true, RevertedKeys: tracksRevertedKeys, ReuseBytes: true}
-	for _, root := range roots {
-		if root.Shard == diff.Shard {
-			options.From = root.Cursor
-		}
-	}
+	options.From = findShardCursor(roots, diff.Shard)
 	return &changeTracker{store, options, map[string]bool{}}
 }
 

@@ -82,6 +82,8 @@ type importer struct {
 	hasWritten atomic.Bool
 	// isConditional is true if each write requires its key's state at the last saved root.
 	isConditional bool
+	// isFormatVersion1 is true if the cluster has no range reads and reports no replacements.
+	isFormatVersion1 bool
 
 	mutex sync.Mutex // Guards the fields below.
 	// group is not issued yet. entriesByShard holds its records, in file order.
@@ -124,8 +126,10 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 			if !isComplete {
 				continue
 			}
-			result = ImportResult{result.RecordCount + group.recordCount, result.SkippedCount + group.skippedCount.Load(),
-				result.ReplacedCount + group.replacedCount.Load(), group.lastLine + 1}
+			result = ImportResult{result.RecordCount + group.recordCount, result.SkippedCount + group.skippedCount.Load(), result.ReplacedCount, group.lastLine + 1}
+			if result.ReplacedCount >= 0 {
+				result.ReplacedCount += group.replacedCount.Load()
+			}
 			if options.OnProgress != nil {
 				if err := options.OnProgress(result); err != nil {
 					cancel(err)
@@ -136,7 +140,7 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 
 	writer := importer{store: store, option: option, ifAbsent: options.IfAbsent, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
 		entriesByShard: make([][]*recordfile.Entry, topology.ShardCount), listedAt: time.Now(),
-		isConditional: options.Undo != nil && !options.IfAbsent && topology.FormatVersion >= wire.FormatVersion2}
+		isConditional: options.Undo != nil && !options.IfAbsent, isFormatVersion1: topology.FormatVersion < wire.FormatVersion2}
 	readDone := make(chan struct{})
 	go func() {
 		defer close(issued)
@@ -222,14 +226,17 @@ func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
 		return i.writeConditionally(ctx, group)
 	}
 	i.visitEntries(func(entry *recordfile.Entry) { i.undo.addRecord(recordIntent, entry.Key, entry.Value, false) })
+	round := i.undo.addRound(countItemsByShard(i.entriesByShard))
 	if err := i.undo.syncRecords(); err != nil {
 		return err
 	}
-	i.visitEntries(func(entry *recordfile.Entry) {
-		onWritten := func(result client.WriteResult, err error) { i.finishWrite(group, entry, result, err) }
-		group.pending.Add(1)
-		if err := i.store.PutAsync(ctx, entry.Key, entry.Value, onWritten, i.option); err != nil {
-			onWritten(client.WriteResult{}, err)
+	visitShardItems(i.entriesByShard, func(_ int, entries []*recordfile.Entry) {
+		for index, entry := range entries {
+			onWritten := func(result client.WriteResult, err error) { i.finishWrite(group, entry, result, err) }
+			group.pending.Add(1)
+			if err := i.store.PutAsync(ctx, entry.Key, entry.Value, onWritten, i.option, round.getOption(index)); err != nil {
+				onWritten(client.WriteResult{}, err)
+			}
 		}
 	})
 	return nil

@@ -91,6 +91,10 @@ func mergeRepeatedKeys(group *writeGroup, entries []*recordfile.Entry) []conditi
 func (i *importer) readSavedStates(ctx context.Context, writesByShard [][]conditionalWrite) error {
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(keyReadConcurrency)
+	readStates := i.readChunkStates
+	if i.isFormatVersion1 {
+		readStates = i.readChunkStatesFromSnapshot
+	}
 	for shard, writes := range writesByShard {
 		for len(writes) > 0 {
 			keyCount := 0
@@ -99,7 +103,7 @@ func (i *importer) readSavedStates(ctx context.Context, writesByShard [][]condit
 			}
 			chunk := writes[:keyCount]
 			writes = writes[keyCount:]
-			readers.Go(func() error { return i.readChunkStates(ctx, uint32(shard), chunk) })
+			readers.Go(func() error { return readStates(ctx, uint32(shard), chunk) })
 		}
 	}
 	return readers.Wait()
@@ -120,13 +124,45 @@ func (i *importer) readChunkStates(ctx context.Context, shard uint32, writes []c
 	}
 	return i.store.ReadRanges(ctx, options, func(page *client.RangePage) error {
 		for _, record := range page.Records {
-			index, isFound := slices.BinarySearchFunc(writes, record.Key, func(write conditionalWrite, key []byte) int { return bytes.Compare(write.entry.Key, key) })
-			if isFound {
-				writes[index].isPresent, writes[index].valueHash = true, tree.HashValue(record.Value)
-			}
+			setSavedState(writes, record.Key, record.Value)
 		}
 		return nil
 	})
+}
+
+// readChunkStatesFromSnapshot passes the keys only as prefixes. A key may be the prefix of any number of others, so
+// after each page the snapshot starts again with the remaining keys.
+func (i *importer) readChunkStatesFromSnapshot(ctx context.Context, shard uint32, writes []conditionalWrite) error {
+	for len(writes) > 0 {
+		options := client.DiffOptions{Shard: shard, To: i.undo.savedCursors[shard]}
+		for index := range writes {
+			writes[index].isPresent = false
+			options.Prefixes = append(options.Prefixes, writes[index].entry.Key)
+		}
+		err := i.store.Diff(ctx, options, func(page client.Page) error {
+			for index := range page.Changes {
+				writes = setSavedState(writes, page.Changes[index].Key, page.Changes[index].Value)
+			}
+			if page.Done || len(page.Changes) == 0 {
+				return nil
+			}
+			return errDiffStopped
+		})
+		if !errors.Is(err, errDiffStopped) {
+			return err
+		}
+	}
+	return nil
+}
+
+// setSavedState records value in the write of key, if there is one, and returns the writes of greater keys.
+func setSavedState(writes []conditionalWrite, key, value []byte) []conditionalWrite {
+	index, isFound := slices.BinarySearchFunc(writes, key, func(write conditionalWrite, key []byte) int { return bytes.Compare(write.entry.Key, key) })
+	if !isFound {
+		return writes[index:]
+	}
+	writes[index].isPresent, writes[index].valueHash = true, tree.HashValue(value)
+	return writes[index+1:]
 }
 
 // getLowerKey returns a key below key, such that only keys with bytes of 0xff lie between the two.
@@ -149,6 +185,7 @@ func (i *importer) sendConditionalWrites(ctx context.Context, group *writeGroup,
 			}
 		}
 	})
+	round := i.undo.addRound(countItemsByShard(writesByShard))
 	if err := i.undo.syncRecords(); err != nil {
 		return err
 	}
@@ -162,12 +199,12 @@ func (i *importer) sendConditionalWrites(ctx context.Context, group *writeGroup,
 			}
 			option := client.IfAbsent()
 			if isForced {
-				option = client.ReportReplacement()
+				option = i.option
 			} else if write.isPresent {
 				option = client.IfValueHash(write.valueHash)
 			}
 			pending.Add(1)
-			if err := i.store.PutAsync(ctx, write.entry.Key, write.entry.Value, onWritten, option); err != nil {
+			if err := i.store.PutAsync(ctx, write.entry.Key, write.entry.Value, onWritten, option, round.getOption(index)); err != nil {
 				onWritten(client.WriteResult{}, err)
 			}
 		}
@@ -179,7 +216,7 @@ func (i *importer) sendConditionalWrites(ctx context.Context, group *writeGroup,
 func (i *importer) finishConditionalWrite(group *writeGroup, write *conditionalWrite, isForced bool, result client.WriteResult, err error) {
 	write.isFinished = !errors.Is(err, client.ErrConditionFailed)
 	if isForced {
-		write.isPresent = result.Replaced || !result.Changed
+		write.isPresent = result.Replaced || !result.Changed || i.isFormatVersion1
 	}
 	outcome := recordCreated
 	if write.isPresent {

@@ -143,7 +143,7 @@ func (r *Rewrite) Apply(ctx context.Context, options RewriteOptions) (RewriteRes
 					return err
 				}
 				writer.skippedCount.Add(int64(len(chunk) - len(unchanged)))
-				if err := writer.writeChunk(ctx, unchanged); err != nil {
+				if err := writer.writeChunk(ctx, diff.Shard, unchanged); err != nil {
 					return err
 				}
 				options.OnProgress(len(chunk))
@@ -166,10 +166,11 @@ type rewriteWriter struct {
 }
 
 // writeChunk returns once each of operations has ended and its outcome is recorded.
-func (w *rewriteWriter) writeChunk(ctx context.Context, operations []client.Operation) error {
+func (w *rewriteWriter) writeChunk(ctx context.Context, shard uint32, operations []client.Operation) error {
 	for index := range operations {
 		w.undo.addOperationRecord(recordIntent, &operations[index])
 	}
+	round := w.undo.addRound(map[uint32]int{shard: len(operations)})
 	var pending sync.WaitGroup
 	failures := make(chan error, 1)
 	err := w.undo.syncRecords()
@@ -196,7 +197,7 @@ func (w *rewriteWriter) writeChunk(ctx context.Context, operations []client.Oper
 		}
 		pending.Add(1)
 		if err == nil {
-			err = w.store.BatchAsync(ctx, operations[index:index+1], onWritten)
+			err = w.store.BatchAsync(ctx, operations[index:index+1], onWritten, round.getOption(index))
 		}
 		if err != nil {
 			onWritten(client.WriteResult{}, err)

@@ -12,8 +12,8 @@ import (
 )
 
 // NewUndo reverts the changes under prefixes from the roots of file to endRoots; if file has fingerprints,
-// only those among them. Each write is conditional on the key's state at endRoots.
-func NewUndo(store *client.Client, file *UndoFile, endRoots []ShardCursor, prefixes [][]byte) (*Rewrite, error) {
+// only those among them. Each write is conditional on the key's state at endRoots. log may be nil.
+func NewUndo(store *client.Client, file *UndoFile, log *UndoLog, endRoots []ShardCursor, prefixes [][]byte) (*Rewrite, error) {
 	startRoots := file.Runs[0].Shards
 	if !slices.EqualFunc(startRoots, endRoots, func(start, end ShardCursor) bool { return start.Shard == end.Shard }) {
 		return nil, apierror.New(apierror.InvalidArgument, "the earlier roots list %d shards and the later ones %d, expected the same shards in the same order", len(startRoots), len(endRoots))
@@ -21,7 +21,11 @@ func NewUndo(store *client.Client, file *UndoFile, endRoots []ShardCursor, prefi
 	rewrite := &Rewrite{store: store, isUndo: true, getOperation: func(change *client.Change) (client.Operation, bool) {
 		return invertChange(change, file.hasOutcome(change.Key, recordCreated)), file.isOwnChange(change)
 	}, findOverrides: func(ctx context.Context, diff client.DiffOptions) (map[string]override, error) {
-		return file.findOverwrittenChanges(ctx, store, diff)
+		overrides, err := file.findOverwrittenChanges(ctx, store, diff)
+		if err != nil {
+			return nil, err
+		}
+		return overrides, log.excludeRewrittenKeys(ctx, store, file, diff, overrides)
 	}}
 	for index, start := range startRoots {
 		rewrite.diffs = append(rewrite.diffs, client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: endRoots[index].Cursor, Prefixes: prefixes, OldValues: true})
@@ -57,7 +61,7 @@ type foreignChange struct {
 func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Client, diff client.DiffOptions) (map[string]override, error) {
 	targets := f.listCursorsBefore(diff.Shard, diff.To)
 	if len(targets) == 0 {
-		return nil, nil
+		return map[string]override{}, nil
 	}
 	targets = append(targets, savedCursor{diff.To, math.MaxUint32})
 	// An intent without an outcome identifies its key only together with the value, which a later step may hold.

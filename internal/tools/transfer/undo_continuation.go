@@ -44,16 +44,17 @@ func findAppendOffset(ctx context.Context, store *client.Client, file *os.File, 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rewriteShardConcurrency)
 	for index, start := range first.Shards {
-		diff := client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: run.Shards[index].Cursor, Prefixes: run.DeletedPrefixes}
-		group.Go(func() error { return checkShardContinuation(ctx, store, diff) })
+		diff := client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: run.Shards[index].Cursor}
+		group.Go(func() error { return checkShardContinuation(ctx, store, diff, run) })
 	}
 	return existing.validBytes, group.Wait()
 }
 
-// checkShardContinuation requires that diff.From is retained and, if diff.Prefixes is set, that diff has only deletions.
-func checkShardContinuation(ctx context.Context, store *client.Client, diff client.DiffOptions) error {
+// checkShardContinuation requires that diff.From is retained and, if run is a prefix deletion, that diff has only deletions there.
+func checkShardContinuation(ctx context.Context, store *client.Client, diff client.DiffOptions, run *UndoRun) error {
+	diff.Prefixes = slices.Concat(run.DeletedPrefixes, run.ReadablePrefixes)
 	err := store.Diff(ctx, diff, func(page client.Page) error {
-		if len(diff.Prefixes) == 0 {
+		if len(run.DeletedPrefixes) == 0 {
 			return errDiffStopped
 		}
 		if slices.ContainsFunc(page.Changes, func(change client.Change) bool { return change.Kind != client.ChangeDelete }) {

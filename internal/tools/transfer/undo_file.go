@@ -33,7 +33,7 @@ const (
 	recordUnsaved recordKind = 's'
 	// recordFinished ends the file of a command that succeeded.
 	recordFinished recordKind = 'f'
-	// recordHeader is the first byte of the JSON line of an UndoRun or a checkpoint.
+	// recordHeader is the first byte of the JSON line of an UndoRun, a checkpoint or a writeRound.
 	recordHeader recordKind = '{'
 )
 
@@ -51,6 +51,16 @@ func NewShardCursors(roots []client.ShardRoot) []ShardCursor {
 		cursors[index] = ShardCursor{root.Shard, root.Root.String(), root.Cursor}
 	}
 	return cursors
+}
+
+// findShardCursor returns an empty cursor if roots lacks shard.
+func findShardCursor(roots []ShardCursor, shard uint32) client.Cursor {
+	for _, root := range roots {
+		if root.Shard == shard {
+			return root.Cursor
+		}
+	}
+	return ""
 }
 
 // fingerprint identifies a key together with its value, or with its absence.
@@ -98,14 +108,21 @@ type UndoRun struct {
 	Command string `json:"command"`
 	// ResumedPath is the absolute path of the input of ResumeImport, whose progress an undo invalidates.
 	ResumedPath string `json:"resumed_path,omitempty"`
+	// RevertedPath is the absolute path of the input of an undo, whose UndoLog an undo of this run invalidates.
+	RevertedPath string `json:"reverted_path,omitempty"`
 	// IfAbsent is true if the run can only create keys.
 	IfAbsent bool `json:"if_absent,omitempty"`
 	// IsStream is true if the input is a pipe, whose content Command cannot identify.
 	IsStream bool `json:"is_stream,omitempty"`
 	// DeletedPrefixes is set for a prefix deletion, whose input is the keys with those prefixes.
 	DeletedPrefixes [][]byte `json:"-"`
+	// ReadablePrefixes selects keys that the command needs, for a read that a token with prefixes must be able to make.
+	ReadablePrefixes [][]byte `json:"-"`
 	// Shards holds the roots before the run's first write.
 	Shards []ShardCursor `json:"shards"`
+
+	// lastRounds holds each shard's last round in a run that was read from a file, unless the run has finished.
+	lastRounds map[uint32]*writeRound
 }
 
 // checkpoint is a line with later roots of some shards.
@@ -222,6 +239,7 @@ func (f *UndoFile) addRun(run *UndoRun) error {
 	}
 	isCheckpoint := len(f.Runs) > 0 && run.Command == ""
 	if !isCheckpoint {
+		run.lastRounds = map[uint32]*writeRound{}
 		f.Runs = append(f.Runs, run)
 	}
 	return nil
@@ -251,6 +269,7 @@ func (f *UndoFile) readRecord(reader *bufio.Reader) error {
 		f.sortedOutcomes[kind] = append(f.sortedOutcomes[kind], record)
 	case recordFinished:
 		f.isFinished = true
+		clear(f.Runs[len(f.Runs)-1].lastRounds)
 	default:
 		return errInvalidRecord
 	}
@@ -264,9 +283,15 @@ func (f *UndoFile) readRunHeader(reader *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	var run UndoRun
-	if json.Unmarshal(line, &run) != nil || f.addRun(&run) != nil {
+	var fields struct {
+		UndoRun
+		writeRound
+	}
+	if json.Unmarshal(line, &fields) != nil || fields.ID == "" && f.addRun(&fields.UndoRun) != nil {
 		return errInvalidRecord
+	}
+	for shard := range fields.WriteCountsByShard {
+		f.Runs[len(f.Runs)-1].lastRounds[shard] = &fields.writeRound
 	}
 	f.validBytes += int64(len(line))
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // headerPrefixFormat has a fixed width, so that synced_bytes of the first header can be updated in place.
@@ -22,6 +23,8 @@ const headerPrefixFormat = `{"undo_version":%d,"synced_bytes":%20d,`
 // file covers every write after a kill or a power loss. It is safe for concurrent use. A nil UndoWriter records nothing.
 type UndoWriter struct {
 	isContinuation bool
+	// hasIdempotencyKeys is false in format version 1, which limits their number and does not batch such writes.
+	hasIdempotencyKeys bool
 	// savedCursors holds each shard's last saved root. It must not be read during addCheckpoint.
 	savedCursors map[uint32]client.Cursor
 
@@ -44,6 +47,10 @@ func NewUndoWriter(ctx context.Context, store *client.Client, file *os.File, run
 	if err != nil {
 		return nil, err
 	}
+	topology, err := store.GetTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
 	fields, err := json.Marshal(run)
 	if err != nil {
 		return nil, err
@@ -52,6 +59,7 @@ func NewUndoWriter(ctx context.Context, store *client.Client, file *os.File, run
 		return nil, err
 	}
 	w := &UndoWriter{isContinuation: validBytes > 0, file: file, syncedBytes: validBytes, savedCursors: map[uint32]client.Cursor{}}
+	w.hasIdempotencyKeys = topology.FormatVersion >= wire.FormatVersion2
 	w.setSavedCursors(run.Shards)
 	w.buffer = fmt.Appendf(nil, headerPrefixFormat+"%s\n", undoFileVersion, 0, fields[len("{"):])
 	return w, errors.Join(w.syncRecords(), atomicfile.SyncDirectory(filepath.Dir(file.Name())))
@@ -83,10 +91,14 @@ func (w *UndoWriter) setSavedCursors(shards []ShardCursor) {
 func (w *UndoWriter) addCheckpoint(shards []ShardCursor) error {
 	w.setSavedCursors(shards)
 	line, err := json.Marshal(checkpoint{shards})
+	w.addLine(line)
+	return err
+}
+
+func (w *UndoWriter) addLine(line []byte) {
 	w.bufferMutex.Lock()
 	defer w.bufferMutex.Unlock()
 	w.buffer = append(append(w.buffer, line...), '\n')
-	return err
 }
 
 // syncRecords returns once every record that was added before the call is durable.

@@ -1,0 +1,127 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const undoLogSuffix = ".undo-log"
+
+// UndoLog lists the undos of one UndoFile, as JSON lines in a file next to it. If a key held the command's write at
+// the start of an earlier undo, has changed since and holds it again, another writer has stored that state.
+// A nil UndoLog records nothing.
+type UndoLog struct {
+	path    string
+	current undoLogEntry
+	earlier []undoLogEntry
+}
+
+type undoLogEntry struct {
+	// Checksum identifies the last run of the UndoFile. A later run writes the keys again, which invalidates the entry.
+	Checksum string   `json:"checksum"`
+	Prefixes [][]byte `json:"prefixes_base64,omitempty"`
+	// Shards holds the roots before the undo's first write.
+	Shards []ShardCursor `json:"shards"`
+}
+
+// ReadUndoLog returns the log of file, which is at undoPath, for an undo of prefixes that starts at currentRoots.
+func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoots []ShardCursor) (*UndoLog, error) {
+	checksum := fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(file.Runs[len(file.Runs)-1].Shards)))
+	log := &UndoLog{path: undoPath + undoLogSuffix, current: undoLogEntry{checksum, prefixes, currentRoots}}
+	data, err := os.ReadFile(log.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for line := range bytes.Lines(data) {
+		// The undo of a torn line sent no write.
+		var entry undoLogEntry
+		if json.Unmarshal(line, &entry) == nil && entry.Checksum == checksum {
+			log.earlier = append(log.earlier, entry)
+		}
+	}
+	return log, nil
+}
+
+// RecordStart durably appends the current undo. It must precede that undo's first write.
+func (l *UndoLog) RecordStart() error {
+	if l == nil {
+		return nil
+	}
+	line, err := json.Marshal(l.current)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "\n%s\n", line) // The first line break ends a torn line.
+	return errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(filepath.Dir(l.path)))
+}
+
+// RemoveUndoLog makes the next undo of the file at undoPath a first one.
+func RemoveUndoLog(undoPath string) error {
+	if _, err := os.Lstat(undoPath + undoLogSuffix); err != nil {
+		return nil //nolint:nilerr // No undo can read such a log either.
+	}
+	return atomicfile.Remove(undoPath + undoLogSuffix)
+}
+
+// excludeRewrittenKeys adds an override without a write for each key of diff that has changed and changed back since an earlier undo selected it.
+func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client, file *UndoFile, diff client.DiffOptions, overrides map[string]override) error {
+	if l == nil || len(l.earlier) == 0 {
+		return nil
+	}
+	topology, err := store.GetTopology(ctx)
+	if err != nil || topology.FormatVersion < wire.FormatVersion2 {
+		return err
+	}
+	end, _ := client.ParseCursor(diff.To) // A bare root has no position, so nothing precedes it.
+	for _, entry := range l.earlier {
+		diff.From = findShardCursor(entry.Shards, diff.Shard)
+		start, _ := client.ParseCursor(diff.From) // A missing cursor has no cluster ID.
+		if start.ClusterID != end.ClusterID || start.Position.Compare(end.Position) >= 0 {
+			continue
+		}
+		keys, err := findRewrittenKeys(ctx, store, file, diff)
+		if err != nil {
+			return err
+		}
+		for key := range keys {
+			if len(entry.Prefixes) == 0 || slices.ContainsFunc(entry.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix([]byte(key), prefix) }) {
+				overrides[key] = override{}
+			}
+		}
+	}
+	return nil
+}
+
+// findRewrittenKeys returns the keys that hold the same write of file at both ends of diff, and differ at a root in between.
+func findRewrittenKeys(ctx context.Context, store *client.Client, file *UndoFile, diff client.DiffOptions) (map[string]bool, error) {
+	keys, targets := map[string]bool{}, []savedCursor{{cursor: diff.To}}
+	diff.RevertedKeys = true
+	err := visitDiffSteps(ctx, store, diff, targets, func(change *client.Change, _ uint32) {
+		if file.containsWrite(change) {
+			keys[string(change.Key)] = true
+		}
+	})
+	if err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	diff.RevertedKeys, diff.KeysOnly = false, true
+	return keys, visitDiffSteps(ctx, store, diff, targets, func(change *client.Change, _ uint32) { delete(keys, string(change.Key)) })
+}
