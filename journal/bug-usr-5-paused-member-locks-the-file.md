@@ -3,6 +3,7 @@
 - **Found by:** an independent tester of the clients and the command line (a model). The lock of the fix of cli-25 causes it.
 - **Symptom:** Two `follow --group` members shared an output file, and one got SIGSTOP in a write. The other appended none of 20 events in 15 s. They are delayed, not lost.
 - **Cause:** Each write holds a lock on the file, and a paused process keeps its locks.
-- **Fix:** None. A timeout on the lock was considered and not built: the holder may be paused between reading the file's end and truncating it, and would then remove lines that others have appended and confirmed. That turns a delay into a loss. Without any lock, the repair of [usr-2](bug-usr-2-survivor-appends-to-partial-line.md) has the same race.
+- **Tried and rejected:** Appending without the lock while another process holds it was built, and met the test below. With the holder paused before it truncated a partial line, the event was joined to that line, confirmed, and then truncated; the group never delivered it again. A timeout only postpones that loss.
+- **Why the lock stays:** A batch may be confirmed only if it starts a line ([usr-2](bug-usr-2-survivor-appends-to-partial-line.md)). Checking the end and appending are two system calls, between which another member can be killed in a write, and no append is conditional on a file's size. So even a repair that never truncates needs mutual exclusion, and nothing can keep a paused holder from making its next call. A line break before every batch would avoid the check, but blank and partial lines are not the JSON Lines that released readers expect.
 - **Test:** `TestMemberAppendsWhileAPausedMemberLocksTheFile`, an expected failure.
 - **Cost:** None.
