@@ -86,13 +86,15 @@ func (c *cluster) startWriters() (stop func()) {
 }
 
 // runUnderLoad runs procedure while the checker records clients. It requires that every promise
-// holds, and that no write of startWriters fails.
-func (c *cluster) runUnderLoad(procedure func()) {
+// holds, and that no write of startWriters fails. The load continues until the verifications that follow
+// procedure have ended too. Their reads yield to writes, so their duration depends on how busy the host is.
+func (c *cluster) runUnderLoad(procedure func(), verifications ...func()) {
 	options := check.Options{
 		Seed: 1, ShardCount: checkedShardCount, WriteRate: 2400, Directory: c.t.ArtifactDir(), Client: client.Config{Endpoints: c.Endpoints()},
 		FaultsFrom: check.MinDuration, FaultsUntil: check.MinDuration + procedureWindow, Duration: check.MinDuration + procedureWindow + 5*time.Second,
 	}
-	windowOpened := make(chan struct{})
+	windowOpened, windowDone := make(chan struct{}), make(chan struct{})
+	options.WindowDone = windowDone
 	options.OnFaultWindow = sync.OnceFunc(func() { close(windowOpened) })
 	var report *check.Report
 	var err error
@@ -107,15 +109,19 @@ func (c *cluster) runUnderLoad(procedure func()) {
 	startTime := time.Now()
 	stopWriters := c.startWriters()
 	procedure()
-	stopWriters()
 	elapsed := time.Since(startTime)
+	for _, verify := range verifications {
+		verify()
+	}
+	stopWriters()
+	close(windowDone)
 	checker.Wait()
 
 	require.NoError(c.t, err)
 	var text strings.Builder
 	require.NoError(c.t, report.WriteText(&text))
 	c.t.Logf("the procedure took %s\n%s", elapsed.Round(100*time.Millisecond), &text)
-	require.Less(c.t, elapsed, procedureWindow-2*time.Second, "the procedure outlasted the load")
+	require.Less(c.t, elapsed, procedureWindow-2*time.Second, "the procedure outlasted procedureWindow")
 	assert.True(c.t, report.Passed)
 	assert.NotZero(c.t, report.WriteCounts[check.OutcomeChanged])
 }

@@ -230,8 +230,7 @@ func testRollingUpgrade(t *testing.T, built programs, isLeaderFirst bool) {
 		}
 		f.waitForLatestFormat()
 		data.addVersion(4000)
-		data.verifyDiffs()
-	})
+	}, data.verifyDiffs)
 	for range 3 {
 		data.addVersion(20_000)
 	}
