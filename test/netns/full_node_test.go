@@ -133,6 +133,27 @@ func TestScenarioNodeThatLostItsLogRebuildsWithoutSpaceForASecondCopy(t *testing
 	c.VerifyReplicas()
 }
 
+func TestScenarioNodeThatLostItsLogWaitsForSpaceToMoveItsFiles(t *testing.T) {
+	t.Parallel()
+	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1})
+	c.PutKeys("parcel/", 50, 64)
+	require.NoError(t, c.Terminate(0))
+	// A zeroed file header is damage.
+	require.NoError(t, os.WriteFile(filepath.Join(disks[0].mountPath, "log", "0000000000000001.log"), make([]byte, 4096), 0o600))
+	runCommand(t, "sync", "-f", disks[0].mountPath)
+	disks[0].fill(t, 0)
+	c.StartNodes(0)
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		require.NoError(t, c.Err())
+		if logTail := c.Nodes()[0].ReadLogTail(); !strings.Contains(logTail, "the disk is full") {
+			return errors.New("the node does not wait for space")
+		}
+		return nil
+	})
+	disks[0].free(t)
+	c.VerifyReplicas()
+}
+
 // The missed change sets have twice the free space, and the current state a twentieth or a quarter. With several shards,
 // the change sets of any one would fit, and beyond 16 some snapshots end before others begin.
 func TestScenarioReturningReplicaWithoutSpaceForItsMissedChangesFetchesTheState(t *testing.T) {

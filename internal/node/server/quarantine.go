@@ -29,10 +29,12 @@ type lostLogError struct {
 
 func (e *lostLogError) Error() string { return e.cause.Error() }
 
-// newLostLogError returns a lostLogError if other replicas can rebuild this node, and else a plain error.
+// newLostLogError returns a lostLogError if other replicas can rebuild this node or it had none, and else a plain error.
 func (n *node) newLostLogError(cause error, hadIdentity bool) error {
 	topology := n.agent.GetTopology()
-	if topology.GetReplicaCount() == 1 {
+	// A node initializes its log before it stores its identity, and gets replicas only afterwards.
+	isInterruptedJoin := !hadIdentity && n.log != nil && len(n.log.ListGroups()) == 0
+	if topology.GetReplicaCount() == 1 && !isInterruptedJoin {
 		return fmt.Errorf("%w, and the cluster has no other replica; restore a backup", cause)
 	}
 	lost := &lostLogError{cause: cause, hadIdentity: hadIdentity}
@@ -51,7 +53,9 @@ func runUntilLogIsIntact(ctx context.Context, config Config) error {
 		lost, isLost := errors.AsType[*lostLogError](err)
 		switch {
 		case isLost && !hasRejoined:
-			if err := quarantineData(config, lost); err != nil {
+			if err := quarantineData(ctx, config, lost); isOutOfSpace(err) {
+				return nil // Only a stop ends the wait for space.
+			} else if err != nil {
 				return err
 			}
 			config.JoinAddresses, hasRejoined = slices.Concat(config.JoinAddresses, lost.peerAddresses), true
@@ -97,15 +101,16 @@ func (n *node) runLogScrub(ctx context.Context) {
 
 // quarantineData moves the node's state aside, so that it rejoins as if its disk were empty. Nothing
 // is deleted, since the files may hold the last copy of something.
-func quarantineData(config Config, lost *lostLogError) error {
+func quarantineData(ctx context.Context, config Config, lost *lostLogError) error {
 	destination := filepath.Join(config.DataDirectory, "damaged-"+time.Now().UTC().Format("20060102T150405.000"))
 	config.Logger.Error("the log is lost; rejoining with new replicas. Delete the moved files once the cluster is healthy", "error", lost.cause, "moved_to", destination)
-	if err := os.Mkdir(destination, 0o700); err != nil {
+	filesystem := newWaitingFS(ctx, vfs.Default, config.Logger)
+	if err := filesystem.MkdirAll(destination, 0o700); err != nil {
 		return err
 	}
 	// The identity goes last, so a crash leaves a node that finds its log missing and gets here again.
 	for _, name := range []string{logDirectory, shardsDirectory, placementDirectory} {
-		if err := os.Rename(filepath.Join(config.DataDirectory, name), filepath.Join(destination, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := filesystem.Rename(filepath.Join(config.DataDirectory, name), filepath.Join(destination, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
