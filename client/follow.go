@@ -65,6 +65,7 @@ func (c *Client) followClusters(ctx context.Context, options FollowOptions, sele
 		return err
 	}
 	var cursors map[uint32]Cursor
+	var unreported unreportedBatches
 	for {
 		checker := &cursorChecker{cluster: cluster, options: options, selection: selection, handler: handler, replacedCursors: map[Cursor]bool{}}
 		checkedOptions := options
@@ -77,7 +78,7 @@ func (c *Client) followClusters(ctx context.Context, options FollowOptions, sele
 		switch {
 		case err != nil:
 		case options.Group != "":
-			err = cluster.followGroup(ctx, &checkedOptions, selection, handler, func(ctx context.Context) error {
+			err = cluster.followGroup(ctx, &checkedOptions, selection, handler, &unreported, func(ctx context.Context) error {
 				_, err := checker.checkCursors(ctx, func(context.Context) (map[uint32]Cursor, error) { return cursors, nil })
 				return err
 			})

@@ -37,6 +37,7 @@ type follower struct {
 	subscription *subscription
 	shardIDs     []uint32      // Sorted.
 	quota        rpc.PageQuota // Usually nil.
+	member       *groupMember  // Nil without a group.
 
 	// mutex guards the rest, and makes its holder the owner of subscription.
 	mutex  sync.Mutex
@@ -436,6 +437,8 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 		_, _ = shard.reader.seek("")
 		shard.needsCurrentRoot, shard.isResumed = true, false
 		f.replaceSnapshot(shard)
+		f.retryRead(shard)
+	case err.Code == apierror.Resnapshot && f.member != nil && f.member.scheduleRestartIfLeaseExpired():
 		f.retryRead(shard)
 	case isPermanent(err.Code):
 		f.cancel(err)

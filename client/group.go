@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -131,12 +132,14 @@ func (t *routingTable) drawGroupAddress(failedAddress string) string {
 // Each assignment gets a new follower, once the handlers of the last have returned. Changing the shards of a
 // running follower would save one read per kept shard, but assignments change only when members do.
 //
-// clearVacatedShards runs after the first answer, from which on a handler can confirm cursors to the group.
+// clearVacatedShards runs after the first answer, from which on a handler can confirm cursors to the group. unreported
+// describes the previous cluster on entry, and this one on return if it has answered.
 func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error,
-	clearVacatedShards func(context.Context) error) error {
+	unreported *unreportedBatches, clearVacatedShards func(context.Context) error) error {
 	ctx, cancel := c.bindContext(ctx)
 	m := newGroupMember(c, options, selection.prefixes)
 	m.isProxy = rpc.GetPageQuota(ctx) != nil
+	m.inheritedReceipts = unreported.buildReceipts(c.shardCount, selection.prefixes)
 	// The lease outlasts ctx until the last handler has returned.
 	leaseContext, endLease := context.WithCancel(context.WithoutCancel(ctx))
 	var heartbeats sync.WaitGroup
@@ -145,6 +148,9 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 		endLease()
 		heartbeats.Wait()
 		m.leaveGroup(!errors.Is(context.Cause(ctx), wire.ErrMemberUnreachable))
+		if m.assignmentCount > 0 {
+			*unreported = unreportedBatches{c.shardCount, slices.Collect(maps.Keys(m.unreportedAt))}
+		}
 	}()
 	if !m.waitForAssignment(ctx) {
 		return context.Cause(ctx)
@@ -258,5 +264,6 @@ func (m *groupMember) followShards(ctx context.Context, selection *diffSelection
 		}
 		return m.handleBatch(handlerContext, batch, handler)
 	})
+	f.member = m
 	return f.run(ctx, selection, cursors)
 }

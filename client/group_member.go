@@ -38,6 +38,8 @@ type groupMember struct {
 	firstRequestID uint64
 	// isProxy is true if a node runs the member for a gRPC or HTTP stream.
 	isProxy bool
+	// inheritedReceipts report batches of a replaced cluster, in every heartbeat until one is answered.
+	inheritedReceipts []string
 	// isReassigned signals a change of assignedShards, and isReleased the end of the follower that read a shard.
 	isReassigned, isReleased chan struct{}
 
@@ -50,12 +52,17 @@ type groupMember struct {
 	cursors       map[uint32]Cursor
 	leases        wire.LeaseTable
 	finalReceipts finalReceipts
+	// unreportedAt has, by shard, the end of the last of the unreportedBatches.
+	unreportedAt map[uint32]time.Time
 	// formatVersion is the highest of any answer. The client's topology is refreshed only after a failure, so it may predate an upgrade.
 	formatVersion uint32
 	// leaseEnd is the earliest time at which the coordinator may pass the shards on.
 	leaseEnd time.Time
-	// needsRestart is true, with StoreCursors, from a rewind or the renewal of an expired lease until the next follower.
+	// needsRestart is true until the next follower: from scheduleRestartIfLeaseExpired or, with StoreCursors, from a rewind or the
+	// renewal of an expired lease.
 	needsRestart bool
+	// hasLeaseGap is true from the renewal of an expired lease until the next follower.
+	hasLeaseGap bool
 	// hasFailedBatch is true, with DeferConfirmation, from a handler error until the next load of the cursors. The consumer
 	// may have discarded every batch that it had not stored.
 	hasFailedBatch bool
@@ -66,7 +73,7 @@ type groupMember struct {
 func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte) *groupMember {
 	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: cmp.Or(options.GroupMember, rand.Text()), firstRequestID: mathrand.Uint64(),
 		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}, finalReceipts: finalReceipts{},
-		leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
+		unreportedAt: map[uint32]time.Time{}, leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
 }
 
 // runHeartbeats renews the lease until ctx ends or a node refuses the member. It stays with one node while that answers.
@@ -163,6 +170,9 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.
 	if m.options.DeferConfirmation {
 		heartbeat.Cursors, heartbeat.IsConfirmationOptional = nil, m.isProxy && !m.options.StoreCursors
 	}
+	if m.assignmentCount == 0 {
+		heartbeat.Cursors = append(heartbeat.Cursors, m.inheritedReceipts...)
+	}
 	return heartbeat, endedLeaseCount
 }
 
@@ -180,11 +190,13 @@ func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, ende
 	shards := slices.DeleteFunc(slices.Clone(assignment.Shards), func(shard uint32) bool {
 		return containsShard(heartbeat.Shards, shard) && !containsShard(m.assignedShards, shard) && !containsShard(m.followedShards, shard)
 	})
+	maps.DeleteFunc(m.unreportedAt, func(_ uint32, handledAt time.Time) bool { return handledAt.Before(sentAt) })
 	m.finalReceipts.deleteReceipts(assignment.ConfirmedReceipts)
 	isRewound := m.leases.AdoptLeases(assignment.Leases, endedLeaseCount)
 	m.assignmentCount++
 	m.formatVersion = max(m.formatVersion, assignment.FormatVersion)
 	m.needsRestart = m.needsRestart || isRewound || m.options.StoreCursors && len(m.followedShards) > 0 && !time.Now().Before(m.leaseEnd)
+	m.hasLeaseGap = m.hasLeaseGap || !time.Now().Before(m.leaseEnd)
 	m.leaseEnd = sentAt.Add(wire.GroupLeaseDuration)
 	if m.assignmentCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, shards) {
 		m.assignedShards = shards
@@ -199,7 +211,7 @@ func (m *groupMember) takeAssignment() []uint32 {
 	if slices.ContainsFunc(m.followedShards, func(shard uint32) bool { return !containsShard(m.assignedShards, shard) }) {
 		wait.Notify(m.isReleased)
 	}
-	m.followedShards, m.needsRestart = m.assignedShards, false
+	m.followedShards, m.needsRestart, m.hasLeaseGap = m.assignedShards, false, false
 	m.activateLeases(m.followedShards)
 	return m.followedShards
 }
@@ -221,6 +233,15 @@ func (m *groupMember) hasContinuousLease() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return !m.needsRestart && time.Now().Before(m.leaseEnd)
+}
+
+// scheduleRestartIfLeaseExpired reports whether the next answer to a heartbeat restarts the follower. If the lease has expired since
+// takeAssignment, another member may have advanced the group's cursors, so a refusal of the follower's says nothing about them.
+func (m *groupMember) scheduleRestartIfLeaseExpired() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.needsRestart = m.needsRestart || m.hasLeaseGap || !time.Now().Before(m.leaseEnd)
+	return m.needsRestart
 }
 
 // listStaleShards applies while no follower runs. A stand-by without a lease cannot know whether any member reads the group's
@@ -270,6 +291,9 @@ func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler fun
 	m.hasFailedBatch = m.hasFailedBatch || err != nil && m.options.DeferConfirmation
 	if m.options.StoreCursors {
 		m.leases.RecordBatch(shard, string(cursor), mayChangeCopy)
+		if mayChangeCopy {
+			m.unreportedAt[shard] = time.Now()
+		}
 	} else if err == nil {
 		m.cursors[shard] = cursor
 	}

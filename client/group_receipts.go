@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -47,4 +48,25 @@ func (f finalReceipts) buildCursor(receipt wire.Receipt) (Cursor, error) {
 			receipt.Shard, len(earlier), wire.MaxUnconfirmedLeaseCount)
 	}
 	return Cursor(wire.JoinReceipts(append(slices.Clip(earlier), receipt))), nil
+}
+
+// unreportedBatches names the shards in which a member with stored cursors has handled batches since it sent its last answered
+// heartbeat. If the cluster is replaced, they may have overwritten the snapshot that another member took of the replacement.
+type unreportedBatches struct {
+	shardCount uint32
+	shards     []uint32
+}
+
+// buildReceipts returns receipts that restart the snapshots of those batches' keys in a replacement with shardCount shards.
+func (u unreportedBatches) buildReceipts(shardCount uint32, prefixes [][]byte) (receipts []string) {
+	shards := u.shards
+	if len(shards) > 0 && shardCount != u.shardCount {
+		shards, _ = wire.ShardSelection{Prefixes: prefixes}.ListShards(shardCount) // Follow has validated the prefixes.
+	}
+	// A granted ID is at least a Unix time in microseconds, so the coordinator takes leaseID for an unknown former lease.
+	leaseID := 1 + uint64(rand.Uint32())
+	for _, shard := range shards {
+		receipts = append(receipts, wire.Receipt{Shard: shard, LeaseID: leaseID, BatchCount: 1}.String())
+	}
+	return receipts
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -54,4 +55,37 @@ func TestMemberThatStartsAfterARestoreClearsTheRemovedShards(t *testing.T) {
 		violation = errors.New("the copy keeps the keys of shard 1")
 	}
 	knownbug.ExpectFailure(t, "cons-7", violation)
+}
+
+func TestLateBatchOfAReplacedClusterIsRepaired(t *testing.T) {
+	t.Parallel()
+	for name, originalShardCount := range map[string]int{"same shard count": 1, "other shard count": 2} {
+		t.Run(name, func(t *testing.T) {
+			r := startAddressReuse(t, originalShardCount)
+			store := r.newClient(2)
+			_, err := store.Put(t.Context(), []byte("parcel"), nil)
+			require.NoError(t, err)
+			var isPaused, hasSnapshot, hasLateKey, isApplied atomic.Bool
+			applyBatch := func(_ context.Context, batch *client.Batch) error {
+				if len(batch.Changes) > 0 {
+					isPaused.Store(true)
+					for !hasSnapshot.Load() && t.Context().Err() == nil {
+						time.Sleep(5 * time.Millisecond)
+					}
+					hasLateKey.Store(true)
+					isApplied.Store(true)
+				} else if batch.SnapshotBegin && batch.Shard == 0 && isPaused.Load() {
+					hasLateKey.Store(false)
+					hasSnapshot.Store(true)
+				}
+				return nil
+			}
+			options := client.FollowOptions{Group: "dock", StoreCursors: true, AllowResnapshot: true, Concurrency: 1}
+			startFollow(t, store, options, applyBatch)
+			waitUntil(t, isPaused.Load)
+			r.switchClusters()
+			startFollow(t, r.newClient(2), options, applyBatch)
+			waitUntil(t, func() bool { return isApplied.Load() && !hasLateKey.Load() })
+		})
+	}
 }
