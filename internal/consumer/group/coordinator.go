@@ -42,7 +42,7 @@ func NewCoordinator(records []*peerpb.ConsumerRecord, now time.Time) *Coordinato
 type Result struct {
 	Assignment *rootdiffv1.GroupAssignment
 	Err        error
-	// NeedsQuorum is true if the function of that name is, or if the group's hold depends on an unsaved record.
+	// NeedsQuorum is true if the function of that name is, or if the group is new or has returned: a hold, even a later one, needs its record.
 	NeedsQuorum bool
 }
 
@@ -56,9 +56,10 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, s
 	isPlanned := map[*group]bool{}
 	for index, heartbeat := range heartbeats {
 		g := groups[index]
-		results[index].NeedsQuorum = NeedsQuorum(heartbeat)
-		if g != nil && g.hasHold && !g.hasSavedRecord {
-			results[index].NeedsQuorum, g.unsavedIndexes[0] = true, true
+		// Only the first attempts wait for the record, because reads must continue while the metadata group cannot commit.
+		results[index].NeedsQuorum = NeedsQuorum(heartbeat) || g != nil && now.Sub(g.returnedAt) < wire.GroupHeartbeatTimeout
+		if g != nil && !g.hasSavedRecord {
+			g.unsavedIndexes[0] = true
 		}
 		if g == nil || heartbeat.IsConfirmation {
 			continue
@@ -98,7 +99,7 @@ func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shar
 	}
 	leaseStart := g.getLeaseStart(heartbeat, now)
 	if now.UnixMilli()-max(g.contactAt.UnixMilli(), g.savedUnixMs) >= MinSilenceLimit.Milliseconds() {
-		g.hasSavedRecord = false // An update would keep its end generations, at which a hold ends.
+		g.hasSavedRecord, g.returnedAt = false, now // An update would keep its end generations, at which a hold ends.
 	}
 	g.contactAt, g.hasHold = now, c.findHold(heartbeat.Group) != nil
 	g.recordOpenLeases(heartbeat, now)

@@ -2,7 +2,7 @@ package group
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -121,12 +121,48 @@ func TestReturnOfAHeldGroupWithItsOwnCursorsIsReplicatedBeforeItsAnswer(t *testi
 
 func TestReturnOfAGroupThatIsHeldOnlyLaterIsReplicated(t *testing.T) {
 	h := newLeaseHarness(t)
-	var violation error
 	for range 2 {
-		h.now, violation = h.now.Add(MinSilenceLimit), nil
-		if !h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "archive", Member: "a"}}, 1, h.now)[0].NeedsQuorum {
-			violation = errors.New("the return is answered before it is replicated")
-		}
+		h.now = h.now.Add(MinSilenceLimit)
+		require.True(t, h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "archive", Member: "a"}}, 1, h.now)[0].NeedsQuorum)
+		require.Equal(t, h.now.UnixMilli(), h.coordinator.TakeLeaseChanges(h.now)[0].Consumers[0].ReportedUnixMs)
 	}
-	knownbug.ExpectFailure(t, "tuser-6", violation)
+}
+
+// No TakeLeaseChanges runs while an earlier metadata entry waits for its commit.
+func TestReturnWaitsForItsCommitForOneHeartbeatTimeout(t *testing.T) {
+	h := newLeaseHarness(t)
+	h.coordinator.Holds = &peerpb.HoldSet{Records: []*peerpb.HoldRecord{{Name: "archive"}}}
+	for _, elapsed := range []time.Duration{0, wire.GroupHeartbeatInterval, wire.GroupHeartbeatTimeout} {
+		result := h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "archive", Member: "a"}}, 1, h.now.Add(elapsed))[0]
+		require.Equal(t, elapsed < wire.GroupHeartbeatTimeout, result.NeedsQuorum, "after %s", elapsed)
+	}
+	require.Len(t, h.coordinator.TakeLeaseChanges(h.now)[0].Consumers, 1)
+}
+
+func TestSecondMemberWaitsForTheCommitOfTheReturn(t *testing.T) {
+	h := newLeaseHarness(t)
+	for _, member := range []string{"a", "b"} {
+		require.True(t, h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "archive", Member: member}}, 1, h.now)[0].NeedsQuorum, member)
+		h.coordinator.TakeLeaseChanges(h.now)
+	}
+}
+
+func TestHoldCoversALeaseThatAnEarlierReleaseEnded(t *testing.T) {
+	h := newLeaseHarness(t)
+	h.confirmReceipt(buildReceipt(h.startMember(), 1))
+	paused := h.startMember()
+	h.confirmReceipt(buildReceipt(h.startMember(), 100))
+	// A coordinator of format version 2 records no former lease without a confirmed batch.
+	h.saved.Progress[0].FormerLeases, h.saved.Progress[0].FirstTrackedLeaseId = nil, 0
+	h.coordinator = NewCoordinator([]*peerpb.ConsumerRecord{h.saved}, h.now)
+	heldGeneration := h.saved.Progress[0].Generation
+	for _, held := range ListRewindRanges(0, h.saved.Progress[0]) {
+		heldGeneration = min(heldGeneration, held.FromGeneration)
+	}
+	h.confirmReceipt(buildReceipt(paused, 2))
+	var violation error
+	if progress := h.saved.Progress[0]; progress.Cursor != "" && progress.Generation < heldGeneration {
+		violation = fmt.Errorf("expected a rewind to generation %d or later, actual %d", heldGeneration, progress.Generation)
+	}
+	knownbug.ExpectFailure(t, "hold-2", violation)
 }

@@ -32,6 +32,8 @@ type group struct {
 	unsavedIndexes map[int]bool
 	// hasSavedRecord is true if the replicas have a record to update.
 	hasSavedRecord bool
+	// returnedAt is the latest contact that had no other in the MinSilenceLimit before it.
+	returnedAt time.Time
 	// grantRequestIDs is parallel to shards, and has the request ID of the heartbeat that started each lease.
 	grantRequestIDs []uint64
 	// contactAt is the last heartbeat or confirmation, and recordedAt the contactAt of the last record.
@@ -91,7 +93,7 @@ func (g *group) storeCursor(index int, cursor string) {
 // setCursor takes a valid cursor without prefixes, or "" for none.
 func setCursor(progress *peerpb.GroupProgress, cursor string) {
 	generation := getOldestGeneration(cursor)
-	if generation != progress.Generation {
+	if generation != progress.Generation || progress.Cursor == "" && cursor != "" {
 		progress.SupersededUnixMs, progress.MinSupersededUnixMs = 0, getMinSupersededUnixMs(progress, generation)
 	}
 	progress.Cursor, progress.Generation = cursor, generation
@@ -123,6 +125,9 @@ func (g *group) buildRecord(id ID, generations timeline, now time.Time) *peerpb.
 		supersededAt, isExact := time.UnixMilli(progress.SupersededUnixMs), true
 		if progress.SupersededUnixMs == 0 {
 			supersededAt, isExact = generations.findSupersededTime(g.shards[index], progress.Generation)
+			if progress.Cursor == "" && !supersededAt.IsZero() {
+				supersededAt, isExact = g.contactAt, true // A snapshot needs no earlier root, so its lag starts now.
+			}
 			if isExact && !supersededAt.IsZero() {
 				// The time outlives this coordinator's timeline.
 				g.editProgress(index, func(progress *peerpb.GroupProgress) { progress.SupersededUnixMs = supersededAt.UnixMilli() })

@@ -47,3 +47,33 @@ func TestUnconfirmedShardLagsUnlessConfirmationIsOptional(t *testing.T) {
 		})
 	}
 }
+
+func TestLagOfANewGroupCountsFromItsFirstHeartbeat(t *testing.T) {
+	for _, firstGeneration := range []uint64{0, 1} {
+		h := newLeaseHarness(t)
+		for generation := firstGeneration; generation < 30; generation++ {
+			h.now = h.now.Add(time.Hour)
+			h.coordinator.RecordGenerations([]uint64{generation}, h.now)
+		}
+		for elapsedSeconds := range 3 {
+			h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "a", StoresCursors: true})
+			h.coordinator.TakeRecords(h.now, func(record *peerpb.ConsumerRecord, _ bool) { h.saved = record })
+			require.EqualValues(t, 1000*elapsedSeconds, h.saved.Report.LagMs, "first generation %d", firstGeneration)
+			h.now = h.now.Add(time.Second)
+		}
+	}
+}
+
+func TestCursorOfAnEmptyShardKeepsItsAgeInANewGroup(t *testing.T) {
+	h := newLeaseHarness(t)
+	for generation := range uint64(2) {
+		h.coordinator.RecordGenerations([]uint64{generation}, h.now)
+	}
+	h.now = h.now.Add(time.Hour)
+	for _, cursors := range [][]string{nil, {buildCursor(0)}} {
+		h.now = h.now.Add(time.Second)
+		h.sendHeartbeat(&rootdiffv1.GroupHeartbeat{Member: "a", Cursors: cursors})
+		h.coordinator.TakeRecords(h.now, func(record *peerpb.ConsumerRecord, _ bool) { h.saved = record })
+	}
+	require.EqualValues(t, (time.Hour + 2*time.Second).Milliseconds(), h.saved.Report.LagMs)
+}
