@@ -1,4 +1,4 @@
-# tgroups2-4: a later report overwrote a queued first report (partly open)
+# tgroups2-4: a later report overwrote a queued first report
 
 - **Found by:** an independent tester of the fixes of consumer groups (a model). The fix of [connectors-2](bug-connectors-2-hold-of-several-processes.md) caused it.
 - **Symptom:** After a held consumer had restarted, the hold kept the roots at which its predecessor had stopped. That cost only disk space.
@@ -6,4 +6,4 @@
 - **Fix:** A node queues a process's first report beside its latest, and sends reports oldest first. The leader never takes a later report for older than the first one. Since a first report can now be delayed for longer, it replaces nobody if a possible successor has reported since, however often ([cons-11](bug-cons-11-first-report-drops-other-process.md)).
 - **Test:** `TestQueuedReportsOfRestartedProcessesArriveInOrder`, `TestDelayedReportReplacesTheFirstOfItsReporter`, `TestFirstReportKeepsTheHoldOfAnotherProcess`. On three nodes, a consumer restarted while two were down. Its predecessor's cursor stayed held before the fix, and expired with it.
 - **Cost:** Up to two queued reports per process.
-- **Open:** If the two go to different nodes and the later one reaches the leader first, the leader discards the first as outdated, and the predecessor stays held up to the limit. `TestOvertakenFirstReportEndsTheHoldOfItsPredecessor` expects that failure. Letting the late report remove a predecessor was considered and not built: the leader does not record whether a process has replaced one already, so a repeated first report could end the hold of another process.
+- **Through different nodes:** If the later report reached the leader first, the leader discarded the first as outdated. A record now says whether its reporter's first report is missing, and that report then has, once, the effect that it would have had just before the later one. `TestOvertakenFirstReportEndsTheHoldOfItsPredecessor` shows it; it was not run on real processes. It costs one flag per record, which earlier releases ignore.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
@@ -170,7 +171,15 @@ func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.
 		}
 		cursorLifetime := max(getRetention(state), time.Duration(findHold(state, key.name).GetLimitMs())*time.Millisecond)
 		reported := &peerpb.ConsumerRecord{Report: aged.Report, ReportedUnixMs: nowUnixMs - aged.AgeMs, Credential: aged.Credential}
-		l.unsavedConsumers[key] = addReport(l.findConsumer(key), reported, l.consumerClock.getHorizon(now, cursorLifetime+getSilenceLimit(state)))
+		old := l.findConsumer(key)
+		l.unsavedConsumers[key] = addReport(old, reported, l.consumerClock.getHorizon(now, cursorLifetime+getSilenceLimit(state)))
+		// The run may end before the next leader gets a report of it.
+		if !continuesRun(old, reported) {
+			l.urgentConsumers[key] = true
+			if findHold(state, key.name) != nil {
+				wait.Notify(l.roundDue)
+			}
+		}
 	}
 }
 
@@ -203,6 +212,7 @@ func (l *leader) saveConsumers(now time.Time) {
 			delete(l.unsavedConsumers, key)
 			delete(l.urgentConsumers, key)
 		} else if (l.urgentConsumers[key] || nowUnixMs-savedUnixMs > consumerSaveInterval.Milliseconds()) && entryBytes < maxConsumerEntryBytes {
+			delete(l.urgentConsumers, key)
 			record = quota.admitRecord(record, saved[key])
 			if record == nil {
 				delete(l.unsavedConsumers, key)
@@ -211,7 +221,6 @@ func (l *leader) saveConsumers(now time.Time) {
 			}
 			entry.Consumers = append(entry.Consumers, record)
 			entryBytes += proto.Size(record)
-			delete(l.urgentConsumers, key)
 		}
 	}
 	l.mutex.Unlock()

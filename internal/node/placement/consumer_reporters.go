@@ -18,13 +18,13 @@ const (
 
 func replaceOtherReporters(record *peerpb.ConsumerRecord, others []*peerpb.ConsumerRecord) *peerpb.ConsumerRecord {
 	return &peerpb.ConsumerRecord{Report: record.Report, ReportedUnixMs: record.ReportedUnixMs, EndGenerations: record.EndGenerations, Credential: record.Credential,
-		MinGenerationSum: record.MinGenerationSum, OtherReporters: others}
+		MinGenerationSum: record.MinGenerationSum, LacksFirstReport: record.LacksFirstReport, OtherReporters: others}
 }
 
 // addReport returns the record that follows old, which may be nil, once reported has arrived. It omits the reporters that have
 // been silent since before horizonUnixMs. It takes ownership of reported.
 func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerpb.ConsumerRecord {
-	reported.MinGenerationSum = sumGenerations(reported.Report)
+	reported.MinGenerationSum, reported.LacksFirstReport = sumGenerations(reported.Report), !reported.Report.IsFirst
 	if old == nil {
 		return reported
 	}
@@ -32,7 +32,16 @@ func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerp
 		return other.ReportedUnixMs < horizonUnixMs
 	})
 	index := slices.IndexFunc(others, func(other *peerpb.ConsumerRecord) bool { return other.Report.ReporterId == reported.Report.ReporterId })
+	reported.LacksFirstReport = reported.LacksFirstReport && (index < 0 || others[index].LacksFirstReport)
 	switch {
+	case index >= 0 && reported.Report.IsFirst && others[index].LacksFirstReport:
+		// The other reporters change as if the first report had arrived just before own.
+		own := others[index]
+		others = slices.Delete(others, index, index+1)
+		if mayReplacePredecessor(reported, others) {
+			others = removePredecessor(others, reported.Report)
+		}
+		reported.Report, reported.MinGenerationSum = own.Report, min(reported.MinGenerationSum, own.MinGenerationSum)
 	case index >= 0 && isOutdated(reported, others[index]):
 		return old
 	case index >= 0 && isJoined(others[index]):
@@ -47,6 +56,15 @@ func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerp
 	record := replaceOtherReporters(reported, limitReporters(others, maxOtherReporterCount))
 	record.ReportedUnixMs, record.Credential = max(reported.ReportedUnixMs, old.ReportedUnixMs+1), old.Credential
 	return record
+}
+
+// continuesRun reports whether old, which may be nil, has a report of the same reporter within minSilenceLimit before reported.
+// The held range of that report is still open.
+func continuesRun(old, reported *peerpb.ConsumerRecord) bool {
+	isSameRun := func(record *peerpb.ConsumerRecord) bool {
+		return record.Report.ReporterId == reported.Report.ReporterId && reported.ReportedUnixMs-record.ReportedUnixMs < minSilenceLimit.Milliseconds()
+	}
+	return old != nil && (isSameRun(old) || slices.ContainsFunc(old.OtherReporters, isSameRun))
 }
 
 // isOutdated reports whether reported precedes own, the record with its reporter ID. The time of own may have been raised to

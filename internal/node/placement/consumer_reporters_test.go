@@ -22,6 +22,9 @@ func TestFirstReportKeepsTheHoldOfAnotherProcess(t *testing.T) {
 		"restarts_in_order":     {{1, 8, false, 100}, {2, 5, false, 200}, {3, 10, true, 300}, {4, 20, true, 400}},
 		"restarts_reordered":    {{1, 8, false, 100}, {2, 5, false, 200}, {4, 20, true, 400}, {3, 10, true, 300}},
 		"first_report_repeated": {{1, 8, false, 100}, {2, 5, false, 200}, {3, 10, true, 300}, {4, 20, true, 400}, {4, 30, false, 500}, {3, 10, true, 300}},
+		"overtaken_by_its_own":  {{1, 8, false, 100}, {2, 5, false, 200}, {3, 20, false, 400}, {3, 10, true, 300}, {3, 10, true, 300}},
+		"overtaken_by_both":     {{1, 8, false, 100}, {2, 5, false, 200}, {4, 20, true, 400}, {3, 30, false, 500}, {3, 10, true, 300}},
+		"replaced_and_repeated": {{1, 8, false, 100}, {2, 5, false, 200}, {3, 10, true, 300}, {4, 10, true, 400}, {4, 30, false, 500}, {3, 30, false, 600}, {3, 10, true, 300}},
 		"overtaken_twice":       {{1, 8, false, 100}, {2, 5, false, 200}, {4, 20, true, 400}, {4, 30, false, 500}, {3, 10, true, 300}},
 	} {
 		var record *peerpb.ConsumerRecord

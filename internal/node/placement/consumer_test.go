@@ -210,3 +210,26 @@ func TestHoldKeepsTheReplicatedCursorOfAGroup(t *testing.T) {
 		require.True(t, isHeld(findHold(l.agent.getState(), "archive").Ranges, 10))
 	})
 }
+
+func TestReportThatWidensAHoldIsReplicatedAtOnce(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		c.waitUntilSettled()
+		l := c.getMetadataLeader().agent.leader.Load()
+		reportGeneration := func(reporterID, generation uint64, saveDelay time.Duration) (isSaved bool) {
+			report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: reporterID, Shards: []uint32{0}, Generations: []uint64{generation}}
+			l.recordConsumers([]*peerpb.AgedConsumerReport{{Report: report}}, time.Now())
+			time.Sleep(saveDelay)
+			return proto.Equal(report, l.machine.getConsumers()[consumerKey{name: "customs"}].GetReport())
+		}
+		require.True(t, reportGeneration(1, 10, 2*heartbeatInterval))
+		require.True(t, reportGeneration(2, 20, 2*heartbeatInterval), "a new reporter before the hold")
+		_, err := l.holdConsumer(t.Context(), &rootdiffv1.HoldConsumerRequest{Name: "customs", LimitMs: uint64(2 * DefaultRetention.Milliseconds())})
+		require.NoError(t, err)
+		require.True(t, reportGeneration(3, 30, heartbeatInterval/4), "a new reporter")
+		require.True(t, reportGeneration(4, 40, heartbeatInterval/4), "another new reporter")
+		require.False(t, reportGeneration(4, 50, 2*heartbeatInterval), "a report within the saved range")
+		time.Sleep(2 * minSilenceLimit)
+		require.True(t, reportGeneration(4, 60, heartbeatInterval/4), "a return")
+	})
+}

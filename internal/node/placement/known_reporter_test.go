@@ -3,6 +3,7 @@ package placement
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,5 +79,21 @@ func TestOvertakenFirstReportEndsTheHoldOfItsPredecessor(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkRelease(newRecord(2, 10, true, 200), newRecord(2, 20, false, 300)))
-	knownbug.ExpectFailure(t, "tgroups2-4", checkRelease(newRecord(2, 20, false, 300), newRecord(2, 10, true, 200)))
+	require.NoError(t, checkRelease(newRecord(2, 20, false, 300), newRecord(2, 10, true, 200)))
+	require.NoError(t, checkRelease(newRecord(2, 10, false, 300), newRecord(2, 10, false, 400), newRecord(2, 10, true, 200), newRecord(2, 20, false, 500)))
+}
+
+func TestReportSurvivesALeaderThatStopsBeforeItsCommit(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		c.waitUntilSettled()
+		node := c.getMetadataLeader()
+		node.agent.leader.Load().recordConsumers([]*peerpb.AgedConsumerReport{{Report: &rootdiffv1.ConsumerReport{Name: "customs"}}}, time.Now())
+		node.stop()
+		var violation error
+		if len(c.getMetadataLeader().agent.leader.Load().getConsumers()) == 0 {
+			violation = errors.New("the next leader lacks the report")
+		}
+		knownbug.ExpectRace(t, "app3-7", violation)
+	})
 }

@@ -616,6 +616,8 @@ type ConsumerRecord struct {
 	OtherReporters []*ConsumerRecord `protobuf:"bytes,7,rep,name=other_reporters,json=otherReporters,proto3" json:"other_reporters,omitempty"`
 	// The lowest sum of the generations in any report of this reporter, or 0 if that is unknown.
 	MinGenerationSum uint64 `protobuf:"varint,8,opt,name=min_generation_sum,json=minGenerationSum,proto3" json:"min_generation_sum,omitempty"`
+	// Only later reports of this reporter have arrived, so it has replaced no predecessor.
+	LacksFirstReport bool `protobuf:"varint,9,opt,name=lacks_first_report,json=lacksFirstReport,proto3" json:"lacks_first_report,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -704,6 +706,13 @@ func (x *ConsumerRecord) GetMinGenerationSum() uint64 {
 		return x.MinGenerationSum
 	}
 	return 0
+}
+
+func (x *ConsumerRecord) GetLacksFirstReport() bool {
+	if x != nil {
+		return x.LacksFirstReport
+	}
+	return false
 }
 
 // GroupProgress is a group's confirmed cursor for one shard.
@@ -2658,7 +2667,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\tHeldRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
-	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\x91\x03\n" +
+	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\xbf\x03\n" +
 	"\x0eConsumerRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12(\n" +
 	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\x12!\n" +
@@ -2669,7 +2678,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"credential\x18\x06 \x01(\tR\n" +
 	"credential\x12I\n" +
 	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReporters\x12,\n" +
-	"\x12min_generation_sum\x18\b \x01(\x04R\x10minGenerationSum\"\xe1\x03\n" +
+	"\x12min_generation_sum\x18\b \x01(\x04R\x10minGenerationSum\x12,\n" +
+	"\x12lacks_first_report\x18\t \x01(\bR\x10lacksFirstReport\"\xe1\x03\n" +
 	"\rGroupProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +

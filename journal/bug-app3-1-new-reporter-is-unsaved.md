@@ -1,0 +1,9 @@
+# app3-1, app3-7: the metadata leader lost the reports of a short run (app3-7 is partly open)
+
+- **Found by:** an independent tester of the clients and connectors (a model).
+- **Symptom:** A held consumer's cursors got `resnapshot` if the metadata leader stopped within 10 s of a second process's run (app3-1), or within a second of a return (app3-7).
+- **Cause:** A record was replicated only in a periodic round, and only if the saved one was 10 s old, even if that did not cover the new report.
+- **Fix:** The report of a new or returning process is replicated in the next round, which starts at once if the name has a hold.
+- **Open:** A report is acknowledged before it is replicated, so that reads never wait for the metadata group. A leader that stops before the commit loses it, as does a node that dies with it in its queue (K29).
+- **Test:** `TestReportThatWidensAHoldIsReplicatedAtOnce`; expected failure: `TestReportSurvivesALeaderThatStopsBeforeItsCommit`.
+- **Cost:** One saved record per start of a named consumer, and an early round if it is held.
