@@ -60,11 +60,12 @@ func (s *followedShard) recordStoredDiff(target wire.Position, startedAt time.Du
 // addOutdatedShards adds the shards whose copy is stale, although their doorbells arrive, to the sorted
 // staleShards of a heartbeat that was just taken. The caller holds the mutex.
 func (f *follower) addOutdatedShards(staleShards []uint32) []uint32 {
+	lapsedShards := f.subscription.takeLapsedShards()
 	f.collectDoorbells() // The heartbeat covers the doorbells that preceded it.
 	now, unconfirmed := getMonotonicTime(), staleShards
 	for index, shardID := range f.shardIDs {
 		shard := &f.shards[index]
-		if shard.wasUnavailable {
+		if shard.wasUnavailable || lapsedShards.hasShard(shardID) {
 			shard.requiredPosition = shard.latest.Position
 		}
 		_, isUnconfirmed := slices.BinarySearch(unconfirmed, shardID)

@@ -57,7 +57,9 @@ type subscription struct {
 	dirtySince    time.Duration
 	// heldBack holds the shards whose root the hub cached before they were subscribed, or which has waited for longer than
 	// the retention margin. It may be arbitrarily old, so it is not delivered while the shard is stale.
-	heldBack       shardSet
+	heldBack shardSet
+	// lapsed holds the shards that had lost their confirmation when a frame arrived, since the last takeLapsedShards.
+	lapsed         shardSet
 	startTick      int
 	isHeartbeatDue bool
 	// heartbeatConfirmedAt is the hub's confirmedAt when the last heartbeat was taken.
@@ -69,7 +71,7 @@ func (h *doorbellHub) subscribe(shards []uint32, hasHeartbeats bool, cancel cont
 	shardCount := h.cluster.shardCount
 	newSet := func() shardSet { return newShardSet(shardCount) }
 	s := &subscription{hub: h, wake: make(chan struct{}, 1), cancel: cancel, hasHeartbeats: hasHeartbeats,
-		shards: newShardSet(shardCount, shards...), dirty: newSet(), heldBack: newSet()}
+		shards: newShardSet(shardCount, shards...), dirty: newSet(), heldBack: newSet(), lapsed: newSet()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.feed == nil {
@@ -159,6 +161,7 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *r
 	if h.feed != feed || source.stream != stream {
 		return
 	}
+	h.recordLapsedShards()
 	source.silence.Reset()
 	source.clock.recordFrame(stream.frame.relayClock, time.Now())
 	if source.clock.delay <= maxFrameDelay {
@@ -182,6 +185,26 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *r
 		}
 		s.wakeIfDue()
 	}
+}
+
+// recordLapsedShards precedes a frame, which can end an outage that no heartbeat has seen.
+func (h *doorbellHub) recordLapsedShards() {
+	confirmed, _ := h.getConfirmedShards()
+	if confirmed.hasAll(h.known) {
+		return
+	}
+	copy(h.buffer, h.known)
+	h.buffer.removeAll(confirmed)
+	for _, s := range h.subscriptions {
+		s.lapsed.addAll(h.buffer)
+	}
+}
+
+func (s *subscription) takeLapsedShards() shardSet {
+	s.hub.mutex.RLock()
+	defer s.hub.mutex.RUnlock()
+	defer clear(s.lapsed)
+	return slices.Clone(s.lapsed)
 }
 
 func (h *doorbellHub) recordDoorbells(source *relaySource, frame *frame) {

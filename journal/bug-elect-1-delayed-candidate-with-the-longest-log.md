@@ -3,7 +3,7 @@
 - **Found by:** the project's CI, in `TestPromisesHold`.
 - **Symptom:** After a power loss during a repair, one shard's latest root reached every subscriber after 2.22 s. The run's logs were not kept, and
   repeats of that fault on real processes stayed below 1.1 s, so the cause is inferred from the code. The simulation
-  reproduces a gap of 2.3-2.7 s with it.
+  reproduces a gap of 2.3-2.7 s with it, and an independent tester (a model) 2.3-2.5 s on real processes, against 0.6-0.8 s with the fix.
 - **Cause:** A rebooted replica may not campaign until it has the last entry that its peers report. If only a damaged or withdrawing replica
   had that entry, nobody else could win, but it still waited an extra second before each pre-vote. The first pre-vote is rejected, because the
   rebooted replicas have taken a higher term, so it waited twice.

@@ -64,7 +64,7 @@ func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdi
 }
 
 // findStopReasons returns a reason for each group that could not commit without stopping, in its present
-// configuration or in the one that it is moving to.
+// configuration, in the one that it is moving to, or between them, once the stopping targets have been promoted.
 func findStopReasons(groups []*peerpb.PlacementRecord, reports nodeReports, stopping []uint32) (reasons []string) {
 	observations := indexReports(reports)
 	for _, record := range groups {
@@ -76,8 +76,13 @@ func findStopReasons(groups []*peerpb.PlacementRecord, reports nodeReports, stop
 		case observed.leader.CommitProblem != "" && !slices.Contains(stopping, observed.leaderID):
 			reason = "cannot commit: " + observed.leader.CommitProblem
 		default:
-			reason = cmp.Or(describeQuorumLoss(observed.leader.Voters, observed, reports, stopping),
-				describeQuorumLoss(record.Placement.NodeIds, observed, reports, stopping))
+			voters := observed.leader.Voters
+			stoppingTargets := slices.DeleteFunc(slices.Clone(record.Placement.NodeIds), func(id uint32) bool {
+				return slices.Contains(voters, id) || !slices.Contains(stopping, id)
+			})
+			reason = cmp.Or(describeQuorumLoss(voters, observed, reports, stopping),
+				describeQuorumLoss(record.Placement.NodeIds, observed, reports, stopping),
+				describeQuorumLoss(slices.Concat(voters, stoppingTargets), observed, reports, stopping))
 		}
 		if reason != "" {
 			reasons = append(reasons, nameGroup(record.Group)+" "+reason)

@@ -61,6 +61,10 @@ type Report struct {
 	IsCurrent bool
 }
 
+func (r *Report) isComplete(id uint32) bool {
+	return slices.Contains(r.CaughtUp, id) && !slices.Contains(r.Incomplete, id)
+}
+
 // Group is the placement of one Raft group. The planner replaces its slices and never modifies them.
 type Group struct {
 	// Nodes should host the group; the first is the preferred leader.

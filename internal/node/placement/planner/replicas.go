@@ -56,18 +56,20 @@ func (p *plan) moveReplica(shard int, source uint32, target *nodeLoad) {
 	p.sortReceivers()
 }
 
-// blocksMove reports whether the move of group waits for the desired node, and cannot expect it to catch up. A
-// target that is down holds no vote yet, so the repair grace would save no replica and only delay the move.
+// blocksMove reports whether the move of group waits for the desired node, and cannot expect it to catch up. For a target that
+// is down and has no vote, or only an extra one beside its complete source, the repair grace would save no replica and only delay the move.
 func (p *plan) blocksMove(group *Group, node *nodeLoad) bool {
-	if !slices.Contains(group.Report.Voters, node.ID) && (node.isDown() && !node.IsReconnecting || slices.Contains(group.StalledTargets, node.ID)) {
+	isVoter := slices.Contains(group.Report.Voters, node.ID)
+	isExtraVoter := node.ID == group.Nodes[len(group.Nodes)-1] && len(group.Report.Voters) > len(group.Nodes) &&
+		slices.ContainsFunc(group.Leaving, group.Report.isComplete)
+	if node.isDown() && !node.IsReconnecting && (!isVoter || isExtraVoter) || !isVoter && slices.Contains(group.StalledTargets, node.ID) {
 		return true
 	}
 	hasHistory := group != &p.Metadata
-	if hasHistory && node.LacksCopySpace && (!slices.Contains(group.Report.Voters, node.ID) || slices.Contains(group.Report.Incomplete, node.ID)) {
+	if hasHistory && node.LacksCopySpace && (!isVoter || slices.Contains(group.Report.Incomplete, node.ID)) {
 		return true
 	}
-	isComplete := slices.Contains(group.Report.CaughtUp, node.ID) && !slices.Contains(group.Report.Incomplete, node.ID)
-	return !isComplete && (node.IsDraining || node.IsDiskFull)
+	return !group.Report.isComplete(node.ID) && (node.IsDraining || node.IsDiskFull)
 }
 
 // findEviction returns a desired node of group that blocks its move or that mustEvict selects, and a replacement or
