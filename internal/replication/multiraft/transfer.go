@@ -43,7 +43,7 @@ func (h *Host) AvoidLeadership(ctx context.Context, duration time.Duration) erro
 				w.visitReplicas(func(r *replica) {
 					if r.leadership != nil && len(r.configuration.voters) > 1 {
 						remainingCount.Add(1)
-						if r.yieldLeadership() {
+						if r.continueDrain() {
 							transferringCount.Add(1)
 						}
 					}
@@ -62,6 +62,19 @@ func (h *Host) AvoidLeadership(ctx context.Context, duration time.Duration) erro
 			return fmt.Errorf("still the leader of %d groups: %w", remainingCount.Load(), ctx.Err())
 		}
 	}
+}
+
+// continueDrain is yieldLeadership, but is also true while the quorum for a transfer waits for a slow voter's next sync.
+func (r *replica) continueDrain() bool {
+	if r.yieldLeadership() {
+		return true
+	}
+	for _, p := range r.leadership.peers {
+		if r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.reply.flags&(flagCannotAppend|flagSyncOverdue) == flagSyncOverdue {
+			return !r.canElectSuccessor()
+		}
+	}
+	return false
 }
 
 func (r *replica) canTakeOver(p *peer) bool {
