@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -257,4 +258,39 @@ func TestYieldRepeatsALostRequest(t *testing.T) {
 		return isRaftMessage(m, pb.MsgApp) && m.from.GetNodeID() == 1
 	}
 	require.Less(t, s.write(0, 1), 4*time.Second)
+}
+
+// Nodes 1 and 2 get entries only from each other. Both become unhealthy, and are the working majority of group 0.
+func TestUnhealthyMajorityLeadsIfTheHealthyReplicaCannotCommit(t *testing.T) {
+	s := newSimulator(t, 1, 5)
+	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}, 1: {4, 1, 3}, 2: {4, 2, 3}, 3: {5, 1, 3}, 4: {5, 2, 3}, 5: {3, 4, 5}})
+	s.startLoad(20 * time.Millisecond)
+	s.runFor(6 * time.Second)
+	s.stallBulkLinksTo(1, 2)
+	delete(s.bulkStatuses, [2]NodeID{1, 2})
+	delete(s.bulkStatuses, [2]NodeID{2, 1})
+	s.dropMessage = func(m message) bool {
+		if !isRaftMessage(m, pb.MsgApp) || m.from.GetNodeID() <= 2 || m.to.GetNodeID() > 2 {
+			return false
+		}
+		return slices.ContainsFunc(m.body.(raftMessage).Entries, func(entry *pb.Entry) bool { return len(entry.Data) > 0 })
+	}
+	s.runFor(12 * time.Second)
+	for range 15 {
+		require.NotContains(t, s.listProblems()[:2], "")
+		require.Less(t, s.write(0, 1), time.Second)
+		s.runFor(time.Second)
+	}
+}
+
+func TestYieldSucceedsWithAVoterThatOutlastsTwoVoteTimeouts(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.repeatFor(time.Minute, 10*time.Millisecond, func() { s.getNode(3).diskStalledUntil = s.now + 1400*time.Millisecond })
+	s.runFor(8 * time.Second)
+	s.dropEntriesFrom(1)
+	var violation error
+	if !s.tryWrite(0, 20*time.Second) {
+		violation = errors.New("nothing commits within 20 s beside a follower whose syncs take 1.4 s")
+	}
+	knownbug.ExpectFailure(t, "traft-2", violation)
 }

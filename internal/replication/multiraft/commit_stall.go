@@ -77,7 +77,7 @@ func (r *replica) findIndependentSuccessor() (successor *peer) {
 		if !canVote(p) || p.reply.flags&flagDamaged != 0 {
 			continue
 		}
-		hasUntriedCandidate = hasUntriedCandidate || !isImpaired(p)
+		hasUntriedCandidate = hasUntriedCandidate || !p.hasStalled()
 		if successor == nil || p.matchIndex > successor.matchIndex || p.matchIndex == successor.matchIndex && isImpaired(successor) {
 			successor = p
 		}

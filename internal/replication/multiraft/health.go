@@ -101,5 +101,14 @@ func (w *worker) endOperation(operation health.Operation) { operation.End(w.host
 
 // isWithdrawing reports whether the node gives its leaderships away: it is draining or unhealthy.
 func (w *worker) isWithdrawing() bool {
-	return int64(w.now) < w.host.drainUntil.Load() || w.host.config.Health.GetProblem() != ""
+	return w.isDraining() || w.host.config.Health.GetProblem() != ""
+}
+
+func (w *worker) isDraining() bool { return int64(w.now) < w.host.drainUntil.Load() }
+
+// yieldIfUnhealthy reports whether it has started a transfer. A peer that has lately failed to commit is no better leader.
+func (r *replica) yieldIfUnhealthy() bool {
+	return r.worker.host.config.Health.GetProblem() != "" &&
+		(r.transferToFirst(func(p *peer) bool { return !p.hasYielded() && p.hasCompleteHistory() }) ||
+			r.transferToFirst(func(p *peer) bool { return !p.hasYielded() }))
 }

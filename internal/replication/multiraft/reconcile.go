@@ -27,7 +27,8 @@ func (r *replica) reconcile() {
 		}
 		return
 	}
-	if (!r.hasOpenMachine() || r.needsReplay() || w.isWithdrawing() || w.getOldestWriteTicks() >= yieldingDiskTicks) && r.yieldLeadership() || r.yieldToCompleteVoter() {
+	if (!r.hasOpenMachine() || r.needsReplay() || w.isDraining() || w.getOldestWriteTicks() >= yieldingDiskTicks) && r.yieldLeadership() ||
+		r.yieldIfUnhealthy() || r.yieldToCompleteVoter() {
 		return
 	}
 	if r.yieldIfStalling() || !r.canChangeConfiguration() {
