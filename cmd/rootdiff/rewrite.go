@@ -106,31 +106,31 @@ func (c *dataCommand) countWrites(ctx context.Context, rewrite *transfer.Rewrite
 }
 
 // removeRevertedProgress makes the command of run start over if it is repeated.
-func removeRevertedProgress(run *transfer.UndoRun) error {
+func removeRevertedProgress(run *transfer.UndoRun, undoPath string) error {
 	switch {
 	case run.ResumedPath != "":
 		return transfer.RemoveImportState(run.ResumedPath)
 	case run.RevertedPath != "":
-		return transfer.RemoveUndoLog(run.RevertedPath)
+		// The input of run may have been moved together with its undo file, which is at undoPath.
+		movedPath := filepath.Join(filepath.Dir(undoPath), filepath.Base(run.RevertedPath))
+		return errors.Join(transfer.RemoveUndoLog(run.RevertedPath, run), transfer.RemoveUndoLog(movedPath, run))
 	}
 	return nil
 }
 
 // applyRewrite takes a totalCount of 0 if that is unknown.
 func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flags *rewriteFlags, totalCount int64) (summary rewriteSummary, _ error) {
-	for _, run := range rewrite.revertedRuns {
-		if err := removeRevertedProgress(run); err != nil {
-			return summary, fmt.Errorf("remove the progress of the reverted command: %w", err)
-		}
-	}
-	if err := rewrite.undoLog.RecordStart(); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
-		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: %v; a repetition of this undo would revert keys that others have changed back\n", err)
-	} else if err != nil {
-		return summary, fmt.Errorf("record the start of the undo: %w", err)
-	}
 	undoPath, undoWriter, err := c.createUndoFile(ctx, flags.undoPath, rewrite.run)
 	if err != nil {
 		return summary, err
+	}
+	for _, run := range rewrite.revertedRuns {
+		if err := removeRevertedProgress(run, rewrite.run.RevertedPath); err != nil {
+			return summary, errors.Join(fmt.Errorf("remove the progress of the reverted command: %w", err), undoWriter.Close(false))
+		}
+	}
+	if err := rewrite.undoLog.RecordStart(); err != nil {
+		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: %v; a repetition of this undo would revert keys that others have changed back\n", err)
 	}
 	progress := newProgressBar(c.ErrOrStderr())
 	defer progress.clear()
@@ -142,7 +142,9 @@ func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flag
 	}, OnUnrestorable: func(key []byte) {
 		unrestorableCount.Add(1)
 		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: not reverted: %s\n", c.appendText(nil, key))
-	}})
+	}, OnRewritten: sync.OnceFunc(func() {
+		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: skipping keys that have changed since an earlier undo of this file; to revert them again, delete %s\n", rewrite.undoLog.GetPath())
+	})})
 	summary.unrestorableCount = unrestorableCount.Load()
 	return summary, cmp.Or(err, undoWriter.Close(err == nil))
 }

@@ -93,3 +93,38 @@ func TestUndoIgnoresAnEarlierOneOnAnotherCluster(t *testing.T) {
 	other.expectExitCode(exitResnapshot, "undo", "undo", "--force")
 	require.Equal(t, 2, s.runUndo("undo"))
 }
+
+func TestUndoAppliesAgainAfterItWasRevertedInAMovedDirectory(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	require.Equal(t, 2, s.runUndo("undo", "--undo-file=redo"))
+	require.NoError(t, os.Mkdir(s.getPath("moved"), 0o700))
+	for _, name := range []string{"undo", "undo.undo-log", "redo"} {
+		require.NoError(t, os.Rename(s.getPath(name), s.getPath("moved/"+name)))
+	}
+	require.Equal(t, 2, s.runUndo("moved/redo"))
+	require.Equal(t, 2, s.runUndo("moved/undo"))
+}
+
+func TestRefusedUndoDoesNotChangeTheUndoLog(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.expectExitCode(exitUsage, "undo", "undo", "--force", "--undo-file=missing/file")
+	require.NoFileExists(t, s.getPath("undo.undo-log"))
+	s.runUndo("undo", "--undo-file=redo")
+	s.expectExitCode(exitUsage, "undo", "redo", "--force", "--undo-file=missing/file")
+	require.FileExists(t, s.getPath("undo.undo-log"))
+}
+
+func TestUndoRevertsIfTheUndoLogIsUnwritable(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	require.NoError(t, os.Symlink("missing", s.getPath("undo.undo-log")))
+	require.Equal(t, 2, s.runUndo("undo"))
+}
+
+func TestRepeatedUndoReportsTheKeysThatTheUndoLogExcludes(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.runUndo("undo")
+	s.runCommand("del", "queue/a")
+	stdout, stderr := s.expectExitCode(0, "undo", "undo")
+	require.Equal(t, "reverted 0 keys, and skipped 1 that others had changed\n", stdout)
+	require.Contains(t, stderr, "undo.undo-log")
+}

@@ -35,6 +35,8 @@ type override struct {
 	operation *client.Operation
 	// isUnrestorable is true if the import overwrote a state that no saved root holds.
 	isUnrestorable bool
+	// isRewritten is true if another writer has repeated the write after an earlier undo.
+	isRewritten bool
 }
 
 // NewPrefixDeletion deletes the keys that have prefix at roots, unless they have changed since: an undo could not restore such a change.
@@ -53,21 +55,21 @@ type operationVisitor = func(context.Context, []client.Operation) error
 
 // Visit calls visit, concurrently, with the writes that Apply would make. Their bytes are valid until it returns.
 func (r *Rewrite) Visit(ctx context.Context, visit operationVisitor) error {
-	return r.visitShards(ctx, func(client.DiffOptions) operationVisitor { return visit }, func([]byte) {})
+	return r.visitShards(ctx, func(client.DiffOptions) operationVisitor { return visit }, func([]byte, override) {})
 }
 
 // visitShards gives each result of newVisitor the writes of one shard in key order.
-func (r *Rewrite) visitShards(ctx context.Context, newVisitor func(client.DiffOptions) operationVisitor, onUnrestorable func(key []byte)) error {
+func (r *Rewrite) visitShards(ctx context.Context, newVisitor func(client.DiffOptions) operationVisitor, onExcluded func(key []byte, reason override)) error {
 	group, ctx := errgroup.WithContext(rpc.WithClusterPin(ctx)) // Queued writes must not move to a cluster that lacks the diffs' roots.
 	group.SetLimit(rewriteShardConcurrency)
 	for _, options := range r.diffs {
 		options.ReuseBytes = true
-		group.Go(func() error { return r.visitShard(ctx, options, newVisitor, onUnrestorable) })
+		group.Go(func() error { return r.visitShard(ctx, options, newVisitor, onExcluded) })
 	}
 	return group.Wait()
 }
 
-func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, newVisitor func(client.DiffOptions) operationVisitor, onUnrestorable func(key []byte)) (err error) {
+func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, newVisitor func(client.DiffOptions) operationVisitor, onExcluded func(key []byte, reason override)) (err error) {
 	var overrides map[string]override
 	if r.findOverrides != nil {
 		overrides, err = r.findOverrides(ctx, options)
@@ -77,8 +79,8 @@ func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, ne
 	}
 	var operations []client.Operation
 	for key, override := range overrides {
-		if override.isUnrestorable {
-			onUnrestorable([]byte(key))
+		if override.isUnrestorable || override.isRewritten {
+			onExcluded([]byte(key), override)
 		} else if override.operation != nil {
 			operations = append(operations, *override.operation)
 		}
@@ -112,6 +114,8 @@ type RewriteOptions struct {
 	// OnUnrestorable is called concurrently with each key that an undo leaves alone because the import overwrote
 	// a state that no saved root holds.
 	OnUnrestorable func(key []byte)
+	// OnRewritten is called concurrently for each key that an undo skips because of its UndoLog.
+	OnRewritten func()
 }
 
 // RewriteResult counts acknowledged writes.
@@ -150,7 +154,14 @@ func (r *Rewrite) Apply(ctx context.Context, options RewriteOptions) (RewriteRes
 			}
 			return nil
 		}
-	}, options.OnUnrestorable)
+	}, func(key []byte, reason override) {
+		if reason.isUnrestorable {
+			options.OnUnrestorable(key)
+			return
+		}
+		writer.skippedCount.Add(1)
+		options.OnRewritten()
+	})
 	if err != nil {
 		err = markPartialFailure(cmp.Or(context.Cause(ctx), err), writer.hasWritten.Load())
 	}

@@ -42,19 +42,28 @@ type undoLogEntry struct {
 func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoots []ShardCursor) (*UndoLog, error) {
 	checksum := fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(file.Runs[len(file.Runs)-1].Shards)))
 	log := &UndoLog{path: undoPath + undoLogSuffix, current: undoLogEntry{checksum, prefixes, currentRoots}}
-	data, err := os.ReadFile(log.path)
+	entries, err := readUndoLogEntries(log.path)
+	log.earlier = slices.DeleteFunc(entries, func(entry undoLogEntry) bool { return entry.Checksum != checksum })
+	return log, err
+}
+
+func readUndoLogEntries(path string) (entries []undoLogEntry, _ error) {
+	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for line := range bytes.Lines(data) {
 		// The undo of a torn line sent no write.
 		var entry undoLogEntry
-		if json.Unmarshal(line, &entry) == nil && entry.Checksum == checksum {
-			log.earlier = append(log.earlier, entry)
+		if json.Unmarshal(line, &entry) == nil {
+			entries = append(entries, entry)
 		}
 	}
-	return log, nil
+	return entries, nil
 }
+
+// GetPath returns the path of the log itself.
+func (l *UndoLog) GetPath() string { return l.path }
 
 // RecordStart durably appends the current undo. It must precede that undo's first write.
 func (l *UndoLog) RecordStart() error {
@@ -73,10 +82,11 @@ func (l *UndoLog) RecordStart() error {
 	return errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(filepath.Dir(l.path)))
 }
 
-// RemoveUndoLog makes the next undo of the file at undoPath a first one.
-func RemoveUndoLog(undoPath string) error {
-	if _, err := os.Lstat(undoPath + undoLogSuffix); err != nil {
-		return nil //nolint:nilerr // No undo can read such a log either.
+// RemoveUndoLog makes the next undo of the file at undoPath a first one, if its log lists run.
+func RemoveUndoLog(undoPath string, run *UndoRun) error {
+	entries, _ := readUndoLogEntries(undoPath + undoLogSuffix) // No undo can use an unreadable log either.
+	if !slices.ContainsFunc(entries, func(entry undoLogEntry) bool { return slices.Equal(entry.Shards, run.Shards) }) {
+		return nil
 	}
 	return atomicfile.Remove(undoPath + undoLogSuffix)
 }
@@ -103,7 +113,7 @@ func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client
 		}
 		for key := range keys {
 			if len(entry.Prefixes) == 0 || slices.ContainsFunc(entry.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix([]byte(key), prefix) }) {
-				overrides[key] = override{}
+				overrides[key] = override{isRewritten: true}
 			}
 		}
 	}
