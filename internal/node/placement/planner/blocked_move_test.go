@@ -90,16 +90,18 @@ func TestMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodeCount               int
 		downID                  uint32
+		isSourceDraining        bool
 		incompleteIDs, expected []uint32
 	}{
 		"no other target":       {nodeCount: 4, downID: 4, expected: []uint32{1, 2, 3}},
+		"a draining source":     {nodeCount: 4, downID: 4, isSourceDraining: true, expected: []uint32{1, 2, 3}},
 		"another target":        {nodeCount: 5, downID: 4, expected: []uint32{1, 2, 5}},
 		"another voter is down": {nodeCount: 5, downID: 2, expected: []uint32{1, 2, 4}},
 		"the source is damaged": {nodeCount: 5, downID: 4, incompleteIDs: []uint32{3}, expected: []uint32{1, 2, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, c.nodeCount, 1, 1, 3)
-			s.getNode(3).IsDraining, s.getNode(c.downID).Health = c.nodeCount == 5, Down
+			s.getNode(3).IsDraining, s.getNode(c.downID).Health = c.isSourceDraining || c.nodeCount == 5, Down
 			voters := []uint32{1, 2, 3, 4}
 			s.Shards[0] = Group{Nodes: []uint32{1, 2, 4}, Leaving: []uint32{3}, Report: &Report{
 				Leader: 1, Voters: voters, CaughtUp: removeID(voters, c.downID), Incomplete: c.incompleteIDs, IsCurrent: true,

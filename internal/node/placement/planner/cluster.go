@@ -93,6 +93,11 @@ func (g *Group) hasDesiredVoters() bool {
 	return len(g.Report.Voters) == len(g.Nodes) && len(subtractIDs(g.Nodes, g.Report.Voters)) == 0
 }
 
+// isPromotedTarget reports whether id is the target of a move, and votes beside its source.
+func (g *Group) isPromotedTarget(id uint32) bool {
+	return id == g.Nodes[len(g.Nodes)-1] && slices.Contains(g.Report.Voters, id) && len(g.Report.Voters) > len(g.Nodes)
+}
+
 // setNodes changes the desired nodes. The group takes no further change until its leader has reported again.
 func (g *Group) setNodes(nodes []uint32) {
 	g.Leaving = subtractIDs(slices.Concat(g.Leaving, g.Nodes), nodes)

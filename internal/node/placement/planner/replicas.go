@@ -60,8 +60,7 @@ func (p *plan) moveReplica(shard int, source uint32, target *nodeLoad) {
 // is down and has no vote, or only an extra one beside its complete source, the repair grace would save no replica and only delay the move.
 func (p *plan) blocksMove(group *Group, node *nodeLoad) bool {
 	isVoter := slices.Contains(group.Report.Voters, node.ID)
-	isExtraVoter := node.ID == group.Nodes[len(group.Nodes)-1] && len(group.Report.Voters) > len(group.Nodes) &&
-		slices.ContainsFunc(group.Leaving, group.Report.isComplete)
+	isExtraVoter := group.isPromotedTarget(node.ID) && slices.ContainsFunc(group.Leaving, group.Report.isComplete)
 	if node.isDown() && !node.IsReconnecting && (!isVoter || isExtraVoter) || !isVoter && slices.Contains(group.StalledTargets, node.ID) {
 		return true
 	}
@@ -107,7 +106,8 @@ func (p *plan) evictReplicas(mustEvict func(*nodeLoad) bool) {
 }
 
 // revertBlockedMoves returns a replica to the voter that it is leaving if the move is blocked and has no other
-// target. A voter that is down or draining takes it back only from a target that must leave and has no vote.
+// target. A voter that is down or draining takes it back only from a target that must leave and has no vote, or, if it
+// is complete, from one that is down and whose vote raises the quorum.
 func (p *plan) revertBlockedMoves() {
 	for shard := range p.Shards {
 		group := &p.Shards[shard]
@@ -118,7 +118,8 @@ func (p *plan) revertBlockedMoves() {
 					continue
 				}
 				canReturn := source.Health == Live && !source.IsDraining && !p.blocksMove(group, source) ||
-					target.IsDraining && !slices.Contains(group.Report.Voters, id)
+					target.IsDraining && !slices.Contains(group.Report.Voters, id) ||
+					target.isDown() && group.isPromotedTarget(id) && group.Report.isComplete(leavingID)
 				if canReturn && p.findReceiver(removeID(group.Nodes, id)) == nil {
 					p.moveReplica(shard, id, source)
 				}
