@@ -7,4 +7,4 @@
 - **Late writes after an `undo`:** Each write of a command with an undo file has an idempotency key, which the file names. Before it lists the roots, `undo` uses the keys of an interrupted run's last writes for checks without an effect, so the shard refuses a late write. A shard remembers them for 10 minutes; by then the write's idle session expires, which refuses it too.
 - **What remains:** In format version 1 the writes have no keys: a shard of 0.1.0 refuses more than 100,000, so larger imports would fail. A write that is over 10 minutes late applies if its session had not been opened yet, or another late write kept it alive.
 - **Test:** `TestClosedConnectionDropsUnsentData`, `TestUndoCoversWritesThatAProxyDeliversLate`, `test/cli/undo_fence_test.go`.
-- **Cost:** These connections end with a TCP reset. With 1,000,000 records, 3 nodes and 64 shards on 2 shared cores, in three alternating runs, the keys raised `import` from 27.9-29.3 s to 30.9-31.9 s, `undo` from 12.2-17.6 s to 15.8-25.5 s, and the data directories just after both from 790 to 1,180 MiB. The checks precede the confirmation, so even a declined `undo` can make a command that still runs fail with exit code 2 (tcmd-5).
+- **Cost:** These connections end with a TCP reset. With 1,000,000 records, 3 nodes and 64 shards on 2 shared cores, in three alternating runs, the keys raised `import` from 27.9-29.3 s to 30.9-31.9 s, `undo` from 12.2-17.6 s to 15.8-25.5 s, and the data directories just after both from 790 to 1,180 MiB. It also caused [tcmd-5](bug-tcmd-5-declined-undo-fences-writes.md).

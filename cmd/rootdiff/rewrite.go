@@ -48,18 +48,33 @@ func (c *dataCommand) listCurrentRoots(ctx context.Context) ([]transfer.ShardCur
 
 // createUndoFile starts a run in the undo file of a bulk write, names that file on standard error and returns its path.
 // The writer is nil for os.DevNull.
-func (c *dataCommand) createUndoFile(ctx context.Context, path string, run transfer.UndoRun) (_ string, _ *transfer.UndoWriter, err error) {
-	var file *os.File
+func (c *dataCommand) createUndoFile(ctx context.Context, path string, run transfer.UndoRun) (string, *transfer.UndoWriter, error) {
+	file, err := openUndoOutput(path)
+	if err != nil {
+		return "", nil, err
+	}
+	return c.startUndoRun(ctx, file, run)
+}
+
+// openUndoOutput returns nil for os.DevNull.
+func openUndoOutput(path string) (file *os.File, err error) {
 	switch path {
 	case "":
 		file, err = os.CreateTemp("", "rootdiff-*.undo")
 	case os.DevNull:
-		return path, nil, nil
 	default:
 		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	}
 	if err != nil {
-		return "", nil, newUsageError("--undo-file: %v", err)
+		return nil, newUsageError("--undo-file: %v", err)
+	}
+	return file, nil
+}
+
+// startUndoRun is createUndoFile for a result of openUndoOutput.
+func (c *dataCommand) startUndoRun(ctx context.Context, file *os.File, run transfer.UndoRun) (string, *transfer.UndoWriter, error) {
+	if file == nil {
+		return os.DevNull, nil, nil
 	}
 	writer, err := transfer.NewUndoWriter(ctx, c.client, file, run)
 	if err != nil {
@@ -83,6 +98,10 @@ type rewriteJob struct {
 	endRoots []transfer.ShardCursor
 	// undoLog is nil unless the job reverts an undo file that has a path.
 	undoLog *transfer.UndoLog
+	// unfencedFile is nil unless the job reverts a command that may have writes in flight.
+	unfencedFile *transfer.UndoFile
+	// hasFixedEnd is true if endRoots are those of --until.
+	hasFixedEnd bool
 }
 
 // rewriteSummary is the output of a rewrite.
@@ -120,7 +139,15 @@ func removeRevertedProgress(run *transfer.UndoRun, undoPath string) error {
 
 // applyRewrite takes a totalCount of 0 if that is unknown.
 func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flags *rewriteFlags, totalCount int64) (summary rewriteSummary, _ error) {
-	undoPath, undoWriter, err := c.createUndoFile(ctx, flags.undoPath, rewrite.run)
+	undoOutput, err := openUndoOutput(flags.undoPath)
+	if err != nil {
+		return summary, err
+	}
+	if err := c.fenceRevertedWrites(ctx, &rewrite, undoOutput); err != nil {
+		_ = undoOutput.Close() // It is nil or unmodified.
+		return summary, err
+	}
+	undoPath, undoWriter, err := c.startUndoRun(ctx, undoOutput, rewrite.run)
 	if err != nil {
 		return summary, err
 	}
@@ -165,6 +192,13 @@ func (c *dataCommand) runRewrite(ctx context.Context, rewrite rewriteJob, flags 
 		}
 	}
 	isEmpty := !flags.isForced && totalCount == 0
+	if isEmpty && rewrite.unfencedFile != nil {
+		// Writes that applied before the fence need a confirmation and an undo file.
+		if err := c.fenceRevertedWrites(ctx, &rewrite, nil); err != nil {
+			return err
+		}
+		return c.runRewrite(ctx, rewrite, flags, warningFormat, pastVerb)
+	}
 	if isEmpty {
 		flags.undoPath = os.DevNull
 	}
@@ -251,6 +285,49 @@ func resolveUndoPath(path string, file *transfer.UndoFile) string {
 	return resolvedPath
 }
 
+// planUndo sets job.Rewrite and job.undoLog for an undo of file with the job's roots.
+func (c *dataCommand) planUndo(job *rewriteJob, file *transfer.UndoFile) (err error) {
+	if job.run.RevertedPath != "" {
+		job.undoLog, err = transfer.ReadUndoLog(job.run.RevertedPath, file, job.run.ReadablePrefixes, job.run.Shards)
+		if err != nil {
+			return err
+		}
+	}
+	job.Rewrite, err = transfer.NewUndo(c.client, file, job.undoLog, job.endRoots, job.run.ReadablePrefixes)
+	return err
+}
+
+// fenceRevertedWrites stops the writes in flight of job.unfencedFile, and extends job to those that have applied meanwhile.
+// That fails a command that still runs, so it follows the confirmation, and first validates undoOutput unless that is nil.
+func (c *dataCommand) fenceRevertedWrites(ctx context.Context, job *rewriteJob, undoOutput *os.File) (err error) {
+	file, startRoots := job.unfencedFile, job.endRoots
+	if file == nil {
+		return nil
+	}
+	if undoOutput != nil {
+		if _, err := transfer.LockUndoFile(ctx, c.client, undoOutput, &job.run); err != nil {
+			return fmt.Errorf("--undo-file %s: %w", undoOutput.Name(), err)
+		}
+	}
+	if err := file.FenceWrites(ctx, c.client, job.endRoots, job.run.ReadablePrefixes); err != nil {
+		return err
+	}
+	job.unfencedFile = nil
+	if job.hasFixedEnd {
+		return nil
+	}
+	job.endRoots, err = c.listCurrentRoots(ctx)
+	if err != nil {
+		return err
+	}
+	job.run.Shards = job.endRoots
+	if err := c.planUndo(job, file); err != nil {
+		return err
+	}
+	job.KeepChangesSince(file, startRoots)
+	return nil
+}
+
 func newUndoCommand(global *globalFlags) *cobra.Command {
 	var flags rewriteFlags
 	var prefixTexts []string
@@ -284,11 +361,6 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 			if err := command.useBulkTimeout(ctx); err != nil {
 				return err
 			}
-			if !flags.isDryRun {
-				if err := file.FenceWrites(ctx, command.client, prefixes); err != nil {
-					return err
-				}
-			}
 			currentRoots, err := command.listCurrentRoots(ctx)
 			if err != nil {
 				return err
@@ -297,24 +369,19 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var undoLog *transfer.UndoLog
-			revertedPath := resolveUndoPath(arguments[0], file)
-			if revertedPath != "" {
-				undoLog, err = transfer.ReadUndoLog(revertedPath, file, prefixes, currentRoots)
-				if err != nil {
-					return err
-				}
-			}
-			rewrite, err := transfer.NewUndo(command.client, file, undoLog, endRoots, prefixes)
-			if err != nil {
-				return err
-			}
 			inputRoots := file.Runs[len(file.Runs)-1].Shards
 			if untilPath != "" {
 				inputRoots = slices.Concat(inputRoots, endRoots)
 			}
 			description := fmt.Sprintf("undo %q --prefix=%q (checksum %016x)", arguments[0], prefixes, xxhash.Sum64String(fmt.Sprint(inputRoots)))
-			job := rewriteJob{rewrite, transfer.UndoRun{Command: description, RevertedPath: revertedPath, ReadablePrefixes: prefixes, Shards: currentRoots}, file.Runs, endRoots, undoLog}
+			run := transfer.UndoRun{Command: description, RevertedPath: resolveUndoPath(arguments[0], file), ReadablePrefixes: prefixes, Shards: currentRoots}
+			job := rewriteJob{run: run, revertedRuns: file.Runs, endRoots: endRoots, hasFixedEnd: untilPath != ""}
+			if file.NeedsFence() {
+				job.unfencedFile = file
+			}
+			if err := command.planUndo(&job, file); err != nil {
+				return err
+			}
 			return command.runRewrite(ctx, job, &flags, "This reverts %d keys.", "reverted")
 		}),
 	}

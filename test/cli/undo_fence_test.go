@@ -38,3 +38,17 @@ func TestUndoFencesTheLastRoundOfAnInterruptedRunInEveryShard(t *testing.T) {
 	s.runCommand("undo", "undo", "--force")
 	require.Zero(t, s.countKeys(""))
 }
+
+func TestRefusedUndoFencesNoWrite(t *testing.T) {
+	s := newBulkShell(t)
+	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--undo-file=undo").stopProcess(syscall.SIGTERM))
+	s.writeFile("undo", s.readFile("undo")+`{"round_id":"LATE","write_counts":{"0":1}}`+"\n")
+	s.expectError(exitUsage, "pass --force", "undo", "undo")
+	s.expectError(exitUsage, "the file exists", "undo", "undo", "--force", "--undo-file=bulk.csv")
+	other := s.withEmptyCluster(1)
+	other.expectExitCode(exitResnapshot, "undo", "undo", "--force")
+	for _, store := range []*client.Client{s.client, other.client} {
+		_, err := store.Put(t.Context(), []byte(lastBulkKey), []byte("imported"), client.WithIdempotencyKey("LATE0"))
+		require.NoError(t, err)
+	}
+}

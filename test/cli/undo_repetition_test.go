@@ -1,11 +1,14 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // newDeletedQueueShell has the undo file "undo" of the deletion of queue/a and queue/b.
@@ -127,4 +130,16 @@ func TestRepeatedUndoReportsTheKeysThatTheUndoLogExcludes(t *testing.T) {
 	stdout, stderr := s.expectExitCode(0, "undo", "undo")
 	require.Equal(t, "reverted 0 keys, and skipped 1 that others had changed\n", stdout)
 	require.Contains(t, stderr, "undo.undo-log")
+}
+
+func TestRepeatedUndoKeepsTheDeletionOfAKeyThatTheFirstSkipped(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.runCommand("put", "queue/a", "later")
+	require.Equal(t, 1, s.runUndo("undo"))
+	s.runCommand("del", "queue/a")
+	var violation error
+	if keyCount := s.runUndo("undo"); keyCount != 0 {
+		violation = fmt.Errorf("the second undo restored %d keys, expected 0", keyCount)
+	}
+	knownbug.ExpectFailure(t, "tcmd-7", violation)
 }

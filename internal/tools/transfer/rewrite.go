@@ -190,7 +190,11 @@ func (w *rewriteWriter) writeChunk(ctx context.Context, shard uint32, operations
 			defer pending.Done()
 			if mayHaveChanged(result, err) {
 				w.hasWritten.Store(true)
-				w.undo.addRecord(recordUnknown, operations[index].Key, nil, false)
+				outcome := recordReplaced
+				if err != nil {
+					outcome = recordUnknown
+				}
+				w.undo.addRecord(outcome, operations[index].Key, nil, false)
 			} else {
 				w.undo.addOperationRecord(recordNotApplied, &operations[index])
 			}

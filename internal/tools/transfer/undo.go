@@ -99,7 +99,7 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 				kind = client.ChangeUpdate // The key may have been deleted only after the command's write.
 			}
 			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: kind, Key: []byte(key), Value: change.Value, OldValue: foreign.value},
-				f.isCreatedAfter(change.Key, foreign.headerCount) || foreign.kind == client.ChangeDelete))}
+				f.hasOutcomeAfter(change.Key, recordCreated, foreign.headerCount) || foreign.kind == client.ChangeDelete))}
 		case !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
 			foreignChanges[key], overrides[key] = append(earlierChanges, foreignChange{change.Kind, bytes.Clone(change.Value), headerCount}), override{}
 		}

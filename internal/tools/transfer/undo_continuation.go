@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -26,7 +27,7 @@ func findAppendOffset(ctx context.Context, store *client.Client, file *os.File, 
 	if err != nil || info.Size() == 0 {
 		return 0, err
 	}
-	existing, err := ReadUndoFile(file)
+	existing, err := ReadUndoFile(io.NewSectionReader(file, 0, info.Size()))
 	if err != nil {
 		return 0, fmt.Errorf("the file exists and cannot be continued: %w", err)
 	}
@@ -41,13 +42,22 @@ func findAppendOffset(ctx context.Context, store *client.Client, file *os.File, 
 	case existing.isFinished || first.Command != run.Command || firstRoot.ClusterID != currentRoot.ClusterID || len(first.Shards) != len(run.Shards):
 		return 0, newContinuationError("is not from an interrupted run of this command with this input on this cluster")
 	}
+	err = checkContinuation(ctx, store, first, run)
+	if errors.Is(err, client.ErrResnapshotRequired) {
+		return 0, newContinuationError("its starting roots are no longer retained")
+	}
+	return existing.validBytes, err
+}
+
+// checkContinuation calls checkShardContinuation for each shard. Both runs must list the same shards.
+func checkContinuation(ctx context.Context, store *client.Client, first, run *UndoRun) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rewriteShardConcurrency)
 	for index, start := range first.Shards {
 		diff := client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: run.Shards[index].Cursor}
 		group.Go(func() error { return checkShardContinuation(ctx, store, diff, run) })
 	}
-	return existing.validBytes, group.Wait()
+	return group.Wait()
 }
 
 // checkShardContinuation requires that diff.From is retained and, if run is a prefix deletion, that diff has only deletions there.
@@ -62,11 +72,8 @@ func checkShardContinuation(ctx context.Context, store *client.Client, diff clie
 		}
 		return nil
 	})
-	switch {
-	case errors.Is(err, errDiffStopped):
+	if errors.Is(err, errDiffStopped) {
 		return nil
-	case errors.Is(err, client.ErrResnapshotRequired):
-		return newContinuationError("its starting roots are no longer retained")
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -50,11 +51,17 @@ func countItemsByShard[Item any](itemsByShard [][]Item) map[uint32]int {
 	return counts
 }
 
+// NeedsFence reports whether an interrupted run may have writes in flight that FenceWrites can stop.
+func (f *UndoFile) NeedsFence() bool {
+	return slices.ContainsFunc(f.Runs, func(run *UndoRun) bool { return len(run.lastRounds) > 0 })
+}
+
 // FenceWrites makes the shards refuse the writes that interrupted runs may still have in flight, by using their
 // idempotency keys for writes without an effect. It covers the shards that can hold a key with one of prefixes.
-func (f *UndoFile) FenceWrites(ctx context.Context, store *client.Client, prefixes [][]byte) error {
-	if !slices.ContainsFunc(f.Runs, func(run *UndoRun) bool { return len(run.lastRounds) > 0 }) {
-		return nil
+// It writes nothing unless the diffs to endRoots, which NewUndo must have accepted, are readable.
+func (f *UndoFile) FenceWrites(ctx context.Context, store *client.Client, endRoots []ShardCursor, prefixes [][]byte) error {
+	if err := checkContinuation(ctx, store, f.Runs[0], &UndoRun{ReadablePrefixes: prefixes, Shards: endRoots}); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -79,6 +86,34 @@ func (f *UndoFile) FenceWrites(ctx context.Context, store *client.Client, prefix
 	}
 	pending.Wait()
 	return context.Cause(ctx)
+}
+
+// KeepChangesSince makes an undo of file, whose diffs end after FenceWrites, skip each key that has changed since the
+// earlier startRoots, unless a write in flight can have caused that.
+func (r *Rewrite) KeepChangesSince(file *UndoFile, startRoots []ShardCursor) {
+	findOverrides := r.findOverrides
+	r.findOverrides = func(ctx context.Context, diff client.DiffOptions) (map[string]override, error) {
+		overrides, err := findOverrides(ctx, diff)
+		if err != nil {
+			return nil, err
+		}
+		diff.From, diff.RevertedKeys = findShardCursor(startRoots, diff.Shard), true
+		rewrittenKeys, err := findRewrittenKeys(ctx, r.store, file, diff)
+		if err != nil {
+			return nil, err
+		}
+		return overrides, visitDiffSteps(ctx, r.store, diff, []savedCursor{{cursor: diff.To}}, func(change *client.Change, _ uint32) {
+			if rewrittenKeys[string(change.Key)] || file.isAcknowledgedWrite(change) {
+				overrides[string(change.Key)] = override{}
+			}
+		})
+	}
+}
+
+// isAcknowledgedWrite reports whether the command's last write of the state in change is known to have applied.
+func (f *UndoFile) isAcknowledgedWrite(change *client.Change) bool {
+	headerCount, isFound := f.findLastWrite(change, math.MaxUint32)
+	return isFound && (f.hasOutcomeAfter(change.Key, recordCreated, headerCount) || f.hasOutcomeAfter(change.Key, recordReplaced, headerCount))
 }
 
 // findShardKeys returns a key with one of prefixes for each shard that has such keys. A prefix with a tag has only one shard.

@@ -26,6 +26,7 @@ const (
 	recordIntent     recordKind = 'i'
 	recordNotApplied recordKind = 'n'
 	// The other outcomes of a write identify the key with an empty value. With recordUnknown, it may have existed before.
+	// A Rewrite records each acknowledged change as recordReplaced.
 	recordCreated  recordKind = 'c'
 	recordReplaced recordKind = 'r'
 	recordUnknown  recordKind = 'u'
@@ -178,10 +179,10 @@ func (f *UndoFile) findLastWrite(change *client.Change, endHeaderCount uint32) (
 	return 0, false
 }
 
-// isCreatedAfter reports whether the command created key after the header with headerCount.
-func (f *UndoFile) isCreatedAfter(key []byte, headerCount uint32) bool {
-	creations := findRecords(f.sortedOutcomes[recordCreated], computeFingerprint(key, nil, false))
-	return len(creations) > 0 && creations[len(creations)-1].headerCount >= headerCount
+// hasOutcomeAfter reports whether key has an outcome of kind after the header with headerCount.
+func (f *UndoFile) hasOutcomeAfter(key []byte, kind recordKind, headerCount uint32) bool {
+	outcomes := findRecords(f.sortedOutcomes[kind], computeFingerprint(key, nil, false))
+	return len(outcomes) > 0 && outcomes[len(outcomes)-1].headerCount >= headerCount
 }
 
 var errInvalidRecord = errors.New("invalid record")

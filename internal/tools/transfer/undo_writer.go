@@ -38,12 +38,17 @@ type UndoWriter struct {
 	err error
 }
 
+// LockUndoFile returns the offset at which run would start in file, or refuses file. It writes nothing, and may be repeated.
+func LockUndoFile(ctx context.Context, store *client.Client, file *os.File, run *UndoRun) (int64, error) {
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return 0, apierror.New(apierror.InvalidArgument, "the file cannot be locked, as if another command is writing it: %v", err)
+	}
+	return findAppendOffset(ctx, store, file, run)
+}
+
 // NewUndoWriter starts run in file, which must be empty or hold an interrupted bulk write that run continues.
 func NewUndoWriter(ctx context.Context, store *client.Client, file *os.File, run UndoRun) (*UndoWriter, error) {
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "the file cannot be locked, as if another command is writing it: %v", err)
-	}
-	validBytes, err := findAppendOffset(ctx, store, file, &run)
+	validBytes, err := LockUndoFile(ctx, store, file, &run)
 	if err != nil {
 		return nil, err
 	}
