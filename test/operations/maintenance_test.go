@@ -26,6 +26,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/check"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -89,6 +90,7 @@ func (c *cluster) startWriters() (stop func()) {
 // holds, and that no write of startWriters fails. The load continues until the verifications that follow
 // procedure have ended too. Their reads yield to writes, so their duration depends on how busy the host is.
 func (c *cluster) runUnderLoad(procedure func(), verifications ...func()) {
+	clustertest.GetBinary(c.t) // The first command would otherwise build it within procedureWindow.
 	options := check.Options{
 		Seed: 1, ShardCount: checkedShardCount, WriteRate: 2400, Directory: c.t.ArtifactDir(), Client: client.Config{Endpoints: c.Endpoints()},
 		FaultsFrom: check.MinDuration, FaultsUntil: check.MinDuration + procedureWindow, Duration: check.MinDuration + procedureWindow + 5*time.Second,
