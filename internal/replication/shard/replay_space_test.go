@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
@@ -52,6 +54,59 @@ func TestReplayOfInsertsLeavesTheDiskReserveToOtherShards(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			require.Equal(t, test.keepsHistory, keepsHistoryBelowReserve(t, newReturnTask(t, replayValueBytes, test.oldKeys, test.missedKeys), test.availableBytes, test.restoreCount))
+		})
+	}
+}
+
+// A state includes the tree of all keys, which a replay stores only at its next checkpoint.
+func TestFinishedReplayIsDeletedOnlyForAStateThatFitsAndFreesSpace(t *testing.T) {
+	const ampleBytes, oldVersionCount, largeValueBytes, smallValueBytes = 64 << 20, 40, 32 << 10, 256
+	for _, test := range []struct {
+		name                           string
+		keyCount, keyBytes, valueBytes int
+	}{
+		{"small records", 4000, 8, 8},
+		{"long keys", 250, 1000, 8},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			newTask := func(oldValueBytes int) *fetchTask {
+				random, sequence := rand.NewChaCha8([32]byte{}), uint64(0)
+				generateString := func(byteCount int) string {
+					data := make([]byte, byteCount)
+					_, err := random.Read(data)
+					require.NoError(t, err)
+					return string(data)
+				}
+				return newReturnTaskFromWrites(t, func(peer *fixture) {
+					for range oldVersionCount {
+						sequence++
+						require.Nil(t, peer.execute(newCommand(1, sequence, newPut("k", generateString(oldValueBytes)))).refusal)
+					}
+				}, func(peer *fixture) {
+					var puts []wire.Operation
+					for range test.keyCount {
+						puts = append(puts, newPut(generateString(test.keyBytes), generateString(test.valueBytes)))
+					}
+					for batch := range slices.Chunk(puts, 250) {
+						sequence++
+						require.Nil(t, peer.execute(newCommand(1, sequence, batch...)).refusal)
+					}
+				})
+			}
+			measureFiles := func(task *fetchTask, suffix string) uint64 {
+				source, err := task.manager.openClosedSource(task.manager.getPath(0, suffix))
+				require.NoError(t, err)
+				defer source.Close()
+				return source.SumFileBytes()
+			}
+			replayTask, stateTask := newTask(largeValueBytes), newTask(largeValueBytes)
+			require.True(t, keepsHistoryBelowReserve(t, replayTask, 1, 1))
+			require.False(t, keepsHistoryBelowReserve(t, stateTask, ampleBytes, 1))
+			replayBytes, stateBytes := measureFiles(replayTask, fetchSuffix)-measureFiles(replayTask, ""), measureFiles(stateTask, fetchSuffix)
+			require.Greater(t, stateBytes, replayBytes+2*oldVersionCount*smallValueBytes)
+
+			require.True(t, keepsHistoryBelowReserve(t, newTask(largeValueBytes), stateBytes-replayBytes-1, 1), "the state exceeds the free space by 1 byte")
+			require.True(t, keepsHistoryBelowReserve(t, newTask(smallValueBytes), ampleBytes, 1), "the state exceeds the files that it replaces")
 		})
 	}
 }
@@ -116,18 +171,23 @@ func TestReplayStoresNoSecondCopyOfTheReplicasFiles(t *testing.T) {
 
 // newReturnTask returns the task of a replica that has the writes to oldKeys, and has missed those to missedKeys. Each character is a key.
 func newReturnTask(t *testing.T, valueBytes int, oldKeys, missedKeys string) *fetchTask {
-	peer, returning := newFixture(t), newFixture(t)
 	random, value, sequence := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes), uint64(0)
-	putKeys := func(keys string) {
+	putKeys := func(peer *fixture, keys string) {
 		for _, key := range keys {
 			_, err := random.Read(value)
 			require.NoError(t, err)
 			sequence++
 			require.Nil(t, peer.execute(newCommand(1, sequence, newPut(string(key), string(value)))).refusal)
 		}
-		peer.flush()
 	}
-	putKeys(oldKeys)
+	return newReturnTaskFromWrites(t, func(peer *fixture) { putKeys(peer, oldKeys) }, func(peer *fixture) { putKeys(peer, missedKeys) })
+}
+
+// newReturnTaskFromWrites returns the task of a replica that has the writes of writeOldKeys, and has missed those of writeMissedKeys.
+func newReturnTaskFromWrites(t *testing.T, writeOldKeys, writeMissedKeys func(peer *fixture)) *fetchTask {
+	peer, returning := newFixture(t), newFixture(t)
+	writeOldKeys(peer)
+	peer.flush()
 	var snapshot bytes.Buffer
 	_, err := peer.replica.WriteSnapshot(&snapshot)
 	require.NoError(t, err)
@@ -136,7 +196,8 @@ func newReturnTask(t *testing.T, valueBytes int, oldKeys, missedKeys string) *fe
 	require.NoError(t, m.Restore(t.Context(), 0, &snapshot))
 	returning.index = peer.index
 	t.Cleanup(returning.openAsLeader)
-	putKeys(missedKeys)
+	writeMissedKeys(peer)
+	peer.flush()
 
 	m.repairs.config.Logger = slog.New(slog.DiscardHandler)
 	ownSource, err := m.openClosedSource(m.getPath(0, ""))

@@ -295,10 +295,11 @@ func (t *fetchTask) abandonReplayIfBelowReserve(attemptBytes, stateBytes uint64)
 }
 
 // abandonReplayIfStateFreesSpace ends an attempt that has reached the target with attemptBytes, if its disk is below the
-// reserve and fetching the state lets the node delete the replica's old history. The state needs at most the old records
-// in addition to the space of the attempt, so only at the target is it known to fit. The running snapshots share the
-// free space. After a short outage, with attemptBytes up to ownStateBytes, the replica keeps its history.
-func (t *fetchTask) abandonReplayIfStateFreesSpace(attemptBytes uint64) {
+// reserve and fetching the state lets the node delete the replica's old history. The state can exceed the attempt's files,
+// which may lack the tree of the new keys. So its upper bound, which is known only at the target, must be smaller than
+// those files, and fit in the space that their deletion frees plus this snapshot's share of the free space.
+// After a short outage, with attemptBytes up to ownStateBytes, the replica keeps its history.
+func (t *fetchTask) abandonReplayIfStateFreesSpace(builder *historysync.Builder, attemptBytes uint64) {
 	m := t.manager
 	if !t.isReturning || attemptBytes <= t.ownStateBytes || !m.config.History.IsBelowDiskReserve(m.config.Directory) {
 		return
@@ -309,7 +310,10 @@ func (t *fetchTask) abandonReplayIfStateFreesSpace(attemptBytes uint64) {
 	}
 	defer source.Close()
 	shareBytes := m.config.History.MeasureAvailableBytes(m.config.Directory) / uint64(max(m.repairs.restoreCount.Load(), 1))
-	if source.IsMostlyHistory() && source.EstimateSeedBytes() <= shareBytes {
+	fileBytes, maxSeedBytes := builder.MeasureFiles()
+	// The replica's old files stay until the snapshot is installed.
+	freedBytes := fileBytes - min(fileBytes, source.SumFileBytes())
+	if source.IsMostlyHistory() && maxSeedBytes < fileBytes && maxSeedBytes <= freedBytes+shareBytes {
 		m.AbandonReplay(t.shard, t.getPath())
 	}
 }
@@ -342,7 +346,7 @@ func (t *fetchTask) finishBuilder(ctx context.Context, builder *historysync.Buil
 	if err := builder.Finish(t.state); err != nil {
 		return err
 	}
-	t.abandonReplayIfStateFreesSpace(attemptBytes)
+	t.abandonReplayIfStateFreesSpace(builder, attemptBytes)
 	return nil
 }
 

@@ -17,18 +17,22 @@ const minOmittedDivisor = 4
 func (f *Frozen) ListStateFiles() (files []FileInfo, partialSince uint64) {
 	current := f.store.view.Load()
 	files, undoCount := f.ListFiles(), max(current.getBaseIndex(), 0)
-	sumBytes := func(files []FileInfo) (byteCount int64) {
-		for _, file := range files {
-			byteCount += file.Bytes
-		}
-		return byteCount
-	}
 	hasRoots := slices.ContainsFunc(current.runs[:undoCount], func(run *runFile) bool { return run.RootCount > 0 })
-	if !hasRoots || sumBytes(files[:undoCount]) < sumBytes(files[undoCount:])/minOmittedDivisor {
+	if !hasRoots || sumListedBytes(files[:undoCount]) < sumListedBytes(files[undoCount:])/minOmittedDivisor {
 		return files, 0
 	}
 	return files[undoCount:], current.runs[undoCount].End.Root.Generation
 }
+
+func sumListedBytes(files []FileInfo) (byteCount int64) {
+	for _, file := range files {
+		byteCount += file.Bytes
+	}
+	return byteCount
+}
+
+// SumFileBytes returns the total size of the files of ListFiles.
+func (f *Frozen) SumFileBytes() uint64 { return uint64(sumListedBytes(f.ListFiles())) }
 
 func (f *Frozen) getDurableBoundary() *boundary {
 	files := f.store.view.Load().files
@@ -41,9 +45,16 @@ func (f *Frozen) getDurableBoundary() *boundary {
 // EstimateStateBytes returns the uncompressed size of the records at the last flush.
 func (f *Frozen) EstimateStateBytes() uint64 { return f.getDurableBoundary().estimateBaseBytes() }
 
-// EstimateSeedBytes is EstimateStateBytes with the tree of those records.
-func (f *Frozen) EstimateSeedBytes() uint64 {
-	return f.EstimateStateBytes() + nodeBytesPerKey*f.getDurableBoundary().KeyCount
+// ComputeMaxSeedBytes returns an upper bound for the files of a Seed of the last flush, whose keys have at most
+// maxKeyBytes in total. It assumes no compression.
+func (f *Frozen) ComputeMaxSeedBytes(maxKeyBytes uint64) uint64 {
+	// The checksums and block tables take less than 1/blockOverheadDivisor, and metadata and padding less than fixedBytes.
+	const blockOverheadDivisor, fixedBytes = 64, 4 * segment.BlockBytes
+	end := f.getDurableBoundary()
+	// The leaves repeat the keys. The inner nodes and the run's fences together are smaller than the leaves.
+	leafBytes := min(maxKeyBytes, end.LiveBytes) + nodeBytesPerKey*end.KeyCount
+	payloadBytes := end.estimateBaseBytes() + 2*leafBytes
+	return payloadBytes + payloadBytes/blockOverheadDivisor + fixedBytes
 }
 
 // IsMostlyHistory reports whether the stored versions have more than twice the size of the records at the last flush.
