@@ -6,4 +6,4 @@
 - **Fix:** The report of a new or returning process is replicated in the next round, which starts at once if the name has a hold.
 - **Open:** A report is acknowledged before it is replicated, so that reads never wait for the metadata group. A leader that stops before the commit loses it, as does a node that dies with it in its queue (K29).
 - **Test:** `TestReportThatWidensAHoldIsReplicatedAtOnce`; expected failure: `TestReportSurvivesALeaderThatStopsBeforeItsCommit`.
-- **Cost:** One saved record per start of a named consumer, and an early round if it is held.
+- **Cost:** One saved record per start of a named consumer, and an early round if it is held. With more than 17 running processes under one name, every report counts as new: an independent tester (a model) measured 534 KB of log in 20 s for 30 held ones, against 24 KB before.
