@@ -35,7 +35,7 @@ type Config struct {
 	GetRetention func() wire.RetentionPolicy
 	// GetFormatVersion returns the cluster's format version, or 0 while it is unknown.
 	GetFormatVersion func() uint32
-	// IdempotencyIndexBytes bounds the memory that indexes the idempotency keys of all replicas.
+	// IdempotencyIndexBytes bounds the memory that indexes the idempotency keys of all replicas. Their memtables have an equal budget.
 	IdempotencyIndexBytes int64
 	// ObserveCommit receives the latency and transaction count of each entry that this node proposed.
 	ObserveCommit func(latency time.Duration, transactionCount int)
@@ -58,7 +58,7 @@ type Manager struct {
 
 // NewManager prepares config.Directory.
 func NewManager(config Config) (*Manager, error) {
-	manager := &Manager{config: config, idempotency: idempotency.Environment{FS: config.FS, MaxIndexBytes: config.IdempotencyIndexBytes}}
+	manager := &Manager{config: config, idempotency: idempotency.Environment{FS: config.FS, MaxIndexBytes: config.IdempotencyIndexBytes, MaxMemtableBytes: config.IdempotencyIndexBytes}}
 	manager.fetchPermits = semaphore.NewWeighted(allFetchPermits)
 	return manager, manager.prepareDirectory()
 }

@@ -20,6 +20,10 @@ var mergeRecordCount = failpoint.SelectLimit(4096, 8)
 const (
 	// maxMemtableRecordCount is the size at which Maintain waits for a running merge.
 	maxMemtableRecordCount = 1 << 17
+	// minMergeRecordCount is the memtable size that starts a merge beyond Environment.MaxMemtableBytes.
+	minMergeRecordCount = 512
+	// memtableRecordBytes is the mean memory of a map entry, including unused slots.
+	memtableRecordBytes = 128
 	// A merge takes no further run beyond these. They bound its duration, and how long a run outlives its oldest record.
 	maxRunRecordCount = 1 << 22
 	maxRunSpanMs      = 3 * 60_000
@@ -30,12 +34,14 @@ type Environment struct {
 	FS vfs.FS
 	// MaxIndexBytes bounds the memory of all filters and block offsets, which take 1.6 bytes per key.
 	MaxIndexBytes int64
+	// MaxMemtableBytes is the memory of all memtables beyond which smaller ones are merged. 0 means no limit.
+	MaxMemtableBytes int64
 	// StoresRunsTwice suits a node whose shards have no other replica from which a damaged block could be fetched.
 	StoresRunsTwice bool
 	// IsDiskLow may be nil. While it returns true, Open adds no second copy, because reads would wait for that space.
 	IsDiskLow func() bool
 
-	indexBytes atomic.Int64
+	indexBytes, memtableBytes atomic.Int64
 }
 
 // GetIndexBytes returns the memory that is charged to MaxIndexBytes.
@@ -59,6 +65,8 @@ type Table struct {
 	droppedNumbers []uint64
 	garbage        garbage
 	blockBuffer    []byte
+	// chargedBytes is this Table's part of environment.memtableBytes.
+	chargedBytes int64
 }
 
 // merge writes a sealed memtable and the last inputCount runs to output, in the background.
@@ -101,6 +109,7 @@ func (t *Table) Close() {
 		_ = t.installMerge() // No state names the output.
 	}
 	t.dropRuns(0, len(t.runs))
+	t.chargeMemtable(0)
 	t.garbage.mutex.Lock()
 	defer t.garbage.mutex.Unlock()
 	t.garbage.isClosed = true
@@ -195,10 +204,22 @@ func (t *Table) Maintain() (isFlushDue bool, err error) {
 		t.dropRuns(0, 1)
 		isFlushDue = len(t.runs) == 0
 	}
-	if len(t.memtable) >= mergeRecordCount {
+	isOverBudget := t.chargeMemtable(len(t.memtable))
+	if len(t.memtable) >= mergeRecordCount || isOverBudget && len(t.memtable) >= minMergeRecordCount {
 		t.startMerge()
+		t.chargeMemtable(0)
 	}
 	return isFlushDue, nil
+}
+
+// chargeMemtable sets chargedBytes for recordCount records. It reports whether they changed while the budget is exceeded.
+func (t *Table) chargeMemtable(recordCount int) (isOverBudget bool) {
+	addedBytes := int64(recordCount)*memtableRecordBytes - t.chargedBytes
+	if addedBytes == 0 {
+		return false
+	}
+	t.chargedBytes += addedBytes
+	return t.environment.memtableBytes.Add(addedBytes) > t.environment.MaxMemtableBytes && t.environment.MaxMemtableBytes > 0
 }
 
 // startMerge takes along each recent run that is not much larger than the output so far. A record is

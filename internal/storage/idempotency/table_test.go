@@ -3,6 +3,7 @@ package idempotency
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -184,4 +185,25 @@ func TestOpenAddsNoSecondCopyOnALowDisk(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isDiskLow, info.Size() == int64(source.getFileBytes()))
 	}
+}
+
+func TestMemtablesOfManyShardsShareABudget(t *testing.T) {
+	const tableCount, budgetRecordCount = 16, 5000
+	environment := &Environment{FS: vfs.NewMem(), MaxIndexBytes: 1 << 20, MaxMemtableBytes: budgetRecordCount * memtableRecordBytes}
+	tables, memtableCount, keyCount := make([]Table, tableCount), 0, mergeRecordCount-1
+	for index := range tables {
+		table := &tables[index]
+		require.NoError(t, table.Open(environment, fmt.Sprint(shardPath, index)))
+		fillTable(t, table, keyCount)
+		memtableCount += table.GetMemtableCount()
+	}
+	require.Less(t, memtableCount, budgetRecordCount+tableCount*minMergeRecordCount)
+	for index := range tables {
+		for keyIndex := range keyCount {
+			_, found, err := tables[index].Find(getKey(keyIndex))
+			require.True(t, found, "table %d, key %d: %v", index, keyIndex, err)
+		}
+		tables[index].Close()
+	}
+	require.Zero(t, environment.memtableBytes.Load())
 }
