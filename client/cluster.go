@@ -33,6 +33,9 @@ type cluster struct {
 	// lifetime carries the cluster ID as metadata. Its cause is an *Error.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
+	// isRefusedByQuorum is true if no node of this cluster answered the last topology request, and as many addresses
+	// refused its credential as a replacement needs.
+	isRefusedByQuorum atomic.Bool
 
 	lastRequestID atomic.Uint64
 	// writers is allocated by the first write; see getWriter.

@@ -7,6 +7,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 // censusSampleCount bounds the members that a census asks, and the endpoints that must agree at the first contact.
@@ -39,8 +40,11 @@ func (c *clusterCensus) addAnswer(address string, topology *rootdiffv1.Topology)
 	return candidate
 }
 
-// appendMembers samples memberAddresses, and appends those that addresses lacks.
+// appendMembers samples memberAddresses once, and appends those that addresses lacks.
 func (c *clusterCensus) appendMembers(addresses, memberAddresses []string) []string {
+	if c.members != nil {
+		return addresses
+	}
 	c.members = shuffle(memberAddresses)[:min(len(memberAddresses), censusSampleCount)]
 	for _, address := range c.members {
 		if !slices.Contains(addresses, address) {
@@ -84,17 +88,36 @@ func (c *clusterCensus) selectFirstCluster() (*rootdiffv1.Topology, *Error) {
 	return best.topology, nil
 }
 
-// selectReplacement returns the cluster that has replaced currentID, none of whose nodes answered. It must have
-// answered at every endpoint, or at most endpoints and most members, and in either case at two or more of them.
+// hasReplacementQuorum reports whether addresses has every endpoint, or most endpoints and most members, and in either
+// case two or more of them.
+func (c *clusterCensus) hasReplacementQuorum(addresses []string) bool {
+	endpointCount, memberCount := countCommonAddresses(c.endpoints, addresses), countCommonAddresses(c.members, addresses)
+	return endpointCount >= max(2, len(c.endpoints)) || 2*endpointCount > len(c.endpoints) && memberCount >= max(2, len(c.members)/2+1)
+}
+
+// selectReplacement returns the cluster that has replaced currentID, none of whose nodes answered.
 func (c *clusterCensus) selectReplacement(currentID ClusterID) (*rootdiffv1.Topology, *Error) {
 	for _, candidate := range c.candidates {
-		endpointCount, memberCount := countCommonAddresses(c.endpoints, candidate.addresses), countCommonAddresses(c.members, candidate.addresses)
-		if endpointCount >= max(2, len(c.endpoints)) || 2*endpointCount > len(c.endpoints) && memberCount >= max(2, len(c.members)/2+1) {
+		if c.hasReplacementQuorum(candidate.addresses) {
 			return candidate.topology, nil
 		}
 	}
 	return nil, apierror.New(apierror.Unavailable, "no node of cluster %s answered, and cluster %x answered only at %v; if it is the replacement, create a new client",
 		currentID, c.candidates[0].topology.ClusterId, c.candidates[0].addresses)
+}
+
+// convertForeignRefusal is apierror.Convert, except that another cluster's refusal of the credential becomes
+// unavailable, so that the caller tries another node. It stays final once that cluster can be the replacement of c.
+func (c *cluster) convertForeignRefusal(err error) *Error {
+	converted := apierror.Convert(err)
+	if !rpc.IsForeignRefusal(converted) {
+		return converted
+	}
+	c.client.refreshTopology()
+	if c.isRefusedByQuorum.Load() {
+		return converted
+	}
+	return apierror.New(apierror.Unavailable, "%s; if it has replaced cluster %s, create a new client with a new token", converted.Message, c.id)
 }
 
 // retryOnReplacement repeats a call that failed without an effect on a cluster that has been replaced. An idle

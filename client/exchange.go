@@ -230,7 +230,7 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 		if err != nil {
 			code := apierror.Convert(err).Code
 			wasRefused := header == nil && (isCredentialError(code) || code == apierror.Resnapshot)
-			e.fail(convertStreamError(e.node.address, err), !wasRefused)
+			e.fail(convertStreamError(e.node.address, e.node.cluster.convertForeignRefusal(err)), !wasRefused)
 			return
 		}
 		now := getMonotonicTime()

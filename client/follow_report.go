@@ -64,7 +64,7 @@ func (c *cluster) sendReport(ctx context.Context, report *rootdiffv1.ConsumerRep
 		defer cancel()
 		response, err := rootdiffv1.NewReplicaClient(connection).ReportConsumer(callContext, report)
 		if err != nil {
-			return apierror.Convert(err)
+			return c.convertForeignRefusal(err)
 		}
 		// A node of an earlier release does not check the cluster ID.
 		if response.FormatVersion == 0 && c.routing.Load().formatVersion >= wire.FormatVersion3 {

@@ -107,13 +107,14 @@ func callGroups[Request, Response any](ctx context.Context, c *cluster, address 
 	if err == nil {
 		return response, nil
 	}
-	if refusal := apierror.Convert(err); isPermanent(refusal.Code) || refusal.Code == apierror.NotFound {
+	refusal := c.convertForeignRefusal(err)
+	if isPermanent(refusal.Code) || refusal.Code == apierror.NotFound {
 		return nil, refusal
 	}
 	failedAddress := *address
 	*address = c.routing.Load().drawGroupAddress(failedAddress)
 	c.client.refreshTopology()
-	return nil, convertStreamError(failedAddress, err)
+	return nil, convertStreamError(failedAddress, refusal)
 }
 
 // drawGroupAddress returns a relay, so that few nodes need a connection to the coordinator. After a failure it

@@ -117,6 +117,16 @@ func TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated(t *testing.T) {
 }
 
 func TestMemberOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
+	require.NoError(t, followWithRefusedToken(t, false))
+}
+
+func TestMemberOutlivesAnEarlierReleaseThatRefusesItsToken(t *testing.T) {
+	knownbug.ExpectFailure(t, "cons-5", followWithRefusedToken(t, true))
+}
+
+// followWithRefusedToken returns nil if a member outlives several refusals by another cluster. With isEarlierRelease,
+// that cluster does not see the cluster ID of a call.
+func followWithRefusedToken(t *testing.T, isEarlierRelease bool) error {
 	r := startAddressReuse(t, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -125,6 +135,9 @@ func TestMemberOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
 	addToken := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		if !slices.Contains(r.replacement.Endpoints(), r.target.Load().(string)) || method != rootdiffv1.Groups_RenewMembership_FullMethodName {
 			return invoke(ctx, method, request, response, connection, options...)
+		}
+		if isEarlierRelease {
+			ctx = metadata.NewOutgoingContext(ctx, nil)
 		}
 		err := invoke(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer unknown"), method, request, response, connection, options...)
 		if errors.Is(apierror.Convert(err), client.ErrUnauthenticated) && refusalCount.Add(1) > 5 {
@@ -138,9 +151,8 @@ func TestMemberOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
 		return nil
 	})
 	if errors.Is(err, context.Canceled) {
-		err = nil
-	} else {
-		require.ErrorIs(t, err, client.ErrUnauthenticated)
+		return nil
 	}
-	knownbug.ExpectFailure(t, "cons-5", err)
+	require.ErrorIs(t, err, client.ErrUnauthenticated)
+	return err
 }

@@ -159,6 +159,9 @@ func (n *node) closeIfIdle(stream *exchange) {
 func (n *node) runProbe() {
 	cluster, startedAt := n.cluster, getMonotonicTime()
 	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, math.MaxUint64, probeTimeout, grpc.WaitForReady(true))
+	if err != nil {
+		err = cluster.convertForeignRefusal(err)
+	}
 	switch {
 	case err != nil && isCredentialError(err.Code):
 		err = nil

@@ -236,6 +236,7 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 		err      *Error
 	}
 	answers := make(chan answer, maxHedgedRequestCount)
+	var refusingAddresses []string
 	census := clusterCensus{endpoints: c.config.Endpoints}
 	lastError := apierror.New(apierror.Unavailable, "no node of the cluster answered")
 	for startedCount, answerCount := 0, 0; answerCount < len(addresses); {
@@ -261,19 +262,25 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 				if !isPermanent(lastError.Code) {
 					lastError = answer.err
 				}
+				if current != nil && answer.err.Code == apierror.Unauthenticated {
+					addresses = census.appendMembers(addresses, current.routing.Load().addresses)
+					refusingAddresses = append(refusingAddresses, answer.address)
+				}
 			case current == nil:
 				if candidate := census.addAnswer(answer.address, answer.topology); census.hasEndpointQuorum(candidate) {
 					return answer.topology, nil
 				}
 			case ClusterID(answer.topology.ClusterId) == current.id:
+				current.isRefusedByQuorum.Store(false)
 				return answer.topology, nil
 			default:
-				if len(census.candidates) == 0 {
-					addresses = census.appendMembers(addresses, current.routing.Load().addresses)
-				}
+				addresses = census.appendMembers(addresses, current.routing.Load().addresses)
 				census.addAnswer(answer.address, answer.topology)
 			}
 		}
+	}
+	if current != nil {
+		current.isRefusedByQuorum.Store(census.hasReplacementQuorum(refusingAddresses))
 	}
 	switch {
 	case len(census.candidates) == 0:

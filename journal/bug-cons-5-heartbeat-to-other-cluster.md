@@ -7,11 +7,14 @@
 - **Fix:** They do, and a node of another cluster answers `unavailable`, so the client tries another node. `ConfirmCursors` repeats itself on a replacement cluster, as other
   calls do. A foreign node of an earlier release ignores the name, so a member also treats as `unavailable` a refusal of its receipts as foreign, and, once its cluster has
   format version 3, an assignment without a version. A consumer likewise repeats a report whose answer has no version.
-- **Open:** Such a node still accepts reports before format version 3, and can refuse a confirmation, or a heartbeat or report with shards that it lacks. A node that trusts the same CA but not the token refuses
-  every call as `unauthenticated`, which ends `Follow`. Answering `unavailable` there was not built: a restored cluster has no tokens either, so after each restore the clients
-  would retry for ever instead of reporting that they need a new one. A client cannot identify a node that refuses its token, so it would need the refusals of
-  several nodes, in each of its kinds of call and stream, and a cluster of one node has no second. That was not built either: the error is explicit, and loses nothing.
+- **Tokens:** A node that trusts the same CA but not the token refused every call as `unauthenticated`, which ended `Follow`. Its message now says that the call names another
+  cluster, and the client treats that as `unavailable`. A restored cluster has no tokens either, so the refusal is final once no node of the client's cluster answers a topology
+  request, and as many addresses refuse it as a replacement needs. The code is unchanged for released clients, and so is the refusal of a revoked token.
+- **Open:** A node of an earlier release still accepts reports before format version 3, and can refuse a confirmation, or a heartbeat or report with shards that it lacks.
+  Its refusal of a token equals that of a revoked one.
 - **Test:** `TestOtherClusterRefusesHeartbeatsAndReportsAsUnavailable`, on real nodes. `TestIdleClientConfirmsToTheReplacementOfItsCluster` guards what worked before.
-  `TestMemberIgnoresAnotherClusterOfAnEarlierRelease` and `TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated` imitate the earlier release. Expected failure:
-  `TestMemberOutlivesAnotherClusterThatRefusesItsToken`.
-- **Cost:** One header per call, and one field in the answer to a report, which earlier clients ignore.
+  `TestMemberIgnoresAnotherClusterOfAnEarlierRelease` and `TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated` imitate the earlier release. Tokens:
+  `TestMemberOutlivesAnotherClusterThatRefusesItsToken`, `TestClientAvoidsAnotherClusterThatRefusesItsToken`, and the guard `TestReplacementThatRefusesTheTokenEndsFollow`.
+  Expected failure: `TestMemberOutlivesAnEarlierReleaseThatRefusesItsToken`.
+- **Cost:** One header per call, and one field in the answer to a report, which earlier clients ignore. After a restore, a running client that cannot
+  move to the new cluster, as with one node, gets `unavailable` in place of `unauthenticated`, as it does without tokens. A refused topology request asks up to five more nodes.

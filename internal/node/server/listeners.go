@@ -77,6 +77,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	publicAPI := gateway.New(gateway.Config{Client: l.client, Budget: n.budget, Scheduler: n.scheduler, Admission: &n.admission, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
+		GetClusterID: func() []byte { return n.agent.GetTopology().GetClusterId() },
 	}
 
 	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)

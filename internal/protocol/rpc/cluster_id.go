@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/hex"
+	"strings"
 
 	"google.golang.org/grpc/metadata"
 
@@ -25,4 +26,18 @@ func CheckClusterID(ctx context.Context, clusterID []byte) error {
 		}
 	}
 	return nil
+}
+
+// foreignRefusalSuffix is part of the protocol. A new error code would not do, since released clients must keep
+// getting unauthenticated from a restored cluster.
+const foreignRefusalSuffix = " (this node belongs to another cluster than the request)"
+
+// MarkForeignRefusal adds to an unauthenticated error that its call names another cluster. It reveals no cluster ID.
+func MarkForeignRefusal(err error) error {
+	return apierror.New(apierror.Unauthenticated, "%s%s", apierror.Convert(err).Message, foreignRefusalSuffix)
+}
+
+// IsForeignRefusal reports whether err is from MarkForeignRefusal.
+func IsForeignRefusal(err *apierror.Error) bool {
+	return err.Code == apierror.Unauthenticated && strings.HasSuffix(err.Message, foreignRefusalSuffix)
 }

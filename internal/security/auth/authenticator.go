@@ -23,6 +23,8 @@ type Authenticator struct {
 	HasCurrentTokens func() bool
 	// CheckTokenState, unless nil, fails while LookupToken may have missed a revocation. No token is then accepted.
 	CheckTokenState func() error
+	// GetClusterID, unless nil, lets the refusal of a gRPC call's credential say that the call names another cluster.
+	GetClusterID func() []byte
 }
 
 var (

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const (
@@ -51,7 +52,11 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 			connection = &info.State
 		}
 	}
+	callContext := ctx
 	ctx, cancel, err := a.authenticate(ctx, getAuthorization(ctx), connection)
+	if errors.Is(err, apierror.Unauthenticated) && a.GetClusterID != nil && rpc.CheckClusterID(callContext, a.GetClusterID()) != nil {
+		return nil, nil, rpc.MarkForeignRefusal(err)
+	}
 	if err == nil && strings.HasPrefix(method, PeerMethodPrefix) {
 		err = GetPrincipal(ctx).CheckRight(Peer)
 		if err != nil {
