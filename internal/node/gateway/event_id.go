@@ -30,6 +30,9 @@ type eventIDs struct {
 	shards []uint32 // Sorted.
 	// cursors is parallel to shards, or nil if there are more than maxResumableShardCount.
 	cursors []string
+	// summaryID is the ID when the cursors do not fit. vacatedID is that of a batch that clears a shard of a replaced
+	// cluster. Those batches precede all others, so a reconnect between them must name the replaced cluster again.
+	summaryID, vacatedID string
 }
 
 // resolveCursors is resumeCursors, except that the cursors of another cluster need not match shards, since its
@@ -68,7 +71,7 @@ func resumeCursors(shards []uint32, queryCursors []string, lastEventID string) (
 		return queryCursors, nil
 	}
 	elements := strings.SplitN(lastEventID, ",", len(shards)+1)
-	if lastEventID == severalShardsID || len(elements) != len(shards) {
+	if strings.HasPrefix(lastEventID, severalShardsID) || len(elements) != len(shards) {
 		return nil, errNotResumable
 	}
 	var cursors []string
@@ -90,7 +93,7 @@ func resumeCursors(shards []uint32, queryCursors []string, lastEventID string) (
 
 // newEventIDs returns the position of a stream of shards that starts at cursors.
 func newEventIDs(shards []uint32, cursors []string) (*eventIDs, error) {
-	ids := &eventIDs{shards: shards}
+	ids := &eventIDs{shards: shards, summaryID: severalShardsID, vacatedID: severalShardsID}
 	if len(shards) > maxResumableShardCount {
 		return ids, nil
 	}
@@ -104,8 +107,11 @@ func newEventIDs(shards []uint32, cursors []string) (*eventIDs, error) {
 // appendID advances shard to cursor, and appends the "id" line of the event that delivers it.
 func (i *eventIDs) appendID(buffer []byte, shard uint32, cursor client.Cursor) []byte {
 	index, found := slices.BinarySearch(i.shards, shard)
-	if !found || i.cursors == nil {
-		return appendIDLine(buffer, severalShardsID)
+	if !found {
+		return appendIDLine(buffer, i.vacatedID)
+	}
+	if i.cursors == nil {
+		return appendIDLine(buffer, i.summaryID)
 	}
 	i.cursors[index] = string(cursor)
 	byteCount := 0
@@ -113,7 +119,7 @@ func (i *eventIDs) appendID(buffer []byte, shard uint32, cursor client.Cursor) [
 		byteCount += len(element) + len(",")
 	}
 	if len(i.cursors) > 1 && byteCount > maxEventIDBytes {
-		return appendIDLine(buffer, severalShardsID)
+		return appendIDLine(buffer, i.summaryID)
 	}
 	return appendIDLine(buffer, strings.Join(i.cursors, ","))
 }

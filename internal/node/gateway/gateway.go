@@ -21,6 +21,8 @@ import (
 // Config configures a Gateway.
 type Config struct {
 	Client *client.Client
+	// GetTopology returns the node's own topology, without a request.
+	GetTopology func() *rootdiffv1.Topology
 	// Budget and Scheduler are required, and Admission may be nil.
 	Budget    *admission.Budget
 	Scheduler *admission.Scheduler
@@ -35,6 +37,8 @@ type Gateway struct {
 	scheduler *admission.Scheduler
 	admission *admission.Controller
 	logger    *slog.Logger
+	// getTopology is Config.GetTopology.
+	getTopology func() *rootdiffv1.Topology
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
 	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
@@ -43,7 +47,8 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{client: config.Client, budget: config.Budget, scheduler: config.Scheduler, admission: config.Admission, logger: cmp.Or(config.Logger, slog.Default())}
+	return &Gateway{client: config.Client, budget: config.Budget, scheduler: config.Scheduler, admission: config.Admission, logger: cmp.Or(config.Logger, slog.Default()),
+		getTopology: config.GetTopology}
 }
 
 // Register registers rootdiff.v1.Store with a server that has rpc.NewServerOptions.

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -181,18 +183,39 @@ func (g *Gateway) serveFollow(e *httpCall) error {
 	}
 	// New snapshots are exact too, but would not continue from the cursors in the query.
 	acceptsSnapshots := request.AllowResnapshot && len(request.Cursors) == 0
-	request.Cursors, err = g.resolveCursors(e.request.Context(), shards, request.Cursors, e.request.Header.Get("Last-Event-ID"))
-	if err != nil && (!acceptsSnapshots || !errors.Is(err, errNotResumable)) {
+	lastEventID := e.request.Header.Get("Last-Event-ID")
+	request.Cursors, err = g.resolveCursors(e.request.Context(), shards, request.Cursors, lastEventID)
+	restartsSnapshots := acceptsSnapshots && errors.Is(err, errNotResumable)
+	if err != nil && !restartsSnapshots {
 		return err
 	}
 	ids, err := newEventIDs(shards, request.Cursors)
 	if err != nil {
 		return err
 	}
+	if acceptsSnapshots {
+		topology := g.getTopology()
+		previous, current := parseShardExtent(lastEventID), shardExtent{clusterID: hex.EncodeToString(topology.GetClusterId())}
+		if len(shards) > 0 {
+			current.endShard = shards[len(shards)-1] + 1
+		}
+		if restartsSnapshots && previous.clusterID != current.clusterID {
+			request.Cursors = previous.buildForeignCursors(shards)
+			if err := e.reserveParameters(len(strings.Join(request.Cursors, ","))); err != nil {
+				return err
+			}
+		}
+		if topology.GetFormatVersion() >= wire.FormatVersion3 {
+			ids.summaryID, ids.vacatedID = current.formatEventID(), previous.formatEventID()
+		}
+	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	return g.followChanges(e.request.Context(), request, e.newEventSink(dataPolicy), func(buffer []byte, batch *client.Batch) []byte {
 		if failpoint.IsActive("http_drops_events") {
 			batch.Changes = batch.Changes[len(batch.Changes)/2:]
+		}
+		if restartsSnapshots && batch.SnapshotBegin && !slices.Contains(shards, batch.Shard) {
+			batch.PreviousCursor = "" // The reader never had the cursor from buildForeignCursors.
 		}
 		buffer = ids.appendID(buffer, batch.Shard, batch.Cursor)
 		return endEvent(jsonform.AppendBatch(append(buffer, "data: "...), batch, fields))

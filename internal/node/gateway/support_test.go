@@ -72,7 +72,11 @@ func (s principalStream) Context() context.Context {
 func newGateway(embedded *client.Client) *gateway.Gateway {
 	const limitBytes = (32*32 + 24) << 20 / 7 * 8
 	budget := admission.NewBudget(admission.BudgetConfig{LimitBytes: limitBytes, FindConnection: func(_, _ net.Addr) net.Conn { return nil }})
-	return gateway.New(gateway.Config{Client: embedded, Budget: budget, Scheduler: admission.NewScheduler(context.Background(), nil, 2)})
+	getTopology := func() *rootdiffv1.Topology {
+		topology, _ := embedded.GetTopology(context.Background()) // A node without a cluster has none either.
+		return topology
+	}
+	return gateway.New(gateway.Config{Client: embedded, GetTopology: getTopology, Budget: budget, Scheduler: admission.NewScheduler(context.Background(), nil, 2)})
 }
 
 func newFixture(t *testing.T, embedded *client.Client, principal auth.Principal) *fixture {
