@@ -213,6 +213,15 @@ func TestSlowFollowerFallsBackToOneNetDiff(t *testing.T) {
 		f.writeKey()
 	}
 	waitUntil(t, "the subscription is cancelled", func() bool { return f.getPushes().subscriptionCount == 0 })
+	// Each doorbell that arrived after the handler resumed would cause a diff of its own.
+	var latest wire.Root
+	f.fake.runLocked(func() { latest = f.fake.shards[0].getCurrent().root })
+	hub := &f.client.cluster.Load().hub
+	waitUntil(t, "the last doorbell arrives", func() bool {
+		hub.mutex.RLock()
+		defer hub.mutex.RUnlock()
+		return hub.roots[0] == latest
+	})
 	f.mutex.Lock()
 	f.batchCount = 0
 	f.mutex.Unlock()

@@ -20,3 +20,4 @@
 
 - **Tests:** Those named. The first two rows and the last two have none.
 - **Cost:** A buffer that grows for JSON escapes is up to a quarter larger.
+- **`TestSlowFollowerFallsBackToOneNetDiff`:** it resumed its handler before the last doorbell had arrived, so a later doorbell could cause a fifth batch (7 of 1,440 runs under contention). It now waits for that doorbell, with the same limit (0 of 1,440).
