@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
@@ -81,4 +83,19 @@ func TestReplacementThatRefusesTheTokenEndsFollow(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrUnauthenticated)
 		})
 	}
+}
+
+func TestGetTopologyOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
+	r := startAddressReuse(t, 1)
+	store := newTokenClient(t, r.original, []string{"127.0.0.1:1"}, func(string) string { return r.target.Load().(string) })
+	_, err := store.GetTopology(t.Context())
+	require.NoError(t, err)
+	r.switchClusters()
+	_, err = store.GetTopology(t.Context())
+	var violation error
+	if !errors.Is(err, client.ErrUnavailable) {
+		require.ErrorIs(t, err, client.ErrUnauthenticated)
+		violation = err
+	}
+	knownbug.ExpectFailure(t, "tlast-2", violation)
 }

@@ -98,6 +98,8 @@ type rewriteJob struct {
 	endRoots []transfer.ShardCursor
 	// undoLog is nil unless the job reverts an undo file that has a path.
 	undoLog *transfer.UndoLog
+	// unfencedLog is undoLog with the roots from before the confirmation, if the fence has replaced those.
+	unfencedLog *transfer.UndoLog
 	// unfencedFile is nil unless the job reverts a command that may have writes in flight.
 	unfencedFile *transfer.UndoFile
 	// hasFixedEnd is true if endRoots are those of --until.
@@ -156,7 +158,7 @@ func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flag
 			return summary, errors.Join(fmt.Errorf("remove the progress of the reverted command: %w", err), undoWriter.Close(false))
 		}
 	}
-	if err := rewrite.undoLog.RecordStart(); err != nil {
+	if err := cmp.Or(rewrite.unfencedLog.RecordStart(), rewrite.undoLog.RecordStart()); err != nil {
 		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: %v; a repetition of this undo would revert keys that others have changed back\n", err)
 	}
 	progress := newProgressBar(c.ErrOrStderr())
@@ -320,7 +322,7 @@ func (c *dataCommand) fenceRevertedWrites(ctx context.Context, job *rewriteJob, 
 	if err != nil {
 		return err
 	}
-	job.run.Shards = job.endRoots
+	job.run.Shards, job.unfencedLog = job.endRoots, job.undoLog
 	if err := c.planUndo(job, file); err != nil {
 		return err
 	}

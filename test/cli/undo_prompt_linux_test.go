@@ -39,16 +39,20 @@ func (s shell) confirmCommandAfter(action func(), arguments ...string) {
 	require.NoError(s, command.Wait(), string(diagnostics))
 }
 
+// addDeletionInFlight replaces the final record of the file "undo" with the intent to delete the key "late".
+func (s shell) addDeletionInFlight() {
+	content, digest := s.readFile("undo"), sha256.Sum256([]byte("\x09late"))
+	intent := "i" + string(digest[:16])
+	s.writeFile("undo", content[:len(content)-len(intent)]+intent+`{"round_id":"LATE","write_counts":{"0":1}}`+"\n")
+}
+
 func TestUndoRevertsOnlyLateWritesAmongTheChangesDuringItsPrompt(t *testing.T) {
 	s := newBulkShell(t)
 	for _, key := range []string{"queue/a", "queue/b", "queue/c", "late"} {
 		s.runCommand("put", key, "earlier")
 	}
 	s.runCommand("del", "--prefix=queue/", "--force", "--undo-file=undo")
-	// The final record becomes the intent of a deletion that is in flight.
-	content, digest := s.readFile("undo"), sha256.Sum256([]byte("\x09late"))
-	intent := "i" + string(digest[:16])
-	s.writeFile("undo", content[:len(content)-len(intent)]+intent+`{"round_id":"LATE","write_counts":{"0":1}}`+"\n")
+	s.addDeletionInFlight()
 	s.runCommand("put", "queue/a", "later")
 	s.confirmCommandAfter(func() {
 		s.runCommand("put", "queue/b", "later")
@@ -59,4 +63,16 @@ func TestUndoRevertsOnlyLateWritesAmongTheChangesDuringItsPrompt(t *testing.T) {
 	}, "undo", "undo", "--undo-file=redo")
 	require.Equal(t, "late\tearlier\nqueue/c\tearlier\n", s.runCommand("scan"))
 	require.Equal(t, 2, s.runUndo("redo"))
+}
+
+func TestRepeatedUndoKeepsAKeyThatChangedBackDuringTheFirstPrompt(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.addDeletionInFlight()
+	s.confirmCommandAfter(func() {
+		s.runCommand("put", "queue/b", "later")
+		s.listShards()
+		s.runCommand("del", "queue/b")
+	}, "undo", "undo", "--undo-file=redo")
+	require.Equal(t, 1, s.countKeys("queue/"))
+	require.Zero(t, s.runUndo("undo"))
 }

@@ -294,3 +294,30 @@ func TestYieldSucceedsWithAVoterThatOutlastsTwoVoteTimeouts(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "traft-2", violation)
 }
+
+func TestLeaderThatBecomesUnhealthyHandsOverToPeersThatYieldedEarlier(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	for _, node := range []NodeID{2, 3} {
+		r := s.findReplica(node, 0)
+		r.commitStalledUntilTick = r.worker.tickCount + commitStallMemoryTicks
+	}
+	s.stallBulkLinksTo(1)
+	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+}
+
+// A node of the first release reports a hung disk only with flagAvoidsLeadership.
+func TestLeaderStaysBesideHungDisksOfTheFirstRelease(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.formatVersion = wire.FormatVersion1
+	s.dropMessage = func(m message) bool {
+		if reply, isReply := m.body.(*heartbeatReply); isReply {
+			reply.flags &^= flagHasStalled | flagSyncOverdue
+		}
+		return false
+	}
+	for _, node := range []NodeID{2, 3} {
+		s.getNode(node).diskStalledUntil = s.now + time.Minute
+	}
+	require.False(t, s.tryWrite(0, 10*time.Second))
+	require.EqualValues(t, 1, s.findLeader(0))
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // Entries and heartbeats use different connections, so a leader can keep its followers while none of its entries reaches
@@ -77,7 +79,8 @@ func (r *replica) findIndependentSuccessor() (successor *peer) {
 		if !canVote(p) || p.reply.flags&flagDamaged != 0 {
 			continue
 		}
-		hasUntriedCandidate = hasUntriedCandidate || !p.hasStalled()
+		// The first release reports a hung disk only with flagAvoidsLeadership.
+		hasUntriedCandidate = hasUntriedCandidate || !isImpaired(p) || !p.hasStalled() && r.hasFormatVersion(wire.FormatVersion2)
 		if successor == nil || p.matchIndex > successor.matchIndex || p.matchIndex == successor.matchIndex && isImpaired(successor) {
 			successor = p
 		}

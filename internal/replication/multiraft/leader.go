@@ -24,6 +24,8 @@ type leadership struct {
 	term uint64
 	// firstIndex is that of the term's first entry.
 	firstIndex uint64
+	// hasBegunUnhealthy is true if the node was unhealthy at the election.
+	hasBegunUnhealthy bool
 	// isActive is true from queueing SetLeader(true) until queueing SetLeader(false).
 	isActive bool
 	// isAcceptingProposals is true while isActive, once SetLeader(true) has returned.
@@ -118,7 +120,7 @@ func (r *replica) findPeer(id ReplicaID) *peer {
 }
 
 func (r *replica) beginLeadership() {
-	r.leadership = &leadership{term: r.term, firstIndex: r.lastEntry.index}
+	r.leadership = &leadership{term: r.term, firstIndex: r.lastEntry.index, hasBegunUnhealthy: r.worker.host.config.Health.GetProblem() != ""}
 	r.worker.host.counters.elections.Add(1)
 	r.logger.Debug("became the leader", "term", r.term)
 	r.updatePeers()

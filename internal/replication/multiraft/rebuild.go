@@ -18,9 +18,11 @@ type replacementState struct {
 	recoveryPollTick int64
 }
 
-func (r *replica) hasFormatVersion3() bool {
+func (r *replica) hasFormatVersion3() bool { return r.hasFormatVersion(wire.FormatVersion3) }
+
+func (r *replica) hasFormatVersion(version uint32) bool {
 	getVersion := r.worker.host.config.GetFormatVersion
-	return getVersion != nil && getVersion() >= wire.FormatVersion3
+	return getVersion != nil && getVersion() >= version
 }
 
 // rebuildDamagedPeers waits for a leader with all history. Until then the damaged replicas repair themselves.

@@ -111,6 +111,17 @@ func TestFinishedReplayIsDeletedOnlyForAStateThatFitsAndFreesSpace(t *testing.T)
 	}
 }
 
+// The upper bound for the state counts the old values as keys, of which the tree has further copies.
+func TestFinishedReplayIsDeletedForAStateBesideThreeOldVersions(t *testing.T) {
+	const valueBytes, ampleBytes = 64 << 10, 64 << 20
+	require.False(t, keepsHistoryBelowReserve(t, newReturnTask(t, valueBytes, "aaaaaaaa", "bc"), ampleBytes, 1))
+	var violation error
+	if keepsHistoryBelowReserve(t, newReturnTask(t, valueBytes, "aaa", "bc"), ampleBytes, 1) {
+		violation = errors.New("a replica below the reserve keeps 5 values, although its state has 3 and fits")
+	}
+	knownbug.ExpectFailure(t, "tmove-3", violation)
+}
+
 // The replays of 128 such replicas do not fit. One state fits now, and the deletion of its old files would free more than it
 // takes. It no longer fits once the finished replays have filled the disk, in the space of the 16 that are then abandoned.
 func TestShortReplaysLeaveSpaceForAState(t *testing.T) {
