@@ -232,3 +232,19 @@ func TestSilentRelayLosesItsRoleWithinFiveSeconds(t *testing.T) {
 		require.NotContains(t, c.getRelayIDs(), relay[0].getID())
 	})
 }
+
+// After a partition, the leader is the one that was named before it.
+func TestParentThatAnswersAgainMakesTheLeaderTheNextAttempt(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		c.waitUntilSettled()
+		node := c.getMetadataLeader()
+		leader, follower := &parent{address: node.address}, &parent{}
+		s := &syncLoop{Agent: node.agent, planner: parentPlanner{parents: map[string]*parent{leader.address: leader}}, namedLeaderID: node.getID()}
+		for _, isFirstAnswer := range []bool{true, false} {
+			leader.calledAt = time.Now()
+			s.recordResult(syncResult{parent: follower, response: &peerpb.SyncResponse{Leader: node.getID()}})
+			require.Equal(t, isFirstAnswer, leader.calledAt.IsZero())
+		}
+	})
+}

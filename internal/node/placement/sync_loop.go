@@ -87,14 +87,14 @@ func (s *syncLoop) rankParents() (ranking parentRanking) {
 
 // recordResult keeps a connection whose answer is merely late, so that a slow parent gets no new ones.
 func (s *syncLoop) recordResult(result syncResult) {
-	now, parent := time.Now(), result.parent
+	now, parent, hadAnswered := time.Now(), result.parent, result.parent.hasAnswered
 	parent.endCall(now, result.response)
 	if result.err != nil && (!errors.Is(result.err, errSyncTimeout) || now.Sub(parent.activeAt) > livenessTimeout) {
 		s.closeConnection(parent)
 	}
-	if id := result.response.GetLeader(); id != 0 && id != s.namedLeaderID {
+	if id := result.response.GetLeader(); id != 0 && (id != s.namedLeaderID || !hadAnswered) {
 		s.namedLeaderID = id
-		// The new leader has probably refused a call before its election, and would be the last to get another.
+		// The leader has probably failed a call before its election or during a partition, and would be the last to get another.
 		if address, found := s.ResolveAddress(id); found && !result.response.IsRecorded {
 			s.planner.preferParent(address)
 		}

@@ -321,3 +321,19 @@ func TestLeaderStaysBesideHungDisksOfTheFirstRelease(t *testing.T) {
 	require.False(t, s.tryWrite(0, 10*time.Second))
 	require.EqualValues(t, 1, s.findLeader(0))
 }
+
+// Under load, a write waits for several syncs, so syncs of 120 ms give the stalls that this test injects.
+func TestLeaderThatLosesEntriesYieldsBesideTwoSlowFollowers(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	for _, node := range []NodeID{2, 3} {
+		w := s.findReplica(node, 0).worker
+		w.stalledUntilTick = w.tickCount + 60*ticksPerSecond
+	}
+	s.write(0, 1)
+	s.dropEntriesFrom(1)
+	var violation error
+	if !s.tryWrite(0, 20*time.Second) {
+		violation = errors.New("nothing commits within 20 s beside two followers that report stalls")
+	}
+	knownbug.ExpectFailure(t, "tend-2", violation)
+}
