@@ -117,7 +117,11 @@ func (c *cluster) convertForeignRefusal(err error) *Error {
 	if c.isRefusedByQuorum.Load() {
 		return converted
 	}
-	return apierror.New(apierror.Unavailable, "%s; if it has replaced cluster %s, create a new client with a new token", converted.Message, c.id)
+	return c.newForeignRefusalError(converted)
+}
+
+func (c *cluster) newForeignRefusalError(refusal *Error) *Error {
+	return apierror.New(apierror.Unavailable, "%s; if it has replaced cluster %s, create a new client with a new token", refusal.Message, c.id)
 }
 
 // retryOnReplacement repeats a call that failed without an effect on a cluster that has been replaced. An idle

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +17,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
@@ -81,6 +81,8 @@ func TestReplacementThatRefusesTheTokenEndsFollow(t *testing.T) {
 			}), client.ErrUnauthenticated)
 			_, err := store.Put(ctx, []byte("parcel"), nil)
 			require.ErrorIs(t, err, client.ErrUnauthenticated)
+			_, err = store.GetTopology(ctx)
+			require.ErrorIs(t, err, client.ErrUnauthenticated)
 		})
 	}
 }
@@ -91,11 +93,11 @@ func TestGetTopologyOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
 	_, err := store.GetTopology(t.Context())
 	require.NoError(t, err)
 	r.switchClusters()
-	_, err = store.GetTopology(t.Context())
-	var violation error
-	if !errors.Is(err, client.ErrUnavailable) {
-		require.ErrorIs(t, err, client.ErrUnauthenticated)
-		violation = err
-	}
-	knownbug.ExpectFailure(t, "tlast-2", violation)
+	waitUntil(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = store.GetTopology(ctx)
+		return !errors.Is(err, client.ErrUnavailable) || strings.Contains(err.Error(), "belongs to another cluster")
+	})
+	require.ErrorIs(t, err, client.ErrUnavailable)
 }

@@ -223,6 +223,8 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 	delay := firstContactHedgeDelay
 	if current != nil {
 		addresses, delay = current.sampleAddresses(), hedgeDelay
+		// A node of another cluster still answers, but marks a refusal of the credential.
+		ctx = rpc.WithClusterID(ctx, current.id[:])
 	}
 	sampledAddresses := addresses
 	for _, endpoint := range shuffle(c.config.Endpoints) {
@@ -237,6 +239,7 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 	}
 	answers := make(chan answer, maxHedgedRequestCount)
 	var refusingAddresses []string
+	var foreignRefusal *Error
 	census := clusterCensus{endpoints: c.config.Endpoints}
 	lastError := apierror.New(apierror.Unavailable, "no node of the cluster answered")
 	for startedCount, answerCount := 0, 0; answerCount < len(addresses); {
@@ -259,12 +262,15 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 			case ctx.Err() != nil:
 				return nil, lastError
 			case answer.err != nil:
-				if !isPermanent(lastError.Code) {
-					lastError = answer.err
-				}
 				if current != nil && answer.err.Code == apierror.Unauthenticated {
 					addresses = census.appendMembers(addresses, current.routing.Load().addresses)
 					refusingAddresses = append(refusingAddresses, answer.address)
+					if rpc.IsForeignRefusal(answer.err) {
+						foreignRefusal, answer.err = answer.err, current.newForeignRefusalError(answer.err)
+					}
+				}
+				if !isPermanent(lastError.Code) {
+					lastError = answer.err
 				}
 			case current == nil:
 				if candidate := census.addAnswer(answer.address, answer.topology); census.hasEndpointQuorum(candidate) {
@@ -280,7 +286,11 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 		}
 	}
 	if current != nil {
-		current.isRefusedByQuorum.Store(census.hasReplacementQuorum(refusingAddresses))
+		isRefusedByQuorum := census.hasReplacementQuorum(refusingAddresses)
+		current.isRefusedByQuorum.Store(isRefusedByQuorum)
+		if isRefusedByQuorum {
+			lastError = cmp.Or(foreignRefusal, lastError)
+		}
 	}
 	switch {
 	case len(census.candidates) == 0:
