@@ -261,12 +261,7 @@ func deletePrefix(ctx context.Context, command *dataCommand, prefixText string, 
 	return command.runRewrite(ctx, job, flags, "This deletes %d keys.", "deleted")
 }
 
-func readUndoFile(path string) (*transfer.UndoFile, error) {
-	file, err := openInput(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
+func readUndoFile(path string, file *os.File) (*transfer.UndoFile, error) {
 	undoFile, err := transfer.ReadUndoFile(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -353,7 +348,17 @@ func newUndoCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			file, err := readUndoFile(arguments[0])
+			input, err := openInput(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			if !flags.isDryRun {
+				if err := transfer.LockRevertedFile(input); err != nil {
+					return err
+				}
+			}
+			file, err := readUndoFile(arguments[0], input)
 			if err != nil {
 				return err
 			}
@@ -399,7 +404,12 @@ func readEndRoots(path string, currentRoots []transfer.ShardCursor) ([]transfer.
 	if path == "" {
 		return currentRoots, nil
 	}
-	file, err := readUndoFile(path)
+	input, err := openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	file, err := readUndoFile(path, input)
 	if err != nil {
 		return nil, err
 	}

@@ -76,3 +76,11 @@ func TestRepeatedUndoKeepsAKeyThatChangedBackDuringTheFirstPrompt(t *testing.T) 
 	require.Equal(t, 1, s.countKeys("queue/"))
 	require.Zero(t, s.runUndo("undo"))
 }
+
+func TestCommandDoesNotContinueItsFileDuringAnUndo(t *testing.T) {
+	s := newBulkShell(t)
+	arguments := []string{"import", "bulk.csv", "--undo-file=undo"}
+	s.startBulkWrite(arguments...).stopProcess(os.Kill)
+	s.confirmCommandAfter(func() { s.expectError(exitUsage, "cannot be locked", arguments...) }, "undo", "undo")
+	require.Zero(t, s.countKeys(""))
+}

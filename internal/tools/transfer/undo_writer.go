@@ -41,9 +41,18 @@ type UndoWriter struct {
 // LockUndoFile returns the offset at which run would start in file, or refuses file. It writes nothing, and may be repeated.
 func LockUndoFile(ctx context.Context, store *client.Client, file *os.File, run *UndoRun) (int64, error) {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return 0, apierror.New(apierror.InvalidArgument, "the file cannot be locked, as if another command is writing it: %v", err)
+		return 0, apierror.New(apierror.InvalidArgument, "the file cannot be locked, as if another command is writing or reverting it: %v", err)
 	}
 	return findAppendOffset(ctx, store, file, run)
+}
+
+// LockRevertedFile refuses file while a run writes it, and excludes further runs until file is closed. It must precede ReadUndoFile.
+func LockRevertedFile(file *os.File) error {
+	// After any other error the file system has no locks, so LockUndoFile admits no run either.
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return apierror.New(apierror.InvalidArgument, "the command that writes %s is still running; stop it or wait for its end, and then repeat the undo", file.Name())
+	}
+	return nil
 }
 
 // NewUndoWriter starts run in file, which must be empty or hold an interrupted bulk write that run continues.
