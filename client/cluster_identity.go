@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -122,6 +123,29 @@ func (c *cluster) convertForeignRefusal(err error) *Error {
 
 func (c *cluster) newForeignRefusalError(refusal *Error) *Error {
 	return apierror.New(apierror.Unavailable, "%s; if it has replaced cluster %s, create a new client with a new token", refusal.Message, c.id)
+}
+
+// convertCallError is convertForeignRefusal for a group call or a report to address. A node of an earlier release does not
+// check their cluster ID, so a refusal is final only if the node does not belong to another cluster.
+func (c *cluster) convertCallError(ctx context.Context, address string, err error) *Error {
+	refusal := c.convertForeignRefusal(err)
+	// A node that refuses the credential does not name its cluster.
+	if !isFinalRefusal(refusal) || refusal.Code == apierror.Unauthenticated {
+		return refusal
+	}
+	if c.isForeignNode(ctx, address) {
+		return c.newForeignNodeError()
+	}
+	if ctx.Err() != nil {
+		return apierror.New(apierror.Unavailable, "the cluster of the refusing node is unknown: %s", refusal.Message)
+	}
+	return refusal
+}
+
+// isForeignNode reports whether the node at address names another cluster than c.
+func (c *cluster) isForeignNode(ctx context.Context, address string) bool {
+	topology, err := c.client.requestTopology(ctx, address, math.MaxInt64, topologyTimeout) // That version omits the placements.
+	return err == nil && ClusterID(topology.ClusterId) != c.id
 }
 
 // retryOnReplacement repeats a call that failed without an effect on a cluster that has been replaced. An idle

@@ -21,7 +21,7 @@ const (
 )
 
 // runReporter reports the consumer's lag, also while its handlers are blocked. A hold covers the cursors that follow a
-// report, so one that has not arrived is repeated even after Follow has ended.
+// report, so after Follow has ended, the last one is repeated until it has arrived or, under a hold, until it is committed.
 func (f *follower) runReporter(selection *diffSelection) {
 	// currentAt holds, like f.shards, the last report at which the copy was known to be current, or 0.
 	currentAt := make([]time.Duration, len(f.shards))
@@ -35,27 +35,33 @@ func (f *follower) runReporter(selection *diffSelection) {
 		report := f.buildReport(currentAt)
 		report.Prefixes, report.ReporterId, report.IsFirst = selection.prefixes, reporterID, isFirst
 		startedAt := time.Now()
-		err := f.cluster.sendReport(f.ctx, report, consumerReportInterval)
+		address, isHeld, err := f.cluster.sendReport(f.ctx, "", report, consumerReportInterval)
 		if !wait.Sleep(f.ctx, delay-time.Since(startedAt)) || f.ctx.Err() != nil {
-			if err != nil {
-				_ = f.cluster.sendReport(context.WithoutCancel(f.ctx), report, finalReportTimeout) // Follow returns the cause of its end.
+			if err != nil || isHeld {
+				report.NeedsCommit = true
+				// The node at address may still have the report in its queue. Follow returns the cause of its end.
+				_, _, _ = f.cluster.sendReport(context.WithoutCancel(f.ctx), address, report, finalReportTimeout)
 			}
 			return
 		}
 	}
 }
 
-// sendReport tries one node after another until one accepts or refuses report.
-func (c *cluster) sendReport(ctx context.Context, report *rootdiffv1.ConsumerReport, timeout time.Duration) error {
+// sendReport tries one node after another, starting with firstAddress unless that is empty, until one accepts or refuses report.
+func (c *cluster) sendReport(ctx context.Context, firstAddress string, report *rootdiffv1.ConsumerReport, timeout time.Duration) (lastAddress string, isHeld bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return c.retryGroupCall(ctx, func(address *string) *Error {
+	err = c.retryGroupCall(ctx, func(address *string) *Error {
 		connected := c.sampleAddresses()
-		if *address == "" && len(connected) > 0 {
+		switch {
+		case *address == "" && firstAddress != "":
+			*address = firstAddress
+		case *address == "" && len(connected) > 0:
 			*address = connected[0]
-		} else {
+		default:
 			*address = c.routing.Load().drawGroupAddress(*address)
 		}
+		lastAddress = *address
 		connection, err := c.client.getConnection(*address)
 		if err != nil {
 			return apierror.Convert(err)
@@ -64,14 +70,16 @@ func (c *cluster) sendReport(ctx context.Context, report *rootdiffv1.ConsumerRep
 		defer cancel()
 		response, err := rootdiffv1.NewReplicaClient(connection).ReportConsumer(callContext, report)
 		if err != nil {
-			return c.convertForeignRefusal(err)
+			return c.convertCallError(ctx, *address, err)
 		}
 		// A node of an earlier release does not check the cluster ID.
-		if response.FormatVersion == 0 && c.routing.Load().formatVersion >= wire.FormatVersion3 {
+		if response.FormatVersion == 0 && (c.routing.Load().formatVersion >= wire.FormatVersion3 || c.isForeignNode(ctx, *address)) {
 			return c.newForeignNodeError()
 		}
+		isHeld = response.IsHeld
 		return nil
 	})
+	return lastAddress, isHeld, err
 }
 
 func (c *cluster) newForeignNodeError() *Error {

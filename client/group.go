@@ -80,7 +80,7 @@ func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string)
 		switch {
 		case err == nil:
 			return nil
-		case isPermanent(err.Code) || err.Code == apierror.NotFound:
+		case isFinalRefusal(err):
 			return err
 		case c.getError() != nil:
 			return c.getError()
@@ -89,6 +89,9 @@ func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string)
 		}
 	}
 }
+
+// isFinalRefusal reports whether err ends retryGroupCall.
+func isFinalRefusal(err *Error) bool { return isPermanent(err.Code) || err.Code == apierror.NotFound }
 
 // callGroups makes one call to the node at *address, or to a relay if that is empty. After a failure
 // *address names another node. method is a method expression of rootdiffv1.GroupsClient.
@@ -107,8 +110,8 @@ func callGroups[Request, Response any](ctx context.Context, c *cluster, address 
 	if err == nil {
 		return response, nil
 	}
-	refusal := c.convertForeignRefusal(err)
-	if isPermanent(refusal.Code) || refusal.Code == apierror.NotFound {
+	refusal := c.convertCallError(ctx, *address, err)
+	if isFinalRefusal(refusal) {
 		return nil, refusal
 	}
 	failedAddress := *address

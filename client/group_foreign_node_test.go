@@ -19,6 +19,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
@@ -155,4 +156,48 @@ func followWithRefusedToken(t *testing.T, isEarlierRelease bool) error {
 	}
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	return err
+}
+
+func TestConfirmationOutlivesAnEarlierReleaseThatRefusesIt(t *testing.T) {
+	r := startAddressReuse(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var refusalCount atomic.Int64
+	store := r.newClient(1, r.imitateEarlierRelease(func(request any, _ error) {
+		_, isConfirmation := request.(*rootdiffv1.ConfirmCursorsRequest)
+		if isConfirmation && refusalCount.Add(1) > 1 {
+			cancel()
+		}
+	}))
+	confirmation := client.Confirmation{Group: "dock"}
+	require.ErrorIs(t, store.ConfirmCursors(ctx, confirmation), client.ErrNotFound)
+	r.switchClusters()
+	require.ErrorIs(t, store.ConfirmCursors(ctx, confirmation), context.Canceled)
+}
+
+func TestReportToAnotherClusterIsRepeatedInFormatVersion2(t *testing.T) {
+	r := startAddressReuse(t, 1)
+	var firstReportCount, laterReportCount atomic.Int64
+	setFormatVersion := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		topology, isTopology := response.(*rootdiffv1.Topology)
+		if isTopology {
+			topology.FormatVersion = wire.FormatVersion2
+		}
+		return err
+	}
+	store := r.newClient(1, grpc.WithChainUnaryInterceptor(setFormatVersion), r.imitateEarlierRelease(func(request any, _ error) {
+		report, isReport := request.(*rootdiffv1.ConsumerReport)
+		if report.GetIsFirst() {
+			firstReportCount.Add(1)
+		} else if isReport {
+			laterReportCount.Add(1)
+		}
+	}))
+	_, err := store.GetTopology(t.Context())
+	require.NoError(t, err)
+	r.switchClusters()
+	startFollow(t, store, client.FollowOptions{ConsumerName: "dock"}, func(context.Context, *client.Batch) error { return nil })
+	waitUntil(t, func() bool { return firstReportCount.Load()+laterReportCount.Load() > 1 })
+	require.Greater(t, firstReportCount.Load(), int64(1), "the consumer counts a report to another cluster as delivered")
 }

@@ -1597,7 +1597,10 @@ type ConsumerReport struct {
 	// A random number that tells apart reporters with the same name, instance and prefixes. A hold covers each.
 	ReporterId uint64 `protobuf:"fixed64,10,opt,name=reporter_id,json=reporterId,proto3" json:"reporter_id,omitempty"`
 	// True in a reporter's first report, whose generations show which stopped reporter it continues.
-	IsFirst       bool `protobuf:"varint,11,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	IsFirst bool `protobuf:"varint,11,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	// True in the repetition of a run's last report. If the name has a hold, the call then succeeds only once
+	// the metadata group has committed a report of that run.
+	NeedsCommit   bool `protobuf:"varint,12,opt,name=needs_commit,json=needsCommit,proto3" json:"needs_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,10 +1712,19 @@ func (x *ConsumerReport) GetIsFirst() bool {
 	return false
 }
 
+func (x *ConsumerReport) GetNeedsCommit() bool {
+	if x != nil {
+		return x.NeedsCommit
+	}
+	return false
+}
+
 type ReportConsumerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's format version, or 0. From 3 on, only a node of another cluster omits it.
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// True if the name has a hold and the format version is at least 3, so that needs_commit has an effect.
+	IsHeld        bool `protobuf:"varint,2,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1764,13 @@ func (x *ReportConsumerResponse) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *ReportConsumerResponse) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
 }
 
 var File_api_rootdiff_v1_replica_proto protoreflect.FileDescriptor
@@ -1903,7 +1922,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
 	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\x12$\n" +
 	"\x0erelay_clock_us\x18\x04 \x01(\x04R\frelayClockUs\x12'\n" +
-	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\xde\x02\n" +
+	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\x81\x03\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +
@@ -1918,9 +1937,11 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\vreporter_id\x18\n" +
 	" \x01(\x06R\n" +
 	"reporterId\x12\x19\n" +
-	"\bis_first\x18\v \x01(\bR\aisFirst\"?\n" +
+	"\bis_first\x18\v \x01(\bR\aisFirst\x12!\n" +
+	"\fneeds_commit\x18\f \x01(\bR\vneedsCommit\"X\n" +
 	"\x16ReportConsumerResponse\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion2\xa9\x02\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
+	"\ais_held\x18\x02 \x01(\bR\x06isHeld2\xa9\x02\n" +
 	"\aReplica\x12E\n" +
 	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +
 	"\bExchange\x12\x15.rootdiff.v1.Requests\x1a\x16.rootdiff.v1.Responses(\x010\x01\x12D\n" +

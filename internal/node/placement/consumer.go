@@ -78,7 +78,7 @@ func isPermanent(record *peerpb.ConsumerRecord, state *peerpb.ClusterState) bool
 
 func isGroup(record *peerpb.ConsumerRecord) bool { return len(record.Progress) > 0 }
 
-// ReportConsumer queues a report for the next heartbeat. It never blocks.
+// ReportConsumer queues a report for the next heartbeat. It blocks only for report.NeedsCommit, and then queues the report if the commit fails.
 func (a *Agent) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerReport) error {
 	if report.Name == "" || max(len(report.Name), len(report.Instance)) > wire.MaxConsumerNameBytes || !utf8.ValidString(report.Name) || !utf8.ValidString(report.Instance) {
 		return apierror.New(apierror.InvalidArgument, "consumer name and instance have %d and %d bytes, expected UTF-8 of 1 to %d and at most %[3]d",
@@ -94,11 +94,20 @@ func (a *Agent) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerR
 		slices.ContainsFunc(report.Shards, func(shard uint32) bool { return shard >= shardCount }) {
 		return apierror.New(apierror.InvalidArgument, "the report has %d shards and %d generations, expected equal numbers, of shards below %d", len(report.Shards), len(report.Generations), shardCount)
 	}
+	needsCommit := report.NeedsCommit && a.CanCommitReport(report.Name)
 	// A clone would keep unknown fields of any size, and strings that alias the whole request.
 	report = &rootdiffv1.ConsumerReport{
 		Name: strings.Clone(report.Name), Instance: wire.DescribeInstance(report.Instance, report.Prefixes), ShardCount: report.ShardCount,
 		BehindShardCount: report.BehindShardCount, LagMs: min(report.LagMs, uint64(maximumDuration.Milliseconds())), IsLagUnknown: report.IsLagUnknown,
 		Shards: report.Shards, Generations: report.Generations, ReporterId: report.ReporterId, IsFirst: report.IsFirst,
+	}
+	queued := queuedReport{report, time.Now(), auth.GetQuotaName(ctx)}
+	var commitErr error
+	if needsCommit {
+		commitErr = a.commitConsumerReport(ctx, &peerpb.AgedConsumerReport{Report: report, Credential: queued.credential})
+		if commitErr == nil {
+			return nil
+		}
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -106,8 +115,8 @@ func (a *Agent) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerR
 	if len(a.consumerReports) >= maxConsumerCount && a.consumerReports[key].report == nil && a.consumerReports[getQueueKey(report, true)].report == nil {
 		return apierror.New(apierror.Overloaded, "%d consumer reports are already queued", maxConsumerCount)
 	}
-	a.consumerReports[key] = queuedReport{report, time.Now(), auth.GetQuotaName(ctx)}
-	return nil
+	a.consumerReports[key] = queued
+	return commitErr
 }
 
 // queuedReport is a report that no metadata leader has received yet.
@@ -185,9 +194,7 @@ func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.
 
 // findConsumer returns the newest record of one consumer, or nil. It requires l.mutex.
 func (l *leader) findConsumer(key consumerKey) *peerpb.ConsumerRecord {
-	l.machine.mutex.Lock()
-	defer l.machine.mutex.Unlock()
-	saved, unsaved := l.machine.consumers[key], l.unsavedConsumers[key]
+	saved, unsaved := l.findSavedConsumer(key), l.unsavedConsumers[key]
 	if unsaved != nil && isNewer(unsaved, saved) {
 		return unsaved
 	}

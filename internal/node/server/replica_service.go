@@ -96,7 +96,8 @@ func (s *replicaService) ReportConsumer(ctx context.Context, report *rootdiffv1.
 		return nil, err
 	}
 	report.Name = principal.QualifyConsumerName(report.Name)
-	return &rootdiffv1.ReportConsumerResponse{FormatVersion: s.node.agent.GetTopology().GetFormatVersion()}, s.node.agent.ReportConsumer(ctx, report)
+	response := &rootdiffv1.ReportConsumerResponse{FormatVersion: s.node.agent.GetTopology().GetFormatVersion(), IsHeld: s.node.agent.CanCommitReport(report.Name)}
+	return response, s.node.agent.ReportConsumer(ctx, report)
 }
 
 // getServingReplica returns this node's replica of shardIndex if it may answer requests.

@@ -1873,6 +1873,95 @@ func (x *AgedConsumerReport) GetCredential() string {
 	return ""
 }
 
+type CommitConsumerReportRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Report *AgedConsumerReport    `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// The reports of the same reporter in the node's queue, oldest first.
+	QueuedReports []*AgedConsumerReport `protobuf:"bytes,2,rep,name=queued_reports,json=queuedReports,proto3" json:"queued_reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitConsumerReportRequest) Reset() {
+	*x = CommitConsumerReportRequest{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitConsumerReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitConsumerReportRequest) ProtoMessage() {}
+
+func (x *CommitConsumerReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitConsumerReportRequest.ProtoReflect.Descriptor instead.
+func (*CommitConsumerReportRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CommitConsumerReportRequest) GetReport() *AgedConsumerReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *CommitConsumerReportRequest) GetQueuedReports() []*AgedConsumerReport {
+	if x != nil {
+		return x.QueuedReports
+	}
+	return nil
+}
+
+type CommitConsumerReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitConsumerReportResponse) Reset() {
+	*x = CommitConsumerReportResponse{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitConsumerReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitConsumerReportResponse) ProtoMessage() {}
+
+func (x *CommitConsumerReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitConsumerReportResponse.ProtoReflect.Descriptor instead.
+func (*CommitConsumerReportResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
+}
+
 type SyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The records that changed after known_version; unset if there are none.
@@ -1893,7 +1982,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1994,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2007,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SyncResponse) GetDelta() *ClusterState {
@@ -1978,7 +2067,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2079,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2092,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ForwardHeartbeatsRequest) GetClusterId() []byte {
@@ -2056,7 +2145,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2157,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2170,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
@@ -2124,7 +2213,7 @@ type FetchStateRequest struct {
 
 func (x *FetchStateRequest) Reset() {
 	*x = FetchStateRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2225,7 @@ func (x *FetchStateRequest) String() string {
 func (*FetchStateRequest) ProtoMessage() {}
 
 func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2238,7 @@ func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
 func (*FetchStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FetchStateRequest) GetClusterId() []byte {
@@ -2185,7 +2274,7 @@ type FetchStateResponse struct {
 
 func (x *FetchStateResponse) Reset() {
 	*x = FetchStateResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2286,7 @@ func (x *FetchStateResponse) String() string {
 func (*FetchStateResponse) ProtoMessage() {}
 
 func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2299,7 @@ func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
 func (*FetchStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FetchStateResponse) GetDelta() *ClusterState {
@@ -2240,7 +2329,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2341,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2354,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -2318,7 +2407,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2419,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2432,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -2475,7 +2564,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2576,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2589,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2791,7 +2880,11 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x03 \x01(\tR\n" +
-	"credential\"\xb8\x02\n" +
+	"credential\"\xa8\x01\n" +
+	"\x1bCommitConsumerReportRequest\x12<\n" +
+	"\x06report\x18\x01 \x01(\v2$.rootdiff.peer.v1.AgedConsumerReportR\x06report\x12K\n" +
+	"\x0equeued_reports\x18\x02 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\rqueuedReports\"\x1e\n" +
+	"\x1cCommitConsumerReportResponse\"\xb8\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
@@ -2874,7 +2967,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0fhistory_problem\x18\x0f \x01(\tR\x0ehistoryProblem\x12#\n" +
 	"\ris_leaderless\x18\x12 \x01(\bR\fisLeaderless\x12%\n" +
 	"\x0ecommit_problem\x18\x13 \x01(\tR\rcommitProblem\x12&\n" +
-	"\x0fpeak_write_rate\x18\x14 \x01(\x02R\rpeakWriteRate2\xa6\x05\n" +
+	"\x0fpeak_write_rate\x18\x14 \x01(\x02R\rpeakWriteRate2\x9d\x06\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +
@@ -2882,7 +2975,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"FetchState\x12#.rootdiff.peer.v1.FetchStateRequest\x1a$.rootdiff.peer.v1.FetchStateResponse\x12l\n" +
 	"\x11ForwardHeartbeats\x12*.rootdiff.peer.v1.ForwardHeartbeatsRequest\x1a+.rootdiff.peer.v1.ForwardHeartbeatsResponse\x12Y\n" +
-	"\x10CoordinateGroups\x12!.rootdiff.peer.v1.GroupHeartbeats\x1a\".rootdiff.peer.v1.GroupAssignments\x12G\n" +
+	"\x10CoordinateGroups\x12!.rootdiff.peer.v1.GroupHeartbeats\x1a\".rootdiff.peer.v1.GroupAssignments\x12u\n" +
+	"\x14CommitConsumerReport\x12-.rootdiff.peer.v1.CommitConsumerReportRequest\x1a..rootdiff.peer.v1.CommitConsumerReportResponse\x12G\n" +
 	"\tGetReport\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a\x1c.rootdiff.peer.v1.NodeReport\x12M\n" +
 	"\vConfirmDisk\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
@@ -2898,120 +2992,126 @@ func file_internal_protocol_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
-	(*ClusterState)(nil),              // 0: rootdiff.peer.v1.ClusterState
-	(*NodeRecord)(nil),                // 1: rootdiff.peer.v1.NodeRecord
-	(*PlacementRecord)(nil),           // 2: rootdiff.peer.v1.PlacementRecord
-	(*TokenSet)(nil),                  // 3: rootdiff.peer.v1.TokenSet
-	(*TokenRecord)(nil),               // 4: rootdiff.peer.v1.TokenRecord
-	(*HoldSet)(nil),                   // 5: rootdiff.peer.v1.HoldSet
-	(*HoldRecord)(nil),                // 6: rootdiff.peer.v1.HoldRecord
-	(*HeldRange)(nil),                 // 7: rootdiff.peer.v1.HeldRange
-	(*ConsumerRecord)(nil),            // 8: rootdiff.peer.v1.ConsumerRecord
-	(*GroupProgress)(nil),             // 9: rootdiff.peer.v1.GroupProgress
-	(*GroupUpdate)(nil),               // 10: rootdiff.peer.v1.GroupUpdate
-	(*FormerLease)(nil),               // 11: rootdiff.peer.v1.FormerLease
-	(*GroupHeartbeats)(nil),           // 12: rootdiff.peer.v1.GroupHeartbeats
-	(*GroupAssignments)(nil),          // 13: rootdiff.peer.v1.GroupAssignments
-	(*GroupResult)(nil),               // 14: rootdiff.peer.v1.GroupResult
-	(*MetadataEntry)(nil),             // 15: rootdiff.peer.v1.MetadataEntry
-	(*MetadataSnapshot)(nil),          // 16: rootdiff.peer.v1.MetadataSnapshot
-	(*MembershipFile)(nil),            // 17: rootdiff.peer.v1.MembershipFile
-	(*NodeTarget)(nil),                // 18: rootdiff.peer.v1.NodeTarget
-	(*IdentifyRequest)(nil),           // 19: rootdiff.peer.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),          // 20: rootdiff.peer.v1.IdentifyResponse
-	(*JoinRequest)(nil),               // 21: rootdiff.peer.v1.JoinRequest
-	(*JoinResponse)(nil),              // 22: rootdiff.peer.v1.JoinResponse
-	(*SyncRequest)(nil),               // 23: rootdiff.peer.v1.SyncRequest
-	(*AgedConsumerReport)(nil),        // 24: rootdiff.peer.v1.AgedConsumerReport
-	(*SyncResponse)(nil),              // 25: rootdiff.peer.v1.SyncResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 26: rootdiff.peer.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 27: rootdiff.peer.v1.ForwardHeartbeatsResponse
-	(*FetchStateRequest)(nil),         // 28: rootdiff.peer.v1.FetchStateRequest
-	(*FetchStateResponse)(nil),        // 29: rootdiff.peer.v1.FetchStateResponse
-	(*AddressHint)(nil),               // 30: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),                // 31: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),             // 32: rootdiff.peer.v1.ReplicaReport
-	nil,                               // 33: rootdiff.peer.v1.GroupUpdate.ProgressEntry
-	nil,                               // 34: rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	(*v1.ClusterConfig)(nil),          // 35: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                   // 36: rootdiff.v1.Node
-	(v1.NodeState)(0),                 // 37: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),         // 38: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),                  // 39: rootdiff.v1.Token
-	(*v1.ConsumerReport)(nil),         // 40: rootdiff.v1.ConsumerReport
-	(*v1.GroupHeartbeat)(nil),         // 41: rootdiff.v1.GroupHeartbeat
-	(*v1.GroupAssignment)(nil),        // 42: rootdiff.v1.GroupAssignment
-	(*v1.Error)(nil),                  // 43: rootdiff.v1.Error
-	(*v1.ConfirmDiskResponse)(nil),    // 44: rootdiff.v1.ConfirmDiskResponse
+	(*ClusterState)(nil),                 // 0: rootdiff.peer.v1.ClusterState
+	(*NodeRecord)(nil),                   // 1: rootdiff.peer.v1.NodeRecord
+	(*PlacementRecord)(nil),              // 2: rootdiff.peer.v1.PlacementRecord
+	(*TokenSet)(nil),                     // 3: rootdiff.peer.v1.TokenSet
+	(*TokenRecord)(nil),                  // 4: rootdiff.peer.v1.TokenRecord
+	(*HoldSet)(nil),                      // 5: rootdiff.peer.v1.HoldSet
+	(*HoldRecord)(nil),                   // 6: rootdiff.peer.v1.HoldRecord
+	(*HeldRange)(nil),                    // 7: rootdiff.peer.v1.HeldRange
+	(*ConsumerRecord)(nil),               // 8: rootdiff.peer.v1.ConsumerRecord
+	(*GroupProgress)(nil),                // 9: rootdiff.peer.v1.GroupProgress
+	(*GroupUpdate)(nil),                  // 10: rootdiff.peer.v1.GroupUpdate
+	(*FormerLease)(nil),                  // 11: rootdiff.peer.v1.FormerLease
+	(*GroupHeartbeats)(nil),              // 12: rootdiff.peer.v1.GroupHeartbeats
+	(*GroupAssignments)(nil),             // 13: rootdiff.peer.v1.GroupAssignments
+	(*GroupResult)(nil),                  // 14: rootdiff.peer.v1.GroupResult
+	(*MetadataEntry)(nil),                // 15: rootdiff.peer.v1.MetadataEntry
+	(*MetadataSnapshot)(nil),             // 16: rootdiff.peer.v1.MetadataSnapshot
+	(*MembershipFile)(nil),               // 17: rootdiff.peer.v1.MembershipFile
+	(*NodeTarget)(nil),                   // 18: rootdiff.peer.v1.NodeTarget
+	(*IdentifyRequest)(nil),              // 19: rootdiff.peer.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),             // 20: rootdiff.peer.v1.IdentifyResponse
+	(*JoinRequest)(nil),                  // 21: rootdiff.peer.v1.JoinRequest
+	(*JoinResponse)(nil),                 // 22: rootdiff.peer.v1.JoinResponse
+	(*SyncRequest)(nil),                  // 23: rootdiff.peer.v1.SyncRequest
+	(*AgedConsumerReport)(nil),           // 24: rootdiff.peer.v1.AgedConsumerReport
+	(*CommitConsumerReportRequest)(nil),  // 25: rootdiff.peer.v1.CommitConsumerReportRequest
+	(*CommitConsumerReportResponse)(nil), // 26: rootdiff.peer.v1.CommitConsumerReportResponse
+	(*SyncResponse)(nil),                 // 27: rootdiff.peer.v1.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),     // 28: rootdiff.peer.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil),    // 29: rootdiff.peer.v1.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),            // 30: rootdiff.peer.v1.FetchStateRequest
+	(*FetchStateResponse)(nil),           // 31: rootdiff.peer.v1.FetchStateResponse
+	(*AddressHint)(nil),                  // 32: rootdiff.peer.v1.AddressHint
+	(*NodeReport)(nil),                   // 33: rootdiff.peer.v1.NodeReport
+	(*ReplicaReport)(nil),                // 34: rootdiff.peer.v1.ReplicaReport
+	nil,                                  // 35: rootdiff.peer.v1.GroupUpdate.ProgressEntry
+	nil,                                  // 36: rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	(*v1.ClusterConfig)(nil),             // 37: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                      // 38: rootdiff.v1.Node
+	(v1.NodeState)(0),                    // 39: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),            // 40: rootdiff.v1.ShardPlacement
+	(*v1.Token)(nil),                     // 41: rootdiff.v1.Token
+	(*v1.ConsumerReport)(nil),            // 42: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),            // 43: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),           // 44: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                     // 45: rootdiff.v1.Error
+	(*v1.ConfirmDiskResponse)(nil),       // 46: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
-	35, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	37, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
 	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
 	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
 	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
 	5,  // 5: rootdiff.peer.v1.ClusterState.holds:type_name -> rootdiff.peer.v1.HoldSet
-	36, // 6: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	37, // 7: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	38, // 6: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
+	39, // 7: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 8: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	38, // 9: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	40, // 9: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
 	4,  // 10: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	39, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
+	41, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
 	6,  // 12: rootdiff.peer.v1.HoldSet.records:type_name -> rootdiff.peer.v1.HoldRecord
 	7,  // 13: rootdiff.peer.v1.HoldRecord.ranges:type_name -> rootdiff.peer.v1.HeldRange
-	40, // 14: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	42, // 14: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
 	9,  // 15: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
 	8,  // 16: rootdiff.peer.v1.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v1.ConsumerRecord
 	11, // 17: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
-	33, // 18: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
-	41, // 19: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	35, // 18: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
+	43, // 19: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
 	14, // 20: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
-	42, // 21: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	43, // 22: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
+	44, // 21: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	45, // 22: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
 	0,  // 23: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
 	8,  // 24: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	40, // 25: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	42, // 25: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
 	10, // 26: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
 	0,  // 27: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
 	8,  // 28: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
 	0,  // 29: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	36, // 30: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	38, // 30: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
 	0,  // 31: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	36, // 32: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	31, // 33: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	38, // 32: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	33, // 33: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
 	24, // 34: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	40, // 35: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	0,  // 36: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	30, // 37: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	23, // 38: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 39: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 40: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	32, // 41: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	34, // 42: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	9,  // 43: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
-	19, // 44: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	21, // 45: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	23, // 46: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	28, // 47: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	26, // 48: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	12, // 49: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
-	18, // 50: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	18, // 51: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	20, // 52: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	22, // 53: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	25, // 54: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	29, // 55: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	27, // 56: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	13, // 57: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
-	31, // 58: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	44, // 59: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	52, // [52:60] is the sub-list for method output_type
-	44, // [44:52] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	42, // 35: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	24, // 36: rootdiff.peer.v1.CommitConsumerReportRequest.report:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	24, // 37: rootdiff.peer.v1.CommitConsumerReportRequest.queued_reports:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	0,  // 38: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	32, // 39: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	23, // 40: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 41: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 42: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	34, // 43: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	36, // 44: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	9,  // 45: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
+	19, // 46: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	21, // 47: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	23, // 48: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	30, // 49: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	28, // 50: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	12, // 51: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
+	25, // 52: rootdiff.peer.v1.Placement.CommitConsumerReport:input_type -> rootdiff.peer.v1.CommitConsumerReportRequest
+	18, // 53: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	18, // 54: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	20, // 55: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	22, // 56: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	27, // 57: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	31, // 58: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	29, // 59: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	13, // 60: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
+	26, // 61: rootdiff.peer.v1.Placement.CommitConsumerReport:output_type -> rootdiff.peer.v1.CommitConsumerReportResponse
+	33, // 62: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	46, // 63: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	55, // [55:64] is the sub-list for method output_type
+	46, // [46:55] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -3021,15 +3121,15 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_placement_proto_rawDesc), len(file_internal_protocol_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
