@@ -10,11 +10,15 @@
 - **Tokens:** A node that trusts the same CA but not the token refused every call as `unauthenticated`, which ended `Follow`. Its message now says that the call names another
   cluster, and the client treats that as `unavailable`. A restored cluster has no tokens either, so the refusal is final once no node of the client's cluster answers a topology
   request, and as many addresses refuse it as a replacement needs. The code is unchanged for released clients, and so is the refusal of a revoked token.
-- **Open:** A node of an earlier release still accepts reports before format version 3, and can refuse a confirmation, or a heartbeat or report with shards that it lacks.
-  Its refusal of a token equals that of a revoked one.
+- **Refusals of earlier releases:** Before a refusal of a group call or a report is final, the client asks that node for its cluster ID. So it does, before format version 3, when the
+  answer to a report has no version.
+- **Open:** A node of an earlier release that refuses the token also refuses to name its cluster, and its refusal equals that of a revoked token, so no client can tell them apart.
+  Before format version 3 its answers to heartbeats and confirmations are not verified: that would add a round trip to each renewal of a 2 s lease, and was not built.
 - **Test:** `TestOtherClusterRefusesHeartbeatsAndReportsAsUnavailable`, on real nodes. `TestIdleClientConfirmsToTheReplacementOfItsCluster` guards what worked before.
+  `TestConfirmationOutlivesAnEarlierReleaseThatRefusesIt`, `TestReportToAnotherClusterIsRepeatedInFormatVersion2`,
   `TestMemberIgnoresAnotherClusterOfAnEarlierRelease` and `TestReportToAnotherClusterOfAnEarlierReleaseIsRepeated` imitate the earlier release. Tokens:
   `TestMemberOutlivesAnotherClusterThatRefusesItsToken`, `TestClientAvoidsAnotherClusterThatRefusesItsToken`, and the guard `TestReplacementThatRefusesTheTokenEndsFollow`.
   Expected failure: `TestMemberOutlivesAnEarlierReleaseThatRefusesItsToken`.
 - **Cost:** One header per call, and one field in the answer to a report, which earlier clients ignore. After a restore, a running client that cannot
   move to the new cluster, as with one node, gets `unavailable` in place of `unauthenticated`, as it does without tokens. A refused topology request asks up to five more nodes.
+  A refused call, and a report to a node of an earlier release, costs one small topology request.

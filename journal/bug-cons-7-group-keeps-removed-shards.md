@@ -6,10 +6,14 @@
 - **Cause:** The fix of [client-2](bug-client-2-foreign-cursor-ignored.md) finds such shards by their old cursors, and these were stored in the replaced cluster.
 - **Fix:** A member that outlives its cluster clears every vacated shard of its filter, once it has joined the new group.
 - **Open:** A member that starts after the restore, as every gRPC or HTTP stream does, has no state from which to learn the earlier shard count, and the new cluster has none
-  of the group. A fix needs a new interface, which has not been built: the restore would record the backup's shard count in the cluster and in its later backups. As nothing
-  tells a continued group from a new one, every group would then get batches of shards that do not exist.
+  of the group.
 - **Tried:** Each member with stored cursors and `AllowResnapshot` cleared every shard that the cluster lacks at its start. The handler of
-  `TestMemberWithStoredCursorsClearsTheShardsOfAReplacedCluster`, which has one element per shard, panicked before any restore. A recorded shard count would limit that to restored
-  clusters, but cannot avoid it: a group that began after the backup leaves no trace in the new cluster, so its member and that of a new group send the same requests to the same state.
+  `TestMemberWithStoredCursorsClearsTheShardsOfAReplacedCluster`, which has one element per shard, panicked before any restore.
+- **Tried next:** `backup restore` recorded the backup's shard count in the metadata through a new call, the topology carried it, and such members cleared those shards. On real
+  nodes, after a restore from 4 shards to 2, an HTTP member's copy then had no removed key, against 8 before. But a member of a new group that keeps one list per shard of its
+  `assignment`, as the released manual allows, failed on the batch of shard 2 at each of 3 connections, whether that batch preceded the assignment or followed it. It works with the
+  released nodes. The change was not kept.
+- **No compatible fix:** The new cluster does not know the removed keys, so only a snapshot of their former shard can delete them. One of those two members needs that batch and the other
+  cannot take it, yet they send the same requests to the same state: a group that began after the backup leaves no trace in it.
 - **Test:** `TestMemberWithStoredCursorsClearsTheShardsOfAReplacedCluster`, on real nodes; expected failure: `TestMemberThatStartsAfterARestoreClearsTheRemovedShards`.
 - **Cost:** Each member gets those empty snapshots.
