@@ -17,6 +17,7 @@
 | Raft's overwriting of a log's tail | Those entries were never committed |
 | `raftlog.releaseFiles` | The file has no live entry, and the records that say so are durable |
 | `replica.remove` and `Manager.Destroy`, after a move | Every desired node has all history, and a new one verified it while writing it. Every other removal retires the files, unless they have diverged |
+| The log of a replica that is retired | From format version 3 on, its published entries are flushed, or their versions have just been read from the members |
 | `releaseRetiredStoresIfPeerIntact` | A member that has reached the retired stores' last roots has just verified every file |
 | `Manager.Retire` | It deletes only unfinished replacements |
 | `Manager.installSnapshot` | The replacement has all history: verified copies, replayed roots, or links to the same files. Otherwise the old store is retired |
@@ -34,9 +35,17 @@
 - **A cancelled move deleted its target, and a move before format version 3 a source that was down or damaged.** Such a node now retires its files, announces them to the members, and deletes them after one has verified its own. That also frees retired files that used to stay for good. Tests: `TestFormerMemberKeepsTheLastReadableCopyOfAValue`, `TestCancelledMoveRetiresItsTarget`, `TestMoveInFormatVersion2RetiresASourceThatWasDown`.
 - **Cost:** those removals transfer the shard's files once more. A damaged replica behind the leader's log stores no entries until its snapshot is installed.
 
+## The log of a removed replica
+
+- **Cause:** the removal discarded the log at once. A replica that was damaged, on a low disk or between two publishes had not flushed it.
+- **Fix:** the entries stay beside the tombstone, where they need no further space and survive a crash. `Manager.PreserveEntries` applies them to the store, without serving it. If that fails or the disk is low, it reads their versions from the members. If that fails too, it builds the state of its last flush from its own intact blocks and the members', and applies them to that. It repeats these steps until one succeeds, and the store stays a source meanwhile.
+- **Test:** `TestRemovedReplicaKeepsTheLastReadableCopyOfAnUnflushedVersion`, with a power loss before each write; `TestRemovedReplicaOnALowDiskKeepsEntriesThatNoMemberCanRead`; `TestCancelledMoveKeepsItsTargetsEntriesUntilTheyArePreserved`.
+- **Cost:** until then the entries hold their log files, as a damaged member's do, and the node gets no new replica of the shard. A request for a replica that itself causes the removal is answered at its repetition, 0.5 s later.
+
 ## What remains
 
 - Before format version 3, a rebuild or a reset still drops a damaged replica's unflushed entries. The released leaders remove the replica or reset its log, and the released followers accept nothing else. `TestDamagedReplicaKeepsItsUnflushedEntriesInFormatVersion2` expects that failure.
   Two fixes were tried in the simulator. A follower that ignores the reset still loses the entries, because its leader removes it. If the leader keeps it too, the test passes, but damaged replicas are no longer rebuilt, and the simulations and scenarios of format version 2 fail to converge. What is missing is the rebuild in place, which is format version 3.
-- A removed replica keeps no entries that it cannot flush: if it is damaged, on a low disk, or between two publishes.
+- So does a removal before format version 3, since a released program would never discard a tombstone's entries after a downgrade.
+- Entries are no copy of a version without the shard state that precedes them, or without the publish that follows them. A removal discards those.
 - A diverged store is never a source, since its roots cannot be told from the right ones.

@@ -1,6 +1,7 @@
 package historysync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -153,6 +154,11 @@ func (s *LocalSource) listRootsFrom(from wire.Root, maxCount int) ([]history.Roo
 	return roots, nil
 }
 
+// newLastRootError answers a query for the roots after the store's last. Its text is part of the protocol; see isLastRoot.
+func newLastRootError(root wire.Root) error {
+	return fmt.Errorf("the replica lists no root after %s", root.Position)
+}
+
 func (s *LocalSource) listRoots(query *peerpb.HistoryQuery, answer *peerpb.HistoryAnswer) error {
 	from, err := wire.ParseRoot(query.From)
 	if err != nil {
@@ -160,7 +166,9 @@ func (s *LocalSource) listRoots(query *peerpb.HistoryQuery, answer *peerpb.Histo
 	}
 	roots, err := s.listRootsFrom(from, rootsPerPage)
 	if len(roots) == 1 {
-		return fmt.Errorf("the replica lists no root after %s", from.Position)
+		// A damaged root table also ends the list.
+		_, err := s.ListRoots(from.Position, 2)
+		return cmp.Or(err, newLastRootError(from))
 	}
 	for _, root := range roots {
 		answer.Data = appendRoot(answer.Data, root)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -87,4 +88,48 @@ func (f *Fetcher) VerifyChanges(ctx context.Context, from, target wire.Root) err
 		}
 	}
 	return f.fetchSpans(ctx, from, target, func(*span) error { return nil })
+}
+
+// VerifyChangesThrough is VerifyChanges up to the root that includes the log entry at index.
+func (f *Fetcher) VerifyChangesThrough(ctx context.Context, from wire.Root, index uint64) error {
+	target, err := f.findRootWithEntry(ctx, from, index)
+	if err != nil {
+		// from may have expired.
+		if target, err = f.FindFirstRoot(ctx); err == nil {
+			target, err = f.findRootWithEntry(ctx, target, index)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return f.VerifyChanges(ctx, from, target)
+}
+
+// findRootWithEntry returns the first root from start on whose generation is at least index. The entry at index may
+// have changed nothing, so an earlier root qualifies if it is the last of every source.
+func (f *Fetcher) findRootWithEntry(ctx context.Context, start wire.Root, index uint64) (wire.Root, error) {
+	maxRoot := wire.Root{Position: wire.Position{Epoch: math.MaxUint64, Generation: math.MaxUint64}}
+	for start.Generation < index {
+		roots, err := f.fetchRoots(ctx, start, maxRoot)
+		if err != nil && f.isLastRoot(ctx, start) {
+			break
+		} else if err != nil {
+			return start, err
+		}
+		for ; len(roots) > 0 && start.Generation < index; roots = roots[1:] {
+			start = roots[0].Root
+		}
+	}
+	return start, nil
+}
+
+// isLastRoot reports whether every source has root, and none after it.
+func (f *Fetcher) isLastRoot(ctx context.Context, root wire.Root) bool {
+	sources := f.listSources()
+	return len(sources) > 0 && !slices.ContainsFunc(sources, func(source Source) bool {
+		answer, _ := f.querySource(ctx, source, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_ROOTS, From: root.ToProto()})
+		// Further lines are the errors of LocalSource.Fallbacks.
+		firstError, _, _ := strings.Cut(answer.GetError(), "\n")
+		return firstError != newLastRootError(root).Error()
+	})
 }

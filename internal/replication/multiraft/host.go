@@ -34,6 +34,9 @@ type Config struct {
 	// Transport must not be started; NewHost starts it.
 	Transport transport.Transport
 	Machines  MachineFactory
+	// PreserveEntries may be nil. It precedes Machines.Retire, with the machine closed, and returns once discarding log
+	// loses no version, or ctx has ended. In that case, or after a crash, the next start calls it again.
+	PreserveEntries func(ctx context.Context, log RemovedLog)
 	// Admission receives the queueing delays, and sets the batch window. It may be nil.
 	Admission *admission.Controller
 	// Health receives the delays and the peers' reports. While it has a problem, the node gives its leaderships

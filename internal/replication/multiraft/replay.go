@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 )
 
@@ -107,11 +109,15 @@ func (r *replica) replayEntries(handle *machineHandle, firstIndex, lastIndex uin
 			}
 			return
 		}
-		entries := make([]Entry, len(stored))
-		for i, entry := range stored {
-			entries[i] = convertEntry(entry)
-		}
-		r.callApply(handle, entries)
-		firstIndex += uint64(len(entries))
+		r.callApply(handle, convertEntries(stored))
+		firstIndex += uint64(len(stored))
 	}
+}
+
+func convertEntries(stored []*pb.Entry) []Entry {
+	entries := make([]Entry, len(stored))
+	for i, entry := range stored {
+		entries[i] = convertEntry(entry)
+	}
+	return entries
 }

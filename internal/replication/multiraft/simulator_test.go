@@ -77,6 +77,8 @@ type simulator struct {
 	listPossibleHosts func(GroupID) []NodeID
 	// wrapMachines, if set, decorates the factory of each process that starts.
 	wrapMachines func(*simulatedNode) MachineFactory
+	// preserveEntries is Config.PreserveEntries of each process that starts.
+	preserveEntries func(context.Context, RemovedLog)
 
 	retentionBytes, maxLogBytes int64
 	checker
@@ -201,7 +203,7 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 	p := &simulatedProcess{simulator: s, node: node, log: log, deadlines: map[*worker]time.Duration{}}
 	node.process, node.clockOffset = p, node.clockOffset+s.drawDuration(time.Hour)
 	config := Config{
-		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes,
+		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes, PreserveEntries: s.preserveEntries,
 		IsDiskLow:       func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
 		IsDiskExhausted: func() bool { return node.isDiskExhausted },
 		TrustSoleVoter:  len(s.nodes) == 1 || s.listPossibleHosts != nil, ListPossibleHosts: s.listPossibleHosts,

@@ -24,6 +24,8 @@ type groupSlot struct {
 type tombstone struct {
 	term          uint64
 	configuration *configuration
+	// hasEntries is true while the log holds a RemovedLog.
+	hasEntries bool
 }
 
 func (w *worker) getSlot(id GroupID) *groupSlot {
@@ -39,8 +41,13 @@ func (w *worker) restartGroup(id GroupID, record replicaRecord, onRestarted func
 	slot, log := w.getSlot(id), w.host.config.Log.GetGroup(id)
 	hardState := log.GetHardState()
 	if record.isRemoved {
-		slot.tombstone = &tombstone{hardState.GetTerm(), record.configuration}
-		w.discardMachine(slot, !record.isDiverged, onRestarted)
+		slot.tombstone = &tombstone{hardState.GetTerm(), record.configuration, hardState.GetCommit() > 0}
+		if slot.tombstone.hasEntries {
+			w.retireAfterPreservingEntries(slot, record)
+			onRestarted()
+		} else {
+			w.discardMachine(slot, !record.isDiverged, onRestarted)
+		}
 		return
 	}
 	r := w.addReplica(slot, record)
@@ -76,7 +83,7 @@ func (w *worker) handleCreateRequest(m message, request *createRequest) {
 			return
 		}
 	}
-	if slot.isCreating || slot.tombstone != nil && slot.tombstone.configuration.entry.index > index {
+	if slot.isCreating || slot.tombstone != nil && (slot.tombstone.hasEntries || slot.tombstone.configuration.entry.index > index) {
 		return
 	}
 	slot.isCreating = true
@@ -108,14 +115,27 @@ func (r *replica) remove(isDisposable bool) {
 		r.requestFlush()
 	}
 	r.close()
-	r.slot.replica, r.slot.tombstone = nil, &tombstone{r.term, r.configuration}
+	isRetired := !isDisposable && !r.isDiverged
+	r.slot.replica, r.slot.tombstone = nil, &tombstone{r.term, r.configuration, isRetired && r.canPreserveEntries()}
 	w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(other *replica) bool { return other == r })
 	w.host.setGroup(r.slot.id, nil)
 
-	w.batch.Remove(r.slot.id)
-	w.batch.SetMetadata(r.slot.id, (&replicaRecord{id: r.id, isRemoved: true, isDiverged: r.isDiverged, configuration: r.configuration}).encode())
-	w.batch.SetHardState(r.slot.id, &pb.HardState{Term: new(r.term)})
-	w.discardMachine(r.slot, !isDisposable && !r.isDiverged, func() {})
+	record := replicaRecord{id: r.id, isRemoved: true, isDiverged: r.isDiverged, configuration: r.configuration}
+	if r.slot.tombstone.hasEntries {
+		r.saveHardState()
+		w.batch.SetMetadata(r.slot.id, record.encode())
+		// The next round can read this one's entries. Their sync may wait for the space that the removal frees.
+		w.post(func() { w.retireAfterPreservingEntries(r.slot, record) })
+		return
+	}
+	w.replaceLogWithTombstone(r.slot, record)
+	w.discardMachine(r.slot, isRetired, func() {})
+}
+
+func (w *worker) replaceLogWithTombstone(slot *groupSlot, record replicaRecord) {
+	w.batch.Remove(slot.id)
+	w.batch.SetMetadata(slot.id, record.encode())
+	w.batch.SetHardState(slot.id, &pb.HardState{Term: new(slot.tombstone.term)})
 }
 
 // hasVerifiedSuccessor reports whether the removal of the replica, whose last configuration as a member was previous, has

@@ -300,7 +300,9 @@ func (r *Replica) publishRoot() error {
 	r.digests.record(r.appliedIndex, root)
 	if r.view.setPublished(root) {
 		r.recordDepth(previous.Generation, root.Generation, minimumDepth)
-		r.manager.config.Publisher.Publish(r.shard, root, minimumDepth)
+		if !r.isRemoved {
+			r.manager.config.Publisher.Publish(r.shard, root, minimumDepth)
+		}
 	}
 	if r.isFlushRequested || r.store.ShouldFlush() {
 		r.startFlush()

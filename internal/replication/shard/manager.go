@@ -84,15 +84,27 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	replica, err := m.newReplica(shard, group, m.getPath(shard, ""), store, data)
+	if err != nil {
+		return nil, err
+	}
+	root := store.GetCurrentRoot()
+	m.config.Publisher.PublishWithDepths(shard, root, replica.writeBacks.copyDepths(root.Generation))
+	m.replicas[shard].Store(replica)
+	return replica, nil
+}
+
+// newReplica takes store, which was opened in directory with the shard state data. It closes store after an error.
+func (m *Manager) newReplica(shard uint32, group raftGroup, directory string, store *history.Store, data []byte) (_ *Replica, err error) {
 	replica := &Replica{shard: shard, manager: m, group: group, store: store}
 	replica.state, err = decodeState(data)
 	if err == nil {
 		frozen := store.Freeze()
-		replica.partialSince, err = m.readPartialSince(m.getPath(shard, ""), frozen)
+		replica.partialSince, err = m.readPartialSince(directory, frozen)
 		frozen.Close()
 	}
 	if err == nil {
-		err = replica.keys.Open(&m.idempotency, m.getPath(shard, ""))
+		err = replica.keys.Open(&m.idempotency, directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -112,8 +124,6 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 	replica.setApplied(replica.position, replica.clockMs)
 	replica.view.setPublished(root)
 	store.SetWriteBackDeleteGeneration(replica.writeBacks.deleteGeneration)
-	m.config.Publisher.PublishWithDepths(shard, root, replica.writeBacks.copyDepths(root.Generation))
-	m.replicas[shard].Store(replica)
 	return replica, nil
 }
 

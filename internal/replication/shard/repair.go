@@ -77,6 +77,8 @@ type repairSlot struct {
 	retirementMutex sync.Mutex
 	// cancelReplay is set while AbandonReplay applies.
 	cancelReplay atomic.Pointer[context.CancelCauseFunc]
+	// isPreservingEntries is true during PreserveEntries.
+	isPreservingEntries atomic.Bool
 
 	mutex sync.Mutex // Guards the fields below. It is held while a closed store is opened for reading.
 	// group is nil before the first Open, and after Destroy.
@@ -175,7 +177,8 @@ func (m *Manager) openLiveSource(shard uint32) (*historysync.LocalSource, error)
 		slot := value.(*repairSlot)
 		slot.mutex.Lock()
 		defer slot.mutex.Unlock()
-		if slot.group != nil && !slot.isInUse && slot.group.GetStatus().IsDamaged && !slot.group.GetStatus().IsDiverged {
+		isDamaged := slot.group != nil && slot.group.GetStatus().IsDamaged && !slot.group.GetStatus().IsDiverged
+		if !slot.isInUse && (isDamaged || slot.isPreservingEntries.Load()) {
 			return m.openClosedSource(m.getPath(shard, ""))
 		}
 	}

@@ -23,6 +23,8 @@ type Replica struct {
 	manager *Manager
 	group   raftGroup
 	store   *history.Store
+	// isRemoved is true if the replica only flushes the log of a removed one. It then publishes no root.
+	isRemoved bool
 
 	applier
 	proposer     proposer
