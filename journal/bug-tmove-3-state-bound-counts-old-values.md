@@ -1,8 +1,8 @@
-# tmove-3: a returning replica keeps its replay although the state would fit (open)
+# tmove-3: a returning replica keeps its replay although the state would fit
 
 - **Found by:** an independent tester of the fixes of handovers, moves and disk space (a model).
 - **Symptom:** A node with 60 MB in three versions missed 90 MB, and returned with 60 MiB free. It filled its disk and stayed behind, as before the fix of tnode-3. With five versions it catches up.
-- **Cause:** The upper bound of thold-1 needs the size of the old keys, which a store does not record, so it counts their values too. It is the new state plus twice the old one.
-- **Fix:** None yet. Summing the old keys with a scan, or bounding them by the size of the old tree, is untried. Undoing the fix of thold-1 would exchange this case for one in which finished work is deleted.
-- **Test:** `TestFinishedReplayIsDeletedForAStateBesideThreeOldVersions` expects the failure.
-- **Cost:** None.
+- **Cause:** The upper bound of thold-1 needs the size of the old keys, which a store does not record, so it counted their values too. It was the new state plus twice the old one.
+- **Fix:** The replica sums the keys of the finished replay with a scan that omits the values. If the scan fails, it keeps the replay.
+- **Test:** `TestFinishedReplayIsDeletedForAStateBesideThreeOldVersions`. `TestStateNeverExceedsItsUpperBound` and the test of thold-1 check that the result is still an upper bound.
+- **Cost:** One scan of the keys per snapshot, only below the disk reserve, after a replay that exceeds the old state, and if most of the old files are history. The bound remains high for small or compressible records, as thold-1 records.

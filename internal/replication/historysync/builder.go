@@ -37,8 +37,6 @@ type Builder struct {
 	hasUnflushed bool
 	// replayedBytes counts only the last version of a key in each change set.
 	replayedBytes uint64
-	// maxKeyBytes bounds the total size of the live keys: the records at the opening, and every key staged since.
-	maxKeyBytes uint64
 }
 
 // encodeProgress returns the state of a flush before Finish. No shard state begins with a zero byte.
@@ -78,7 +76,6 @@ func (b *Builder) openStore(open storeOpener) error {
 	if err != nil {
 		return err
 	}
-	b.maxKeyBytes = store.EstimateStateBytes()
 	b.store, b.isResumable = store, state != nil
 	if len(state) > 1 && state[0] == 0 {
 		decoder := wire.NewDecoder(state[1:])
@@ -201,7 +198,6 @@ func (b *Builder) stageChanges(set changeSet) error {
 		write := &set.writes[index]
 		if index+1 == len(set.writes) || !bytes.Equal(write.Key, set.writes[index+1].Key) {
 			b.replayedBytes += uint64(len(write.Key) + len(write.Value))
-			b.maxKeyBytes += uint64(len(write.Key))
 		}
 		b.store.Stage(write, set.depths[index])
 	}
@@ -273,10 +269,11 @@ func (b *Builder) Finish(state []byte) error {
 }
 
 // MeasureFiles returns the size of a finished store's files, and an upper bound for those of its state without history.
-func (b *Builder) MeasureFiles() (fileBytes, maxSeedBytes uint64) {
+func (b *Builder) MeasureFiles(ctx context.Context) (fileBytes, maxSeedBytes uint64, err error) {
 	frozen := b.store.Freeze()
 	defer frozen.Close()
-	return frozen.SumFileBytes(), frozen.ComputeMaxSeedBytes(b.maxKeyBytes)
+	maxSeedBytes, err = frozen.ComputeMaxSeedBytes(ctx)
+	return frozen.SumFileBytes(), maxSeedBytes, err
 }
 
 // Close saves the progress, and closes the store. It may be called again.

@@ -111,15 +111,35 @@ func TestFinishedReplayIsDeletedOnlyForAStateThatFitsAndFreesSpace(t *testing.T)
 	}
 }
 
-// The upper bound for the state counts the old values as keys, of which the tree has further copies.
+// The upper bound for the state must not count the old values as keys, of which the tree has further copies.
 func TestFinishedReplayIsDeletedForAStateBesideThreeOldVersions(t *testing.T) {
 	const valueBytes, ampleBytes = 64 << 10, 64 << 20
 	require.False(t, keepsHistoryBelowReserve(t, newReturnTask(t, valueBytes, "aaaaaaaa", "bc"), ampleBytes, 1))
-	var violation error
-	if keepsHistoryBelowReserve(t, newReturnTask(t, valueBytes, "aaa", "bc"), ampleBytes, 1) {
-		violation = errors.New("a replica below the reserve keeps 5 values, although its state has 3 and fits")
+	require.False(t, keepsHistoryBelowReserve(t, newReturnTask(t, valueBytes, "aaa", "bc"), ampleBytes, 1))
+}
+
+func TestStateNeverExceedsItsUpperBound(t *testing.T) {
+	for _, test := range []struct{ keyCount, keyBytes, valueBytes int }{
+		{4000, 8, 0}, {1000, 100, 100}, {300, 4096, 0}, {300, 4096, 4096}, {100, 4096, 32 << 10}, {1, 4096, 0}, {10, 8, 256 << 10},
+	} {
+		task := newReturnTaskFromWrites(t, func(peer *fixture) {
+			random, record := rand.NewChaCha8([32]byte{}), make([]byte, test.keyBytes+test.valueBytes)
+			for sequence := range uint64(test.keyCount) {
+				_, err := random.Read(record)
+				require.NoError(t, err)
+				command := newCommand(1, sequence+1, newPut(string(record[:test.keyBytes]), string(record[test.keyBytes:])))
+				command.AcknowledgedSequence = sequence
+				require.Nil(t, peer.execute(command).refusal)
+			}
+		}, func(*fixture) {})
+		require.NoError(t, task.fetchFrom(t.Context(), fetchStart{prepare: task.startEmpty}))
+		state, err := task.manager.openClosedSource(task.getPath())
+		require.NoError(t, err)
+		maxSeedBytes, err := state.ComputeMaxSeedBytes(t.Context())
+		require.NoError(t, err)
+		require.LessOrEqual(t, state.SumFileBytes(), maxSeedBytes, "%+v", test)
+		state.Close()
 	}
-	knownbug.ExpectFailure(t, "tmove-3", violation)
 }
 
 // The replays of 128 such replicas do not fit. One state fits now, and the deletion of its old files would free more than it

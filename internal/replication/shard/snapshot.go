@@ -299,7 +299,7 @@ func (t *fetchTask) abandonReplayIfBelowReserve(attemptBytes, stateBytes uint64)
 // which may lack the tree of the new keys. So its upper bound, which is known only at the target, must be smaller than
 // those files, and fit in the space that their deletion frees plus this snapshot's share of the free space.
 // After a short outage, with attemptBytes up to ownStateBytes, the replica keeps its history.
-func (t *fetchTask) abandonReplayIfStateFreesSpace(builder *historysync.Builder, attemptBytes uint64) {
+func (t *fetchTask) abandonReplayIfStateFreesSpace(ctx context.Context, builder *historysync.Builder, attemptBytes uint64) {
 	m := t.manager
 	if !t.isReturning || attemptBytes <= t.ownStateBytes || !m.config.History.IsBelowDiskReserve(m.config.Directory) {
 		return
@@ -309,11 +309,17 @@ func (t *fetchTask) abandonReplayIfStateFreesSpace(builder *historysync.Builder,
 		return
 	}
 	defer source.Close()
+	if !source.IsMostlyHistory() {
+		return
+	}
+	fileBytes, maxSeedBytes, err := builder.MeasureFiles(ctx)
+	if err != nil {
+		return
+	}
 	shareBytes := m.config.History.MeasureAvailableBytes(m.config.Directory) / uint64(max(m.repairs.restoreCount.Load(), 1))
-	fileBytes, maxSeedBytes := builder.MeasureFiles()
 	// The replica's old files stay until the snapshot is installed.
 	freedBytes := fileBytes - min(fileBytes, source.SumFileBytes())
-	if source.IsMostlyHistory() && maxSeedBytes < fileBytes && maxSeedBytes <= freedBytes+shareBytes {
+	if maxSeedBytes < fileBytes && maxSeedBytes <= freedBytes+shareBytes {
 		m.AbandonReplay(t.shard, t.getPath())
 	}
 }
@@ -346,7 +352,7 @@ func (t *fetchTask) finishBuilder(ctx context.Context, builder *historysync.Buil
 	if err := builder.Finish(t.state); err != nil {
 		return err
 	}
-	t.abandonReplayIfStateFreesSpace(builder, attemptBytes)
+	t.abandonReplayIfStateFreesSpace(ctx, builder, attemptBytes)
 	return nil
 }
 

@@ -1,9 +1,12 @@
 package history
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"strings"
 
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
 
@@ -45,16 +48,34 @@ func (f *Frozen) getDurableBoundary() *boundary {
 // EstimateStateBytes returns the uncompressed size of the records at the last flush.
 func (f *Frozen) EstimateStateBytes() uint64 { return f.getDurableBoundary().estimateBaseBytes() }
 
-// ComputeMaxSeedBytes returns an upper bound for the files of a Seed of the last flush, whose keys have at most
-// maxKeyBytes in total. It assumes no compression.
-func (f *Frozen) ComputeMaxSeedBytes(maxKeyBytes uint64) uint64 {
+// ComputeMaxSeedBytes returns an upper bound for the files of a Seed of the last flush. It assumes no compression,
+// and reads every key.
+func (f *Frozen) ComputeMaxSeedBytes(ctx context.Context) (uint64, error) {
 	// The checksums and block tables take less than 1/blockOverheadDivisor, and metadata and padding less than fixedBytes.
 	const blockOverheadDivisor, fixedBytes = 64, 4 * segment.BlockBytes
 	end := f.getDurableBoundary()
+	keyBytes, err := f.sumKeyBytes(ctx, end.Root)
+	if err != nil {
+		return 0, err
+	}
 	// The leaves repeat the keys. The inner nodes and the run's fences together are smaller than the leaves.
-	leafBytes := min(maxKeyBytes, end.LiveBytes) + nodeBytesPerKey*end.KeyCount
+	leafBytes := keyBytes + nodeBytesPerKey*end.KeyCount
 	payloadBytes := end.estimateBaseBytes() + 2*leafBytes
-	return payloadBytes + payloadBytes/blockOverheadDivisor + fixedBytes
+	return payloadBytes + payloadBytes/blockOverheadDivisor + fixedBytes, nil
+}
+
+func (f *Frozen) sumKeyBytes(ctx context.Context, root wire.Root) (keyBytes uint64, _ error) {
+	for request := (DiffRequest{To: root, KeysOnly: true}); ; {
+		page, err := f.ReadDiffPage(request)
+		var change wire.Change
+		for changes := wire.NewChangeReader(page.Changes); changes.Next(&change); {
+			keyBytes += uint64(len(change.Key))
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil || page.Done {
+			return keyBytes, err
+		}
+		request.AfterKey = page.LastKey
+	}
 }
 
 // IsMostlyHistory reports whether the stored versions have more than twice the size of the records at the last flush.
