@@ -82,15 +82,41 @@ func TestTokenCreationWaitsForItsNodesAfterALeadershipEnds(t *testing.T) {
 	})
 }
 
+// A call cannot outlast its deadline, so RemainingWaitMs may hold the part of the wait that does not fit, and no more.
 func TestTokenCreationWithAShortDeadlineWaitsForItsNodes(t *testing.T) {
+	for timeout, expectedRemainder := range map[time.Duration]time.Duration{
+		distributionTimeout:         distributionTimeout / 4,
+		distributionTimeout * 3 / 2: 0,
+	} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c, node, _ := startTokenCluster(t)
+				c.waitUntilSettled()
+				require.NoError(t, node.fs.RemoveAll("/placement")) // It then confirms no change.
+				leader, startedAt := c.getMetadataLeader(), time.Now()
+				response, err := leader.getAdmin().CreateToken(c.newContext(timeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
+				require.NoError(t, err)
+				remainder := time.Duration(response.RemainingWaitMs) * time.Millisecond
+				require.Equal(t, expectedRemainder, remainder)
+				require.GreaterOrEqual(t, time.Since(startedAt), distributionTimeout-expectedRemainder)
+			})
+		})
+	}
+}
+
+func TestCutOffNodeDoesNotCallATokenUnknownAfterItsRemainingWait(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c, node, _ := startTokenCluster(t)
 		c.waitUntilSettled()
-		require.NoError(t, node.fs.RemoveAll("/placement")) // It then confirms no change.
-		leader, startedAt := c.getMetadataLeader(), time.Now()
-		response, err := leader.getAdmin().CreateToken(c.newContext(distributionTimeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
+		leader := c.getMetadataLeader()
+		c.faults.setFaults(faults{isInMinority: map[string]bool{node.address: true}})
+		response, err := leader.getAdmin().CreateToken(c.newContext(distributionTimeout/10), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}})
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, time.Since(startedAt)+time.Duration(response.RemainingWaitMs)*time.Millisecond, distributionTimeout)
+		require.True(t, node.agent.HasCurrentTokens(), "the call returned after the node had noticed the partition")
+		time.Sleep(time.Duration(response.RemainingWaitMs) * time.Millisecond)
+		_, found := node.agent.LookupToken(response.Secret)
+		require.False(t, found)
+		require.False(t, node.agent.HasCurrentTokens())
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -82,7 +83,9 @@ func BenchmarkAppendChange(b *testing.B) {
 
 func TestValueOfControlCharactersIsQuotedInOneAllocation(t *testing.T) {
 	text := string(make([]byte, 1<<20))
-	// A count of allocations would include those with which a sync.Pool recovers from each collection.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A sync.Pool allocates after each collection.
+	// The opening quote is the other one.
+	require.LessOrEqual(t, testing.AllocsPerRun(3, func() { AppendString(nil, text) }), 2.0)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	quoted := AppendString(nil, text)

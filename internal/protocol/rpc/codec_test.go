@@ -36,6 +36,14 @@ func TestRepeatedBytesCountAsNestedMessages(t *testing.T) {
 	require.EqualError(t, err, "the request has 101 nested messages, limit is 100")
 }
 
+func TestPackedListCountsAsNestedMessages(t *testing.T) {
+	encoded := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), make([]byte, 1000))
+	var received rootdiffv1.ListShardsRequest
+	err := codec{maxNestedCount: 100}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &received)
+	require.ErrorContains(t, err, "nested messages, limit is 100")
+	require.Empty(t, received.Shards)
+}
+
 // The generated decoder skips these fields, and would go on to messages that were not counted.
 func TestMalformedFieldDoesNotHideNestedMessages(t *testing.T) {
 	for name, malformed := range map[string][]byte{
