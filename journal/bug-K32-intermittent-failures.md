@@ -19,5 +19,12 @@
   | `linearizable` and `roots_committed` in `TestGrowthFromThreeToSixNodesUnderLoad`, in a run that was aborted after minutes without free memory | Probably the checker. An aborted run had no final contents, so `loadReceipts` assumed that followers lag by under 10 s, and ruled out timed-out writes whose receipts reads had returned. Doorbells lagged by 149 s | Inferred from the code; the history was not kept. Both promises held in a concurrent run that had final contents, and in a repeat under CPU load |
   | `cluster_recovers`, seed 21 of `-small-limits` for 290 s on 4 cores: after `drain_node`, two new replicas fetched history for 65 s | In two traced repeats, the copy of the files outlasted the retention of 8 s and was discarded. The repair then replayed from the first generations, in the small pages of that build, and slept for three quarters of the time, which is the most that it yields | Slow, not starved, and unchanged. It repeated in 3 of 3 runs of `--faults drain_node` at 4,000 or 5,000 writes/s on 4 cores beside busy loops. The traced repairs read at least 15 pages in every 3 s, towards a fixed root. A repair waits without bound only while the node receives snapshots, which is intended |
 
-- **Tests:** Those named. The first two rows and the last two have none.
+- **Tests:** Those named. The second row and the last two have none. The tests of the first row show the inferred causes, not the original runs, so they are no expected failures. A second reader (a model) saw each fail without its change:
+
+  | Symptom | Test | Change that was undone |
+  |---|---|---|
+  | Watches ended | `TestWithdrawalEndsExchangesButNoWatch` | A withdrawal leaves watches open |
+  | A stalled relay was kept | `TestLeaderWithABlockedRaftWorkerLosesTheHeartbeats` | A metadata leader without a recent confirmation takes no heartbeats |
+  | A proof took over 2 s | `TestFollowerThatFallsBehindRefusesPendingReads` | A follower that falls behind refuses the reads that it holds |
+
 - **Cost:** A buffer that grows for JSON escapes is up to a quarter larger.

@@ -1,4 +1,4 @@
-# field-1: A node died when its log's reader exited
+# field-1, review-1: A node died when its log's reader exited
 
 - **Found by:** an independent tester of operational accidents, and a reviewer as review-1 (a model).
 - **Symptom:** Two nodes died of SIGPIPE together when they logged a peer's restart.
