@@ -87,16 +87,14 @@ func (c *cluster) startWriters() (stop func()) {
 }
 
 // runUnderLoad runs procedure while the checker records clients. It requires that every promise
-// holds, and that no write of startWriters fails. The load continues until the verifications that follow
-// procedure have ended too. Their reads yield to writes, so their duration depends on how busy the host is.
-func (c *cluster) runUnderLoad(procedure func(), verifications ...func()) {
+// holds, and that no write of startWriters fails.
+func (c *cluster) runUnderLoad(procedure func()) {
 	clustertest.GetBinary(c.t) // The first command would otherwise build it within procedureWindow.
 	options := check.Options{
 		Seed: 1, ShardCount: checkedShardCount, WriteRate: 2400, Directory: c.t.ArtifactDir(), Client: client.Config{Endpoints: c.Endpoints()},
 		FaultsFrom: check.MinDuration, FaultsUntil: check.MinDuration + procedureWindow, Duration: check.MinDuration + procedureWindow + 5*time.Second,
 	}
-	windowOpened, windowDone := make(chan struct{}), make(chan struct{})
-	options.WindowDone = windowDone
+	windowOpened := make(chan struct{})
 	options.OnFaultWindow = sync.OnceFunc(func() { close(windowOpened) })
 	var report *check.Report
 	var err error
@@ -111,19 +109,15 @@ func (c *cluster) runUnderLoad(procedure func(), verifications ...func()) {
 	startTime := time.Now()
 	stopWriters := c.startWriters()
 	procedure()
-	elapsed := time.Since(startTime)
-	for _, verify := range verifications {
-		verify()
-	}
 	stopWriters()
-	close(windowDone)
+	elapsed := time.Since(startTime)
 	checker.Wait()
 
 	require.NoError(c.t, err)
 	var text strings.Builder
 	require.NoError(c.t, report.WriteText(&text))
 	c.t.Logf("the procedure took %s\n%s", elapsed.Round(100*time.Millisecond), &text)
-	require.Less(c.t, elapsed, procedureWindow-2*time.Second, "the procedure outlasted procedureWindow")
+	require.Less(c.t, elapsed, procedureWindow-2*time.Second, "the procedure outlasted the load")
 	assert.True(c.t, report.Passed)
 	assert.NotZero(c.t, report.WriteCounts[check.OutcomeChanged])
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,40 +91,52 @@ func (a *archive) addVersion(writeCount int) {
 }
 
 // verifyDiffs requires that a snapshot, and the diff from each recorded version, has exactly the changed keys.
+// It reads the versions concurrently, because under load a diff mostly waits for its turns.
 func (a *archive) verifyDiffs() {
 	snapshot := archiveVersion{contents: map[string]string{}}
 	for shard := checkedShardCount; shard < shardCount; shard++ {
 		snapshot.roots = append(snapshot.roots, client.ShardRoot{Shard: uint32(shard)})
 	}
+	var readers sync.WaitGroup
+	failures := make([]error, 1+len(a.versions))
 	for index, version := range append([]archiveVersion{snapshot}, a.versions...) {
-		contents, isRead := maps.Clone(version.contents), map[uint32]bool{}
-		for _, root := range version.roots {
-			options := client.DiffOptions{Shard: root.Shard, From: root.Cursor, Prefixes: [][]byte{[]byte(archivePrefix)}, OldValues: true}
-			err := a.store.Diff(a.newContext(), options, func(page client.Page) error {
-				for _, change := range page.Changes {
-					key := string(change.Key)
-					oldValue, existed := contents[key]
-					if existed == (change.Kind == client.ChangeAdd) || oldValue != string(change.OldValue) || change.Kind == client.ChangeUpdate && oldValue == string(change.Value) {
-						return fmt.Errorf("version %d: unexpected %s of key %s", index, change.Kind, key)
-					}
-					contents[key] = string(change.Value)
-					if change.Kind == client.ChangeDelete {
-						delete(contents, key)
-					}
-				}
-				return nil
-			})
-			isRead[root.Shard] = err == nil
-			if !version.mayBeRefused || !errors.Is(err, client.ErrResnapshotRequired) {
-				require.NoError(a.t, err)
-			}
-		}
-		isUnread := func(key, _ string) bool { return !isRead[keyspace.LocateKey([]byte(key), shardCount)] }
-		expected := maps.Clone(a.contents)
-		maps.DeleteFunc(expected, isUnread)
-		maps.DeleteFunc(contents, isUnread)
-		require.True(a.t, maps.Equal(expected, contents), "version %d: the diffs lead to %d keys, expected %d with other contents", index, len(contents), len(expected))
+		readers.Go(func() { failures[index] = a.checkVersionDiffs(index, version) })
 	}
+	readers.Wait()
+	require.NoError(a.t, errors.Join(failures...))
+}
+
+func (a *archive) checkVersionDiffs(index int, version archiveVersion) error {
+	contents, isRead := maps.Clone(version.contents), map[uint32]bool{}
+	for _, root := range version.roots {
+		options := client.DiffOptions{Shard: root.Shard, From: root.Cursor, Prefixes: [][]byte{[]byte(archivePrefix)}, OldValues: true}
+		err := a.store.Diff(a.newContext(), options, func(page client.Page) error {
+			for _, change := range page.Changes {
+				key := string(change.Key)
+				oldValue, existed := contents[key]
+				if existed == (change.Kind == client.ChangeAdd) || oldValue != string(change.OldValue) || change.Kind == client.ChangeUpdate && oldValue == string(change.Value) {
+					return fmt.Errorf("version %d: unexpected %s of key %s", index, change.Kind, key)
+				}
+				contents[key] = string(change.Value)
+				if change.Kind == client.ChangeDelete {
+					delete(contents, key)
+				}
+			}
+			return nil
+		})
+		isRead[root.Shard] = err == nil
+		if err != nil && (!version.mayBeRefused || !errors.Is(err, client.ErrResnapshotRequired)) {
+			return err
+		}
+	}
+	isUnread := func(key, _ string) bool { return !isRead[keyspace.LocateKey([]byte(key), shardCount)] }
+	expected := maps.Clone(a.contents)
+	maps.DeleteFunc(expected, isUnread)
+	maps.DeleteFunc(contents, isUnread)
+	if !maps.Equal(expected, contents) {
+		return fmt.Errorf("version %d: the diffs lead to %d keys, expected %d with other contents", index, len(contents), len(expected))
+	}
+	return nil
 }
 
 type upgradeStatus struct {
@@ -230,7 +243,8 @@ func testRollingUpgrade(t *testing.T, built programs, isLeaderFirst bool) {
 		}
 		f.waitForLatestFormat()
 		data.addVersion(4000)
-	}, data.verifyDiffs)
+		data.verifyDiffs()
+	})
 	for range 3 {
 		data.addVersion(20_000)
 	}

@@ -61,8 +61,6 @@ type Options struct {
 	// OnFaultWindow, if set, is called when the window opens, and must not block. A fault-free start that
 	// lasts beyond FaultsFrom then delays the window and the end of the run, instead of failing it.
 	OnFaultWindow func()
-	// WindowDone, if set, extends the window and its load beyond FaultsUntil until the channel is closed.
-	WindowDone <-chan struct{}
 	// IsShared permits writes by other clients.
 	IsShared bool
 }
@@ -394,14 +392,6 @@ func (r *run) awaitExternalFaults(ctx context.Context) error {
 		r.OnFaultWindow()
 	}
 	wait.Sleep(ctx, r.FaultsUntil-time.Second-r.getTime())
-	if r.WindowDone != nil {
-		select {
-		case <-r.WindowDone:
-		case <-ctx.Done():
-		}
-		delay := max(r.getTime()+time.Second-r.FaultsUntil, 0)
-		r.FaultsUntil, r.Duration = r.FaultsUntil+delay, r.Duration+delay
-	}
 	r.isPaused.Store(true)
 	wait.Sleep(ctx, r.FaultsUntil-r.getTime())
 	err := r.awaitConvergence(ctx, "the fault window", r.FaultsUntil)
