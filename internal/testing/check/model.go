@@ -3,7 +3,6 @@ package check
 import (
 	"iter"
 	"maps"
-	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -12,11 +11,8 @@ import (
 	"time"
 )
 
-const (
-	// maxCandidateCount bounds the contents that are tried for one root.
-	maxCandidateCount  = 20000
-	unresolvedDuration = 10 * time.Second
-)
+// maxCandidateCount bounds the contents that one search tries for one root.
+const maxCandidateCount = 20000
 
 // observedRoot is a position of a shard that some client saw.
 type observedRoot struct {
@@ -44,9 +40,8 @@ type shardModel struct {
 	shard   uint32
 	// writes is in issue order.
 	writes []*Write
-	// receipts has the receipt of every applied write that was called before resolvedUntil and not acknowledged.
-	receipts      map[string]Hash
-	resolvedUntil time.Duration
+	// receipts has the receipts of applied writes that were not acknowledged. It is complete only with history.Final.
+	receipts map[string]Hash
 	// roots is in position order, and starts with the initial root.
 	roots    []*observedRoot
 	versions map[string][]keyVersion
@@ -126,10 +121,10 @@ func (s *shardModel) findRoot(position Position) (index int, found bool) {
 }
 
 // loadReceipts takes the receipts from the final contents. Without those it takes them from
-// the followers, which leaves the writes of the last unresolvedDuration open.
+// the followers, which may be behind by any number of writes.
 func (s *shardModel) loadReceipts() {
 	if len(s.history.Final) > 0 {
-		s.receipts, s.resolvedUntil = s.history.Final[s.shard].Contents, math.MaxInt64
+		s.receipts = s.history.Final[s.shard].Contents
 		return
 	}
 	s.receipts = map[string]Hash{}
@@ -141,9 +136,6 @@ func (s *shardModel) loadReceipts() {
 			for _, change := range batch.Changes {
 				s.receipts[change.Key] = change.Value
 			}
-			if batch.IsDone {
-				s.resolvedUntil = max(s.resolvedUntil, batch.At-unresolvedDuration)
-			}
 		}
 	}
 }
@@ -153,7 +145,8 @@ func (s *shardModel) hasReceipt(write *Write) bool { return s.receipts[write.Rec
 
 // mayHaveApplied reports whether write has an unknown outcome that no missing receipt rules out.
 func (s *shardModel) mayHaveApplied(write *Write) bool {
-	return write.Outcome == OutcomeUnknown && (write.Receipt == "" || write.Call >= s.resolvedUntil || s.hasReceipt(write))
+	isResolved := write.Receipt != "" && (len(s.history.Final) > 0 || write.ReceiptMissedAt != 0)
+	return write.Outcome == OutcomeUnknown && (!isResolved || s.hasReceipt(write))
 }
 
 // isOrderedBefore reports whether a must precede b, given that both were applied and share a key.
@@ -206,6 +199,21 @@ func iterateSubsets(writes []*Write) iter.Seq[[]*Write] {
 	}
 }
 
+// iterateWriterPrefixes yields each prefix of the pipelined writes with each subset of the others. Only the former apply in issue order.
+func iterateWriterPrefixes(writes []*Write) iter.Seq[[]*Write] {
+	return func(yield func([]*Write) bool) {
+		pipelined := slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool { return !write.IsPipelined })
+		contended := slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool { return write.IsPipelined })
+		for subset := range iterateSubsets(contended) {
+			for count := range len(pipelined) + 1 {
+				if !yield(slices.Concat(pipelined[:count], subset)) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // iterateAssignments yields each way to choose one last write per key. The map is reused.
 func iterateAssignments(lastWrites map[string][]keyWrite) iter.Seq[map[string]Hash] {
 	return func(yield func(map[string]Hash) bool) {
@@ -237,7 +245,15 @@ func (s *shardModel) computeRootWith(assignment map[string]Hash) Hash {
 // findContents looks for contents with the given root among those that follow from the current ones by
 // all of acknowledged and some of unknown. It returns the changed keys and the unknown writes used.
 func (s *shardModel) findContents(root Hash, acknowledged, unknown []*Write, budget int) (assignment map[string]Hash, used []*Write, found bool) {
-	for subset := range iterateSubsets(unknown) {
+	if assignment, used, found = s.searchSubsets(root, acknowledged, iterateSubsets(unknown), budget); found {
+		return assignment, used, true
+	}
+	return s.searchSubsets(root, acknowledged, iterateWriterPrefixes(unknown), budget)
+}
+
+// searchSubsets is findContents for the given subsets of the unknown writes. It tries at most budget contents.
+func (s *shardModel) searchSubsets(root Hash, acknowledged []*Write, subsets iter.Seq[[]*Write], budget int) (assignment map[string]Hash, used []*Write, found bool) {
+	for subset := range subsets {
 		for assignment := range iterateAssignments(findLastWrites(acknowledged, subset)) {
 			if s.history.IsShared || s.computeRootWith(assignment) == root {
 				return assignment, subset, true

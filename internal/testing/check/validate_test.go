@@ -127,6 +127,34 @@ func TestValidHistoryPasses(t *testing.T) {
 	require.True(t, report.Passed)
 }
 
+func TestLateBatchOfAnAbortedRunResolvesNoWrite(t *testing.T) {
+	s := newSample()
+	s.Final = nil
+	s.Followers = append(s.Followers, &Follower{Batches: []Batch{{Cursor: "1", SnapshotBegin: true, SnapshotEnd: true, IsDone: true, Target: s.roots[0], At: 20 * time.Second}}})
+	for _, promise := range []string{"linearizable", "roots_committed"} {
+		s.Writes[8].ReceiptMissedAt = 0
+		assert.Equal(t, StatusHolds, getStatus(Validate(s.History), promise), promise)
+		s.Writes[8].ReceiptMissedAt = 400 * millisecond
+		assert.Equal(t, StatusViolated, getStatus(Validate(s.History), promise), promise)
+	}
+}
+
+func TestRootIsExplainedByOneWriteAmongManyUnknownPipelinedWrites(t *testing.T) {
+	s := newSample()
+	for _, index := range []int{9, 8} {
+		for range 20 {
+			s.Writes = slices.Insert(s.Writes, index, &Write{
+				IsPipelined: true, Operations: []Operation{{Key: "p/c", Value: hashText("unsent")}},
+				Outcome: OutcomeUnknown, Call: 310 * millisecond, Return: 315 * millisecond,
+			})
+		}
+	}
+	for index, write := range s.Writes {
+		write.ID = index
+	}
+	require.Equal(t, StatusHolds, getStatus(Validate(s.History), "roots_committed"))
+}
+
 func TestEmptyHistoryChecksNothing(t *testing.T) {
 	report := Validate(&History{ShardCount: 1, WatcherCount: 1, Initial: newSample().Initial})
 	for _, verdict := range report.Verdicts {
