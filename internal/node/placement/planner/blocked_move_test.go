@@ -111,3 +111,18 @@ func TestMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 		})
 	}
 }
+
+func TestMetadataMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
+	for _, health := range []Health{Down, Dead} {
+		for _, source := range []Node{{IsDraining: true}, {IsDiskLow: true}, {}} {
+			s := newSimulation(t, 4, 1, 1, 3)
+			s.getNode(3).IsDraining, s.getNode(3).IsDiskLow, s.getNode(4).Health = source.IsDraining, source.IsDiskLow, health
+			s.Metadata = Group{Nodes: []uint32{1, 2, 4}, Leaving: []uint32{3}}
+			for round := range 3 {
+				s.Metadata.Report = &Report{Leader: 1, Voters: []uint32{1, 2, 3, 4}, CaughtUp: []uint32{1, 2, 3}, IsCurrent: true}
+				Plan(&s.Cluster)
+				require.Equal(t, []uint32{1, 2, 3}, s.Metadata.Nodes, "health %d, source %+v, round %d", health, source, round)
+			}
+		}
+	}
+}

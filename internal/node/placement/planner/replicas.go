@@ -105,25 +105,31 @@ func (p *plan) evictReplicas(mustEvict func(*nodeLoad) bool) {
 	}
 }
 
-// revertBlockedMoves returns a replica to the voter that it is leaving if the move is blocked and has no other
-// target. A voter that is down or draining takes it back only from a target that must leave and has no vote, or, if it
+// findReversal returns the target of a move that is blocked and has no other target, and the leaving voter that takes the replica
+// back, or nil. A voter that is down or draining takes it back only from a target that must leave and has no vote, or, if it
 // is complete, from one that is down and whose vote raises the quorum.
+func (p *plan) findReversal(group *Group) (targetID uint32, source *nodeLoad) {
+	for _, leavingID := range group.Leaving {
+		for _, id := range group.Nodes {
+			source, target := p.nodesByID[leavingID], p.nodesByID[id]
+			if !group.canChange() || !slices.Contains(group.Report.Voters, leavingID) || !p.blocksMove(group, target) {
+				continue
+			}
+			canReturn := source.Health == Live && !source.IsDraining && !p.blocksMove(group, source) ||
+				target.IsDraining && !slices.Contains(group.Report.Voters, id) ||
+				target.isDown() && group.isPromotedTarget(id) && group.Report.isComplete(leavingID)
+			if canReturn && p.findReceiver(removeID(group.Nodes, id)) == nil {
+				return id, source
+			}
+		}
+	}
+	return 0, nil
+}
+
 func (p *plan) revertBlockedMoves() {
 	for shard := range p.Shards {
-		group := &p.Shards[shard]
-		for _, leavingID := range group.Leaving {
-			for _, id := range group.Nodes {
-				source, target := p.nodesByID[leavingID], p.nodesByID[id]
-				if !group.canChange() || !slices.Contains(group.Report.Voters, leavingID) || !p.blocksMove(group, target) {
-					continue
-				}
-				canReturn := source.Health == Live && !source.IsDraining && !p.blocksMove(group, source) ||
-					target.IsDraining && !slices.Contains(group.Report.Voters, id) ||
-					target.isDown() && group.isPromotedTarget(id) && group.Report.isComplete(leavingID)
-				if canReturn && p.findReceiver(removeID(group.Nodes, id)) == nil {
-					p.moveReplica(shard, id, source)
-				}
-			}
+		if targetID, source := p.findReversal(&p.Shards[shard]); source != nil {
+			p.moveReplica(shard, targetID, source)
 		}
 	}
 }

@@ -79,6 +79,9 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 		if evictedID != 0 && len(remaining) >= voterCount && !slices.Contains(group.Report.CaughtUp, evictedID) {
 			return remaining
 		}
+		if targetID, source := p.findReversal(group); source != nil {
+			return append(removeID(group.Nodes, targetID), source.ID)
+		}
 		return group.Nodes
 	}
 	grown := slices.Clone(group.Nodes)
