@@ -288,11 +288,7 @@ func TestYieldSucceedsWithAVoterThatOutlastsTwoVoteTimeouts(t *testing.T) {
 	s.repeatFor(time.Minute, 10*time.Millisecond, func() { s.getNode(3).diskStalledUntil = s.now + 1400*time.Millisecond })
 	s.runFor(8 * time.Second)
 	s.dropEntriesFrom(1)
-	var violation error
-	if !s.tryWrite(0, 20*time.Second) {
-		violation = errors.New("nothing commits within 20 s beside a follower whose syncs take 1.4 s")
-	}
-	knownbug.ExpectFailure(t, "traft-2", violation)
+	require.True(t, s.tryWrite(0, 20*time.Second), "nothing commits within 20 s beside a follower whose syncs take 1.4 s")
 }
 
 func TestLeaderThatBecomesUnhealthyHandsOverToPeersThatYieldedEarlier(t *testing.T) {
@@ -331,9 +327,73 @@ func TestLeaderThatLosesEntriesYieldsBesideTwoSlowFollowers(t *testing.T) {
 	}
 	s.write(0, 1)
 	s.dropEntriesFrom(1)
-	var violation error
-	if !s.tryWrite(0, 20*time.Second) {
-		violation = errors.New("nothing commits within 20 s beside two followers that report stalls")
+	require.True(t, s.tryWrite(0, 20*time.Second), "nothing commits within 20 s beside two followers that report stalls")
+}
+
+// Node 1 becomes unhealthy, node 2 loses its entries, and node 3 avoids leadership. Nodes 1 and 3 have slow disks.
+func TestSuccessorThatCannotCommitYieldsBackToSlowFollowers(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	for _, node := range []NodeID{1, 3} {
+		w := s.findReplica(node, 0).worker
+		w.stalledUntilTick, w.slowDiskUntilTick = w.tickCount+60*ticksPerSecond, w.tickCount+60*ticksPerSecond
 	}
-	knownbug.ExpectFailure(t, "tend-2", violation)
+	successor := s.findReplica(2, 0)
+	successor.commitStalledUntilTick = successor.worker.tickCount + commitStallMemoryTicks
+	s.dropMessage = func(m message) bool { return isRaftMessage(m, pb.MsgApp) && m.group == 0 && m.from.GetNodeID() == 2 }
+	s.stallBulkLinksTo(1)
+	s.runUntil(10*time.Second, "node 2 as the leader", func() bool { return successor.leadership != nil })
+	require.Less(t, s.write(0, 1), 5*time.Second)
+}
+
+func TestLeaderStaysIfOnlySlowSyncsDelayItsCommits(t *testing.T) {
+	for _, syncDuration := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, time.Minute} {
+		s := newThreeReplicaSimulator(t, 3)
+		term := s.getStatus(1).Term
+		s.getNode(2).syncDuration, s.getNode(3).syncDuration = syncDuration, syncDuration
+		s.startLoad(50 * time.Millisecond)
+		s.runFor(20 * time.Second)
+		require.Equal(t, term, s.getStatus(1).Term, "syncDuration %s", syncDuration)
+	}
+}
+
+// dropLargeEntriesFrom affects only group 0. The empty first entry of a term arrives if it ends its message.
+func (s *simulator) dropLargeEntriesFrom(senders ...NodeID) {
+	s.dropMessage = func(m message) bool {
+		if !isRaftMessage(m, pb.MsgApp) || m.group != 0 || !slices.Contains(senders, m.from.GetNodeID()) {
+			return false
+		}
+		entries := m.body.(raftMessage).Entries
+		return len(entries) > 0 && len(entries[len(entries)-1].Data) > 0
+	}
+}
+
+func TestYieldsTryEachSlowReplicaOnce(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	for _, node := range s.nodes {
+		w := s.findReplica(node.id, 0).worker
+		w.stalledUntilTick = w.tickCount + 120*ticksPerSecond
+	}
+	s.findReplica(1, 0).transferLeadership(2)
+	s.runUntil(time.Second, "node 2 as the leader", func() bool { return s.findLeader(0) == 2 })
+	s.write(0, 1)
+	term := s.getStatus(2).Term
+	s.dropLargeEntriesFrom(1, 2, 3)
+	s.startLoad(50 * time.Millisecond)
+	s.runFor(50 * time.Second)
+	require.Equal(t, term+2, s.getStatus(2).Term)
+	require.EqualValues(t, 1, s.getStatus(2).Leader)
+}
+
+func TestLeaderThatWasElectedUnhealthyHandsOverAtItsNextVerdict(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	s.stallBulkLinksTo(1)
+	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+	s.dropLargeEntriesFrom(2, 3)
+	s.runUntil(15*time.Second, "the yields of nodes 2 and 3", func() bool { return s.findLeader(0) == 1 })
+	require.NotEmpty(t, s.listProblems()[0])
+	s.bulkStatuses, s.dropMessage = nil, nil
+	s.runUntil(15*time.Second, "the recovery of node 1", func() bool { return s.listProblems()[0] == "" })
+	require.EqualValues(t, 1, s.findLeader(0))
+	s.stallBulkLinksTo(1)
+	s.runUntil(10*time.Second, "a handover after the second verdict", func() bool { return s.findLeader(0) > 1 })
 }

@@ -53,8 +53,21 @@ func (r *replica) yieldIfCommitsStall() bool {
 			"stall", time.Duration(stallTickCount)*tickInterval, "successor", successor.id.GetNodeID())
 	}
 	r.commitStalledUntilTick, r.earliestCampaignTick = tick+commitStallMemoryTicks, tick+commitStallTicks
-	r.sendRaftMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.id)), To: new(uint64(successor.id)), Term: new(l.term)})
+	r.sendRaftMessage(&pb.Message{
+		Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.id)), To: new(uint64(successor.id)), Term: new(l.term), Index: new(r.lastEntry.index),
+	})
 	return true
+}
+
+// campaignAfterYield steps the request of yieldIfCommitsStall, which differs from Raft's own by its Index. The leader's longer
+// log denies its vote, so the election may need the slowest voter. It lasts until the leader campaigns again, since a retry would discard that vote.
+func (r *replica) campaignAfterYield(request *pb.Message) {
+	previousTerm := r.term
+	r.step(request)
+	r.handleReady()
+	if r.node != nil && r.leader == 0 && r.term != previousTerm {
+		r.setElectionTimer(commitStallTicks)
+	}
 }
 
 // isNextEntryInTransit reports whether the network is delivering bytes to a voter that lacks the first uncommitted entry.
@@ -62,6 +75,18 @@ func (r *replica) isNextEntryInTransit() bool {
 	return slices.ContainsFunc(r.leadership.peers, func(p *peer) bool {
 		return r.configuration.isVoter(p.id) && p.matchIndex <= r.commitIndex && r.worker.host.config.Transport.GetBulkStatus(p.id.GetNodeID()).IsDelivering
 	})
+}
+
+// getCommitFailureFlags returns the flags of a follower that has lately yielded or whose disk may hang. Earlier releases
+// report those only with flags that a slow disk sets too.
+func (r *replica) getCommitFailureFlags() replicaFlags {
+	switch {
+	case r.hasFormatVersion3():
+		return flagHasYielded | flagSyncOverdue
+	case r.hasFormatVersion(wire.FormatVersion2):
+		return flagHasStalled
+	}
+	return flagHasStalled | flagAvoidsLeadership
 }
 
 // findIndependentSuccessor returns a follower that can win without this replica's vote, or nil. It also returns nil
@@ -74,18 +99,19 @@ func (r *replica) findIndependentSuccessor() (successor *peer) {
 	}
 	// Such a peer is the successor only if its log is the longest. It replicates that log, and then hands over if it avoids leadership.
 	isImpaired := func(p *peer) bool { return p.reply.flags&(flagHasStalled|flagAvoidsLeadership) != 0 }
+	isUntried := func(p *peer) bool { return p.reply.flags&r.getCommitFailureFlags() == 0 }
 	hasUntriedCandidate := false
 	for _, p := range r.leadership.peers {
 		if !canVote(p) || p.reply.flags&flagDamaged != 0 {
 			continue
 		}
-		// The first release reports a hung disk only with flagAvoidsLeadership.
-		hasUntriedCandidate = hasUntriedCandidate || !isImpaired(p) || !p.hasStalled() && r.hasFormatVersion(wire.FormatVersion2)
-		if successor == nil || p.matchIndex > successor.matchIndex || p.matchIndex == successor.matchIndex && isImpaired(successor) {
+		hasUntriedCandidate = hasUntriedCandidate || isUntried(p)
+		if successor == nil || p.matchIndex > successor.matchIndex ||
+			p.matchIndex == successor.matchIndex && isImpaired(successor) && (isUntried(p) || !isUntried(successor)) {
 			successor = p
 		}
 	}
-	// Once all have stalled, the fault is not this node's.
+	// Once all have yielded or their disks hang, the fault is not this node's.
 	if !hasUntriedCandidate {
 		return nil
 	}

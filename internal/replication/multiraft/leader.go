@@ -24,7 +24,7 @@ type leadership struct {
 	term uint64
 	// firstIndex is that of the term's first entry.
 	firstIndex uint64
-	// hasBegunUnhealthy is true if the node was unhealthy at the election.
+	// hasBegunUnhealthy is true if the node has been unhealthy ever since the election.
 	hasBegunUnhealthy bool
 	// isActive is true from queueing SetLeader(true) until queueing SetLeader(false).
 	isActive bool

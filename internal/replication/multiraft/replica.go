@@ -226,6 +226,10 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 		if r.proof != proofComplete {
 			return
 		}
+		if m.GetIndex() > r.lastEntry.index {
+			r.campaignAfterYield(m)
+			return
+		}
 	case pb.MsgHeartbeatResp, pb.MsgAppResp:
 		if m.GetType() == pb.MsgAppResp && r.deferAcknowledgement(m) {
 			return
