@@ -318,16 +318,28 @@ func TestLeaderStaysBesideHungDisksOfTheFirstRelease(t *testing.T) {
 	require.EqualValues(t, 1, s.findLeader(0))
 }
 
-// Under load, a write waits for several syncs, so syncs of 120 ms give the stalls that this test injects.
-func TestLeaderThatLosesEntriesYieldsBesideTwoSlowFollowers(t *testing.T) {
+// Under load, a write waits for several syncs, so syncs of 120 ms give the stalls that this check injects.
+func checkYieldBesideTwoSlowFollowers(t *testing.T, formatVersion uint32) error {
 	s := newThreeReplicaSimulator(t, 3)
+	s.formatVersion = formatVersion
 	for _, node := range []NodeID{2, 3} {
 		w := s.findReplica(node, 0).worker
 		w.stalledUntilTick = w.tickCount + 60*ticksPerSecond
 	}
 	s.write(0, 1)
 	s.dropEntriesFrom(1)
-	require.True(t, s.tryWrite(0, 20*time.Second), "nothing commits within 20 s beside two followers that report stalls")
+	if !s.tryWrite(0, 20*time.Second) {
+		return errors.New("nothing commits within 20 s beside two followers that report stalls")
+	}
+	return nil
+}
+
+func TestLeaderThatLosesEntriesYieldsBesideTwoSlowFollowers(t *testing.T) {
+	require.NoError(t, checkYieldBesideTwoSlowFollowers(t, wire.LatestFormatVersion))
+}
+
+func TestLeaderYieldsBesideTwoSlowFollowersInFormatVersion2(t *testing.T) {
+	knownbug.ExpectFailure(t, "tend-2", checkYieldBesideTwoSlowFollowers(t, wire.FormatVersion2))
 }
 
 // Node 1 becomes unhealthy, node 2 loses its entries, and node 3 avoids leadership. Nodes 1 and 3 have slow disks.
