@@ -295,7 +295,7 @@ func (c *dataCommand) planUndo(job *rewriteJob, file *transfer.UndoFile) (err er
 }
 
 // fenceRevertedWrites stops the writes in flight of job.unfencedFile, and extends job to those that have applied meanwhile.
-// That fails a command that still runs, so it follows the confirmation, and first validates undoOutput unless that is nil.
+// That fails a running command whose file was copied, so it follows the confirmation, and first validates undoOutput unless that is nil.
 func (c *dataCommand) fenceRevertedWrites(ctx context.Context, job *rewriteJob, undoOutput *os.File) (err error) {
 	file, startRoots := job.unfencedFile, job.endRoots
 	if file == nil {
@@ -308,6 +308,9 @@ func (c *dataCommand) fenceRevertedWrites(ctx context.Context, job *rewriteJob, 
 	}
 	if err := file.FenceWrites(ctx, c.client, job.endRoots, job.run.ReadablePrefixes); err != nil {
 		return err
+	}
+	if err := job.undoLog.RecordOutcomes(file); err != nil {
+		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: %v; a repetition of this undo may count the writes in flight as applied\n", err)
 	}
 	job.unfencedFile = nil
 	if job.hasFixedEnd {

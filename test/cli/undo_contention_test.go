@@ -89,6 +89,5 @@ func TestUndoKeepsForeignWriteThatEqualsAnUnsentOne(t *testing.T) {
 	require.NoError(t, os.WriteFile(s.getPath("undo"), []byte(string(killedHeader)+"\n"+records[:recordBytes]), 0o600))
 	s.runCommand("put", "dock", "reserved")
 	s.runCommand("undo", "undo", "--force")
-	_, violation := s.client.Get(t.Context(), []byte("dock"))
-	knownbug.ExpectFailure(t, "cli-1", violation)
+	require.Equal(t, "dock\treserved\n", s.runCommand("scan"))
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
@@ -66,11 +65,7 @@ func TestUndoDeletesKeyThatAKilledImportCreatedAfterAnUnsavedDeletion(t *testing
 	_, err = transfer.Import(t.Context(), s.client, strings.NewReader(`{"key":"parcel","value":"imported"}`), transfer.ImportOptions{IfAbsent: true, Undo: writer})
 	require.NoError(t, errors.Join(err, writer.Close(false)))
 	s.undoWithoutLastOutcome([]byte(s.readFile("undo")), 'c')
-	var violation error
-	if s.countKeys("parcel") > 0 {
-		violation = errors.New("the key that the import created remains")
-	}
-	knownbug.ExpectRace(t, "cli-1", violation)
+	require.Zero(t, s.countKeys("parcel"))
 }
 
 // undoWithoutLastOutcome reverts the undo file that a kill before the last record of content leaves.

@@ -225,9 +225,10 @@ func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
 	if i.isConditional {
 		return i.writeConditionally(ctx, group)
 	}
-	i.visitEntries(func(entry *recordfile.Entry) { i.undo.addRecord(recordIntent, entry.Key, entry.Value, false) })
-	round := i.undo.addRound(countItemsByShard(i.entriesByShard))
-	if err := i.undo.syncRecords(); err != nil {
+	round, err := i.undo.startRound(ctx, i.store, countItemsByShard(i.entriesByShard), func(shard uint32, index int) client.Operation {
+		return newPutOperation(i.entriesByShard[shard][index])
+	})
+	if err != nil {
 		return err
 	}
 	visitShardItems(i.entriesByShard, func(_ int, entries []*recordfile.Entry) {
@@ -278,13 +279,8 @@ func (i *importer) skipRepeatedKeys(group *writeGroup) {
 	group.skippedCount.Add(group.recordCount - int64(len(isSeen)))
 }
 
-// visitEntries visits each shard's records in file order.
-func (i *importer) visitEntries(visit func(*recordfile.Entry)) {
-	visitShardItems(i.entriesByShard, func(_ int, entries []*recordfile.Entry) {
-		for _, entry := range entries {
-			visit(entry)
-		}
-	})
+func newPutOperation(entry *recordfile.Entry) client.Operation {
+	return client.Operation{Kind: client.OperationPut, Key: entry.Key, Value: entry.Value}
 }
 
 // visitShardItems works in parallel, because one goroutine that hashes and issues every record limits the import.

@@ -177,16 +177,17 @@ func getLowerKey(key []byte) []byte {
 
 // sendConditionalWrites returns once each write has ended. Only one whose condition failed stays unfinished.
 func (i *importer) sendConditionalWrites(ctx context.Context, group *writeGroup, writesByShard [][]conditionalWrite, isForced bool) error {
-	visitShardItems(writesByShard, func(_ int, writes []conditionalWrite) {
-		for _, write := range writes {
-			i.undo.addRecord(recordIntent, write.entry.Key, write.entry.Value, false)
-			if isForced {
+	if isForced {
+		visitShardItems(writesByShard, func(_ int, writes []conditionalWrite) {
+			for _, write := range writes {
 				i.undo.addRecord(recordUnsaved, write.entry.Key, nil, false)
 			}
-		}
+		})
+	}
+	round, err := i.undo.startRound(ctx, i.store, countItemsByShard(writesByShard), func(shard uint32, index int) client.Operation {
+		return newPutOperation(writesByShard[shard][index].entry)
 	})
-	round := i.undo.addRound(countItemsByShard(writesByShard))
-	if err := i.undo.syncRecords(); err != nil {
+	if err != nil {
 		return err
 	}
 	var pending sync.WaitGroup

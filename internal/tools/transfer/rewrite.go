@@ -178,13 +178,15 @@ type rewriteWriter struct {
 
 // writeChunk returns once each of operations has ended and its outcome is recorded.
 func (w *rewriteWriter) writeChunk(ctx context.Context, shard uint32, operations []client.Operation) error {
-	for index := range operations {
-		w.undo.addOperationRecord(recordIntent, &operations[index])
+	if len(operations) == 0 {
+		return nil
 	}
-	round := w.undo.addRound(map[uint32]int{shard: len(operations)})
+	round, err := w.undo.startRound(ctx, w.store, map[uint32]int{shard: len(operations)}, func(_ uint32, index int) client.Operation { return operations[index] })
+	if err != nil {
+		return err
+	}
 	var pending sync.WaitGroup
 	failures := make(chan error, 1)
-	err := w.undo.syncRecords()
 	for index := range operations {
 		onWritten := func(result client.WriteResult, err error) {
 			defer pending.Done()

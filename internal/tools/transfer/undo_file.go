@@ -119,11 +119,16 @@ type UndoRun struct {
 	DeletedPrefixes [][]byte `json:"-"`
 	// ReadablePrefixes selects keys that the command needs, for a read that a token with prefixes must be able to make.
 	ReadablePrefixes [][]byte `json:"-"`
+	// StartKey is the idempotency key of a check that precedes the run's first round in each shard. NewUndoWriter sets it.
+	// If it is set, the intents of each round directly precede its line, ordered by shard and index.
+	StartKey string `json:"start_key,omitempty"`
 	// Shards holds the roots before the run's first write.
 	Shards []ShardCursor `json:"shards"`
 
 	// lastRounds holds each shard's last round in a run that was read from a file, unless the run has finished.
-	lastRounds map[uint32]*writeRound
+	lastRounds map[uint32]*shardRound
+	// pendingWrites has the fingerprints of intents as keys.
+	pendingWrites map[fingerprint]pendingWrite
 }
 
 // checkpoint is a line with later roots of some shards.
@@ -146,6 +151,10 @@ type UndoFile struct {
 	// unsettledCount counts the intents without an outcome.
 	unsettledCount int
 	isFinished     bool
+	// assignedIntentCount counts the intents before the last line of a round or a run.
+	assignedIntentCount int
+	// recoveredOutcomes holds the outcomes that FenceWrites has added.
+	recoveredOutcomes []recoveredOutcome
 	// validBytes is the offset after the last complete record.
 	validBytes int64
 }
@@ -218,6 +227,7 @@ func ReadUndoFile(input io.ReadSeeker) (*UndoFile, error) {
 	if file.validBytes < header.SyncedBytes {
 		return nil, apierror.New(apierror.InvalidArgument, "the undo file is truncated or damaged: %d bytes are valid, expected %d", file.validBytes, header.SyncedBytes)
 	}
+	file.finishRun()
 	slices.SortFunc(file.sortedIntents, compareRecords)
 	slices.SortFunc(file.sortedNotApplied, compareRecords)
 	for _, outcomes := range file.sortedOutcomes {
@@ -240,7 +250,10 @@ func (f *UndoFile) addRun(run *UndoRun) error {
 	}
 	isCheckpoint := len(f.Runs) > 0 && run.Command == ""
 	if !isCheckpoint {
-		run.lastRounds = map[uint32]*writeRound{}
+		if len(f.Runs) > 0 {
+			f.finishRun()
+		}
+		run.lastRounds = map[uint32]*shardRound{}
 		f.Runs = append(f.Runs, run)
 	}
 	return nil
@@ -291,8 +304,8 @@ func (f *UndoFile) readRunHeader(reader *bufio.Reader) error {
 	if json.Unmarshal(line, &fields) != nil || fields.ID == "" && f.addRun(&fields.UndoRun) != nil {
 		return errInvalidRecord
 	}
-	for shard := range fields.WriteCountsByShard {
-		f.Runs[len(f.Runs)-1].lastRounds[shard] = &fields.writeRound
+	if fields.ID != "" {
+		f.addRound(&fields.writeRound)
 	}
 	f.validBytes += int64(len(line))
 	return nil

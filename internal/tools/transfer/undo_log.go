@@ -36,13 +36,19 @@ type undoLogEntry struct {
 	Prefixes [][]byte `json:"prefixes_base64,omitempty"`
 	// Shards holds the roots before the undo's first write.
 	Shards []ShardCursor `json:"shards"`
+	// Outcomes is set only in an entry without the other fields. It stays valid after a later run.
+	Outcomes []recoveredOutcome `json:"outcomes,omitempty"`
 }
 
 // ReadUndoLog returns the log of file, which is at undoPath, for an undo of prefixes that starts at currentRoots.
+// It adds the outcomes that earlier undos have recovered to file.
 func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoots []ShardCursor) (*UndoLog, error) {
 	checksum := fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(file.Runs[len(file.Runs)-1].Shards)))
-	log := &UndoLog{path: undoPath + undoLogSuffix, current: undoLogEntry{checksum, prefixes, currentRoots}}
+	log := &UndoLog{path: undoPath + undoLogSuffix, current: undoLogEntry{Checksum: checksum, Prefixes: prefixes, Shards: currentRoots}}
 	entries, err := readUndoLogEntries(log.path)
+	for _, entry := range entries {
+		file.addOutcomes(entry.Outcomes)
+	}
 	log.earlier = slices.DeleteFunc(entries, func(entry undoLogEntry) bool { return entry.Checksum != checksum })
 	return log, err
 }
@@ -70,7 +76,19 @@ func (l *UndoLog) RecordStart() error {
 	if l == nil {
 		return nil
 	}
-	line, err := json.Marshal(l.current)
+	return l.appendEntry(l.current)
+}
+
+// RecordOutcomes durably appends the outcomes that FenceWrites has added to file, since the shards keep them only for wire.SessionLifetime.
+func (l *UndoLog) RecordOutcomes(file *UndoFile) error {
+	if l == nil || len(file.recoveredOutcomes) == 0 {
+		return nil
+	}
+	return l.appendEntry(undoLogEntry{Outcomes: file.recoveredOutcomes})
+}
+
+func (l *UndoLog) appendEntry(entry undoLogEntry) error {
+	line, err := json.Marshal(entry)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,8 +24,10 @@ const headerPrefixFormat = `{"undo_version":%d,"synced_bytes":%20d,`
 // file covers every write after a kill or a power loss. It is safe for concurrent use. A nil UndoWriter records nothing.
 type UndoWriter struct {
 	isContinuation bool
-	// hasIdempotencyKeys is false in format version 1, which limits their number and does not batch such writes.
-	hasIdempotencyKeys bool
+	// startKey is the run's StartKey. It is empty in format version 1, which limits the number of idempotency keys and does not batch such writes.
+	startKey string
+	// startedShards has each shard with a round as a key.
+	startedShards sync.Map
 	// savedCursors holds each shard's last saved root. It must not be read during addCheckpoint.
 	savedCursors map[uint32]client.Cursor
 
@@ -65,6 +68,9 @@ func NewUndoWriter(ctx context.Context, store *client.Client, file *os.File, run
 	if err != nil {
 		return nil, err
 	}
+	if topology.FormatVersion >= wire.FormatVersion2 {
+		run.StartKey = rand.Text()
+	}
 	fields, err := json.Marshal(run)
 	if err != nil {
 		return nil, err
@@ -72,8 +78,7 @@ func NewUndoWriter(ctx context.Context, store *client.Client, file *os.File, run
 	if err := errors.Join(file.Truncate(validBytes), file.Sync()); err != nil {
 		return nil, err
 	}
-	w := &UndoWriter{isContinuation: validBytes > 0, file: file, syncedBytes: validBytes, savedCursors: map[uint32]client.Cursor{}}
-	w.hasIdempotencyKeys = topology.FormatVersion >= wire.FormatVersion2
+	w := &UndoWriter{isContinuation: validBytes > 0, startKey: run.StartKey, file: file, syncedBytes: validBytes, savedCursors: map[uint32]client.Cursor{}}
 	w.setSavedCursors(run.Shards)
 	w.buffer = fmt.Appendf(nil, headerPrefixFormat+"%s\n", undoFileVersion, 0, fields[len("{"):])
 	return w, errors.Join(w.syncRecords(), atomicfile.SyncDirectory(filepath.Dir(file.Name())))
@@ -89,7 +94,11 @@ func (w *UndoWriter) addRecord(kind recordKind, key, value []byte, isDeleted boo
 	digest := computeFingerprint(key, value, isDeleted)
 	w.bufferMutex.Lock()
 	defer w.bufferMutex.Unlock()
-	w.buffer = append(append(w.buffer, byte(kind)), digest[:]...)
+	w.buffer = appendRecord(w.buffer, kind, digest)
+}
+
+func appendRecord(buffer []byte, kind recordKind, digest fingerprint) []byte {
+	return append(append(buffer, byte(kind)), digest[:]...)
 }
 
 func (w *UndoWriter) addOperationRecord(kind recordKind, operation *client.Operation) {
@@ -105,14 +114,14 @@ func (w *UndoWriter) setSavedCursors(shards []ShardCursor) {
 func (w *UndoWriter) addCheckpoint(shards []ShardCursor) error {
 	w.setSavedCursors(shards)
 	line, err := json.Marshal(checkpoint{shards})
-	w.addLine(line)
+	w.addBytes(append(line, '\n'))
 	return err
 }
 
-func (w *UndoWriter) addLine(line []byte) {
+func (w *UndoWriter) addBytes(data []byte) {
 	w.bufferMutex.Lock()
 	defer w.bufferMutex.Unlock()
-	w.buffer = append(append(w.buffer, line...), '\n')
+	w.buffer = append(w.buffer, data...)
 }
 
 // syncRecords returns once every record that was added before the call is durable.
