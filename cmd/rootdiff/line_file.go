@@ -62,6 +62,9 @@ func (f *lineFile) Write(data []byte) (int, error) {
 		if err := f.repairEnd(isLocked); err != nil {
 			return 0, err
 		}
+		if f.setBatchMarker(data) {
+			defer f.clearBatchMarker()
+		}
 	}
 	byteCount, err := f.file.Write(data)
 	startBytes := f.checkedBytes
@@ -84,11 +87,17 @@ func (f *lineFile) truncateFile(byteCount int64) (err error) {
 // covers, and terminates any other text.
 func (f *lineFile) repairEnd(isLocked bool) error {
 	info, err := f.file.Stat()
+	if err == nil && isLocked && info.Size() != f.checkedBytes {
+		defer f.clearBatchMarker()
+	}
 	for err == nil && info.Size() != f.checkedBytes {
 		fileBytes := info.Size()
 		f.checkedBytes = fileBytes
-		completeBytes, isTerminated, readErr := findCompleteEnd(f.reader, findPartialLineEnd(f.reader, fileBytes))
-		if isTerminated {
+		endOffset := findPartialLineEnd(f.reader, fileBytes)
+		completeBytes, isTerminated, readErr := findCompleteEnd(f.reader, endOffset)
+		if batchOffset, isMarked := f.findMarkedBatch(endOffset); isMarked && isLocked {
+			completeBytes = batchOffset
+		} else if isTerminated {
 			return nil
 		}
 		// The end may be that of a write in progress, since earlier releases and other programs take no lock.

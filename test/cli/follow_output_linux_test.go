@@ -107,6 +107,7 @@ func TestFollowRemovesItsOwnFailedWrite(t *testing.T) {
 	require.Empty(t, s.readFile("out"))
 }
 
+// The file has no extended attribute, as if it had been copied.
 func TestFollowRemovesAFirstBatchThatAKillCutShort(t *testing.T) {
 	s := newBulkShell(t)
 	output, err := os.OpenFile(s.getPath(s.writeFile("out", `{"shard":0,"kind":"add","key":"deleted","value":""}`+"\n"+`{"sha`)), os.O_WRONLY|os.O_APPEND, 0)
