@@ -15,4 +15,5 @@ The independent testers left these leads untried.
 | A kill between two outputs of a compaction leaves garbage | Not run: it keeps files, and deletes none |
 | The scrub closes an idle sole replica | Fixed as mixed-2 |
 | A leader change delays expiry | Not run: it only keeps history longer |
+| Five replicas under the storage model, states above 256 MiB in a snapshot, and the expiry of idempotency keys | Not run with the storage tester's checker |
 | An expired bare root gets `invalid_argument` | Fixed as mixed-1 |

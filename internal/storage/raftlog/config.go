@@ -55,7 +55,7 @@ type Config struct {
 	// A marker of another attachment proves nothing, since the volume may have run elsewhere meanwhile.
 	AttachmentID string
 	// IsSoleCopy means that no other node can replace lost entries. Open then fails with ErrRolledBack, and keeps the
-	// marker, if that names a frame which the log lacks.
+	// marker, if that names a frame which the log lacks. Frames also get a structure checksum.
 	IsSoleCopy bool
 	Logger     *slog.Logger
 

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,7 +17,7 @@ import (
 
 // Open creates or recovers the log in config.Directory and locks it. Everything
 // that it recovers is durable on return. An error that wraps ErrDamaged leaves
-// the log files unchanged.
+// the log files unchanged, unless the release of a damaged file has failed.
 func Open(config Config) (*Log, error) {
 	if config.Directory == "" || config.MarkerPath == "" {
 		return nil, fmt.Errorf("open write-ahead log: Directory %q and MarkerPath %q must not be empty", config.Directory, config.MarkerPath)
@@ -40,6 +41,9 @@ func Open(config Config) (*Log, error) {
 		if err == nil && isRecordDue {
 			err = log.suspendMarkerUntilRecorded()
 		}
+		if err == nil {
+			err = log.releaseFilesWithDamagedFrames()
+		}
 		if err != nil {
 			err = errors.Join(err, log.closeFiles())
 		}
@@ -62,6 +66,8 @@ type recovery struct {
 	// previousFrame precedes log.lastFrame.
 	previousFrame frameIdentity
 	window        fileWindow // of the file being replayed
+	// damagedFrames were synced, and have damage only in the data of entries.
+	damagedFrames []positionRange
 }
 
 func (log *Log) recoverState() error {
@@ -92,7 +98,7 @@ func (log *Log) recoverState() error {
 			return fmt.Errorf("file %d: %w", number, err)
 		}
 	}
-	if err := replay.checkCompleteness(); err != nil {
+	if err := cmp.Or(replay.checkCompleteness(), replay.checkDamagedFrames()); err != nil {
 		return err
 	}
 
@@ -207,7 +213,13 @@ func (replay *recovery) replayFile(number uint64) error {
 			return err
 		}
 		if !isValid {
-			return replay.checkTail(file, offset)
+			isStructureIntact := hasIntactStructure(payload)
+			payload = slices.Clone(payload) // checkTail moves the window.
+			if err := replay.checkTail(file, offset); !isStructureIntact || !errors.Is(err, ErrDamaged) {
+				return err
+			}
+			frame := positionRange{log.pending.position, log.pending.position + frameHeaderBytes + int64(len(payload))}
+			replay.damagedFrames, file.isDamaged = append(replay.damagedFrames, frame), true
 		}
 		if err := replay.replayFrame(header, payload); err != nil {
 			return fmt.Errorf("%w: frame at offset %d: %w", ErrDamaged, offset, err)

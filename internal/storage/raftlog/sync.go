@@ -36,6 +36,7 @@ func (log *Log) syncPending() error {
 // dropped the dirty pages, so a later successful fsync would prove nothing.
 func (log *Log) syncPendingLocked() error {
 	log.mutex.Lock()
+	log.appendStructureChecksumLocked()
 	frame, err := log.pending, log.failure
 	log.pending = log.idleFrame
 	log.pending.position = frame.getEndPosition()
