@@ -172,6 +172,22 @@ func (f *fixture) requireExactCharges() {
 	require.Equal(f, f.deliveryCount.Load(), chargeCount)
 }
 
+func TestDeliveryCanBeRepeatedWithoutTheReadRight(t *testing.T) {
+	binary := buildProgram(t, "../../cmd/rootdiff")
+	endpoints, _ := startCluster(t, binary)
+	token, err := exec.Command(binary, "token", "create", "scanner", "--rights", "write", "--endpoints", endpoints[0], "--timeout", waitTimeout.String()).Output()
+	require.NoError(t, err)
+	store, err := client.New(client.Config{Endpoints: endpoints, Token: strings.TrimSpace(string(token)), Timeout: waitTimeout})
+	require.NoError(t, err)
+	defer store.Close()
+
+	event := newDelivery(1)
+	require.NoError(t, recordDelivery(t.Context(), store, event))
+	require.NoError(t, recordDelivery(t.Context(), store, event))
+	event.AmountCents++
+	require.ErrorContains(t, recordDelivery(t.Context(), store, event), "already has a different delivery")
+}
+
 func TestExactlyOnceUnderFaults(t *testing.T) {
 	rootdiffBinary, billingBinary := buildProgram(t, "../../cmd/rootdiff"), buildProgram(t, ".")
 	runOnEachDatabase(t, func(t *testing.T, dataSourceName string, accounts *ledger) {

@@ -8,6 +8,7 @@ import (
 	"regexp"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
 const deliveryPrefix = "deliveries/"
@@ -65,9 +66,10 @@ func recordDelivery(ctx context.Context, store *client.Client, event delivery) e
 	if !errors.Is(err, client.ErrConditionFailed) {
 		return err
 	}
-	stored, err := store.Get(ctx, key)
-	if err == nil && string(stored.Value) != string(value) {
-		return fmt.Errorf("parcel %s already has a different delivery: %s", event.ParcelID, stored.Value)
+	// This write changes nothing. It compares the values without the read right, which Get would need.
+	_, err = store.Put(ctx, key, value, client.IfValueHash(tree.HashValue(value)))
+	if errors.Is(err, client.ErrConditionFailed) {
+		return fmt.Errorf("parcel %s already has a different delivery at key %s", event.ParcelID, key)
 	}
 	return err
 }
