@@ -7,4 +7,3 @@
 - **What remains:** Without the log (a pipe, a read-only or full file system, a file that was moved alone) and in format version 1, the case is [usr-4](bug-usr-4-undo-reverts-keys-that-changed-back.md).
 - **Test:** `TestRepeatedUndoKeepsALaterDeletion` and the others in `test/cli/undo_repetition_test.go`.
 - **Cost:** One more file, and up to two diffs per shard for each earlier undo.
-- **Regressions of this fix:** An independent tester of the command line (a model) found three, which the same test file covers. A full disk stopped the undo at the log (tcmd-2); it now prints a notice. A refused undo changed the log (tcmd-4); that now follows the creation of its own undo file. After a move of the directory, an undo of the undo left the log, and the next undo silently skipped every key (tcmd-3); the log is now also looked for beside that input, and skipped keys are counted, with a notice that names the log.
