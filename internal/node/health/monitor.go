@@ -118,6 +118,7 @@ func (m *Monitor) Update(wallTime time.Time) {
 		if reference == 0 {
 			limit = max(limit, minUncomparedLimit)
 		}
+		limit = max(limit, resources[resource].floor+m.getSharedPause())
 		m.limits[resource].Store(int64(limit))
 		if problem == "" && canJudge && delay > limit {
 			slowResource = resource
@@ -159,6 +160,12 @@ func (m *Monitor) getPeerDelay(resource Resource) time.Duration {
 	}
 	slices.Sort(delays)
 	return delays[len(delays)/2]
+}
+
+// getSharedPause returns the Process delay that both this node and its median peer report. A pause lengthens any
+// operation that it interrupts, and by chance it may interrupt none on the peers, so their delay does not include it.
+func (m *Monitor) getSharedPause() time.Duration {
+	return min(m.summary.Delays[Process], m.getPeerDelay(Process))
 }
 
 func (m *Monitor) updateVerdict(problem string, slowResource Resource, now time.Duration) {

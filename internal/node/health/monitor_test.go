@@ -145,3 +145,35 @@ func TestVerdictOnAnotherResourceIsNoRelapse(t *testing.T) {
 	}
 	require.Empty(t, c.runPeriod())
 }
+
+func TestOnlyASharedPauseRaisesTheLogLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		pausedNodes       []int
+		syncDelay         time.Duration
+		expectsLogVerdict bool
+	}{
+		"all nodes pause":            {[]int{0, 1, 2}, 150 * time.Millisecond, false},
+		"the sync exceeds the pause": {[]int{0, 1, 2}, 200 * time.Millisecond, true},
+		"only the peers pause":       {[]int{1, 2}, 150 * time.Millisecond, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(3)
+			for range 2 * periodCount {
+				for _, monitor := range c.monitors {
+					monitor.Observe(Process, time.Millisecond)
+					monitor.Observe(Log, 3*time.Millisecond)
+				}
+				for _, node := range test.pausedNodes {
+					c.monitors[node].Observe(Process, 150*time.Millisecond)
+				}
+				c.monitors[0].Observe(Log, test.syncDelay)
+				c.runPeriod()
+			}
+			if test.expectsLogVerdict {
+				require.Contains(t, c.monitors[0].GetProblem(), resources[Log].description)
+			} else {
+				require.Empty(t, c.monitors[0].GetProblem())
+			}
+		})
+	}
+}

@@ -64,7 +64,11 @@ var halfDeadFaults = map[string]halfDeadFault{
 
 // newHealthSimulator runs load on nodeCount groups, of which each node leads one.
 func newHealthSimulator(t *testing.T, nodeCount int) *simulator {
-	s, groups := newSimulator(t, 1, nodeCount), map[GroupID][]NodeID{}
+	return newHealthSimulatorWithSeed(t, 1, nodeCount)
+}
+
+func newHealthSimulatorWithSeed(t *testing.T, seed uint64, nodeCount int) *simulator {
+	s, groups := newSimulator(t, seed, nodeCount), map[GroupID][]NodeID{}
 	for index := range nodeCount {
 		groups[GroupID(index)] = []NodeID{NodeID(index + 1), NodeID((index+1)%nodeCount + 1), NodeID((index+2)%nodeCount + 1)}
 	}
@@ -221,7 +225,16 @@ func TestOneShortPauseMovesNoLeader(t *testing.T) {
 
 // Processes on an overloaded host wait for the CPU in bursts, each at other times.
 func TestNoisyOverloadMovesNoLeader(t *testing.T) {
-	s := newHealthSimulator(t, 5)
+	for seed := uint64(1); seed <= 6; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			checkNoisyOverload(t, seed)
+		})
+	}
+}
+
+func checkNoisyOverload(t *testing.T, seed uint64) {
+	s := newHealthSimulatorWithSeed(t, seed, 5)
 	for _, node := range s.nodes {
 		var pauseNode func()
 		pauseNode = func() {
