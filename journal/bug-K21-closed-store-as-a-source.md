@@ -20,5 +20,5 @@
 - **Fix:** With one replica per shard, where a lost log is lost data, a frame with entries ends with a checksum of everything but their data, in a field that released programs ignore. A start accepts a damaged frame if that checksum holds and none of its entries is live. It releases the file before it returns: a prototype that left this to the scrub opened and failed in a loop if the file could not be released.
 - **Test:** `TestSoleCopyOpensWithDamageInATruncatedEntry`, `TestBitFlipBesideTruncatedEntriesChangesNoState`, `TestLogWhoseDamagedFileCannotBeReleasedDoesNotOpen`.
 - **Cost:** About 20 bytes per frame, and one pass over its record headers.
-- **Withdrawn:** The checksum for replicated logs too. The larger frames shift the simulator's random schedule, and `TestNoisyOverloadMovesNoLeader` then fails. Without the change it fails for 26 of the seeds 1 to 40, so its cause is elsewhere. Those nodes still rebuild their replicas.
+- **Withdrawn:** The checksum for replicated logs too. The larger frames shift the simulator's random schedule, and `TestNoisyOverloadMovesNoLeader` then fails. Without the change it fails for 26 of the seeds 1 to 40, so its cause is elsewhere: [noisy-1](bug-noisy-1-shared-pauses-blamed-on-the-log.md), since fixed. Those nodes still rebuild their replicas.
 - **Remains:** Damage in a header, in a record that is no entry, in a frame with a live entry or in a frame of an earlier release still costs the whole log. A lost sector usually includes a header. The damaged bytes may then have been any group's last vote or entry, so only a second copy of the log would help a sole replica. `TestLogOpensWithDamageInTheRecordHeaderOfATruncatedEntry` expects that failure.
