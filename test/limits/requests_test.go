@@ -46,7 +46,11 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, shardCount int) *fixture {
-	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: shardCount, ExtraArguments: []string{"--memory-limit", strconv.Itoa(memoryLimitBytes)}})
+	return newFixtureWithMemoryLimit(t, shardCount, memoryLimitBytes)
+}
+
+func newFixtureWithMemoryLimit(t *testing.T, shardCount, limitBytes int) *fixture {
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: shardCount, ExtraArguments: []string{"--memory-limit", strconv.Itoa(limitBytes)}})
 	goClient, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Timeout: time.Minute, ReadAheadBytes: 8 << 20})
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)

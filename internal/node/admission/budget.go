@@ -104,6 +104,12 @@ func (b *Budget) Stats() BudgetStats {
 // GetLimitBytes returns the size of the budget.
 func (b *Budget) GetLimitBytes() int64 { return b.config.LimitBytes }
 
+// GetRequestBytes returns the reservation of a request that keeps encodedBytes, and to which decoding adds decodedBytes.
+// That estimate raises it to at most a quarter of the budget, as in hasRoom, so that it never excludes a sole request.
+func (b *Budget) GetRequestBytes(encodedBytes, decodedBytes int) int {
+	return max(encodedBytes, min(encodedBytes+decodedBytes, int(b.config.LimitBytes/4)))
+}
+
 func (b *Budget) getCeilingBytes(priority Priority) int64 {
 	if priority == Bulk {
 		return b.config.LimitBytes / 8 * 7

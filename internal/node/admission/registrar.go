@@ -17,8 +17,8 @@ import (
 )
 
 // WrapRegistrar returns a registrar whose services count as transfers while they wait for their one request
-// message. That is charged at the size in its header, and refused above maxRequestBytes. A large one then stays
-// reserved until its handler returns, unless its method begins with peerPrefix: the cluster's own work never yields.
+// message. That is charged at the size in its header, and refused above maxRequestBytes. A write or a large one then stays
+// reserved at its decoded size until its handler returns, unless its method begins with peerPrefix: the cluster's own work never yields.
 func (b *Budget) WrapRegistrar(inner grpc.ServiceRegistrar, maxRequestBytes int, peerPrefix string) grpc.ServiceRegistrar {
 	return registrar{inner, b, maxRequestBytes, peerPrefix}
 }
@@ -30,18 +30,24 @@ type registrar struct {
 	peerPrefix      string
 }
 
-// receiveRequest calls reserve with the memory of a large request, unless its handler reserves that itself, as a write's does.
+// receiveRequest calls reserve with the memory of a write or of a large request, before it decodes that.
 func (r registrar) receiveRequest(ctx context.Context, request any, reserve func(byteCount int) error) error {
-	var byteCount int
+	var encoded rpc.EncodedRequest
 	err := r.budget.receiveRequest(ctx, func(account *Account) (err error) {
-		byteCount, err = rpc.ReceiveRequest(ctx, streamUpload{account}, r.maxRequestBytes, request)
+		encoded, err = rpc.ReceiveRequest(ctx, streamUpload{account}, r.maxRequestBytes)
 		return err
 	})
-	method, _ := grpc.Method(ctx)
-	if err != nil || byteCount <= maxUntrackedMessageBytes || ctx.Value(uploadKey{}) != nil || strings.HasPrefix(method, r.peerPrefix) {
+	if err != nil {
 		return err
 	}
-	return reserve(byteCount)
+	return encoded.DecodeInto(request, func(decodedBytes int) error {
+		byteCount := r.budget.GetRequestBytes(len(encoded), decodedBytes)
+		method, _ := grpc.Method(ctx)
+		if byteCount <= maxUntrackedMessageBytes && ctx.Value(uploadKey{}) == nil || strings.HasPrefix(method, r.peerPrefix) {
+			return nil
+		}
+		return reserve(byteCount)
+	})
 }
 
 func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {

@@ -43,6 +43,8 @@ type Gateway struct {
 	streamCount atomic.Int64
 	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
 	pendingWriteBytes atomic.Int64
+	// pendingDecodedBytes adds the memory of their decoded operations.
+	pendingDecodedBytes atomic.Int64
 }
 
 // New returns a Gateway.

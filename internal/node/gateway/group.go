@@ -74,7 +74,7 @@ func (g *Gateway) serveGroupFollow(e *httpCall, request *rootdiffv1.FollowReques
 }
 
 func (g *Gateway) serveConfirm(e *httpCall) error {
-	_, err := e.readForm()
+	_, err := e.readForm(g.getFormLimitBytes())
 	if err != nil {
 		return err
 	}

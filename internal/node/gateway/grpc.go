@@ -39,6 +39,13 @@ func (s storeServer) Put(ctx context.Context, request *rootdiffv1.PutRequest) (*
 }
 
 func (s storeServer) Delete(ctx context.Context, request *rootdiffv1.DeleteRequest) (*rootdiffv1.WriteResponse, error) {
+	account := s.gateway.budget.OpenAccount(ctx, nil)
+	defer account.Close()
+	// The registrar reserves only for Put and Batch, which are uploads. The request is already in memory, so it must not wait.
+	byteCount := proto.Size(request)
+	if err := account.ReserveRequest(ctx, admission.GetPriority(byteCount), byteCount, 0); err != nil {
+		return nil, err
+	}
 	operation := &rootdiffv1.Operation{Kind: rootdiffv1.Operation_KIND_DELETE, Key: request.Key, Condition: request.Condition}
 	return s.Batch(ctx, &rootdiffv1.BatchRequest{Operations: []*rootdiffv1.Operation{operation}, Options: request.Options})
 }
@@ -51,13 +58,6 @@ func (s storeServer) Batch(ctx context.Context, request *rootdiffv1.BatchRequest
 		if err != nil {
 			return nil, err
 		}
-	}
-	account := s.gateway.budget.OpenAccount(ctx, nil)
-	defer account.Close()
-	// The request is already in memory, so it must not wait.
-	byteCount := proto.Size(request)
-	if err := account.ReserveRequest(ctx, admission.GetPriority(byteCount), byteCount, 0); err != nil {
-		return nil, err
 	}
 	result, err := s.gateway.writeOperations(ctx, operations, request.Options)
 	if err != nil {

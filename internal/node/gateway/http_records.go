@@ -11,8 +11,10 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -212,6 +214,11 @@ func (g *Gateway) serveBatch(e *httpCall) error {
 	}
 	operations, err := parseBatch(body)
 	if err != nil {
+		return err
+	}
+	// The account holds the body, so it must not wait.
+	decodedBytes := len(operations) * rpc.DecodedMessageBytes
+	if err := e.account.ReserveRequest(e.request.Context(), admission.GetPriority(len(body)+decodedBytes), decodedBytes, 0); err != nil {
 		return err
 	}
 	result, err := g.writeOperations(e.request.Context(), operations, options)

@@ -16,8 +16,18 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// maxFormBytes bounds the parameters in a POST body, which are mostly cursors.
-const maxFormBytes = 8 << 20
+const (
+	// baseFormBytes is the size that the parameters in a POST body may have on any node.
+	baseFormBytes = 8 << 20
+	// maxCursorParameterBytes covers a cursor in base64, with the longest key and the longest prefixes that are not hashed.
+	maxCursorParameterBytes = (wire.MaxCursorPrefixBytes + wire.MaxKeyBytes + 1<<10) / 3 * 4
+)
+
+// getFormLimitBytes admits a cursor for each shard, up to the half of the budget that streams may hold.
+func (g *Gateway) getFormLimitBytes() int {
+	cursorBytes := len(g.getTopology().GetShards()) * maxCursorParameterBytes
+	return max(baseFormBytes, min(cursorBytes, int(g.budget.GetLimitBytes()/2)))
+}
 
 const errorEventPrefix = "event: error\ndata: "
 
@@ -71,11 +81,11 @@ func (g *Gateway) serveDiff(e *httpCall) error {
 }
 
 // readForm adds the form-encoded body of a POST to the query. It returns the bytes that stay reserved for that.
-func (e *httpCall) readForm() (reservedBytes int, _ error) {
+func (e *httpCall) readForm(limitBytes int) (reservedBytes int, _ error) {
 	if e.request.Method != http.MethodPost {
 		return 0, nil
 	}
-	body, err := e.readBody("request body", maxFormBytes)
+	body, err := e.readBody("request body", limitBytes)
 	if err != nil {
 		return 0, err
 	}
@@ -87,8 +97,8 @@ func (e *httpCall) readForm() (reservedBytes int, _ error) {
 }
 
 // readStreamForm is readForm for a request that may idle for any time.
-func (e *httpCall) readStreamForm() error {
-	byteCount, err := e.readForm()
+func (e *httpCall) readStreamForm(limitBytes int) error {
+	byteCount, err := e.readForm(limitBytes)
 	if err != nil {
 		return err
 	}
@@ -127,7 +137,7 @@ func (e *httpCall) newEventSink(policy sendPolicy) streamSink {
 }
 
 func (g *Gateway) serveWatch(e *httpCall) error {
-	if err := e.readStreamForm(); err != nil {
+	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
 		return err
 	}
 	request := &rootdiffv1.WatchRequest{Shards: e.query.takeShards(), Cursors: e.query.takeList("cursor")}
@@ -160,7 +170,7 @@ func (g *Gateway) serveWatch(e *httpCall) error {
 }
 
 func (g *Gateway) serveFollow(e *httpCall) error {
-	if err := e.readStreamForm(); err != nil {
+	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
 		return err
 	}
 	q := &e.query

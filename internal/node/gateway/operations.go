@@ -19,6 +19,13 @@ func newInvalidArgument(format string, arguments ...any) error {
 	return apierror.New(apierror.InvalidArgument, format, arguments...)
 }
 
+func checkPendingBytes(pendingBytes, limitBytes int64) error {
+	if pendingBytes > limitBytes {
+		return apierror.New(apierror.Overloaded, "this node's unanswered writes would hold %d bytes, limit is %d", pendingBytes, limitBytes)
+	}
+	return nil
+}
+
 // writeOperations requires that the caller has reserved the memory of operations.
 func (g *Gateway) writeOperations(ctx context.Context, operations []client.Operation, options *rootdiffv1.WriteOptions) (client.WriteResult, error) {
 	if err := auth.GetPrincipal(ctx).CheckOperations(operations); err != nil {
@@ -29,9 +36,13 @@ func (g *Gateway) writeOperations(ctx context.Context, operations []client.Opera
 		byteCount += int64(len(operations[index].Key) + len(operations[index].Value))
 	}
 	defer g.pendingWriteBytes.Add(-byteCount)
-	limitBytes := min(maxPendingWriteBytes, g.budget.GetLimitBytes()/4*3)
-	if pendingBytes := g.pendingWriteBytes.Add(byteCount); pendingBytes > limitBytes {
-		return client.WriteResult{}, apierror.New(apierror.Overloaded, "this node's unanswered writes would hold %d bytes, limit is %d", pendingBytes, limitBytes)
+	if err := checkPendingBytes(g.pendingWriteBytes.Add(byteCount), maxPendingWriteBytes); err != nil {
+		return client.WriteResult{}, err
+	}
+	decodedBytes := byteCount + int64(len(operations))*rpc.DecodedMessageBytes
+	defer g.pendingDecodedBytes.Add(-decodedBytes)
+	if err := checkPendingBytes(g.pendingDecodedBytes.Add(decodedBytes), g.budget.GetLimitBytes()/4*3); err != nil {
+		return client.WriteResult{}, err
 	}
 	writeOptions := []client.WriteOption{client.WithDepth(options.GetDepth())}
 	if key := options.GetIdempotencyKey(); key != "" {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -56,6 +57,7 @@ func (s storeServer) ReadRanges(request *rootdiffv1.ReadRangesRequest, stream gr
 	account := s.gateway.budget.OpenAccount(stream.Context(), nil)
 	defer account.Close()
 	options := client.RangeOptions{Shard: request.Shard, To: client.Cursor(request.To), Prefixes: request.Prefixes, HashRatio: request.HashRatio}
+	options.Ranges = slices.Grow(options.Ranges, len(request.Ranges))
 	for _, keys := range request.Ranges {
 		options.Ranges = append(options.Ranges, client.KeyRange{AfterKey: keys.AfterKey, EndKey: keys.EndKey})
 	}
@@ -81,7 +83,7 @@ func (s storeServer) ReadRanges(request *rootdiffv1.ReadRangesRequest, stream gr
 }
 
 // readRangeLines returns the ranges in the body of a POST, or all keys for a GET.
-func (e *httpCall) readRangeLines() (ranges []client.KeyRange, err error) {
+func (e *httpCall) readRangeLines(budget *admission.Budget) (ranges []client.KeyRange, err error) {
 	if e.request.Method != http.MethodPost {
 		return []client.KeyRange{{}}, nil
 	}
@@ -89,7 +91,16 @@ func (e *httpCall) readRangeLines() (ranges []client.KeyRange, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for line := range bytes.Lines(bytes.TrimSpace(body)) {
+	// The ranges replace the body, and are held while readRanges waits for its reservation. As resident bytes, like a
+	// gRPC request, they leave half of the budget for that.
+	lines := bytes.TrimSpace(body)
+	rangeCount := min(bytes.Count(lines, []byte("\n"))+1, maxRangeCount)
+	err = e.reserveParameters(budget.GetRequestBytes(0, len(lines)+rangeCount*rpc.DecodedMessageBytes))
+	if err != nil {
+		return nil, err
+	}
+	e.account.Release(cap(body))
+	for line := range bytes.Lines(lines) {
 		if err := wire.CheckSize("range count", len(ranges)+1, maxRangeCount); err != nil {
 			return nil, err
 		}
@@ -118,7 +129,7 @@ func (g *Gateway) serveRanges(e *httpCall) (err error) {
 	if err := e.query.finish(); err != nil {
 		return err
 	}
-	options.Ranges, err = e.readRangeLines()
+	options.Ranges, err = e.readRangeLines(g.budget)
 	if err != nil {
 		return err
 	}

@@ -40,33 +40,66 @@ type codec struct {
 	maxNestedCount int
 }
 
-// countNestedMessages counts each element of a repeated string or bytes field as a message too. It refuses
-// malformed data, because the generated decoder skips some malformed fields and would then decode
-// messages that were not counted.
-func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescriptor) (count int, _ error) {
+const (
+	// DecodedMessageBytes estimates the memory of a nested message, such as an operation or a key range, beside its
+	// encoding: its struct, and the form to which a handler converts it.
+	DecodedMessageBytes = 256
+	// decodedItemBytes is the slice header of an element of a repeated string or bytes field.
+	decodedItemBytes = 24
+)
+
+// countNestedMessages counts each element of a repeated string or bytes field as a message too, and estimates the
+// memory that decoding adds to encoded. It refuses malformed data, because the generated decoder skips some
+// malformed fields and would then decode messages that were not counted.
+func countNestedMessages(encoded []byte, descriptor protoreflect.MessageDescriptor) (count, decodedBytes int, _ error) {
 	for len(encoded) > 0 {
 		number, wireType, size := protowire.ConsumeField(encoded)
 		if size < 0 {
-			return 0, fmt.Errorf("%s: %w", descriptor.FullName(), protowire.ParseError(size))
+			return 0, 0, fmt.Errorf("%s: %w", descriptor.FullName(), protowire.ParseError(size))
 		}
-		if wireType == protowire.BytesType {
-			if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil {
-				_, _, tagSize := protowire.ConsumeTag(encoded)
-				nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
-				nestedCount, err := countNestedMessages(nested, field.Message())
-				if err != nil {
-					return 0, err
-				}
-				count += 1 + nestedCount
-			} else if field != nil && field.IsList() && field.Kind() == protoreflect.Uint32Kind {
-				count += 1 + size/4 // A packed list has up to one element per byte, and 4 take the memory of a string.
-			} else if field != nil && field.IsList() {
-				count++
+		switch field := descriptor.Fields().ByNumber(number); {
+		case field == nil:
+		case wireType != protowire.BytesType:
+			if field.IsList() {
+				decodedBytes += 8
 			}
+		case field.Message() != nil:
+			_, _, tagSize := protowire.ConsumeTag(encoded)
+			nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
+			nestedCount, nestedBytes, err := countNestedMessages(nested, field.Message())
+			if err != nil {
+				return 0, 0, err
+			}
+			count, decodedBytes = count+1+nestedCount, decodedBytes+DecodedMessageBytes+nestedBytes
+		case !field.IsList():
+		case field.Kind() == protoreflect.Uint32Kind:
+			// A packed list has up to one element per byte, and 4 take the memory of a string.
+			count, decodedBytes = count+1+size/4, decodedBytes+4*size
+		case field.Kind() == protoreflect.Uint64Kind:
+			count, decodedBytes = count+1, decodedBytes+8*size
+		default:
+			count, decodedBytes = count+1, decodedBytes+decodedItemBytes
 		}
 		encoded = encoded[size:]
 	}
-	return count, nil
+	return count, decodedBytes, nil
+}
+
+// estimateDecodedBytes returns the memory that decoding encoded into message adds. It fails above c.maxNestedCount.
+func (c codec) estimateDecodedBytes(encoded []byte, message proto.Message) (int, error) {
+	count, decodedBytes, err := countNestedMessages(encoded, message.ProtoReflect().Descriptor())
+	if count > c.maxNestedCount {
+		return 0, fmt.Errorf("the request has %d nested messages, limit is %d", count, c.maxNestedCount)
+	}
+	return decodedBytes, err
+}
+
+// decodeMessage takes ownership of encoded.
+func decodeMessage(encoded []byte, message proto.Message) error {
+	if fast, isFast := message.(fastMessage); isFast {
+		return fast.UnmarshalVTUnsafe(encoded)
+	}
+	return proto.Unmarshal(encoded, message)
 }
 
 func (codec) Name() string { return grpcproto.Name }
@@ -131,6 +164,9 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 			data.CopyTo(*message)
 		}
 		return nil
+	case *EncodedRequest:
+		*message = joinBuffers(data)
+		return nil
 	case *Borrowed:
 		message.buffer = data.MaterializeToBuffer(encodingPool)
 		message.Data = message.buffer.ReadOnlyData()
@@ -138,16 +174,11 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	case proto.Message:
 		encoded := joinBuffers(data)
 		if c.maxNestedCount > 0 && len(encoded) > 2*c.maxNestedCount {
-			if count, err := countNestedMessages(encoded, message.ProtoReflect().Descriptor()); err != nil {
+			if _, err := c.estimateDecodedBytes(encoded, message); err != nil {
 				return err
-			} else if count > c.maxNestedCount {
-				return fmt.Errorf("the request has %d nested messages, limit is %d", count, c.maxNestedCount)
 			}
 		}
-		if fast, isFast := message.(fastMessage); isFast {
-			return fast.UnmarshalVTUnsafe(encoded)
-		}
-		return proto.Unmarshal(encoded, message)
+		return decodeMessage(encoded, message)
 	}
 	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, message)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 // ReceiveGuard observes the messages of one stream while they arrive.
@@ -43,32 +44,58 @@ func GuardReceives(stream grpc.ServerStream, guard ReceiveGuard) (grpc.ServerStr
 
 // ReceiveRequest reads the only request of the call with context ctx, and reports to guard. It refuses one above
 // maxBytes before its payload is read. It waits for the end of the client's stream, so gRPC buffers nothing afterwards.
-// It returns the size of the request after decompression.
-func ReceiveRequest(ctx context.Context, guard ReceiveGuard, maxBytes int, request any) (heldBytes int, _ error) {
+func ReceiveRequest(ctx context.Context, guard ReceiveGuard, maxBytes int) (encoded EncodedRequest, _ error) {
 	stream, err := newGuardedStream(ctx, guard, maxBytes)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	heldBytes, err = stream.receiveMessage(request)
+	err = stream.RecvMsg(&encoded)
 	if errors.Is(err, io.EOF) {
-		return 0, status.Error(codes.Internal, "the call has no request message, expected 1")
+		return nil, status.Error(codes.Internal, "the call has no request message, expected 1")
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	err = guard.BeginReceive(heldBytes)
+	err = guard.BeginReceive(len(encoded))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	defer guard.EndReceive(heldBytes)
+	defer guard.EndReceive(len(encoded))
 	err = stream.transport.ReadMessageHeader(stream.header[:])
 	if err == nil {
-		return 0, status.Error(codes.Internal, "the call has several request messages, expected 1")
+		return nil, status.Error(codes.Internal, "the call has several request messages, expected 1")
 	}
 	if errors.Is(err, io.EOF) {
-		return heldBytes, nil
+		return encoded, nil
 	}
-	return 0, err
+	return nil, err
+}
+
+// EncodedRequest is a request message after decompression.
+type EncodedRequest []byte
+
+// DecodeInto first calls reserve with the memory that decoding adds to e, and returns its error without decoding.
+// The fields of request then refer to e.
+func (e EncodedRequest) DecodeInto(request any, reserve func(decodedBytes int) error) error {
+	message, isMessage := request.(proto.Message)
+	if !isMessage {
+		return status.Errorf(codes.Internal, "the request has type %T, expected a proto.Message", request)
+	}
+	decodedBytes, err := codec{maxNestedCount: maxNestedMessageCount}.estimateDecodedBytes(e, message)
+	if err != nil {
+		return convertDecodeError(err)
+	}
+	if err := reserve(decodedBytes); err != nil {
+		return err
+	}
+	return convertDecodeError(decodeMessage(e, message))
+}
+
+func convertDecodeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Errorf(codes.Internal, "decode the message: %v", err)
 }
 
 // EndCall answers the call with context ctx with err while its handler runs, which interrupts ReceiveRequest.
@@ -102,18 +129,12 @@ type guardedStream struct {
 }
 
 func (s *guardedStream) RecvMsg(message any) error {
-	_, err := s.receiveMessage(message)
-	return err
-}
-
-// receiveMessage returns the size of the encoding, which the decoded message refers to.
-func (s *guardedStream) receiveMessage(message any) (encodedBytes int, _ error) {
 	payload, err := s.readPayload()
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return 0, status.Error(codes.Internal, err.Error())
+		return status.Error(codes.Internal, err.Error())
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer payload.Free()
 	encoded := payload
@@ -122,14 +143,10 @@ func (s *guardedStream) receiveMessage(message any) (encodedBytes int, _ error) 
 		defer func() { <-compressionSlots }()
 		encoded, err = s.decompressPayload(payload)
 		if err != nil {
-			return 0, err
+			return err
 		}
 	}
-	err = codec{maxNestedCount: maxNestedMessageCount}.Unmarshal(encoded, message)
-	if err != nil {
-		return 0, status.Errorf(codes.Internal, "decode the message: %v", err)
-	}
-	return encoded.Len(), nil
+	return convertDecodeError(codec{maxNestedCount: maxNestedMessageCount}.Unmarshal(encoded, message))
 }
 
 func (s *guardedStream) readPayload() (mem.BufferSlice, error) {

@@ -1,0 +1,60 @@
+package admission
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
+
+// usageReporter sends the used bytes of budget from within each handler.
+type usageReporter struct {
+	rootdiffv1.UnimplementedStoreServer
+	budget    *Budget
+	usedBytes chan int64
+}
+
+func (r usageReporter) Batch(context.Context, *rootdiffv1.BatchRequest) (*rootdiffv1.WriteResponse, error) {
+	r.usedBytes <- r.budget.Stats().UsedBytes
+	return &rootdiffv1.WriteResponse{}, nil
+}
+
+func (r usageReporter) ReadRanges(_ *rootdiffv1.ReadRangesRequest, stream grpc.ServerStreamingServer[rootdiffv1.ReadRangesResponse]) error {
+	r.usedBytes <- r.budget.Stats().UsedBytes
+	return stream.Send(&rootdiffv1.ReadRangesResponse{})
+}
+
+func TestRequestIsReservedAtItsDecodedSize(t *testing.T) {
+	const elementCount = 1000
+	reporter := usageReporter{budget: NewBudget(BudgetConfig{LimitBytes: 64 << 20}), usedBytes: make(chan int64, 1)}
+	server := grpc.NewServer(rpc.NewServerOptions()...)
+	rootdiffv1.RegisterStoreServer(reporter.budget.WrapRegistrar(server, rpc.MaxMessageBytes, "/peer"), reporter)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), append(rpc.NewDialOptions(), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))...)
+	require.NoError(t, err)
+	defer connection.Close()
+	store := rootdiffv1.NewStoreClient(connection)
+
+	t.Run("Batch", func(t *testing.T) {
+		_, err := store.Batch(t.Context(), &rootdiffv1.BatchRequest{Operations: slices.Repeat([]*rootdiffv1.Operation{{}}, elementCount)})
+		require.NoError(t, err)
+		require.Greater(t, <-reporter.usedBytes, int64(elementCount*unsafe.Sizeof(rootdiffv1.Operation{})))
+	})
+	t.Run("ReadRanges", func(t *testing.T) {
+		stream, err := store.ReadRanges(t.Context(), &rootdiffv1.ReadRangesRequest{Ranges: slices.Repeat([]*rootdiffv1.KeyRange{{}}, elementCount)})
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.NoError(t, err)
+		require.Greater(t, <-reporter.usedBytes, int64(elementCount*unsafe.Sizeof(rootdiffv1.KeyRange{})))
+	})
+}
