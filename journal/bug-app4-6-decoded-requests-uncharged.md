@@ -6,3 +6,4 @@
 - **Fix:** For every method with one request message, the registrar counts the nested messages and list elements in the encoding, reserves their memory, and only then decodes. The estimate raises a reservation to at most a quarter of the budget, so a sole request still fits on a small node. The same load peaks at 1,023 MiB.
 - **Test:** `TestRequestIsReservedAtItsDecodedSize`; `TestSoleRequestWithTheMostRangesSucceeds` checks the documented maximum.
 - **Cost:** One more pass over the fields of each request. A request with over about 120 nested messages can get `overloaded` while memory is short.
+- **Open:** With 400 such callers no read completed in 10 s, before or after the fix. From the code, their incomplete messages fill the part of the budget that admitted reads wait for. No fix was built; `TestIncompleteMessagesLeaveRoomForAdmittedReads` expects the failure. With 100 callers that retry, 43 reads completed in 10 s, against 81 before (one run each).

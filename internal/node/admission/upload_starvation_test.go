@@ -1,0 +1,21 @@
+package admission
+
+import (
+	"net"
+	"testing"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
+)
+
+func TestIncompleteMessagesLeaveRoomForAdmittedReads(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const messageBytes = 1 << 20
+		budget := NewBudget(BudgetConfig{LimitBytes: 256 << 20, FindConnection: func(_, _ net.Addr) net.Conn { return nil }})
+		upload := streamUpload{budget.OpenAccount(t.Context(), nil)}
+		for upload.BeginReceive(messageBytes) == nil {
+			t.Cleanup(func() { upload.EndReceive(messageBytes) })
+		}
+		knownbug.ExpectFailure(t, "app4-6", budget.OpenAccount(t.Context(), nil).Reserve(t.Context(), Bulk, 21<<20, 0))
+	})
+}
