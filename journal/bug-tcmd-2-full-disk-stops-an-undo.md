@@ -4,5 +4,5 @@
 - **Symptom:** `undo` failed before its first write if the file system of its input was full.
 - **Cause:** A failed write of the undo log ended the command.
 - **Fix:** The undo prints a notice and continues without the log.
-- **Test:** In `test/cli/undo_repetition_test.go`.
+- **Test:** `TestUndoRevertsIfTheUndoLogIsUnwritable`.
 - **Cost:** A repetition of that undo knows nothing of it.

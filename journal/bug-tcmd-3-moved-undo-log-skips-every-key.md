@@ -4,5 +4,5 @@
 - **Symptom:** After a move of the directory, an undo of the undo left the log, and the next undo reverted nothing.
 - **Cause:** The log was looked for only at its recorded path.
 - **Fix:** It is also looked for beside the input. Skipped keys are counted, with a notice that names the log.
-- **Test:** In `test/cli/undo_repetition_test.go`.
+- **Test:** `TestUndoAppliesAgainAfterItWasRevertedInAMovedDirectory`, `TestRepeatedUndoReportsTheKeysThatTheUndoLogExcludes`.
 - **Cost:** None.

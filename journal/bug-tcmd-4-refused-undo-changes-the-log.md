@@ -4,5 +4,5 @@
 - **Symptom:** An `undo` that was refused for its own `--undo-file` had already changed the log.
 - **Cause:** The log was written before that file was created.
 - **Fix:** It is written afterwards.
-- **Test:** In `test/cli/undo_repetition_test.go`.
+- **Test:** `TestRefusedUndoDoesNotChangeTheUndoLog`.
 - **Cost:** None.
