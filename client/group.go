@@ -22,7 +22,11 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-const groupRetryDelay = 20 * time.Millisecond
+const (
+	groupRetryDelay = 20 * time.Millisecond
+	// maxFormationDuration is how long a coordinator may delay the division of the shards. A member that waits longer is a stand-by.
+	maxFormationDuration = 2 * wire.GroupLeaseDuration
+)
 
 var (
 	errReassigned   = errors.New("the group assigned other shards")
@@ -163,6 +167,7 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	joinedAt := time.Now()
 	for hasLoaded, isAssigned := false, true; isAssigned; isAssigned = m.waitForAssignment(ctx) {
 		for err := errReassigned; errors.Is(err, errReassigned); {
 			shards := m.takeAssignment()
@@ -172,7 +177,7 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 			if len(shards) == 0 {
 				break
 			}
-			cursors, loadErr := m.loadInitialCursors(ctx, hasLoaded)
+			cursors, loadErr := m.loadInitialCursors(ctx, !hasLoaded && time.Since(joinedAt) < maxFormationDuration)
 			if loadErr != nil {
 				return loadErr
 			}
@@ -210,15 +215,15 @@ func (m *groupMember) sendHeartbeatNotification(staleShards []uint32) {
 	}
 }
 
-// loadInitialCursors fails at once on the first load, as Follow does without a group. Later ones are retried.
-func (m *groupMember) loadInitialCursors(ctx context.Context, hasLoaded bool) (map[uint32]Cursor, error) {
+// loadInitialCursors fails at once if isStarting, as Follow does without a group. Other loads, such as a stand-by's first, are retried.
+func (m *groupMember) loadInitialCursors(ctx context.Context, isStarting bool) (map[uint32]Cursor, error) {
 	for failureCount := 1; ; failureCount++ {
 		cursors, err := m.loadCursors(ctx)
 		if err == nil {
 			return cursors, nil
 		}
 		err = fmt.Errorf("load cursors: %w", err)
-		if _, isStop := errors.AsType[stopError](err); isStop || !hasLoaded {
+		if _, isStop := errors.AsType[stopError](err); isStop || isStarting {
 			return nil, err
 		}
 		m.options.OnError(err)

@@ -111,6 +111,9 @@ func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shar
 			return nil, err
 		}
 	}
+	if heartbeat.StoresCursors && (heartbeat.IsLeaving || heartbeat.IsDisconnected) {
+		g.markHeldShardsUnsaved(heartbeat.Member)
+	}
 	switch {
 	case heartbeat.IsConfirmation:
 		if heartbeat.Member != "" && len(g.keepAlives) <= 2*maxMembersPerGroup {

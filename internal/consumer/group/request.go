@@ -16,8 +16,11 @@ import (
 const (
 	// InstancePrefix starts the instance of a group in the list of consumers.
 	InstancePrefix = "group"
-	// maxCursorBytesPerGroup bounds the sum of a group's cursors, each of which repeats its prefixes.
-	maxCursorBytesPerGroup = 1 << 20
+	// maxCursorBytesPerGroup bounds the sum of a group's cursors, each of which repeats its prefixes in messages. A heartbeat with the
+	// receipts of an ended and an active lease per shard has four times as much, and must fit in rpc.MaxMessageBytes.
+	maxCursorBytesPerGroup = 3584 << 10
+	// maxReplicatedCursorBytesPerGroup applies before wire.FormatVersion3, while a coordinator may replicate the prefixes too.
+	maxReplicatedCursorBytesPerGroup = 1 << 20
 	// minConfirmationLimitBytes applies to a group of any size, since a consumer may confirm the cursor of every batch in one call.
 	minConfirmationLimitBytes = 4 << 20
 	// cursorOverheadBytes is the size of a cursor without prefixes.
@@ -52,7 +55,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		StoresCursors: heartbeat.StoresCursors, NeedsLeases: heartbeat.NeedsLeases, RequestId: heartbeat.RequestId, IsDisconnected: heartbeat.IsDisconnected,
 		IsConfirmationOptional: heartbeat.IsConfirmationOptional,
 	}
-	if err := checkCursorBytes(valid, slices.Concat(heartbeat.Cursors, heartbeat.FinalReceipts), topology.ShardCount); err != nil {
+	if err := checkCursorBytes(valid, slices.Concat(heartbeat.Cursors, heartbeat.FinalReceipts), topology); err != nil {
 		return nil, err
 	}
 	if len(heartbeat.Shards) > 0 {
@@ -90,8 +93,8 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	return valid, nil
 }
 
-func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, shardCount uint32) error {
-	shards, err := listShards(heartbeat, shardCount)
+func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, topology *rootdiffv1.Topology) error {
+	shards, err := listShards(heartbeat, topology.ShardCount)
 	if err != nil {
 		return err
 	}
@@ -102,7 +105,11 @@ func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, sh
 	for _, cursor := range cursors {
 		sentBytes += len(cursor)
 	}
-	if err := wire.CheckSize(fmt.Sprintf("size in bytes of %d cursors with the group's prefixes", len(shards)), len(shards)*cursorBytes, maxCursorBytesPerGroup); err != nil {
+	groupLimitBytes := maxCursorBytesPerGroup
+	if topology.FormatVersion < wire.FormatVersion3 {
+		groupLimitBytes = maxReplicatedCursorBytesPerGroup
+	}
+	if err := wire.CheckSize(fmt.Sprintf("size in bytes of %d cursors with the group's prefixes", len(shards)), len(shards)*cursorBytes, groupLimitBytes); err != nil {
 		return err
 	}
 	// A shard may have the receipts of three leases, with two cursors each.

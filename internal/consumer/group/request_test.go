@@ -1,6 +1,7 @@
 package group
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // A group's cursors reach every member, whose token may be limited to the group's prefixes.
@@ -32,4 +34,19 @@ func TestConfirmationMayHaveManyCursorsOfOneShard(t *testing.T) {
 	confirmation.Cursors = append(confirmation.Cursors, receipt)
 	_, err = ValidateHeartbeat(confirmation, topology)
 	require.ErrorIs(t, err, apierror.TooLarge)
+}
+
+func TestPrefixLimitOfAGroupOn512Shards(t *testing.T) {
+	validatePrefixes := func(formatVersion uint32, prefixCount, prefixBytes int) error {
+		heartbeat := &rootdiffv1.GroupHeartbeat{Group: "customs", Member: "a"}
+		for index := range prefixCount {
+			heartbeat.Prefixes = append(heartbeat.Prefixes, fmt.Appendf(nil, "%0*d", prefixBytes, index))
+		}
+		_, err := ValidateHeartbeat(heartbeat, &rootdiffv1.Topology{ShardCount: 512, FormatVersion: formatVersion})
+		return err
+	}
+	require.NoError(t, validatePrefixes(wire.FormatVersion3, 256, 18))
+	require.NoError(t, validatePrefixes(wire.FormatVersion3, 1, wire.MaxKeyBytes))
+	require.ErrorIs(t, validatePrefixes(wire.FormatVersion3, 256, 19), apierror.TooLarge)
+	require.ErrorIs(t, validatePrefixes(wire.FormatVersion2, 80, 18), apierror.TooLarge)
 }

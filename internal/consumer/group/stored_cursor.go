@@ -26,7 +26,7 @@ import (
 //     further rewind; they only lose the right to move the cursor.
 //   - No answer leaves before the grants and rewinds are replicated (see TakeLeaseChanges). A cursor that a heartbeat moves forward
 //     may be lost with the coordinator, since an older one satisfies the invariant too, and later heartbeats repeat it. Nothing
-//     repeats a confirmation, so that is replicated before its answer.
+//     repeats a confirmation or a member's last heartbeat, so those are replicated before their answers.
 //
 // None of this depends on a clock. What remains is a member that applies a batch late and never confirms it. A proxy reports
 // such batches when its consumer disconnects (see recordFinalReceipt), and open_lease.go covers a member that returns before it dies.
@@ -113,6 +113,15 @@ func (g *group) confirmReceipt(receipt wire.Receipt, isConfirmation bool) {
 func (g *group) markUnsavedIfChanged(index int, old *peerpb.GroupProgress) {
 	if g.progress[index].Cursor != old.Cursor || g.progress[index].BatchCount != old.BatchCount {
 		g.unsavedIndexes[index] = true
+	}
+}
+
+// markHeldShardsUnsaved makes the cursors of holder due for TakeLeaseChanges, including those that its earlier heartbeats have moved.
+func (g *group) markHeldShardsUnsaved(holder string) {
+	for index, progress := range g.progress {
+		if progress.Holder == holder {
+			g.unsavedIndexes[index] = true
+		}
 	}
 }
 
