@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
@@ -23,9 +22,6 @@ type applier struct {
 	isFlushRequested bool
 	// flushedIndex is the applied index of the last flush that was started.
 	flushedIndex uint64
-	// stampedAt is an upper bound of the time at which the leader of stampTerm stamped the last applied entry.
-	stampedAt time.Time
-	stampTerm uint64
 
 	keyedPositions []keyedPosition
 	transactions   wire.TransactionReader
@@ -136,7 +132,6 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 		r.version = header.version
 		r.appliedVersion.Store(uint32(r.version))
 	}
-	r.recordStamp(header)
 	r.advanceClock(header.clockMs)
 	r.sessionCount.Store(int64(len(r.sessions)))
 	r.applyRetention(header)

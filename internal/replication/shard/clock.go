@@ -32,8 +32,6 @@ type leaderClock struct {
 	// value is the shard clock at updatedAt. It never runs faster than real time.
 	value     time.Duration
 	updatedAt time.Time
-	// unrecordedLoss is the real time that value has lost, and that no entry has reported yet.
-	unrecordedLoss time.Duration
 	// samples is in commit order. The last one was appended at sampledAt, and is overwritten for a while.
 	samples   []commitSample
 	sampledAt time.Time
@@ -44,21 +42,12 @@ func (c *leaderClock) advanceTo(now time.Time, uncommitted []*proposal) {
 	if !now.After(c.updatedAt) {
 		return
 	}
-	unlimitedValue := c.value + now.Sub(c.updatedAt)
-	value := unlimitedValue
+	value := c.value + now.Sub(c.updatedAt)
 	if len(uncommitted) > 0 {
 		unusedReserve := max(0, stampReserve-time.Duration(len(uncommitted))*time.Millisecond)
 		value = min(value, uncommitted[0].stamp+maxCountedCommitDelay-unusedReserve)
 	}
 	c.value, c.updatedAt = max(c.value, value), now
-	c.unrecordedLoss += unlimitedValue - c.value
-}
-
-// takeLossMs returns the loss that the next entry reports. One below clockLossStep waits for a later entry.
-func (c *leaderClock) takeLossMs() uint64 {
-	loss := c.unrecordedLoss.Truncate(clockLossStep)
-	c.unrecordedLoss -= loss
-	return uint64(loss.Milliseconds())
 }
 
 // recordPublishPoint notes that a publish point has committed by now, and that only uncommitted follow it.

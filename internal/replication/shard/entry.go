@@ -14,7 +14,6 @@ import (
 const (
 	flagPublish        = 1 << 0
 	flagCompressed     = 1 << 1
-	flagClockPause     = 1 << 2
 	flagHolds          = 1 << 7
 	minCompressedBytes = 1 << 10
 )
@@ -39,12 +38,10 @@ type entryHeader struct {
 	// clockMs is the shard clock. Roots superseded before horizonMs expire.
 	clockMs, horizonMs uint64
 	holds              holdSet
-	// clockPauseMs is the real time that the shard clock lost before clockMs. It is encoded from FormatVersion3 on.
-	clockPauseMs uint64
 }
 
 const (
-	maxHeaderBytes          = 2 + 3*binary.MaxVarintLen64
+	maxHeaderBytes          = 2 + 2*binary.MaxVarintLen64
 	maxCommandOverheadBytes = len(SessionID{}) + 5*binary.MaxVarintLen32
 )
 
@@ -71,9 +68,6 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 	if header.holds.version > 0 {
 		flags |= flagHolds
 	}
-	if header.clockPauseMs > 0 && header.version >= wire.FormatVersion3 {
-		flags |= flagClockPause
-	}
 	if size := len(commands); size >= minCompressedBytes {
 		commands = slices.Grow(commands, minlz.MaxEncodedLen(size))
 		*pooled = commands
@@ -84,11 +78,7 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 		*pooled = commands
 	}
 	data := append(make([]byte, 0, maxHeaderBytes+header.holds.getMaxSize()+len(commands)), header.version, flags)
-	data = header.holds.appendTo(wire.AppendUvarints(data, header.clockMs, header.horizonMs))
-	if flags&flagClockPause != 0 {
-		data = binary.AppendUvarint(data, header.clockPauseMs)
-	}
-	return append(data, commands...)
+	return append(header.holds.appendTo(wire.AppendUvarints(data, header.clockMs, header.horizonMs)), commands...)
 }
 
 func appendCommand(buffer []byte, command *Command) []byte {
@@ -102,15 +92,12 @@ func isPublishPoint(data []byte) bool { return len(data) < 2 || data[1]&flagPubl
 func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, []Command, error) {
 	decoder := wire.NewDecoder(data)
 	version, flags := decoder.ReadUint8(), decoder.ReadUint8()
-	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed|flagClockPause|flagHolds) != 0 {
+	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed|flagHolds) != 0 {
 		return entryHeader{}, nil, fmt.Errorf("log entry has version %d and flags %#x, expected version 1 to %d", version, flags, wire.LatestFormatVersion)
 	}
 	header := entryHeader{version: version, publish: flags&flagPublish != 0, clockMs: decoder.ReadUvarint(), horizonMs: decoder.ReadUvarint()}
 	if flags&flagHolds != 0 {
 		header.holds = readHoldSet(&decoder)
-	}
-	if flags&flagClockPause != 0 {
-		header.clockPauseMs = decoder.ReadUvarint()
 	}
 	if flags&flagCompressed != 0 && decoder.Err() == nil {
 		compressed, start := data[len(data)-decoder.Len():], len(*buffer)

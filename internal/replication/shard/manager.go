@@ -116,7 +116,7 @@ func (m *Manager) newReplica(shard uint32, group raftGroup, directory string, st
 	}
 	store.SetScrubTasks(replica.listScrubTasks)
 	replica.restoreRetention(store)
-	replica.flushedIndex, replica.stampedAt = replica.appliedIndex, time.Now()
+	replica.flushedIndex = replica.appliedIndex
 	replica.durableIndex.Store(replica.appliedIndex)
 	replica.proposer.replica = replica
 	replica.appliedVersion.Store(uint32(replica.version))

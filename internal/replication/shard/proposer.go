@@ -203,7 +203,6 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 		p.clock.advanceTo(now, p.proposals)
 		next = p.dequeueProposal(now, header.publish, hasWrites)
 		header.clockMs, header.horizonMs = uint64(next.stamp.Milliseconds()), p.clock.advanceHorizon(now, retention)
-		header.clockPauseMs = p.clock.takeLossMs()
 		header.holds = p.clock.buildHoldSet(p.replica.shard, now, retention)
 		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
 			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
@@ -273,7 +272,7 @@ func (r *Replica) SetLeader(isLeader bool) {
 	p.isLeader, p.queue, p.proposals = isLeader, nil, nil
 	p.addPendingBytes(-p.pendingBytes)
 	p.proposedAt = time.Now()
-	p.clock = leaderClock{value: time.Duration(r.clockMs) * time.Millisecond, updatedAt: p.proposedAt, unrecordedLoss: p.proposedAt.Sub(r.stampedAt)}
+	p.clock = leaderClock{value: time.Duration(r.clockMs) * time.Millisecond, updatedAt: p.proposedAt}
 	p.isPublishRequested = false
 	p.publishedAt, p.hasUnpublishedWrites = time.Time{}, r.position != r.store.GetCurrentRoot().Position
 	p.mutex.Unlock()

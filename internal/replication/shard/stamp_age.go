@@ -3,8 +3,6 @@ package shard
 import (
 	"sort"
 	"time"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -46,28 +44,9 @@ func (l clockLosses) getAge(stampMs uint64, now time.Time) time.Duration {
 	return max(0, now.Sub(lossOrigin)-l[index].offset-time.Duration(stampMs)*time.Millisecond)
 }
 
-// recordStamp precedes advanceClock. The first entry of a term has no stamp.
-func (r *Replica) recordStamp(header *entryHeader) {
-	if header.clockMs == 0 {
-		return
-	}
-	clockMs, elapsed := max(r.clockMs, header.clockMs), time.Since(r.stampedAt)
-	// The entries of one term account for all time between their stamps, which dates one that commits late.
-	if r.term == r.stampTerm && header.version >= wire.FormatVersion3 {
-		elapsed = min(elapsed, time.Duration(clockMs-r.clockMs+header.clockPauseMs)*time.Millisecond+clockLossStep)
-	}
-	r.stampedAt, r.stampTerm = r.stampedAt.Add(elapsed), r.term
-	if header.clockPauseMs > 0 {
-		r.clockPauses = r.clockPauses.addPause(clockMs, header.clockPauseMs)
-	}
-}
-
 // GetAgeMs returns a lower bound of the real time since the shard clock was at stampMs, or 0.
 func (r *Replica) GetAgeMs(stampMs uint64) uint64 {
-	clockMs := r.GetClockMs()
 	r.view.mutex.Lock()
 	defer r.view.mutex.Unlock()
-	// Up to clockLossStep of the first pause may precede stampMs; see takeLossMs.
-	replicatedAge := time.Duration(max(clockMs, stampMs)-stampMs+r.view.pauses.sumAfter(stampMs))*time.Millisecond - clockLossStep
-	return uint64(max(replicatedAge, r.view.losses.getAge(stampMs, time.Now())).Milliseconds())
+	return uint64(r.view.losses.getAge(stampMs, time.Now()).Milliseconds())
 }

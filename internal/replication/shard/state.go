@@ -18,10 +18,9 @@ type state struct {
 	appliedIndex       uint64
 	position           wire.Position
 	clockMs, horizonMs uint64
-	// holdSet, writeBacks and clockPauses end the encoding. Each is absent while it and what follows are empty.
-	holdSet     holdSet
-	writeBacks  writeBacks
-	clockPauses clockPauses
+	// holdSet and writeBacks end the encoding. Each is absent while it and what follows are empty.
+	holdSet    holdSet
+	writeBacks writeBacks
 
 	sessions map[SessionID]*session
 	// sessionsMutex guards additions to sessions and deletions from it against hasSession.
@@ -74,13 +73,13 @@ func (s *state) encode() []byte {
 		buffer = s.keys.AppendRuns(buffer)
 	}
 	buffer = s.holdSet.appendTo(buffer)
-	if s.writeBacks.isEmpty() && len(s.clockPauses) == 0 {
+	if s.writeBacks.isEmpty() {
 		return buffer
 	}
 	if s.holdSet.version == 0 {
 		buffer = wire.AppendUvarints(buffer, 0, 0)
 	}
-	return s.clockPauses.appendTo(s.writeBacks.appendTo(buffer))
+	return s.writeBacks.appendTo(buffer)
 }
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
@@ -117,9 +116,6 @@ func decodeState(data []byte) (state, error) {
 	}
 	if decoder.Len() > 0 && s.version >= wire.FormatVersion3 {
 		s.writeBacks = readWriteBacks(&decoder)
-	}
-	if decoder.Len() > 0 && s.version >= wire.FormatVersion3 {
-		s.clockPauses = readClockPauses(&decoder)
 	}
 	if err := decoder.Err(); err != nil {
 		return s, fmt.Errorf("%w: shard state: %w", history.ErrCorrupt, err)

@@ -33,7 +33,6 @@ type readerState struct {
 	clockMs   uint64
 	clockTime time.Time
 	losses    clockLosses
-	pauses    clockPauses
 	published wire.Root
 	// publishedConfirmedAt is the last confirmation before the first change after published was applied.
 	publishedConfirmedAt time.Time
@@ -48,7 +47,7 @@ func (r *Replica) setApplied(position wire.Position, clockMs uint64) {
 		v.publishedConfirmedAt = r.group.GetStatus().ConfirmedAt
 	}
 	v.applied, v.clockMs, v.clockTime = position, clockMs, now
-	v.losses, v.pauses = v.losses.addSample(clockMs, now), r.clockPauses
+	v.losses = v.losses.addSample(clockMs, now)
 }
 
 // setPublished wakes the waiters that root covers and reports whether the position advanced.
