@@ -1,10 +1,13 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // runBlockingRounds finishes a move only if every desired node runs and has space, as a group's leader does.
@@ -125,4 +128,38 @@ func TestMetadataMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The metadata group moves from node 3 to node 4, which dies after one plan with leaderID and unhealthyIDs.
+func checkMetadataMoveReversal(t *testing.T, leaderID uint32, unhealthyIDs ...uint32) error {
+	s, voters := newSimulation(t, 4, 1, 1, 3), []uint32{1, 2, 3, 4}
+	s.getNode(3).IsDraining = true
+	for _, id := range unhealthyIDs {
+		s.getNode(id).IsUnhealthy = true
+	}
+	s.Shards[0] = Group{Nodes: []uint32{2, 1, 4}}
+	s.Metadata = Group{Nodes: []uint32{1, 2, 4}, Leaving: []uint32{3}}
+	s.Metadata.Report = &Report{Leader: leaderID, Voters: voters, CaughtUp: voters, IsCurrent: true}
+	Plan(&s.Cluster)
+	s.getNode(1).IsUnhealthy, s.getNode(2).IsUnhealthy, s.getNode(4).Health = false, false, Dead
+	for range 3 {
+		s.Metadata.Report = &Report{Leader: 1, Voters: voters, CaughtUp: []uint32{1, 2, 3}, IsCurrent: true}
+		Plan(&s.Cluster)
+	}
+	if expected := []uint32{1, 2, 3}; !slices.Equal(s.Metadata.Nodes, expected) {
+		return fmt.Errorf("the metadata group's Nodes are %v, expected %v", s.Metadata.Nodes, expected)
+	}
+	return nil
+}
+
+func TestMetadataMoveIsAbandonedAfterItsTargetWasTheLeader(t *testing.T) {
+	require.NoError(t, checkMetadataMoveReversal(t, 4))
+}
+
+func TestMetadataMoveIsAbandonedAfterItsTargetWasTheLeastLoadedCandidate(t *testing.T) {
+	require.NoError(t, checkMetadataMoveReversal(t, 3, 1))
+}
+
+func TestMetadataMoveIsAbandonedAfterItsTargetWasTheOnlyCandidate(t *testing.T) {
+	knownbug.ExpectFailure(t, "move-2", checkMetadataMoveReversal(t, 3, 1, 2))
 }

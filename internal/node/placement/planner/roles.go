@@ -23,7 +23,7 @@ func CountRequiredVoters(activeNodeCount, failedNodeCount int) int {
 }
 
 // planMetadata makes at most one change to the metadata group. Its present leader stays the preferred
-// one, because a new leader must first learn the state of every node.
+// one, because a new leader must first learn the state of every node. The target of a move stays last until the move ends.
 func (p *plan) planMetadata() {
 	group := &p.Metadata
 	if !group.canChange() {
@@ -31,7 +31,9 @@ func (p *plan) planMetadata() {
 	}
 	nodes := p.chooseMetadataVoters()
 	if leader := p.nodesByID[group.Report.Leader]; slices.Contains(nodes, group.Report.Leader) && leader.canLead() {
-		nodes = moveToFront(nodes, leader.ID)
+		if !group.isPromotedTarget(leader.ID) {
+			nodes = moveToFront(nodes, leader.ID)
+		}
 	} else if !p.nodesByID[nodes[0]].canLead() {
 		if candidate := p.findLeaderCandidate(&Group{Nodes: nodes, Report: group.Report}); candidate != nil {
 			nodes = moveToFront(nodes, candidate.ID)
