@@ -37,6 +37,8 @@ type Monitor struct {
 	limits [ResourceCount]atomic.Int64
 	// problem is nil while the node is healthy.
 	problem atomic.Pointer[string]
+	// isOnlyLogSlow describes the last period in which a resource was slow.
+	isOnlyLogSlow atomic.Bool
 
 	mutex           sync.Mutex // Guards the fields below.
 	periodStartedAt time.Duration
@@ -88,6 +90,9 @@ func (m *Monitor) GetProblem() string {
 	return ""
 }
 
+// IsOnlyLogSlow reports whether the node is unhealthy because of Log and no other resource. It takes no lock.
+func (m *Monitor) IsOnlyLogSlow() bool { return m.GetProblem() != "" && m.isOnlyLogSlow.Load() }
+
 // IsOutlier reports whether one delay of resource is far above what the peers report. It takes no lock.
 func (m *Monitor) IsOutlier(resource Resource, delay time.Duration) bool {
 	return m == nil || delay > time.Duration(m.limits[resource].Load())
@@ -112,6 +117,7 @@ func (m *Monitor) Update(wallTime time.Time) {
 	canJudge := len(m.peers) > 0 || m.summary.IsUnhealthy
 	var problem string
 	var slowResource Resource
+	isOtherResourceSlow := false
 	for resource := range ResourceCount {
 		delay, reference := m.endResourcePeriod(resource, now), m.getPeerDelay(resource)
 		limit := resources[resource].floor + resources[resource].factor*reference
@@ -120,10 +126,14 @@ func (m *Monitor) Update(wallTime time.Time) {
 		}
 		limit = max(limit, resources[resource].floor+m.getSharedPause())
 		m.limits[resource].Store(int64(limit))
+		isOtherResourceSlow = isOtherResourceSlow || resource != Log && delay > limit
 		if problem == "" && canJudge && delay > limit {
 			slowResource = resource
 			problem = fmt.Sprintf("%s %s, against %s on its peers", resources[resource].description, delay.Round(time.Millisecond), reference.Round(time.Millisecond))
 		}
+	}
+	if problem != "" {
+		m.isOnlyLogSlow.Store(!isOtherResourceSlow)
 	}
 	m.updateVerdict(problem, slowResource, now)
 	m.summary.IsUnhealthy = m.problem.Load() != nil

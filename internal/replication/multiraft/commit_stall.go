@@ -53,6 +53,10 @@ func (r *replica) yieldIfCommitsStall() bool {
 			"stall", time.Duration(stallTickCount)*tickInterval, "successor", successor.id.GetNodeID())
 	}
 	r.commitStalledUntilTick, r.earliestCampaignTick = tick+commitStallMemoryTicks, tick+commitStallTicks
+	if !r.hasFormatVersion3() {
+		// A successor of an earlier release lacks campaignAfterYield. Its first two vote timeouts take up to commitStallTicks.
+		r.earliestCampaignTick += commitStallTicks
+	}
 	r.sendRaftMessage(&pb.Message{
 		Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.id)), To: new(uint64(successor.id)), Term: new(l.term), Index: new(r.lastEntry.index),
 	})

@@ -113,6 +113,8 @@ func (r *replica) yieldIfUnhealthy() bool {
 		r.leadership.hasBegunUnhealthy = false
 		return false
 	}
-	isEligible := func(p *peer) bool { return !p.hasYielded() || !r.leadership.hasBegunUnhealthy }
+	isEligible := func(p *peer) bool {
+		return !p.hasYielded() || !r.leadership.hasBegunUnhealthy && (!r.worker.host.config.Health.IsOnlyLogSlow() || r.canReplaceSlowLeader(p))
+	}
 	return r.transferToFirst(func(p *peer) bool { return !p.hasYielded() && p.hasCompleteHistory() }) || r.transferToFirst(isEligible)
 }

@@ -27,7 +27,8 @@ func (r *replica) reconcile() {
 		}
 		return
 	}
-	if (!r.hasOpenMachine() || r.needsReplay() || w.isDraining() || w.getOldestWriteTicks() >= yieldingDiskTicks) && r.yieldLeadership() ||
+	if (!r.hasOpenMachine() || r.needsReplay() || w.isDraining()) && r.yieldLeadership() ||
+		w.getOldestWriteTicks() >= yieldingDiskTicks && r.yieldToEligible(r.canReplaceSlowLeader) ||
 		r.yieldIfUnhealthy() || r.yieldToCompleteVoter() {
 		return
 	}

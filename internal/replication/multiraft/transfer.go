@@ -126,14 +126,34 @@ func (r *replica) transferToPreferred(desired []NodeID) {
 
 // yieldLeadership starts a transfer to the most preferred voter that can take over,
 // and reports whether one is in progress.
-func (r *replica) yieldLeadership() bool {
+func (r *replica) yieldLeadership() bool { return r.yieldToEligible(func(*peer) bool { return true }) }
+
+// yieldToEligible is yieldLeadership among the peers that satisfy isEligible.
+func (r *replica) yieldToEligible(isEligible func(*peer) bool) bool {
 	if r.leadership.transferTarget != 0 {
 		return true
 	}
+	isComplete := func(p *peer) bool { return isEligible(p) && p.hasCompleteHistory() }
 	isUnimpaired := func(p *peer) bool {
-		return p.hasCompleteHistory() && p.reply.flags&(flagHasYielded|flagAvoidsLeadership) == 0
+		return isComplete(p) && p.reply.flags&(flagHasYielded|flagAvoidsLeadership) == 0
 	}
-	return r.transferToFirst(isUnimpaired) || r.transferToFirst((*peer).hasCompleteHistory) || r.transferToFirst(func(*peer) bool { return true })
+	return r.transferToFirst(isUnimpaired) || r.transferToFirst(isComplete) || r.transferToFirst(isEligible)
+}
+
+// canReplaceSlowLeader reports whether this leader's slow log justifies a transfer to target. A target that has yielded may
+// commit nothing, so it is tried only if this disk is stalled, or if a quorum without a slow disk would make commits faster.
+func (r *replica) canReplaceSlowLeader(target *peer) bool {
+	if !target.hasYielded() || r.worker.isDiskStalled() {
+		return true
+	}
+	const slowDiskFlags = flagHasStalled | flagAvoidsLeadership
+	fastVoterCount := 0
+	for _, p := range r.leadership.peers {
+		if r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.reply.flags&slowDiskFlags != slowDiskFlags {
+			fastVoterCount++
+		}
+	}
+	return fastVoterCount >= getQuorumSize(len(r.configuration.voters))
 }
 
 // transferToFirst starts a transfer to the most preferred voter that can take over and is eligible.

@@ -1,0 +1,90 @@
+package multiraft
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// Node 1 loses its large entries and has the only fast disk.
+func checkSlowSuccessorKeepsLeadership(t *testing.T, syncDuration time.Duration) error {
+	s := newHealthSimulator(t, 3)
+	s.getNode(2).syncDuration, s.getNode(3).syncDuration = syncDuration, syncDuration
+	s.runFor(8 * time.Second)
+	s.dropLargeEntriesFrom(1)
+	s.runUntil(20*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+	terms := map[uint64]bool{}
+	for range 400 {
+		s.runFor(100 * time.Millisecond)
+		if s.findLeader(0) == 1 {
+			terms[s.getStatus(1).Term] = true
+		}
+	}
+	if len(terms) > 0 {
+		return fmt.Errorf("node 1 leads again in %d terms within 40 s with syncDuration %s", len(terms), syncDuration)
+	}
+	s.write(0, 1)
+	return nil
+}
+
+func TestSlowSuccessorDoesNotTransferBackToALeaderThatHasYielded(t *testing.T) {
+	require.NoError(t, checkSlowSuccessorKeepsLeadership(t, 600*time.Millisecond))
+}
+
+func TestStalledSuccessorDoesNotTransferBackToALeaderThatHasYielded(t *testing.T) {
+	knownbug.ExpectFailure(t, "tyield-1", checkSlowSuccessorKeepsLeadership(t, 1500*time.Millisecond))
+}
+
+// Nodes 2 and 3 have yielded, but their links work again.
+func TestLeaderWithASlowDiskHandsOverToARecoveredPeer(t *testing.T) {
+	for name, injectFault := range map[string]func(*simulator){
+		"the followers are a fast quorum":      func(s *simulator) { s.findReplica(3, 0).worker.slowDiskUntilTick = 0 },
+		"the leader's disk hangs":              func(s *simulator) { s.getNode(1).diskStalledUntil = s.now + time.Minute },
+		"the leader receives no large packets": func(s *simulator) { s.stallBulkLinksTo(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHealthSimulator(t, 3)
+			for _, node := range []NodeID{2, 3} {
+				r := s.findReplica(node, 0)
+				r.commitStalledUntilTick = r.worker.tickCount + commitStallMemoryTicks
+			}
+			w := s.findReplica(3, 0).worker
+			w.slowDiskUntilTick = w.tickCount + commitStallMemoryTicks
+			s.getNode(1).syncDuration = 450 * time.Millisecond
+			injectFault(s)
+			s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+		})
+	}
+}
+
+// Released nodes ignore the Index of MsgTimeoutNow, so the filter removes it.
+func checkYieldToAnEarlierRelease(t *testing.T, syncDuration time.Duration) error {
+	s := newThreeReplicaSimulator(t, 3)
+	s.formatVersion = wire.FormatVersion2
+	s.repeatFor(time.Minute, 10*time.Millisecond, func() { s.getNode(3).diskStalledUntil = s.now + syncDuration })
+	s.runFor(8 * time.Second)
+	s.dropMessage = func(m message) bool {
+		if isRaftMessage(m, pb.MsgTimeoutNow) {
+			m.body.(raftMessage).Index = nil
+		}
+		return isRaftMessage(m, pb.MsgApp) && m.from.GetNodeID() == 1
+	}
+	if !s.tryWrite(0, 20*time.Second) {
+		return fmt.Errorf("nothing commits within 20 s beside a voter with syncDuration %s", syncDuration)
+	}
+	return nil
+}
+
+func TestYieldToAnEarlierReleaseSucceedsWithASlowVoter(t *testing.T) {
+	require.NoError(t, checkYieldToAnEarlierRelease(t, 1200*time.Millisecond))
+}
+
+func TestYieldToAnEarlierReleaseSucceedsWithAVerySlowVoter(t *testing.T) {
+	knownbug.ExpectFailure(t, "tyield-2", checkYieldToAnEarlierRelease(t, 1400*time.Millisecond))
+}
