@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"io"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -32,7 +33,19 @@ func (f *lineFile) setBatchMarker(data []byte) (isSet bool) {
 
 func (f *lineFile) clearBatchMarker() { _ = unix.Fremovexattr(int(f.file.Fd()), batchMarkerAttribute) }
 
-// findMarkedBatch returns the start of the marked batch, if the bytes from there to endOffset are only an unfinished part of it.
+// findDiagnosticsStart returns the start of the consecutive diagnostic lines that end at endOffset, or endOffset if there are none.
+func findDiagnosticsStart(reader io.ReaderAt, endOffset int64) int64 {
+	for endOffset > 0 {
+		line, err := readPartialLine(reader, endOffset-1)
+		if err != nil || !isDiagnostic(line) {
+			break
+		}
+		endOffset -= int64(len(line)) + 1
+	}
+	return endOffset
+}
+
+// findMarkedBatch returns the start of the marked batch, if the bytes from there to endOffset are only an unfinished part of it and then diagnostics.
 func (f *lineFile) findMarkedBatch(endOffset int64) (startOffset int64, isFound bool) {
 	var marker batchMarker
 	value := make([]byte, binary.Size(marker))
@@ -40,6 +53,7 @@ func (f *lineFile) findMarkedBatch(endOffset int64) (startOffset int64, isFound 
 		return 0, false
 	}
 	_, _ = binary.Decode(value, binary.LittleEndian, &marker) // value has the size of marker.
+	endOffset = findDiagnosticsStart(f.reader, endOffset)
 	partialLine, err := readPartialLine(f.reader, endOffset)
 	lineOffset := endOffset - int64(len(partialLine))
 	// A kill just after the write also leaves the marker, and the user may then have removed the cursor line.

@@ -17,12 +17,17 @@ func TestLineFileRemovesOnlyTheUnfinishedPartOfAMarkedBatch(t *testing.T) {
 		changes    = first + second + second
 		cursorLine = `{"shard":0,"cursor":"c"}` + "\n"
 		batch      = changes + cursorLine
+		diagnostic = "rootdiff: 0 shards are stale\n"
 	)
 	for name, testCase := range map[string]struct{ beforeWrite, afterKill, expected string }{
 		"within a change":          {"", first + second[:20], ""},
 		"at a line break":          {"", first + second, ""},
 		"within the cursor line":   {"", changes + cursorLine[:15], ""},
 		"before a diagnostic":      {"", first + second[:20] + "rootdiff: 0 shards are stale\n", ""},
+		"before diagnostic lines":  {batch, batch + first + diagnostic + diagnostic, batch},
+		"only a diagnostic":        {changes, changes + diagnostic, changes + diagnostic},
+		"batch and diagnostic":     {"", batch + diagnostic, batch + diagnostic},
+		"filtered and diagnostic":  {"", changes + diagnostic, changes + diagnostic},
 		"after a batch":            {batch, batch + first, batch},
 		"after filtered lines":     {changes, changes + first + second[:20], changes},
 		"before the write":         {changes, changes, changes},

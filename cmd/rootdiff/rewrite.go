@@ -126,19 +126,6 @@ func (c *dataCommand) countWrites(ctx context.Context, rewrite *transfer.Rewrite
 	return writeCount.Load(), err
 }
 
-// removeRevertedProgress makes the command of run start over if it is repeated.
-func removeRevertedProgress(run *transfer.UndoRun, undoPath string) error {
-	switch {
-	case run.ResumedPath != "":
-		return transfer.RemoveImportState(run.ResumedPath)
-	case run.RevertedPath != "":
-		// The input of run may have been moved together with its undo file, which is at undoPath.
-		movedPath := filepath.Join(filepath.Dir(undoPath), filepath.Base(run.RevertedPath))
-		return errors.Join(transfer.RemoveUndoLog(run.RevertedPath, run), transfer.RemoveUndoLog(movedPath, run))
-	}
-	return nil
-}
-
 // applyRewrite takes a totalCount of 0 if that is unknown.
 func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flags *rewriteFlags, totalCount int64) (summary rewriteSummary, _ error) {
 	undoOutput, err := openUndoOutput(flags.undoPath)
@@ -153,11 +140,7 @@ func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flag
 	if err != nil {
 		return summary, err
 	}
-	for _, run := range rewrite.revertedRuns {
-		if err := removeRevertedProgress(run, rewrite.run.RevertedPath); err != nil {
-			return summary, errors.Join(fmt.Errorf("remove the progress of the reverted command: %w", err), undoWriter.Close(false))
-		}
-	}
+	reverted := newRevertedProgress(rewrite.revertedRuns, rewrite.run.RevertedPath, c.ErrOrStderr())
 	if err := cmp.Or(rewrite.unfencedLog.RecordStart(), rewrite.undoLog.RecordStart()); err != nil {
 		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: %v; a repetition of this undo would revert keys that others have changed back\n", err)
 	}
@@ -173,7 +156,14 @@ func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flag
 		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: not reverted: %s\n", c.appendText(nil, key))
 	}, OnRewritten: sync.OnceFunc(func() {
 		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: skipping keys that have changed since an earlier undo of this file; to revert them again, delete %s\n", rewrite.undoLog.GetPath())
-	})})
+	}), BeforeWrite: sync.OnceValue(reverted.removeImportStates), OnChanged: reverted.recordRestoredKeys})
+	if !summary.MayHaveChanged {
+		if err != nil {
+			// An entry that stays only makes a later undo skip keys, which that undo reports.
+			_ = errors.Join(rewrite.unfencedLog.CancelStart(), rewrite.undoLog.CancelStart())
+		}
+		err = errors.Join(err, reverted.restoreImportStates())
+	}
 	summary.unrestorableCount = unrestorableCount.Load()
 	return summary, cmp.Or(err, undoWriter.Close(err == nil))
 }

@@ -71,15 +71,32 @@ func ResumeImport(ctx context.Context, store *client.Client, input io.Reader, pa
 
 // RemoveImportState makes the next ResumeImport of the file at path start over. It removes only a state file.
 func RemoveImportState(path string) error {
+	_, err := TakeImportState(path)
+	return err
+}
+
+// TakeImportState is RemoveImportState that returns the removed content, or nil.
+func TakeImportState(path string) ([]byte, error) {
 	data, err := os.ReadFile(path + stateSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	var saved state[importJob, int64]
 	if json.Unmarshal(data, &saved) == nil && saved.Job.ClusterID != "" {
-		return atomicfile.Remove(path + stateSuffix)
+		return data, atomicfile.Remove(path + stateSuffix)
 	}
-	return nil
+	return nil, nil
+}
+
+// RestoreImportState stores a result of TakeImportState, unless another import has saved its state since.
+func RestoreImportState(path string, data []byte) error {
+	if data == nil {
+		return nil
+	}
+	if _, err := os.Lstat(path + stateSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return atomicfile.WriteJSON(path+stateSuffix, json.RawMessage(data))
 }

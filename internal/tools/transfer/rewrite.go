@@ -116,6 +116,10 @@ type RewriteOptions struct {
 	OnUnrestorable func(key []byte)
 	// OnRewritten is called concurrently for each key that an undo skips because of its UndoLog.
 	OnRewritten func()
+	// BeforeWrite, if set, is called concurrently before each round of writes. An error ends Apply.
+	BeforeWrite func() error
+	// OnChanged, if set, is called concurrently with the keys whose changes were just acknowledged.
+	OnChanged func(keys [][]byte)
 }
 
 // RewriteResult counts acknowledged writes.
@@ -123,6 +127,8 @@ type RewriteResult struct {
 	ChangedCount int64 `json:"changed_count"`
 	// SkippedCount counts the keys that another writer changed first.
 	SkippedCount int64 `json:"skipped_count"`
+	// MayHaveChanged is false if no write has changed a key, and none still can.
+	MayHaveChanged bool `json:"-"`
 }
 
 // Apply makes the writes. After an error, those that the result does not count may or may not have applied.
@@ -133,7 +139,7 @@ func (r *Rewrite) Apply(ctx context.Context, options RewriteOptions) (RewriteRes
 	}
 	// An undo cannot wait for an upgrade, since its roots expire.
 	tracksRevertedKeys := !r.isUndo || topology.FormatVersion >= wire.FormatVersion2
-	writer := rewriteWriter{store: r.store, undo: options.Undo}
+	writer := rewriteWriter{store: r.store, undo: options.Undo, beforeWrite: options.BeforeWrite, onChanged: options.OnChanged}
 	limiter := newLimiter(options.RecordsPerSecond)
 	err = r.visitShards(ctx, func(diff client.DiffOptions) operationVisitor {
 		tracker := newChangeTracker(r.store, diff, options.StartRoots, tracksRevertedKeys)
@@ -165,13 +171,15 @@ func (r *Rewrite) Apply(ctx context.Context, options RewriteOptions) (RewriteRes
 	if err != nil {
 		err = markPartialFailure(cmp.Or(context.Cause(ctx), err), writer.hasWritten.Load())
 	}
-	return RewriteResult{writer.changedCount.Load(), writer.skippedCount.Load()}, err
+	return RewriteResult{writer.changedCount.Load(), writer.skippedCount.Load(), writer.hasWritten.Load()}, err
 }
 
 // rewriteWriter sends and counts the writes of Apply. It is safe for concurrent use.
 type rewriteWriter struct {
 	store                      *client.Client
 	undo                       *UndoWriter
+	beforeWrite                func() error
+	onChanged                  func(keys [][]byte)
 	changedCount, skippedCount atomic.Int64
 	hasWritten                 atomic.Bool
 }
@@ -181,12 +189,18 @@ func (w *rewriteWriter) writeChunk(ctx context.Context, shard uint32, operations
 	if len(operations) == 0 {
 		return nil
 	}
+	if w.beforeWrite != nil {
+		if err := w.beforeWrite(); err != nil {
+			return err
+		}
+	}
 	round, err := w.undo.startRound(ctx, w.store, map[uint32]int{shard: len(operations)}, func(_ uint32, index int) client.Operation { return operations[index] })
 	if err != nil {
 		return err
 	}
 	var pending sync.WaitGroup
 	failures := make(chan error, 1)
+	changedKeys := make([][]byte, len(operations))
 	for index := range operations {
 		onWritten := func(result client.WriteResult, err error) {
 			defer pending.Done()
@@ -208,6 +222,7 @@ func (w *rewriteWriter) writeChunk(ctx context.Context, shard uint32, operations
 				}
 			case result.Changed:
 				w.changedCount.Add(1)
+				changedKeys[index] = operations[index].Key
 			default:
 				w.skippedCount.Add(1)
 			}
@@ -222,5 +237,9 @@ func (w *rewriteWriter) writeChunk(ctx context.Context, shard uint32, operations
 	}
 	pending.Wait()
 	close(failures)
+	changedKeys = slices.DeleteFunc(changedKeys, func(key []byte) bool { return key == nil })
+	if w.onChanged != nil && len(changedKeys) > 0 {
+		w.onChanged(changedKeys)
+	}
 	return cmp.Or(<-failures, w.undo.syncRecords())
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -86,7 +87,7 @@ func (w *UndoWriter) startRound(ctx context.Context, store *client.Client, write
 	}
 	// A shard that refuses the check may still accept the writes, and they report any lasting refusal.
 	if err := checks.waitForResults(); errors.Is(err, context.DeadlineExceeded) {
-		return nil, err
+		return nil, convertCheckTimeout(err)
 	}
 	var round *writeRound
 	if w.startKey != "" {
@@ -96,6 +97,14 @@ func (w *UndoWriter) startRound(ctx context.Context, store *client.Client, write
 	}
 	w.addBytes(records)
 	return round, w.syncRecords()
+}
+
+// convertCheckTimeout turns the timeout of a write without an effect into unavailable, since outcome_unknown means that a key may have changed.
+func convertCheckTimeout(err error) error {
+	if errors.Is(err, client.ErrOutcomeUnknown) && errors.Is(err, context.DeadlineExceeded) {
+		return apierror.New(apierror.Unavailable, "a write that changes no key timed out: %s", apierror.Convert(err).Message)
+	}
+	return err
 }
 
 func countItemsByShard[Item any](itemsByShard [][]Item) map[uint32]int {
@@ -150,7 +159,7 @@ func (f *UndoFile) FenceWrites(ctx context.Context, store *client.Client, endRoo
 	}
 	err := group.Wait()
 	f.addOutcomes(f.recoveredOutcomes)
-	return err
+	return convertCheckTimeout(err)
 }
 
 // fenceLastRound uses the idempotency keys of run's last round in shard for checks of checkedKey. The outcomes are valid only if none of them had expired.

@@ -109,7 +109,7 @@ type UndoRun struct {
 	Command string `json:"command"`
 	// ResumedPath is the absolute path of the input of ResumeImport, whose progress an undo invalidates.
 	ResumedPath string `json:"resumed_path,omitempty"`
-	// RevertedPath is the absolute path of the input of an undo, whose UndoLog an undo of this run invalidates.
+	// RevertedPath is the absolute path of the input of an undo, in whose UndoLog an undo of this run records its keys.
 	RevertedPath string `json:"reverted_path,omitempty"`
 	// IfAbsent is true if the run can only create keys.
 	IfAbsent bool `json:"if_absent,omitempty"`

@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,15 +23,18 @@ import (
 const undoLogSuffix = ".undo-log"
 
 // UndoLog lists the undos of one UndoFile, as JSON lines in a file next to it. If a key held the command's write at
-// the start of an earlier undo, has changed since and holds it again, another writer has stored that state.
-// A nil UndoLog records nothing.
+// the start of an earlier undo, has changed since and holds it again, another writer has stored that state,
+// unless the log has it as restored by an undo of an undo. A nil UndoLog records nothing.
 type UndoLog struct {
 	path    string
 	current undoLogEntry
 	earlier []undoLogEntry
+	// invalidCountsByKey has, for each restored key's fingerprint, the number of leading entries of earlier that no longer apply to it.
+	invalidCountsByKey map[fingerprint]int
 }
 
 type undoLogEntry struct {
+	ID string `json:"id,omitempty"`
 	// Checksum identifies the last run of the UndoFile. A later run writes the keys again, which invalidates the entry.
 	Checksum string   `json:"checksum"`
 	Prefixes [][]byte `json:"prefixes_base64,omitempty"`
@@ -38,18 +42,31 @@ type undoLogEntry struct {
 	Shards []ShardCursor `json:"shards"`
 	// Outcomes is set only in an entry without the other fields. It stays valid after a later run.
 	Outcomes []recoveredOutcome `json:"outcomes,omitempty"`
+	// CancelledID is set only in an entry without the other fields. It is the ID of an undo that failed without a change.
+	CancelledID string `json:"cancelled_id,omitempty"`
+	// RestoredKeys is set only in an entry without the other fields. It has the fingerprints of keys that an undo of an undo has changed.
+	RestoredKeys [][]byte `json:"restored_keys,omitempty"`
 }
 
 // ReadUndoLog returns the log of file, which is at undoPath, for an undo of prefixes that starts at currentRoots.
 // It adds the outcomes that earlier undos have recovered to file.
 func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoots []ShardCursor) (*UndoLog, error) {
 	checksum := fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(file.Runs[len(file.Runs)-1].Shards)))
-	log := &UndoLog{path: undoPath + undoLogSuffix, current: undoLogEntry{Checksum: checksum, Prefixes: prefixes, Shards: currentRoots}}
+	log := &UndoLog{path: undoPath + undoLogSuffix, invalidCountsByKey: map[fingerprint]int{},
+		current: undoLogEntry{ID: rand.Text(), Checksum: checksum, Prefixes: prefixes, Shards: currentRoots}}
 	entries, err := readUndoLogEntries(log.path)
 	for _, entry := range entries {
 		file.addOutcomes(entry.Outcomes)
+		for _, key := range entry.RestoredKeys {
+			var digest fingerprint
+			copy(digest[:], key)
+			log.invalidCountsByKey[digest] = len(log.earlier)
+		}
+		isCancellation := func(other undoLogEntry) bool { return entry.ID != "" && other.CancelledID == entry.ID }
+		if entry.Checksum == checksum && !slices.ContainsFunc(entries, isCancellation) {
+			log.earlier = append(log.earlier, entry)
+		}
 	}
-	log.earlier = slices.DeleteFunc(entries, func(entry undoLogEntry) bool { return entry.Checksum != checksum })
 	return log, err
 }
 
@@ -79,6 +96,25 @@ func (l *UndoLog) RecordStart() error {
 	return l.appendEntry(l.current)
 }
 
+// CancelStart durably invalidates the entry of RecordStart. No write of the current undo may have applied.
+func (l *UndoLog) CancelStart() error {
+	if l == nil {
+		return nil
+	}
+	return l.appendEntry(undoLogEntry{CancelledID: l.current.ID})
+}
+
+// RecordRestoredKeys lets the next undo revert keys again. It must follow the acknowledgement of their writes by an undo of an undo.
+// It is safe for concurrent use.
+func (l *UndoLog) RecordRestoredKeys(keys [][]byte) error {
+	var entry undoLogEntry
+	for _, key := range keys {
+		digest := computeFingerprint(key, nil, false)
+		entry.RestoredKeys = append(entry.RestoredKeys, digest[:])
+	}
+	return l.appendEntry(entry)
+}
+
 // RecordOutcomes durably appends the outcomes that FenceWrites has added to file, since the shards keep them only for wire.SessionLifetime.
 func (l *UndoLog) RecordOutcomes(file *UndoFile) error {
 	if l == nil || len(file.recoveredOutcomes) == 0 {
@@ -100,13 +136,13 @@ func (l *UndoLog) appendEntry(entry undoLogEntry) error {
 	return errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(filepath.Dir(l.path)))
 }
 
-// RemoveUndoLog makes the next undo of the file at undoPath a first one, if its log lists run.
-func RemoveUndoLog(undoPath string, run *UndoRun) error {
+// FindUndoLog returns the log of the file at undoPath for RecordRestoredKeys, or nil unless it lists run.
+func FindUndoLog(undoPath string, run *UndoRun) *UndoLog {
 	entries, _ := readUndoLogEntries(undoPath + undoLogSuffix) // No undo can use an unreadable log either.
 	if !slices.ContainsFunc(entries, func(entry undoLogEntry) bool { return slices.Equal(entry.Shards, run.Shards) }) {
 		return nil
 	}
-	return atomicfile.Remove(undoPath + undoLogSuffix)
+	return &UndoLog{path: undoPath + undoLogSuffix}
 }
 
 // excludeRewrittenKeys adds an override without a write for each key of diff that has changed and changed back since an earlier undo selected it.
@@ -119,7 +155,7 @@ func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client
 		return err
 	}
 	end, _ := client.ParseCursor(diff.To) // A bare root has no position, so nothing precedes it.
-	for _, entry := range l.earlier {
+	for index, entry := range l.earlier {
 		diff.From = findShardCursor(entry.Shards, diff.Shard)
 		start, _ := client.ParseCursor(diff.From) // A missing cursor has no cluster ID.
 		if start.ClusterID != end.ClusterID || start.Position.Compare(end.Position) >= 0 {
@@ -130,6 +166,9 @@ func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client
 			return err
 		}
 		for key := range keys {
+			if index < l.invalidCountsByKey[computeFingerprint([]byte(key), nil, false)] {
+				continue
+			}
 			if len(entry.Prefixes) == 0 || slices.ContainsFunc(entry.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix([]byte(key), prefix) }) {
 				overrides[key] = override{isRewritten: true}
 			}

@@ -1,0 +1,97 @@
+package cli_test
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+)
+
+// runReadOnlyUndo runs an undo whose writes are all refused.
+func (s shell) runReadOnlyUndo(path string) {
+	s.writeFile("token", s.runCommand("token", "create", "reader", "--rights=read"))
+	s.expectError(8, "permission_denied", "undo", path, "--force", "--token-file=token")
+}
+
+func TestRefusedUndoOfAnUndoKeepsTheUndoLog(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.runUndo("undo", "--undo-file=redo")
+	s.runReadOnlyUndo("redo")
+	s.runCommand("del", "queue/b")
+	require.Zero(t, s.runUndo("undo"))
+}
+
+func TestUndoOfAnUndoInvalidatesTheUndoLogOnlyForItsKeys(t *testing.T) {
+	for _, prefix := range []string{"queue/a", "queue/"} {
+		t.Run(prefix, func(t *testing.T) {
+			s := newDeletedQueueShell(t)
+			s.runUndo("undo", "--undo-file=redo")
+			s.runCommand("del", "queue/b")
+			require.Equal(t, 1, s.runUndo("redo", "--prefix", prefix))
+			require.Equal(t, 1, s.runUndo("undo"))
+			require.Equal(t, "queue/a\tearlier\n", s.runCommand("scan"))
+			s.runCommand("del", "queue/a")
+			require.Zero(t, s.runUndo("undo"))
+		})
+	}
+}
+
+func TestUndoOfAnUndoKeepsRecoveredOutcomes(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("import", "bulk.csv", "--rate=1000", "--undo-file=undo") // The rate causes several rounds.
+	s.markLastRoundUnsent()
+	revertedCount := s.runUndo("undo", "--prefix=bulk/", "--undo-file=redo")
+	require.Positive(t, revertedCount)
+	require.Less(t, revertedCount, bulkKeyCount)
+	require.Equal(t, revertedCount, s.runUndo("redo"))
+	require.Equal(t, revertedCount, s.runUndo("undo"))
+}
+
+func TestRefusedUndoExcludesNoKeyFromALaterOne(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.runReadOnlyUndo("undo")
+	s.runCommand("import", s.writeFile("a.csv", "key,value\nqueue/a,later\n"), "--undo-file=a.undo")
+	s.runUndo("a.undo")
+	require.Equal(t, 2, s.runUndo("undo"))
+}
+
+func TestRefusedUndoKeepsTheEntryOfAnEarlierOne(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.runUndo("undo", "--prefix=queue/a")
+	s.runReadOnlyUndo("undo")
+	s.runCommand("del", "queue/a")
+	s.runUndo("undo")
+	require.Equal(t, "queue/b\tearlier\n", s.runCommand("scan"))
+}
+
+func TestUndoRemovesTheImportProgressOnlyIfItRevertsAKey(t *testing.T) {
+	s := newBulkShell(t)
+	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=undo").stopProcess(syscall.SIGTERM))
+	progress := s.readFile("bulk.csv.resume")
+	require.Zero(t, s.runUndo("undo", "--prefix=other/"))
+	require.Equal(t, progress, s.readFile("bulk.csv.resume"))
+	// Without rounds, as in format version 1, no fence precedes the refused writes.
+	s.truncateAfterLastRound()
+	s.writeFile("undo", strings.Replace(roundLinePattern.ReplaceAllString(s.readFile("undo"), ""), `"start_key"`, `"unused"`, 1))
+	s.runReadOnlyUndo("undo")
+	require.Equal(t, progress, s.readFile("bulk.csv.resume"))
+	require.NotZero(t, s.runUndo("undo"))
+	require.NoFileExists(t, s.getPath("bulk.csv.resume"))
+}
+
+func TestUndoRevertsTheWritesInFlightOfAKilledUndoOfAnUndo(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.runUndo("undo", "--undo-file=redo")
+	undoLog := s.readFile("undo.undo-log")
+	require.Equal(t, 2, s.runUndo("redo"))
+	s.writeFile("undo.undo-log", undoLog) // A kill before the acknowledgements leaves this content.
+	var violation error
+	if keyCount := s.runUndo("undo"); keyCount != 2 {
+		violation = fmt.Errorf("the last undo restored %d keys, expected 2", keyCount)
+	}
+	knownbug.ExpectFailure(t, "tundo-2", violation)
+}
