@@ -165,7 +165,14 @@ func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flag
 		err = errors.Join(err, reverted.restoreImportStates())
 	}
 	summary.unrestorableCount = unrestorableCount.Load()
-	return summary, cmp.Or(err, undoWriter.Close(err == nil))
+	err = cmp.Or(err, undoWriter.Close(err == nil))
+	if err == nil && summary.MayHaveChanged && rewrite.undoLog != nil {
+		// A repetition sees that a key has changed back only if a published root holds this undo's write.
+		if _, err := c.listCurrentRoots(ctx); err != nil {
+			fmt.Fprintf(c.ErrOrStderr(), "rootdiff: %v; a repetition of this undo may revert keys that others have changed back\n", err)
+		}
+	}
+	return summary, err
 }
 
 // runRewrite applies rewrite. Without --force it first reads the diffs to count the writes, and asks for confirmation. warningFormat takes the count.

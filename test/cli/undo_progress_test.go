@@ -95,3 +95,15 @@ func TestUndoRevertsTheWritesInFlightOfAKilledUndoOfAnUndo(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "tundo-2", violation)
 }
+
+func TestRepeatedUndoKeepsAWriteThatDirectlyFollowsTheFirst(t *testing.T) {
+	s := newBulkShell(t)
+	for index := range 5 {
+		key := fmt.Sprint("key", index)
+		s.withStdin("key,value\n"+key+",imported\n").runCommand("import", "--undo-file", key+".undo")
+		s.runCommand("undo", key+".undo", "--force") // Unlike runUndo, this publishes no root itself.
+		_, err := s.client.Put(t.Context(), []byte(key), []byte("imported"))
+		require.NoError(t, err)
+		require.Zero(t, s.runUndo(key+".undo"))
+	}
+}
