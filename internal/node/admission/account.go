@@ -23,6 +23,7 @@ type Account struct {
 	// The remaining fields are guarded by Budget.mutex.
 	// reservedBytes includes residentBytes and guaranteedBytes.
 	reservedBytes, residentBytes, guaranteedBytes int
+	rangeRequestBytes                             int
 	isClosed                                      bool
 	// request is the last RequestBytes that failed. Once granted, it counts in reservedBytes.
 	request *waiter
@@ -52,7 +53,8 @@ func (a *Account) Close() {
 	a.cancelRequest()
 	a.addReservedBytes(-a.reservedBytes)
 	a.budget.residentBytes -= int64(a.residentBytes)
-	a.residentBytes, a.isClosed = 0, true
+	a.budget.rangeRequestBytes -= int64(a.rangeRequestBytes)
+	a.residentBytes, a.rangeRequestBytes, a.isClosed = 0, 0, true
 }
 
 // addReservedBytes requires Budget.mutex, as do the other unexported methods.
@@ -179,6 +181,24 @@ func (a *Account) ReserveResident(byteCount int) error {
 	}
 	a.residentBytes, b.residentBytes = a.residentBytes+byteCount, b.residentBytes+int64(byteCount)
 	a.addReservedBytes(byteCount)
+	return nil
+}
+
+// AdmitRangeRequest counts the decoded size of a large range request until Close, and fails with overloaded if such
+// requests would exceed half of the budget. They stay in memory while they wait for the reservations of their reads,
+// and must leave room for those. It reserves nothing, because the reservation of a read includes its ranges.
+func (a *Account) AdmitRangeRequest(byteCount int) error {
+	b := a.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if a.isClosed || byteCount <= maxUntrackedMessageBytes {
+		return nil
+	}
+	if limitBytes := b.config.LimitBytes / 2; b.rangeRequestBytes+int64(byteCount) > limitBytes {
+		b.stats.RefusalCount++
+		return apierror.New(apierror.Overloaded, "the ranges need %d bytes, and this node's range requests hold %d; limit is %d", byteCount, b.rangeRequestBytes, limitBytes)
+	}
+	a.rangeRequestBytes, b.rangeRequestBytes = a.rangeRequestBytes+byteCount, b.rangeRequestBytes+int64(byteCount)
 	return nil
 }
 

@@ -72,6 +72,8 @@ type Budget struct {
 	estimatedBytes int64
 	// residentBytes is the part of stats.UsedBytes that ReserveResident has reserved.
 	residentBytes int64
+	// rangeRequestBytes is what AdmitRangeRequest has counted. It is not part of stats.UsedBytes.
+	rangeRequestBytes int64
 	// guaranteedBytes is the part of stats.UsedBytes that ReserveRequest has granted without a check for room.
 	guaranteedBytes int64
 	// unsentValueBytes is the sum of all ValueWindows.

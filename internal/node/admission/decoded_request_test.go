@@ -14,7 +14,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
-// usageReporter sends the used bytes of budget from within each handler.
+// usageReporter sends the used bytes of budget from within Batch, and its rangeRequestBytes from within ReadRanges.
 type usageReporter struct {
 	rootdiffv1.UnimplementedStoreServer
 	budget    *Budget
@@ -27,7 +27,13 @@ func (r usageReporter) Batch(context.Context, *rootdiffv1.BatchRequest) (*rootdi
 }
 
 func (r usageReporter) ReadRanges(_ *rootdiffv1.ReadRangesRequest, stream grpc.ServerStreamingServer[rootdiffv1.ReadRangesResponse]) error {
-	r.usedBytes <- r.budget.Stats().UsedBytes
+	r.budget.mutex.Lock()
+	r.usedBytes <- r.budget.rangeRequestBytes
+	r.budget.mutex.Unlock()
+	// The request must leave the streams' half of the budget unused.
+	if err := r.budget.OpenAccount(stream.Context(), nil).ReserveResident(int(r.budget.GetLimitBytes() / 2)); err != nil {
+		return err
+	}
 	return stream.Send(&rootdiffv1.ReadRangesResponse{})
 }
 

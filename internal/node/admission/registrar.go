@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -19,6 +20,7 @@ import (
 // WrapRegistrar returns a registrar whose services count as transfers while they wait for their one request
 // message. That is charged at the size in its header, and refused above maxRequestBytes. A write or a large one then stays
 // reserved at its decoded size until its handler returns, unless its method begins with peerPrefix: the cluster's own work never yields.
+// The decoded size of a range read counts in AdmitRangeRequest instead.
 func (b *Budget) WrapRegistrar(inner grpc.ServiceRegistrar, maxRequestBytes int, peerPrefix string) grpc.ServiceRegistrar {
 	return registrar{inner, b, maxRequestBytes, peerPrefix}
 }
@@ -30,8 +32,8 @@ type registrar struct {
 	peerPrefix      string
 }
 
-// receiveRequest calls reserve with the memory of a write or of a large request, before it decodes that.
-func (r registrar) receiveRequest(ctx context.Context, request any, reserve func(byteCount int) error) error {
+// receiveRequest calls reserve with the encoded size and the total memory of a write or of a large request, before it decodes that.
+func (r registrar) receiveRequest(ctx context.Context, request any, reserve func(encodedBytes, byteCount int) error) error {
 	var encoded rpc.EncodedRequest
 	err := r.budget.receiveRequest(ctx, func(account *Account) (err error) {
 		encoded, err = rpc.ReceiveRequest(ctx, streamUpload{account}, r.maxRequestBytes)
@@ -46,7 +48,7 @@ func (r registrar) receiveRequest(ctx context.Context, request any, reserve func
 		if byteCount <= maxUntrackedMessageBytes && ctx.Value(uploadKey{}) == nil || strings.HasPrefix(method, r.peerPrefix) {
 			return nil
 		}
-		return reserve(byteCount)
+		return reserve(len(encoded), byteCount)
 	})
 }
 
@@ -62,7 +64,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 				}
 			}()
 			return method.Handler(service, ctx, func(request any) error {
-				return r.receiveRequest(ctx, request, func(byteCount int) error {
+				return r.receiveRequest(ctx, request, func(_, byteCount int) error {
 					account = r.budget.OpenAccount(ctx, nil)
 					return account.ReserveRequest(ctx, GetPriority(byteCount), byteCount, 0) // It is in memory, so it must not wait.
 				})
@@ -152,10 +154,19 @@ var errUploadEvicted = apierror.New(apierror.Overloaded, "the request message st
 type singleRequestStream struct {
 	grpc.ServerStream
 	registrar registrar
-	// account holds the request as resident bytes, since a stream may wait or idle for any time.
+	// account holds the request as resident bytes, since a stream may wait or idle for any time. A range read cannot idle.
 	account *Account
 }
 
 func (s singleRequestStream) RecvMsg(request any) error {
-	return s.registrar.receiveRequest(s.Context(), request, s.account.ReserveResident)
+	return s.registrar.receiveRequest(s.Context(), request, func(encodedBytes, byteCount int) error {
+		if _, isRangeRead := request.(*rootdiffv1.ReadRangesRequest); !isRangeRead {
+			return s.account.ReserveResident(byteCount)
+		}
+		if err := s.account.AdmitRangeRequest(byteCount); err != nil {
+			return err
+		}
+		s.account.Charge(encodedBytes)
+		return nil
+	})
 }

@@ -11,7 +11,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
-	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -216,11 +215,8 @@ func (g *Gateway) serveBatch(e *httpCall) error {
 	if err != nil {
 		return err
 	}
-	// The account holds the body, so it must not wait.
-	decodedBytes := len(operations) * rpc.DecodedMessageBytes
-	if err := e.account.ReserveRequest(e.request.Context(), admission.GetPriority(len(body)+decodedBytes), decodedBytes, 0); err != nil {
-		return err
-	}
+	// The operations are already allocated, and writeOperations bounds their sum over all requests.
+	e.account.Charge(len(operations) * rpc.DecodedMessageBytes)
 	result, err := g.writeOperations(e.request.Context(), operations, options)
 	if err == nil {
 		e.writeJSON(http.StatusOK, jsonform.AppendWriteResult(nil, result))

@@ -22,6 +22,8 @@ import (
 const (
 	maxRangeCount      = 1 << 16
 	maxRangesBodyBytes = 8 << 20
+	// keyRangeBytes is the size of a client.KeyRange, without its bounds.
+	keyRangeBytes = 48
 	// rangeOverheadBytes covers the forms of one range of a request, without its bounds.
 	rangeOverheadBytes = 256
 	// maxResponseHashBytes keeps a gRPC message of hashes, which can be larger than their records, below 4 MiB.
@@ -91,15 +93,12 @@ func (e *httpCall) readRangeLines(budget *admission.Budget) (ranges []client.Key
 	if err != nil {
 		return nil, err
 	}
-	// The ranges replace the body, and are held while readRanges waits for its reservation. As resident bytes, like a
-	// gRPC request, they leave half of the budget for that.
 	lines := bytes.TrimSpace(body)
 	rangeCount := min(bytes.Count(lines, []byte("\n"))+1, maxRangeCount)
-	err = e.reserveParameters(budget.GetRequestBytes(0, len(lines)+rangeCount*rpc.DecodedMessageBytes))
+	err = e.account.AdmitRangeRequest(budget.GetRequestBytes(0, cap(body)+rangeCount*keyRangeBytes))
 	if err != nil {
 		return nil, err
 	}
-	e.account.Release(cap(body))
 	for line := range bytes.Lines(lines) {
 		if err := wire.CheckSize("range count", len(ranges)+1, maxRangeCount); err != nil {
 			return nil, err

@@ -19,14 +19,39 @@ func TestRangeBodiesLeaveRoomForTheirReads(t *testing.T) {
 	body := strings.Repeat(`{"end_key":"`+strings.Repeat("k", 4000)+"\"}\n", 100)
 	var err error
 	for err == nil {
-		call := &httpCall{
-			request:  httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)),
-			response: deadlineRecorder{httptest.NewRecorder()}, account: budget.OpenAccount(t.Context(), nil),
-		}
-		_, err = call.readRangeLines(budget)
+		_, err = newPostCall(t, budget, body).readRangeLines(budget)
 	}
 	require.ErrorIs(t, err, apierror.Overloaded)
 	require.True(t, budget.OpenAccount(t.Context(), nil).TryReserve(admission.Bulk, longDiffBytes))
+}
+
+func newPostCall(t *testing.T, budget *admission.Budget, body string) *httpCall {
+	ctx := auth.WithPrincipal(t.Context(), auth.Unrestricted)
+	return &httpCall{
+		request:  httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader(body)),
+		response: deadlineRecorder{httptest.NewRecorder()}, account: budget.OpenAccount(ctx, nil),
+	}
+}
+
+func TestRangeBodiesAndStreamsHaveSeparateLimits(t *testing.T) {
+	const limitBytes = 16 << 20
+	budget := admission.NewBudget(admission.BudgetConfig{LimitBytes: limitBytes})
+	body := strings.Repeat(`{"end_key":"k"}`+"\n", 4000)
+	_, err := newPostCall(t, budget, body).readRangeLines(budget)
+	require.NoError(t, err)
+	require.NoError(t, budget.OpenAccount(t.Context(), nil).ReserveResident(limitBytes/2))
+	_, err = newPostCall(t, budget, body).readRangeLines(budget)
+	require.NoError(t, err)
+}
+
+func TestParsedBatchIsNotRefusedByAFullBudget(t *testing.T) {
+	const limitBytes = 1 << 20
+	g := New(Config{Budget: admission.NewBudget(admission.BudgetConfig{LimitBytes: limitBytes})})
+	g.budget.OpenAccount(t.Context(), nil).Charge(limitBytes)
+	g.pendingWriteBytes.Store(maxPendingWriteBytes) // g has no client, so writeOperations must return before it writes.
+	const operation = `{"kind":"put","key":"k","value":"v"}`
+	body := `{"operations":[` + strings.Repeat(operation+",", 999) + operation + "]}"
+	require.ErrorContains(t, g.serveBatch(newPostCall(t, g.budget, body)), "unanswered writes")
 }
 
 func TestPendingWritesCountTheirDecodedOperations(t *testing.T) {
