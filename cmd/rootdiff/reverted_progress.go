@@ -11,20 +11,20 @@ import (
 
 // revertedProgress invalidates the progress records of the command that an undo reverts, so that a repetition of that command writes the reverted keys again.
 type revertedProgress struct {
-	// importStatesByPath has the inputs of resumable imports, each with its state once that is removed.
-	importStatesByPath map[string][]byte
-	undoLogsByPath     map[string]*transfer.UndoLog
-	stderr             io.Writer
-	warningOnce        sync.Once
+	// importPaths has the inputs of resumable imports.
+	importPaths    []string
+	undoLogsByPath map[string]*transfer.UndoLog
+	stderr         io.Writer
+	warningOnce    sync.Once
 }
 
 // newRevertedProgress takes the runs of the undo file at undoPath.
 func newRevertedProgress(runs []*transfer.UndoRun, undoPath string, stderr io.Writer) *revertedProgress {
-	p := &revertedProgress{importStatesByPath: map[string][]byte{}, undoLogsByPath: map[string]*transfer.UndoLog{}, stderr: stderr}
+	p := &revertedProgress{undoLogsByPath: map[string]*transfer.UndoLog{}, stderr: stderr}
 	for _, run := range runs {
 		switch {
 		case run.ResumedPath != "":
-			p.importStatesByPath[run.ResumedPath] = nil
+			p.importPaths = append(p.importPaths, run.ResumedPath)
 		case run.RevertedPath != "":
 			// The input of run may have been moved together with its undo file.
 			for _, path := range []string{run.RevertedPath, filepath.Join(filepath.Dir(undoPath), filepath.Base(run.RevertedPath))} {
@@ -38,21 +38,10 @@ func newRevertedProgress(runs []*transfer.UndoRun, undoPath string, stderr io.Wr
 }
 
 // removeImportStates must precede the undo's first write, or an import would skip reverted lines after a kill of the undo.
-func (p *revertedProgress) removeImportStates() (err error) {
-	for path := range p.importStatesByPath {
-		p.importStatesByPath[path], err = transfer.TakeImportState(path)
-		if err != nil {
+func (p *revertedProgress) removeImportStates() error {
+	for _, path := range p.importPaths {
+		if err := transfer.RemoveImportState(path); err != nil {
 			return fmt.Errorf("remove the progress of the reverted command: %w", err)
-		}
-	}
-	return nil
-}
-
-// restoreImportStates reverts removeImportStates after an undo that has changed no key.
-func (p *revertedProgress) restoreImportStates() error {
-	for path, data := range p.importStatesByPath {
-		if err := transfer.RestoreImportState(path, data); err != nil {
-			return fmt.Errorf("restore the progress of the import of %s: %w", path, err)
 		}
 	}
 	return nil

@@ -157,12 +157,9 @@ func (c *dataCommand) applyRewrite(ctx context.Context, rewrite rewriteJob, flag
 	}, OnRewritten: sync.OnceFunc(func() {
 		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: skipping keys that have changed since an earlier undo of this file; to revert them again, delete %s\n", rewrite.undoLog.GetPath())
 	}), BeforeWrite: sync.OnceValue(reverted.removeImportStates), OnChanged: reverted.recordRestoredKeys})
-	if !summary.MayHaveChanged {
-		if err != nil {
-			// An entry that stays only makes a later undo skip keys, which that undo reports.
-			_ = errors.Join(rewrite.unfencedLog.CancelStart(), rewrite.undoLog.CancelStart())
-		}
-		err = errors.Join(err, reverted.restoreImportStates())
+	if err != nil && !summary.MayHaveChanged {
+		// An entry that stays only makes a later undo skip keys, which that undo reports.
+		_ = errors.Join(rewrite.unfencedLog.CancelStart(), rewrite.undoLog.CancelStart())
 	}
 	summary.unrestorableCount = unrestorableCount.Load()
 	err = cmp.Or(err, undoWriter.Close(err == nil))

@@ -1,7 +1,9 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -74,13 +76,45 @@ func TestUndoRemovesTheImportProgressOnlyIfItRevertsAKey(t *testing.T) {
 	progress := s.readFile("bulk.csv.resume")
 	require.Zero(t, s.runUndo("undo", "--prefix=other/"))
 	require.Equal(t, progress, s.readFile("bulk.csv.resume"))
+	require.NotZero(t, s.runUndo("undo"))
+	require.NoFileExists(t, s.getPath("bulk.csv.resume"))
+}
+
+func TestRefusedUndoKeepsTheImportProgress(t *testing.T) {
+	s := newBulkShell(t)
+	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=undo").stopProcess(syscall.SIGTERM))
+	require.FileExists(t, s.getPath("bulk.csv.resume"))
 	// Without rounds, as in format version 1, no fence precedes the refused writes.
 	s.truncateAfterLastRound()
 	s.writeFile("undo", strings.Replace(roundLinePattern.ReplaceAllString(s.readFile("undo"), ""), `"start_key"`, `"unused"`, 1))
 	s.runReadOnlyUndo("undo")
-	require.Equal(t, progress, s.readFile("bulk.csv.resume"))
+	_, violation := os.Stat(s.getPath("bulk.csv.resume"))
+	knownbug.ExpectFailure(t, "tundo-2", violation)
+}
+
+func TestOverlappingUndosRemoveTheImportProgress(t *testing.T) {
+	s := newBulkShell(t)
+	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=undo").stopProcess(syscall.SIGTERM))
+	statePath, progress := s.getPath("bulk.csv.resume"), s.readFile("bulk.csv.resume")
+	// A FIFO blocks the first undo in its read of statePath until the second has exited.
+	require.NoError(t, os.Remove(statePath))
+	require.NoError(t, syscall.Mkfifo(statePath, 0o600))
+	first := s.startStream("undo", "undo", "--force")
+	var fifo *os.File
+	s.waitUntil(func() bool {
+		var err error
+		fifo, err = os.OpenFile(statePath, os.O_WRONLY|syscall.O_NONBLOCK, 0) // It fails until the FIFO has a reader.
+		return err == nil
+	})
+	require.NoError(t, os.Remove(statePath))
+	s.writeFile("bulk.csv.resume", progress)
 	require.NotZero(t, s.runUndo("undo"))
-	require.NoFileExists(t, s.getPath("bulk.csv.resume"))
+	_, err := fifo.WriteString(progress)
+	require.NoError(t, errors.Join(err, fifo.Close()))
+	exitCode := first.stopProcess(syscall.Signal(0)) // Signal 0 has no effect, so this only waits.
+	s.runCommand("import", "bulk.csv", "--resume")
+	require.Equal(t, bulkKeyCount, s.countKeys(""))
+	require.Zero(t, exitCode)
 }
 
 func TestUndoRevertsTheWritesInFlightOfAKilledUndoOfAnUndo(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -71,32 +72,18 @@ func ResumeImport(ctx context.Context, store *client.Client, input io.Reader, pa
 
 // RemoveImportState makes the next ResumeImport of the file at path start over. It removes only a state file.
 func RemoveImportState(path string) error {
-	_, err := TakeImportState(path)
-	return err
-}
-
-// TakeImportState is RemoveImportState that returns the removed content, or nil.
-func TakeImportState(path string) ([]byte, error) {
 	data, err := os.ReadFile(path + stateSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	var saved state[importJob, int64]
 	if json.Unmarshal(data, &saved) == nil && saved.Job.ClusterID != "" {
-		return data, atomicfile.Remove(path + stateSuffix)
+		err = atomicfile.Remove(path + stateSuffix)
 	}
-	return nil, nil
-}
-
-// RestoreImportState stores a result of TakeImportState, unless another import has saved its state since.
-func RestoreImportState(path string, data []byte) error {
-	if data == nil {
-		return nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return atomicfile.SyncDirectory(filepath.Dir(path)) // The concurrent removal may not be durable yet.
 	}
-	if _, err := os.Lstat(path + stateSuffix); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return atomicfile.WriteJSON(path+stateSuffix, json.RawMessage(data))
+	return err
 }
