@@ -5,4 +5,4 @@
 - **Cause:** One undo removed `FILE.resume` and the other reverted the keys. The first had changed no key, so it restored the file.
 - **Fix:** No undo restores the file. An undo that loses the race to remove it continues, instead of exiting with 1.
 - **Test:** `TestOverlappingUndosRemoveTheImportProgress`.
-- **Cost:** After an undo whose writes are all refused, the import starts over, so that part of tundo-2 is open again.
+- **Cost:** After an undo whose writes are all refused or cancelled, the import starts over, so that part of tundo-2 is open again.

@@ -14,9 +14,11 @@ import (
 )
 
 // runReadOnlyUndo runs an undo whose writes are all refused.
-func (s shell) runReadOnlyUndo(path string) {
+func (s shell) runReadOnlyUndo(path string) { s.runReadOnlyCommand("undo", path, "--force") }
+
+func (s shell) runReadOnlyCommand(arguments ...string) {
 	s.writeFile("token", s.runCommand("token", "create", "reader", "--rights=read"))
-	s.expectError(8, "permission_denied", "undo", path, "--force", "--token-file=token")
+	s.expectError(8, "permission_denied", append(arguments, "--token-file=token")...)
 }
 
 func TestRefusedUndoOfAnUndoKeepsTheUndoLog(t *testing.T) {
@@ -140,4 +142,42 @@ func TestRepeatedUndoKeepsAWriteThatDirectlyFollowsTheFirst(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, s.runUndo(key+".undo"))
 	}
+}
+
+func TestContinuationInvalidatesTheUndoLogOnlyForItsWrites(t *testing.T) {
+	for _, testCase := range []struct{ ifAbsent, isRefused bool }{{false, false}, {true, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			s := newBulkShell(t)
+			arguments := []string{"import", "bulk.csv", "--undo-file=undo", fmt.Sprintf("--if-absent=%t", testCase.ifAbsent)}
+			require.NotZero(t, s.startBulkWrite(arguments...).stopProcess(syscall.SIGTERM))
+			firstLine, _, _ := strings.Cut(s.runCommand("scan"), "\n")
+			key, value, _ := strings.Cut(firstLine, "\t")
+			require.NotZero(t, s.runUndo("undo"))
+			s.runCommand("put", key, value)
+			expectedCount := 0
+			if testCase.isRefused {
+				s.runReadOnlyCommand(arguments...)
+			} else {
+				s.runCommand(arguments...)
+				expectedCount = bulkKeyCount - 1
+			}
+			require.Equal(t, expectedCount, s.runUndo("undo"))
+			require.Equal(t, firstLine+"\n", s.runCommand("scan"))
+		})
+	}
+}
+
+func TestUndoRevertsTheKeysThatAnInterruptedOneDidNotReach(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	require.Equal(t, 1, s.runUndo("undo", "--prefix=queue/a", "--undo-file=redo"))
+	// An undo without --prefix that is interrupted after queue/a leaves this content.
+	s.writeFile("undo.undo-log", strings.ReplaceAll(s.readFile("undo.undo-log"), `"prefixes_base64"`, `"unused"`))
+	require.Equal(t, 1, s.runUndo("redo"))
+	s.runCommand("import", s.writeFile("b.csv", "key,value\nqueue/b,later\n"), "--undo-file=b.undo")
+	require.Equal(t, 1, s.runUndo("b.undo"))
+	var violation error
+	if keyCount := s.runUndo("undo"); keyCount != 2 {
+		violation = fmt.Errorf("the last undo restored %d keys, expected 2", keyCount)
+	}
+	knownbug.ExpectFailure(t, "tredo-2", violation)
 }

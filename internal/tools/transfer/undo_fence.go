@@ -190,7 +190,7 @@ func (r *Rewrite) KeepChangesSince(file *UndoFile, startRoots []ShardCursor) {
 			return nil, err
 		}
 		diff.From, diff.RevertedKeys = findShardCursor(startRoots, diff.Shard), true
-		rewrittenKeys, err := findRewrittenKeys(ctx, r.store, file, diff)
+		rewrittenKeys, err := findRewrittenKeys(ctx, r.store, file, diff, math.MaxUint32)
 		if err != nil {
 			return nil, err
 		}

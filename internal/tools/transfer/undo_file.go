@@ -125,6 +125,8 @@ type UndoRun struct {
 	// Shards holds the roots before the run's first write.
 	Shards []ShardCursor `json:"shards"`
 
+	// headerCount is that of the run's first records, if it was read from a file.
+	headerCount uint32
 	// lastRounds holds each shard's last round in a run that was read from a file, unless the run has finished.
 	lastRounds map[uint32]*shardRound
 	// pendingWrites has the fingerprints of intents as keys.
@@ -253,7 +255,7 @@ func (f *UndoFile) addRun(run *UndoRun) error {
 		if len(f.Runs) > 0 {
 			f.finishRun()
 		}
-		run.lastRounds = map[uint32]*shardRound{}
+		run.headerCount, run.lastRounds = f.headerCount, map[uint32]*shardRound{}
 		f.Runs = append(f.Runs, run)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,7 +36,7 @@ type UndoLog struct {
 
 type undoLogEntry struct {
 	ID string `json:"id,omitempty"`
-	// Checksum identifies the last run of the UndoFile. A later run writes the keys again, which invalidates the entry.
+	// Checksum identifies the last run of the UndoFile. A later run invalidates the entry for the keys that it writes again.
 	Checksum string   `json:"checksum"`
 	Prefixes [][]byte `json:"prefixes_base64,omitempty"`
 	// Shards holds the roots before the undo's first write.
@@ -46,12 +47,23 @@ type undoLogEntry struct {
 	CancelledID string `json:"cancelled_id,omitempty"`
 	// RestoredKeys is set only in an entry without the other fields. It has the fingerprints of keys that an undo of an undo has changed.
 	RestoredKeys [][]byte `json:"restored_keys,omitempty"`
+
+	// endHeaderCount is the headerCount of the run after that of Checksum, or math.MaxUint32 if there is none.
+	endHeaderCount uint32
 }
 
 // ReadUndoLog returns the log of file, which is at undoPath, for an undo of prefixes that starts at currentRoots.
 // It adds the outcomes that earlier undos have recovered to file.
 func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoots []ShardCursor) (*UndoLog, error) {
-	checksum := fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(file.Runs[len(file.Runs)-1].Shards)))
+	var checksum string
+	endHeaderCountsByChecksum := map[string]uint32{}
+	for index, run := range file.Runs {
+		checksum = fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(run.Shards)))
+		endHeaderCountsByChecksum[checksum] = math.MaxUint32
+		if index+1 < len(file.Runs) {
+			endHeaderCountsByChecksum[checksum] = file.Runs[index+1].headerCount
+		}
+	}
 	log := &UndoLog{path: undoPath + undoLogSuffix, invalidCountsByKey: map[fingerprint]int{},
 		current: undoLogEntry{ID: rand.Text(), Checksum: checksum, Prefixes: prefixes, Shards: currentRoots}}
 	entries, err := readUndoLogEntries(log.path)
@@ -63,7 +75,8 @@ func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoot
 			log.invalidCountsByKey[digest] = len(log.earlier)
 		}
 		isCancellation := func(other undoLogEntry) bool { return entry.ID != "" && other.CancelledID == entry.ID }
-		if entry.Checksum == checksum && !slices.ContainsFunc(entries, isCancellation) {
+		entry.endHeaderCount = endHeaderCountsByChecksum[entry.Checksum]
+		if entry.endHeaderCount > 0 && !slices.ContainsFunc(entries, isCancellation) {
 			log.earlier = append(log.earlier, entry)
 		}
 	}
@@ -161,7 +174,7 @@ func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client
 		if start.ClusterID != end.ClusterID || start.Position.Compare(end.Position) >= 0 {
 			continue
 		}
-		keys, err := findRewrittenKeys(ctx, store, file, diff)
+		keys, err := findRewrittenKeys(ctx, store, file, diff, entry.endHeaderCount)
 		if err != nil {
 			return err
 		}
@@ -178,11 +191,12 @@ func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client
 }
 
 // findRewrittenKeys returns the keys that hold the same write of file at both ends of diff, and differ at a root in between.
-func findRewrittenKeys(ctx context.Context, store *client.Client, file *UndoFile, diff client.DiffOptions) (map[string]bool, error) {
+// It omits the writes that file has after the header with endHeaderCount.
+func findRewrittenKeys(ctx context.Context, store *client.Client, file *UndoFile, diff client.DiffOptions, endHeaderCount uint32) (map[string]bool, error) {
 	keys, targets := map[string]bool{}, []savedCursor{{cursor: diff.To}}
 	diff.RevertedKeys = true
 	err := visitDiffSteps(ctx, store, diff, targets, func(change *client.Change, _ uint32) {
-		if file.containsWrite(change) {
+		if headerCount, _ := file.findLastWrite(change, math.MaxUint32); headerCount < endHeaderCount && file.containsWrite(change) {
 			keys[string(change.Key)] = true
 		}
 	})
