@@ -184,8 +184,8 @@ func (a *Account) ReserveResident(byteCount int) error {
 	return nil
 }
 
-// AdmitRangeRequest counts the decoded size of a large range request until Close, and fails with overloaded if such
-// requests would exceed half of the budget. They stay in memory while they wait for the reservations of their reads,
+// AdmitRangeRequest counts the decoded size of a large range request until ReleaseRangeRequest or Close. It fails with
+// overloaded if several such requests would exceed half of the budget, or 5/8 with the resident bytes. They stay in memory while they wait for the reservations of their reads,
 // and must leave room for those. It reserves nothing, because the reservation of a read includes its ranges.
 func (a *Account) AdmitRangeRequest(byteCount int) error {
 	b := a.budget
@@ -194,7 +194,7 @@ func (a *Account) AdmitRangeRequest(byteCount int) error {
 	if a.isClosed || byteCount <= maxUntrackedMessageBytes {
 		return nil
 	}
-	if limitBytes := b.config.LimitBytes / 2; b.rangeRequestBytes+int64(byteCount) > limitBytes {
+	if limitBytes := min(b.config.LimitBytes/2, b.config.LimitBytes/8*5-b.residentBytes); b.rangeRequestBytes > 0 && b.rangeRequestBytes+int64(byteCount) > limitBytes {
 		b.stats.RefusalCount++
 		return apierror.New(apierror.Overloaded, "the ranges need %d bytes, and this node's range requests hold %d; limit is %d", byteCount, b.rangeRequestBytes, limitBytes)
 	}
@@ -249,4 +249,12 @@ func (a *Account) GrowPage(byteCount int) bool {
 	}
 	a.addReservedBytes(byteCount)
 	return true
+}
+
+// ReleaseRangeRequest reverses AdmitRangeRequest once the read has its reservation.
+func (a *Account) ReleaseRangeRequest() {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	a.budget.rangeRequestBytes -= int64(a.rangeRequestBytes)
+	a.rangeRequestBytes = 0
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -26,10 +28,17 @@ func (r usageReporter) Batch(context.Context, *rootdiffv1.BatchRequest) (*rootdi
 	return &rootdiffv1.WriteResponse{}, nil
 }
 
-func (r usageReporter) ReadRanges(_ *rootdiffv1.ReadRangesRequest, stream grpc.ServerStreamingServer[rootdiffv1.ReadRangesResponse]) error {
+func (r usageReporter) ReadRanges(request *rootdiffv1.ReadRangesRequest, stream grpc.ServerStreamingServer[rootdiffv1.ReadRangesResponse]) error {
 	r.budget.mutex.Lock()
 	r.usedBytes <- r.budget.rangeRequestBytes
 	r.budget.mutex.Unlock()
+	if usedBytes := r.budget.Stats().UsedBytes; usedBytes < int64(proto.Size(request)) {
+		return fmt.Errorf("usedBytes is %d, expected at least the request's %d", usedBytes, proto.Size(request))
+	}
+	ReleaseRangeRequest(stream.Context())
+	if err := r.budget.OpenAccount(stream.Context(), nil).AdmitRangeRequest(int(r.budget.GetLimitBytes() / 2)); err != nil {
+		return err
+	}
 	// The request must leave the streams' half of the budget unused.
 	if err := r.budget.OpenAccount(stream.Context(), nil).ReserveResident(int(r.budget.GetLimitBytes() / 2)); err != nil {
 		return err
@@ -57,10 +66,18 @@ func TestRequestIsReservedAtItsDecodedSize(t *testing.T) {
 		require.Greater(t, <-reporter.usedBytes, int64(elementCount*unsafe.Sizeof(rootdiffv1.Operation{})))
 	})
 	t.Run("ReadRanges", func(t *testing.T) {
-		stream, err := store.ReadRanges(t.Context(), &rootdiffv1.ReadRangesRequest{Ranges: slices.Repeat([]*rootdiffv1.KeyRange{{}}, elementCount)})
+		request := &rootdiffv1.ReadRangesRequest{Ranges: slices.Repeat([]*rootdiffv1.KeyRange{{}}, elementCount)}
+		stream, err := store.ReadRanges(t.Context(), request)
 		require.NoError(t, err)
 		_, err = stream.Recv()
 		require.NoError(t, err)
 		require.Greater(t, <-reporter.usedBytes, int64(elementCount*unsafe.Sizeof(rootdiffv1.KeyRange{})))
+
+		// The handler has left the limit of range requests used up.
+		stream, err = store.ReadRanges(t.Context(), request)
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.ErrorContains(t, err, "range requests hold")
+		require.Empty(t, reporter.usedBytes)
 	})
 }

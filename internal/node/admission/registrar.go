@@ -170,3 +170,16 @@ func (s singleRequestStream) RecvMsg(request any) error {
 		return nil
 	})
 }
+
+type requestAccountKey struct{}
+
+func (s singleRequestStream) Context() context.Context {
+	return context.WithValue(s.ServerStream.Context(), requestAccountKey{}, s.account)
+}
+
+// ReleaseRangeRequest calls Account.ReleaseRangeRequest for the gRPC request with context ctx, if any.
+func ReleaseRangeRequest(ctx context.Context) {
+	if account, found := ctx.Value(requestAccountKey{}).(*Account); found {
+		account.ReleaseRangeRequest()
+	}
+}

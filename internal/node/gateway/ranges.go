@@ -52,6 +52,8 @@ func (g *Gateway) readRanges(ctx context.Context, account *admission.Account, op
 	if err := account.Reserve(ctx, admission.Bulk, byteCount, readReserveTimeout); err != nil {
 		return err
 	}
+	account.ReleaseRangeRequest()
+	admission.ReleaseRangeRequest(ctx)
 	return g.client.ReadRanges(ctx, options, handle)
 }
 

@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +45,21 @@ func TestRangeBodiesAndStreamsHaveSeparateLimits(t *testing.T) {
 	require.NoError(t, budget.OpenAccount(t.Context(), nil).ReserveResident(limitBytes/2))
 	_, err = newPostCall(t, budget, body).readRangeLines(budget)
 	require.NoError(t, err)
+}
+
+func TestRangeReadWithItsReservationBlocksNoRangeRequest(t *testing.T) {
+	const limitBytes = 16 << 20
+	g := New(Config{Budget: admission.NewBudget(admission.BudgetConfig{LimitBytes: limitBytes})})
+	var err error
+	g.client, err = client.New(client.Config{Endpoints: []string{"127.0.0.1:1"}, Timeout: time.Millisecond,
+		Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
+	require.NoError(t, err)
+	defer g.client.Close()
+	call := newPostCall(t, g.budget, "")
+	require.NoError(t, call.account.AdmitRangeRequest(limitBytes/2))
+	require.Error(t, g.readRanges(call.request.Context(), call.account, client.RangeOptions{Ranges: []client.KeyRange{{}}}, nil))
+	// call.account is still open, as for a client that does not read.
+	require.NoError(t, g.budget.OpenAccount(t.Context(), nil).AdmitRangeRequest(limitBytes/2))
 }
 
 func TestParsedBatchIsNotRefusedByAFullBudget(t *testing.T) {

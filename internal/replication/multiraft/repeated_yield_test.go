@@ -16,6 +16,11 @@ import (
 func checkSlowSuccessorKeepsLeadership(t *testing.T, syncDuration time.Duration) error {
 	s := newHealthSimulator(t, 3)
 	s.getNode(2).syncDuration, s.getNode(3).syncDuration = syncDuration, syncDuration
+	return s.checkSuccessorKeepsLeadership()
+}
+
+// Node 1 loses its large entries.
+func (s *simulator) checkSuccessorKeepsLeadership() error {
 	s.runFor(8 * time.Second)
 	s.dropLargeEntriesFrom(1)
 	s.runUntil(20*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
@@ -27,7 +32,7 @@ func checkSlowSuccessorKeepsLeadership(t *testing.T, syncDuration time.Duration)
 		}
 	}
 	if len(terms) > 0 {
-		return fmt.Errorf("node 1 leads again in %d terms within 40 s with syncDuration %s", len(terms), syncDuration)
+		return fmt.Errorf("node 1 leads again in %d terms within 40 s with syncDuration %s", len(terms), s.getNode(3).syncDuration)
 	}
 	s.write(0, 1)
 	return nil
@@ -39,6 +44,14 @@ func TestSlowSuccessorDoesNotTransferBackToALeaderThatHasYielded(t *testing.T) {
 
 func TestStalledSuccessorDoesNotTransferBackToALeaderThatHasYielded(t *testing.T) {
 	knownbug.ExpectFailure(t, "tyield-1", checkSlowSuccessorKeepsLeadership(t, 1500*time.Millisecond))
+}
+
+func TestSlowSuccessorDoesNotTransferBackBesideAPeerThatAvoidsLeadership(t *testing.T) {
+	s := newHealthSimulator(t, 3)
+	host := s.getNode(2).process.host
+	host.drainUntil.Store(int64(host.getTimestamp()) + int64(time.Hour))
+	s.getNode(3).syncDuration = 600 * time.Millisecond
+	knownbug.ExpectFailure(t, "tback-1", s.checkSuccessorKeepsLeadership())
 }
 
 // Nodes 2 and 3 have yielded, but their links work again.
