@@ -27,4 +27,6 @@
   | A stalled relay was kept | `TestLeaderWithABlockedRaftWorkerLosesTheHeartbeats` | A metadata leader without a recent confirmation takes no heartbeats |
   | A proof took over 2 s | `TestFollowerThatFallsBehindRefusesPendingReads` | A follower that falls behind refuses the reads that it holds |
 
+- **Not analysed, and without a test:** In one of 45 fault rounds of a recorded history with one replica, six of seven follows got the latest root after 2.13 s. A node had been drained and paused. No answer was wrong.
+
 - **Cost:** A buffer that grows for JSON escapes is up to a quarter larger.
