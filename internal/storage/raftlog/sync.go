@@ -112,7 +112,8 @@ func (log *Log) writeFrame(frame *pendingFrame, file *logFile, sealed bool) erro
 	header.encodeTo(frame.buffer)
 	offset := file.getOffset(frame.position)
 	start := time.Now()
-	if failpoint.IsActive("acknowledge_before_fsync") {
+	// The planted bug syncs a sealing frame. Its loss would show as damage, and stop the shards before a client can read them.
+	if failpoint.IsActive("acknowledge_before_fsync") && !sealed {
 		_, _ = file.handle.WriteAt(frame.buffer, offset)
 		defer func() { go func() { _ = file.handle.SyncData() }() }()
 	} else if err := writeDurably(file.handle, frame.buffer, offset); err != nil {

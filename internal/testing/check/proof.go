@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
@@ -17,29 +18,50 @@ func (r *run) runProofReader(ctx context.Context) {
 			continue
 		}
 		shard := uint32(random.IntN(len(r.shards)))
-		read := ProofRead{Shard: shard, Key: r.formatPipelinedKey(shard, "small", random.IntN([]int{16, smallKeyCount}[random.IntN(2)]))}
-		readContext, cancel := context.WithTimeout(ctx, readTimeout)
-		read.Call = r.getTime()
-		record, err := r.clients[random.IntN(clientCount)].GetWithProof(readContext, []byte(read.Key))
-		cancel()
-		read.Return = r.getTime()
-		if err != nil {
-			read.Error = err.Error()
-		} else {
-			read.Root, read.Proof = convertRoot(record.Root.Position, record.Root.Root), record.Proof
-			if record.Found {
-				read.Value = hashValue(record.Value)
-			}
-		}
-		if ctx.Err() == nil {
-			r.record(func(h *History) {
-				h.ProofReads = append(h.ProofReads, read)
-				if err == nil {
-					h.RootReads = append(h.RootReads, RootRead{shard, read.Root, read.Call, read.Return})
-				}
-			})
+		keyIndex := random.IntN([]int{16, smallKeyCount}[random.IntN(2)])
+		if read := r.readProof(ctx, r.clients[random.IntN(clientCount)], shard, keyIndex); ctx.Err() == nil {
+			r.recordProofRead(read)
 		}
 	}
+}
+
+// readSmallKeys reads every small key of each shard that answers. It replaces final contents that cannot be read.
+func (r *run) readSmallKeys(ctx context.Context) {
+	for _, shard := range r.shards {
+		for keyIndex := range smallKeyCount {
+			read := r.readProof(ctx, r.clients[0], shard, keyIndex)
+			if read.Error != "" {
+				break
+			}
+			r.recordProofRead(read)
+		}
+	}
+}
+
+func (r *run) readProof(ctx context.Context, store *client.Client, shard uint32, keyIndex int) ProofRead {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	read := ProofRead{Shard: shard, Key: r.formatPipelinedKey(shard, "small", keyIndex), Call: r.getTime()}
+	record, err := store.GetWithProof(ctx, []byte(read.Key))
+	read.Return = r.getTime()
+	if err != nil {
+		read.Error = err.Error()
+		return read
+	}
+	read.Root, read.Proof = convertRoot(record.Root.Position, record.Root.Root), record.Proof
+	if record.Found {
+		read.Value = hashValue(record.Value)
+	}
+	return read
+}
+
+func (r *run) recordProofRead(read ProofRead) {
+	r.record(func(h *History) {
+		h.ProofReads = append(h.ProofReads, read)
+		if read.Error == "" {
+			h.RootReads = append(h.RootReads, RootRead{read.Shard, read.Root, read.Call, read.Return})
+		}
+	})
 }
 
 // parseProofNode reads the first node of proof. isValid is false if it is truncated.

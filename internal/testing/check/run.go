@@ -263,6 +263,8 @@ func (r *run) recordHistory(parent context.Context) error {
 		r.isPaused.Store(true)
 		if wait.Sleep(ctx, readTimeout) && r.recordFinalContents(ctx, readTimeout) == nil {
 			r.awaitFollowers(ctx)
+		} else {
+			r.readSmallKeys(ctx)
 		}
 	}
 	stopActors()

@@ -139,6 +139,21 @@ func TestLateBatchOfAnAbortedRunResolvesNoWrite(t *testing.T) {
 	}
 }
 
+func TestReadAfterAnUnknownWriteShowsALostWrite(t *testing.T) {
+	for value, expected := range map[string]Status{"a1": StatusViolated, "a2": StatusUnchecked, "unknown": StatusUnchecked, "later": StatusViolated} {
+		s := newSample()
+		s.Final = nil
+		for index, text := range []string{"unknown", "later"} {
+			s.Writes = append(s.Writes, &Write{
+				ID: len(s.Writes), IsPipelined: true, Operations: []Operation{{Key: "p/a", Value: hashText(text)}},
+				Outcome: OutcomeUnknown, Call: time.Duration(1+2*index) * time.Second, Return: time.Minute,
+			})
+		}
+		s.ProofReads = append(s.ProofReads, ProofRead{Key: "p/a", Value: hashText(value), Call: 2 * time.Second, Return: 2 * time.Second})
+		assert.Equal(t, expected, getStatus(Validate(s.History), "writes_durable"), value)
+	}
+}
+
 func TestRootIsExplainedByOneWriteAmongManyUnknownPipelinedWrites(t *testing.T) {
 	s := newSample()
 	for _, index := range []int{9, 8} {

@@ -3,25 +3,51 @@ package check
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"sort"
+	"time"
 )
 
 // validateReadsCoverWrites finds lost writes also if later ones replace them, or the final contents cannot be read.
+// A loss leaves the writes in flight unknown, so each of those only adds a value that a read may return.
 func (s *shardModel) validateReadsCoverWrites(verdict *Verdict) {
-	var scans []*Scan
+	type version struct {
+		value Hash
+		call  time.Duration
+		// appliedAt is the first acknowledgement of this write or of a later one; the maximum if its outcome is unknown.
+		appliedAt time.Duration
+	}
+	versions := map[string][]version{} // The latest comes first.
+	acknowledgedAt := time.Duration(math.MaxInt64)
+	for _, write := range slices.Backward(s.writes) {
+		if !write.IsPipelined || write.Outcome != OutcomeChanged && write.Outcome != OutcomeUnknown {
+			continue
+		}
+		appliedAt := time.Duration(math.MaxInt64)
+		if write.Outcome == OutcomeChanged {
+			acknowledgedAt = min(acknowledgedAt, write.Return)
+			appliedAt = acknowledgedAt
+		}
+		for _, operation := range write.Operations {
+			if !operation.IsCheck {
+				versions[operation.Key] = append(versions[operation.Key], version{operation.Value, write.Call, appliedAt})
+			}
+		}
+	}
 	for _, read := range s.history.ProofReads {
 		if read.Shard != s.shard || read.Error != "" {
 			continue
 		}
-		scan := &Scan{Prefix: read.Key, Call: read.Call, Return: read.Return} // No pipelined key is a prefix of another.
-		if read.Value != (Hash{}) {
-			scan.Records = []ScanRecord{{read.Key, read.Value}}
+		issued := versions[read.Key]
+		issued = issued[sort.Search(len(issued), func(i int) bool { return issued[i].call <= read.Return }):]
+		var expected Hash
+		if index := slices.IndexFunc(issued, func(v version) bool { return v.value == read.Value || v.appliedAt < read.Call }); index >= 0 {
+			expected = issued[index].value
 		}
-		scans = append(scans, scan)
-	}
-	inexact, _ := s.findInexactScans(scans)
-	for _, scan := range inexact {
-		verdict.addViolation("key %s, read at %s: expected the value of the last acknowledged write or of a later one", scan.Prefix, scan.Call)
+		if read.Value != expected {
+			verdict.addViolation("key %s, read at %s: expected the value of the last acknowledged write or of a later one", read.Key, read.Call)
+		}
 	}
 }
 
