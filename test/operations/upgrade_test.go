@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -91,19 +90,14 @@ func (a *archive) addVersion(writeCount int) {
 }
 
 // verifyDiffs requires that a snapshot, and the diff from each recorded version, has exactly the changed keys.
-// It reads the versions concurrently, because under load a diff mostly waits for its turns.
 func (a *archive) verifyDiffs() {
 	snapshot := archiveVersion{contents: map[string]string{}}
 	for shard := checkedShardCount; shard < shardCount; shard++ {
 		snapshot.roots = append(snapshot.roots, client.ShardRoot{Shard: uint32(shard)})
 	}
-	var readers sync.WaitGroup
-	failures := make([]error, 1+len(a.versions))
 	for index, version := range append([]archiveVersion{snapshot}, a.versions...) {
-		readers.Go(func() { failures[index] = a.checkVersionDiffs(index, version) })
+		require.NoError(a.t, a.checkVersionDiffs(index, version))
 	}
-	readers.Wait()
-	require.NoError(a.t, errors.Join(failures...))
 }
 
 func (a *archive) checkVersionDiffs(index int, version archiveVersion) error {
@@ -199,8 +193,8 @@ func (f *upgradeFixture) verifyReleasedClient() {
 	}
 }
 
+// TestUpgradeFromRelease runs before the parallel tests, because its time limit covers diffs, which get only spare CPU.
 func TestUpgradeFromRelease(t *testing.T) {
-	t.Parallel()
 	built := buildPrograms(t)
 	t.Run("metadata leader first", func(t *testing.T) { testRollingUpgrade(t, built, true) })
 	t.Run("metadata leader last", func(t *testing.T) { testRollingUpgrade(t, built, false) })

@@ -171,6 +171,22 @@ func TestDamagedLeaderDoesNotBlockARebuild(t *testing.T) {
 	c.VerifyHistory(followers[0], 0, roots)
 }
 
+func TestScrubReleasesTheDamagedLogFileOfAReplicatedNode(t *testing.T) {
+	c := startParallel(t, localcluster.Config{ShardCount: 1, ExtraArguments: []string{"--scrub-period", "2s"}})
+	c.PutKeys("parcel/", 100, 1024)
+	c.VerifyReplicas()
+	path := filepath.Join(c.Nodes()[1].DataDirectory, "log", "0000000000000001.log")
+	flipBit(t, path, 200)
+	WaitUntil(t, Timeout, func() error {
+		if _, err := os.Stat(path); err == nil {
+			return fmt.Errorf("%s still exists", path)
+		}
+		return nil
+	})
+	c.PutKeys("later/", 100, 64)
+	c.VerifyReplicas()
+}
+
 func TestScrubFindsDamageInTheLogOfARunningNode(t *testing.T) {
 	c := startParallel(t, localcluster.Config{ShardCount: 1, ExtraArguments: []string{"--scrub-period", "2s"}})
 	c.PutKeys("parcel/0/", 20, 4096)

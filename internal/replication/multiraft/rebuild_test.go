@@ -70,6 +70,26 @@ func TestDamagedVoterIsRebuiltBesideADeadOne(t *testing.T) {
 	s.write(0, 3)
 }
 
+func TestDamagedVoterFormsAQuorumDuringItsRebuild(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 3)
+	s.write(0, 20)
+	s.kill(3)
+	s.runFor(time.Second)
+	s.snapshotDuration = time.Minute
+	s.findReplica(2, 0).group.ReportDamage(errors.New("bad checksum"))
+	require.False(t, s.getStatus(2).Serving)
+
+	s.write(0, 300)
+	require.False(t, s.wasRebuilt(2))
+	require.EqualValues(t, 2, s.findReplica(2, 0).id)
+	require.Contains(t, s.getNode(2).machines.images, GroupID(0))
+	require.Contains(t, s.getStatus(2).StalledReason, "bad checksum")
+	s.start(3)
+	s.runFor(time.Minute)
+	s.verifyConvergence()
+	s.requireRebuild(2, true)
+}
+
 func TestDamagedReplicasOnLowDisksKeepUnflushedEntries(t *testing.T) {
 	s := newSimulator(t, 1, 3)
 	s.retentionBytes = 4 << 10

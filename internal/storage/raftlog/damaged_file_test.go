@@ -88,6 +88,24 @@ func TestSoleCopyOpensWithDamageInATruncatedEntry(t *testing.T) {
 	}
 }
 
+func TestLogOpensWithDamageInATruncatedEntry(t *testing.T) {
+	fs, markerFS := vfs.NewMem(), vfs.NewMem()
+	var path string
+	requireDiskState(t, Empty, fs, markerFS, func(log *Log) {
+		writeEntries(t, log, 1, 5)
+		var batch Batch
+		batch.Truncate(1, 4)
+		require.NoError(t, log.Write(&batch))
+		path = log.getPath(1, logSuffix)
+	})
+	flipFileBit(t, fs, path, 500)
+	log, err := Open(newTestConfig(fs, markerFS))
+	if err == nil {
+		require.NoError(t, log.Close())
+	}
+	knownbug.ExpectFailure(t, "K21", err)
+}
+
 func TestLogOpensWithDamageInTheRecordHeaderOfATruncatedEntry(t *testing.T) {
 	fs, markerFS := newDamagedLog(t, 5, 4, fileHeaderBytes+frameHeaderBytes+1)
 	log, err := Open(newTestConfig(fs, markerFS))
