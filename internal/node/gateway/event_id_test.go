@@ -31,6 +31,7 @@ func TestResumedEventStreams(t *testing.T) {
 	defer embedded.Close()
 	for name, test := range map[string]func(*testing.T, *fixture){
 		"FollowIsExact": testResumedFollowIsExact, "WatchIsExact": testResumedWatchIsExact, "ManyShardsAreRefused": testManyShardsAreRefused,
+		"MemberWithOwnCursorsIsRefused": testMemberWithOwnCursorsIsRefused,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, embedded, auth.Unrestricted)) })
 	}
@@ -156,6 +157,22 @@ func testManyShardsAreRefused(t *testing.T, f *fixture) {
 	stream.readEvent("")
 	id, _ = stream.readEvent("")
 	requireRefusal(longFilter, id)
+}
+
+func testMemberWithOwnCursorsIsRefused(t *testing.T, f *fixture) {
+	const follow = "GET /v1/follow?prefix=member/&group=dock&member=screen-1"
+	var stream *response
+	for shardCount := 0; shardCount == 0; { // The stream ends when the member gains shards.
+		stream = f.send(follow, "")
+		_, assignment := stream.readEvent("assignment")
+		shards, _ := assignment["shards"].([]any)
+		if shardCount = len(shards); shardCount == 0 {
+			stream.readEvent("error")
+		}
+	}
+	id, _ := stream.readEvent("")
+	require.Equal(t, "several-shards", id)
+	f.send(follow, "", "Last-Event-ID", id).requireError(400, "invalid_argument")
 }
 
 func TestTemporaryRefusalKeepsEventSourceOpen(t *testing.T) {

@@ -62,7 +62,7 @@ func (g *Gateway) serveGroupFollow(e *httpCall, request *rootdiffv1.FollowReques
 	if request.Member != "" && e.request.Header.Get("Last-Event-ID") != "" {
 		return errNotResumable
 	}
-	ids, fields := &eventIDs{}, jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
+	ids, fields := &eventIDs{vacatedID: severalShardsID}, jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	sink := e.newEventSink(dataPolicy)
 	sink.appendAssignment = func(buffer []byte, assignment *rootdiffv1.Assignment) []byte {
 		return endEvent(jsonform.AppendAssignment(append(buffer, "event: assignment\ndata: "...), assignment.Shards, assignment.Member))
