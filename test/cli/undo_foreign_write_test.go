@@ -1,43 +1,122 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
-func TestUndoRestoresForeignWriteThatEqualsARevertedOne(t *testing.T) {
-	s := newBulkShell(t)
-	header, rows, _ := strings.Cut(s.readFile("bulk.csv"), "\n")
-	arguments := []string{"import", s.writeFile("repeated.csv", header+"\nk,first\n"+rows+"k,second\n"), "--undo-file=undo"}
-	command := s.startBulkWrite(arguments...)
-	require.NotZero(t, command.stopProcess(syscall.SIGTERM))
-	require.NotZero(t, s.runUndo("undo"))
-	s.runCommand("put", "k", "first")
-	s.runCommand(arguments...)
-	s.runUndo("undo")
-	var violation error
-	if records := s.runCommand("scan"); records != "k\tfirst\n" {
-		violation = fmt.Errorf("the last undo left %q, expected k=first", records)
+// importRun appends a run to the file "undo". It calls afterStart, unless that is nil, after the run has saved its roots.
+// Then it imports each of values for the key k in a round of its own, and ends like an interrupted command.
+func (s shell) importRun(ifAbsent bool, afterStart func(), values ...string) {
+	file, err := os.OpenFile(s.getPath("undo"), os.O_RDWR|os.O_CREATE, 0o600)
+	require.NoError(s, err)
+	writer, err := transfer.NewUndoWriter(s.Context(), s.client, file, transfer.UndoRun{Command: "import", IfAbsent: ifAbsent, Shards: transfer.NewShardCursors(s.listShards())})
+	require.NoError(s, err)
+	if afterStart != nil {
+		afterStart()
 	}
-	knownbug.ExpectFailure(t, "tcont-3", violation)
+	for _, value := range values {
+		_, importErr := transfer.Import(s.Context(), s.client, strings.NewReader(fmt.Sprintf(`{"key":"k","value":%q}`, value)), transfer.ImportOptions{IfAbsent: ifAbsent, Undo: writer})
+		err = errors.Join(err, importErr)
+	}
+	require.NoError(s, errors.Join(err, writer.Close(false)))
+}
+
+func TestUndoRestoresForeignWriteThatEqualsARevertedOne(t *testing.T) {
+	for name, valuesByRun := range map[string][][]string{
+		"no saved root holds the write": {{"first"}},
+		"a saved root holds the write":  {{"first"}, {}},
+		"the command replaced it":       {{"first", "intermediate"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBulkShell(t)
+			for _, values := range valuesByRun {
+				s.importRun(false, nil, values...)
+			}
+			require.Equal(t, 1, s.runUndo("undo"))
+			s.runCommand("put", "k", "first")
+			s.importRun(false, nil, "first", "second")
+			require.Equal(t, 1, s.runUndo("undo"))
+			require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
+		})
+	}
+}
+
+func TestUndoRestoresForeignWriteDuringAContinuationThatEqualsARevertedOne(t *testing.T) {
+	s := newBulkShell(t)
+	s.importRun(false, nil, "first")
+	require.Equal(t, 1, s.runUndo("undo"))
+	s.importRun(false, func() { s.runCommand("put", "k", "first") }, "second")
+	require.Equal(t, 1, s.runUndo("undo"))
+	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
+}
+
+func TestUndoRestoresForeignWriteAgainAfterItWasReverted(t *testing.T) {
+	s := newBulkShell(t)
+	s.importRun(false, nil, "first")
+	require.Equal(t, 1, s.runUndo("undo"))
+	s.runCommand("put", "k", "first")
+	s.importRun(false, nil, "second")
+	s.importRun(false, nil) // Its roots hold k=second.
+	require.Equal(t, 1, s.runUndo("undo", "--undo-file=redo"))
+	require.Equal(t, 1, s.runUndo("redo"))
+	require.Equal(t, 1, s.runUndo("undo"))
+	require.Zero(t, s.runUndo("undo"))
+	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
+}
+
+func TestUndoOfAContinuationRevertsARestoredWrite(t *testing.T) {
+	s := newBulkShell(t)
+	s.importRun(false, nil, "first")
+	require.Equal(t, 1, s.runUndo("undo", "--undo-file=redo"))
+	require.Equal(t, 1, s.runUndo("redo"))
+	s.importRun(false, nil, "second")
+	require.Equal(t, 1, s.runUndo("undo"))
+	require.Zero(t, s.countKeys(""))
+}
+
+func TestUndoDeletesKeyThatAContinuationCreatedAfterAnUnsavedDeletion(t *testing.T) {
+	s := newBulkShell(t)
+	s.importRun(true, nil, "first")
+	require.Equal(t, 1, s.runUndo("undo"))
+	s.runCommand("put", "k", "first")
+	s.importRun(true, func() { s.runCommand("del", "k") }, "first")
+	require.Equal(t, 1, s.runUndo("undo"))
+	require.Zero(t, s.countKeys(""))
 }
 
 func TestUndoKeepsForeignWriteThatAKilledContinuationSkipped(t *testing.T) {
+	for _, flag := range []string{"--if-absent=false", "--if-absent=true"} {
+		t.Run(flag, func(t *testing.T) {
+			s := newBulkShell(t)
+			arguments := []string{"import", s.writeFile("one.csv", singleRecordCSV), "--undo-file=undo", flag}
+			s.runCommand(arguments...)
+			s.truncateAfterLastRound()
+			require.Equal(t, 1, s.runUndo("undo"))
+			s.runCommand("put", "dock", "reserved")
+			s.runCommand(arguments...)
+			s.truncateAfterLastRound()
+			require.Empty(t, s.runCommand("undo", "undo", "--dry-run"))
+			stdout, _ := s.expectExitCode(0, "undo", "undo", "--force")
+			require.Equal(t, "reverted 0 keys, and skipped 1 that others had changed\n", stdout)
+			require.Equal(t, "dock\treserved\n", s.runCommand("scan"))
+		})
+	}
+}
+
+func TestUndoKeepsForeignWriteDuringAKilledContinuationThatSkippedIt(t *testing.T) {
 	s := newBulkShell(t)
-	arguments := []string{"import", s.writeFile("one.csv", singleRecordCSV), "--undo-file=undo"}
-	s.runCommand(arguments...)
-	s.truncateAfterLastRound()
+	s.importRun(false, nil, "first")
 	require.Equal(t, 1, s.runUndo("undo"))
-	s.runCommand("put", "dock", "reserved")
-	s.runCommand(arguments...)
+	s.importRun(false, func() { s.runCommand("put", "k", "first") }, "first")
 	s.truncateAfterLastRound()
-	s.runUndo("undo")
-	_, violation := s.client.Get(t.Context(), []byte("dock"))
-	knownbug.ExpectFailure(t, "tcont-2", violation)
+	require.Zero(t, s.runUndo("undo"))
+	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
 }

@@ -21,7 +21,7 @@ func NewUndo(store *client.Client, file *UndoFile, log *UndoLog, endRoots []Shar
 	rewrite := &Rewrite{store: store, isUndo: true, getOperation: func(change *client.Change) (client.Operation, bool) {
 		return invertChange(change, file.hasOutcome(change.Key, recordCreated)), file.isOwnChange(change)
 	}, findOverrides: func(ctx context.Context, diff client.DiffOptions) (map[string]override, error) {
-		overrides, err := file.findOverwrittenChanges(ctx, store, diff)
+		overrides, err := file.findOverwrittenChanges(ctx, store, log, diff)
 		if err != nil {
 			return nil, err
 		}
@@ -58,7 +58,8 @@ type foreignChange struct {
 
 // findOverwrittenChanges reads diff in steps, from one saved root to the next. For each key that another writer changed and
 // the command then overwrote, it returns the write that restores that change, or none if the key has changed again.
-func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Client, diff client.DiffOptions) (map[string]override, error) {
+// A state that equals only writes that an undo in log has reverted is another writer's. log may be nil.
+func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Client, log *UndoLog, diff client.DiffOptions) (map[string]override, error) {
 	targets := f.listCursorsBefore(diff.Shard, diff.To)
 	if len(targets) == 0 {
 		return map[string]override{}, nil
@@ -76,11 +77,17 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			return nil, err
 		}
 	}
+	reverted, err := newRevertedWrites(ctx, store, f, log, diff)
+	if err != nil {
+		return nil, err
+	}
 	foreignChanges, overrides := map[string][]foreignChange{}, map[string]override{}
 	visitChange := func(change *client.Change, headerCount uint32) {
 		key := string(change.Key)
 		earlierChanges := foreignChanges[key]
 		writtenAfter, isOwn := f.findLastWrite(change, headerCount)
+		isRewritten := reverted.containsState(change, headerCount)
+		isOwn = isOwn && !isRewritten
 		switch {
 		case isOwn && f.hasOutcome(change.Key, recordUnsaved):
 			overrides[key] = override{isUnrestorable: true}
@@ -100,11 +107,20 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			}
 			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: kind, Key: []byte(key), Value: change.Value, OldValue: foreign.value},
 				f.hasOutcomeAfter(change.Key, recordCreated, foreign.headerCount) || foreign.kind == client.ChangeDelete))}
-		case !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
-			foreignChanges[key], overrides[key] = append(earlierChanges, foreignChange{change.Kind, bytes.Clone(change.Value), headerCount}), override{}
+		case isRewritten || !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
+			foreignChanges[key], overrides[key] = append(earlierChanges, foreignChange{change.Kind, bytes.Clone(change.Value), headerCount}), override{isRewritten: isRewritten}
 		}
 	}
-	return overrides, visitDiffSteps(ctx, store, diff, targets, visitChange)
+	for _, target := range targets {
+		if err := reverted.readUndosBefore(ctx, diff, target, visitChange); err != nil {
+			return nil, err
+		}
+		if err := visitDiffSteps(ctx, store, diff, []savedCursor{target}, visitChange); err != nil {
+			return nil, err
+		}
+		diff.From = target.cursor
+	}
+	return overrides, nil
 }
 
 // visitDiffSteps visits the changes from diff.From to the first of targets, and from each of them to the next.
@@ -130,11 +146,11 @@ func (f *UndoFile) mayHaveWritten(key []byte) bool {
 	return f.hasOutcome(key, recordCreated, recordReplaced, recordUnknown) || f.containsWrite(&client.Change{Kind: client.ChangeDelete, Key: key})
 }
 
-// listCursorsBefore returns the saved roots of shard after its starting root and before end.
+// listCursorsBefore returns the saved roots of shard after its starting root, up to and including end.
 func (f *UndoFile) listCursorsBefore(shard uint32, end client.Cursor) []savedCursor {
 	endInfo, _ := client.ParseCursor(end) // A bare root has no position, so nothing precedes it.
 	return slices.DeleteFunc(slices.Clone(f.laterCursors[shard]), func(saved savedCursor) bool {
 		info, _ := client.ParseCursor(saved.cursor) // The diff reports a malformed cursor.
-		return info.Position.Compare(endInfo.Position) >= 0
+		return info.Position.Compare(endInfo.Position) > 0
 	})
 }

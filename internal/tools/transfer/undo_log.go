@@ -30,8 +30,8 @@ type UndoLog struct {
 	path    string
 	current undoLogEntry
 	earlier []undoLogEntry
-	// invalidCountsByKey has, for each restored key's fingerprint, the number of leading entries of earlier that no longer apply to it.
-	invalidCountsByKey map[fingerprint]int
+	// invalidCountsByKey has, for each restoration of the key with a fingerprint, the number of leading entries of earlier that no longer apply to it.
+	invalidCountsByKey map[fingerprint][]int
 }
 
 type undoLogEntry struct {
@@ -64,7 +64,7 @@ func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoot
 			endHeaderCountsByChecksum[checksum] = file.Runs[index+1].headerCount
 		}
 	}
-	log := &UndoLog{path: undoPath + undoLogSuffix, invalidCountsByKey: map[fingerprint]int{},
+	log := &UndoLog{path: undoPath + undoLogSuffix, invalidCountsByKey: map[fingerprint][]int{},
 		current: undoLogEntry{ID: rand.Text(), Checksum: checksum, Prefixes: prefixes, Shards: currentRoots}}
 	entries, err := readUndoLogEntries(log.path)
 	for _, entry := range entries {
@@ -72,7 +72,7 @@ func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoot
 		for _, key := range entry.RestoredKeys {
 			var digest fingerprint
 			copy(digest[:], key)
-			log.invalidCountsByKey[digest] = len(log.earlier)
+			log.invalidCountsByKey[digest] = append(log.invalidCountsByKey[digest], len(log.earlier))
 		}
 		isCancellation := func(other undoLogEntry) bool { return entry.ID != "" && other.CancelledID == entry.ID }
 		entry.endHeaderCount = endHeaderCountsByChecksum[entry.Checksum]
@@ -158,31 +158,57 @@ func FindUndoLog(undoPath string, run *UndoRun) *UndoLog {
 	return &UndoLog{path: undoPath + undoLogSuffix}
 }
 
-// excludeRewrittenKeys adds an override without a write for each key of diff that has changed and changed back since an earlier undo selected it.
-func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client, file *UndoFile, diff client.DiffOptions, overrides map[string]override) error {
+// isBefore reports whether the undo started before the root of shard at end, on the same cluster.
+func (e *undoLogEntry) isBefore(shard uint32, end client.Cursor) bool {
+	startInfo, _ := client.ParseCursor(findShardCursor(e.Shards, shard)) // A missing cursor has no cluster ID.
+	endInfo, _ := client.ParseCursor(end)                                // A bare root has no position, so nothing precedes it.
+	return startInfo.ClusterID == endInfo.ClusterID && startInfo.Position.Compare(endInfo.Position) < 0
+}
+
+func (e *undoLogEntry) isSelected(key []byte) bool {
+	return len(e.Prefixes) == 0 || slices.ContainsFunc(e.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
+}
+
+// listUndosBefore returns the indexes in l.earlier of the undos that started before diff.To, or none if diffs lack RevertedKeys.
+func (l *UndoLog) listUndosBefore(ctx context.Context, store *client.Client, diff client.DiffOptions) (indexes []int, _ error) {
 	if l == nil || len(l.earlier) == 0 {
-		return nil
+		return nil, nil
 	}
 	topology, err := store.GetTopology(ctx)
 	if err != nil || topology.FormatVersion < wire.FormatVersion2 {
+		return nil, err
+	}
+	for index := range l.earlier {
+		if l.earlier[index].isBefore(diff.Shard, diff.To) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, nil
+}
+
+// isRestored reports whether an undo of an undo has changed key after the undo with index in l.earlier.
+// It ignores a change that follows an undo that started after the saved root with headerCount.
+func (l *UndoLog) isRestored(key []byte, index int, headerCount uint32) bool {
+	return slices.ContainsFunc(l.invalidCountsByKey[computeFingerprint(key, nil, false)], func(count int) bool {
+		return index < count && l.earlier[count-1].endHeaderCount <= headerCount
+	})
+}
+
+// excludeRewrittenKeys adds an override without a write for each key of diff that has changed and changed back since an earlier undo selected it.
+func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client, file *UndoFile, diff client.DiffOptions, overrides map[string]override) error {
+	indexes, err := l.listUndosBefore(ctx, store, diff)
+	if err != nil {
 		return err
 	}
-	end, _ := client.ParseCursor(diff.To) // A bare root has no position, so nothing precedes it.
-	for index, entry := range l.earlier {
+	for _, index := range indexes {
+		entry := &l.earlier[index]
 		diff.From = findShardCursor(entry.Shards, diff.Shard)
-		start, _ := client.ParseCursor(diff.From) // A missing cursor has no cluster ID.
-		if start.ClusterID != end.ClusterID || start.Position.Compare(end.Position) >= 0 {
-			continue
-		}
 		keys, err := findRewrittenKeys(ctx, store, file, diff, entry.endHeaderCount)
 		if err != nil {
 			return err
 		}
 		for key := range keys {
-			if index < l.invalidCountsByKey[computeFingerprint([]byte(key), nil, false)] {
-				continue
-			}
-			if len(entry.Prefixes) == 0 || slices.ContainsFunc(entry.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix([]byte(key), prefix) }) {
+			if entry.isSelected([]byte(key)) && !l.isRestored([]byte(key), index, math.MaxUint32) {
 				overrides[key] = override{isRewritten: true}
 			}
 		}
