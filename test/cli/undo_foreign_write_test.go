@@ -120,3 +120,24 @@ func TestUndoKeepsForeignWriteDuringAKilledContinuationThatSkippedIt(t *testing.
 	require.Zero(t, s.runUndo("undo"))
 	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
 }
+
+func TestUndoRevertsAContinuationWithTheRootsOfThePrecedingRun(t *testing.T) {
+	s := newBulkShell(t)
+	s.importRun(false, nil, "first")
+	require.Equal(t, 1, s.runUndo("undo"))
+	s.runCommand("put", "k", "first")
+	s.importRun(false, nil)
+	require.Zero(t, s.runUndo("undo"))
+	s.importRun(false, nil, "second")
+	require.Equal(t, 1, s.runUndo("undo"))
+	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
+}
+
+func TestRepeatedUndoKeepsForeignWriteThatEqualsAnEarlierLineOfItsKey(t *testing.T) {
+	s := newBulkShell(t)
+	s.importRun(false, nil, "first", "second")
+	require.Equal(t, 1, s.runUndo("undo"))
+	s.runCommand("put", "k", "first")
+	require.Zero(t, s.runUndo("undo"))
+	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
+}

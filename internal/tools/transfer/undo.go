@@ -60,8 +60,12 @@ type foreignChange struct {
 // the command then overwrote, it returns the write that restores that change, or none if the key has changed again.
 // A state that equals only writes that an undo in log has reverted is another writer's. log may be nil.
 func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Client, log *UndoLog, diff client.DiffOptions) (map[string]override, error) {
+	undoIndexes, err := log.listUndosBefore(ctx, store, diff)
+	if err != nil {
+		return nil, err
+	}
 	targets := f.listCursorsBefore(diff.Shard, diff.To)
-	if len(targets) == 0 {
+	if len(targets) == 0 && len(undoIndexes) == 0 {
 		return map[string]override{}, nil
 	}
 	targets = append(targets, savedCursor{diff.To, math.MaxUint32})
@@ -77,10 +81,7 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			return nil, err
 		}
 	}
-	reverted, err := newRevertedWrites(ctx, store, f, log, diff)
-	if err != nil {
-		return nil, err
-	}
+	reverted := revertedWrites{store: store, file: f, log: log, unreadIndexes: undoIndexes, indexesByKey: map[string][]int{}}
 	foreignChanges, overrides := map[string][]foreignChange{}, map[string]override{}
 	visitChange := func(change *client.Change, headerCount uint32) {
 		key := string(change.Key)

@@ -59,6 +59,9 @@ func ReadUndoLog(undoPath string, file *UndoFile, prefixes [][]byte, currentRoot
 	endHeaderCountsByChecksum := map[string]uint32{}
 	for index, run := range file.Runs {
 		checksum = fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(run.Shards)))
+		if endHeaderCountsByChecksum[checksum] > 0 { // A run that changed no key leaves its roots to the next one.
+			checksum += fmt.Sprintf("-%d", index)
+		}
 		endHeaderCountsByChecksum[checksum] = math.MaxUint32
 		if index+1 < len(file.Runs) {
 			endHeaderCountsByChecksum[checksum] = file.Runs[index+1].headerCount

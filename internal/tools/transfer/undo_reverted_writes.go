@@ -7,7 +7,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 )
 
-// revertedWrites tracks, for one shard of a continued command, the keys whose writes an earlier undo has reverted.
+// revertedWrites tracks, for one shard, the keys whose writes an earlier undo has reverted.
 // Those writes cannot be the cause of a later state of their key, even if that state equals one of them.
 type revertedWrites struct {
 	store *client.Client
@@ -17,15 +17,6 @@ type revertedWrites struct {
 	unreadIndexes []int
 	// indexesByKey has the indexes of the undos after whose start a key that held a write of file has changed.
 	indexesByKey map[string][]int
-}
-
-// newRevertedWrites tracks nothing if log is nil or file has one run, which excludeRewrittenKeys covers.
-func newRevertedWrites(ctx context.Context, store *client.Client, file *UndoFile, log *UndoLog, diff client.DiffOptions) (_ *revertedWrites, err error) {
-	writes := &revertedWrites{store: store, file: file, log: log, indexesByKey: map[string][]int{}}
-	if len(file.Runs) > 1 {
-		writes.unreadIndexes, err = log.listUndosBefore(ctx, store, diff)
-	}
-	return writes, err
 }
 
 // readUndosBefore reads the changes from the start of each unread undo that precedes target to target. It visits those
