@@ -162,7 +162,8 @@ func (w *UndoWriter) Close(isFinished bool) error {
 	if isFinished {
 		w.addRecord(recordFinished, nil, nil, false)
 	}
-	return errors.Join(w.syncRecords(), w.file.Close())
+	// Close alone keeps the lock while a child process between fork and exec shares the descriptor.
+	return errors.Join(w.syncRecords(), syscall.Flock(int(w.file.Fd()), syscall.LOCK_UN), w.file.Close())
 }
 
 // mayHaveChanged reports whether a write with this result changed its key, or still can.
