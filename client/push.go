@@ -65,6 +65,9 @@ type pushSubscription struct {
 	lateTickCount int
 	// ageTickCount counts from the last push, or on a fallback replica from the start.
 	ageTickCount int
+	// checkedAt is the time of the start or of the last tick. It stops advancing once it has expired, as in a pause of the
+	// process, since the pushes that were buffered meanwhile may lead to roots that have expired and that no hold covers.
+	checkedAt time.Time
 }
 
 // subscribe asks nodeID for the diffs of a shard after from. It returns nil if that node has recently failed.
@@ -76,7 +79,7 @@ func (h *pushHub) subscribe(nodeID uint32, isFallback bool, reader *diffReader, 
 		return nil
 	}
 	s := &pushSubscription{id: h.cluster.lastRequestID.Add(1), shard: reader.shard, stream: stream, receive: receive, isFallback: isFallback,
-		prefixes: reader.selection.prefixes, root: reader.from}
+		prefixes: reader.selection.prefixes, root: reader.from, checkedAt: time.Now()}
 	stream.subscriptions[s.id] = s
 	stream.unsentRequests = append(stream.unsentRequests, &rootdiffv1.PushSubscription{Id: s.id, Shard: s.shard, From: reader.from.ToProto(),
 		Prefixes: reader.selection.prefixes, KeysOnly: reader.selection.keysOnly, OldValues: reader.selection.oldValues})
@@ -183,12 +186,13 @@ func (h *pushHub) deliverPushes(stream *pushStream, encoded []byte) error {
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
+	receivedAt := time.Now()
 	for decoder := wire.NewDecoder(message.Pushes); decoder.Len() > 0; {
 		push := decoder.ReadPush()
 		if err := decoder.Err(); err != nil {
 			return err
 		}
-		s, err := h.recordPush(stream, &push)
+		s, err := h.recordPush(stream, &push, receivedAt)
 		if err != nil {
 			return err
 		}
@@ -199,8 +203,8 @@ func (h *pushHub) deliverPushes(stream *pushStream, encoded []byte) error {
 	return nil
 }
 
-// recordPush returns the subscription of push, or nil if that was cancelled.
-func (h *pushHub) recordPush(stream *pushStream, push *wire.Push) (*pushSubscription, error) {
+// recordPush returns the subscription of push, or nil if that was cancelled. It replaces a push of unknown age with an end.
+func (h *pushHub) recordPush(stream *pushStream, push *wire.Push, receivedAt time.Time) (*pushSubscription, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	s := stream.subscriptions[push.SubscriptionID]
@@ -210,6 +214,9 @@ func (h *pushHub) recordPush(stream *pushStream, push *wire.Push) (*pushSubscrip
 		delete(stream.subscriptions, s.id)
 	case push.FromGeneration != s.root.Generation || push.To.Compare(s.root.Position) <= 0:
 		return nil, wire.ErrMalformed
+	case isConfirmationExpired(s.checkedAt, receivedAt):
+		s.cancelLocked()
+		*push = wire.Push{IsEnd: true}
 	default:
 		s.root = push.To
 		if !s.isFallback {
@@ -225,9 +232,13 @@ func (h *pushHub) handleTick(isLate bool) bool {
 	doorbells := &h.cluster.hub
 	doorbells.mutex.RLock()
 	h.mutex.Lock()
+	now := time.Now()
 	for nodeID, stream := range h.streams {
 		earlierCount := len(probed)
 		for _, s := range stream.subscriptions {
+			if !isConfirmationExpired(s.checkedAt, now) {
+				s.checkedAt = now
+			}
 			isTimedOut, isExpired := s.countTick(doorbells.roots[s.shard].Position, isLate)
 			if isTimedOut {
 				timedOut = append(timedOut, s)
