@@ -12,7 +12,7 @@ import (
 // reporter, and lists the last records of the others, so that a hold covers them all.
 const (
 	maxOtherReporterCount = 16
-	// joinedReporterID marks a record that stands for the reporters beyond that count.
+	// joinedReporterID marks a record that stands for the reporters beyond that count, or for long silent ones.
 	joinedReporterID = math.MaxUint64
 )
 
@@ -21,16 +21,14 @@ func replaceOtherReporters(record *peerpb.ConsumerRecord, others []*peerpb.Consu
 		MinGenerationSum: record.MinGenerationSum, LacksFirstReport: record.LacksFirstReport, OtherReporters: others}
 }
 
-// addReport returns the record that follows old, which may be nil, once reported has arrived. It omits the reporters that have
+// addReport returns the record that follows old, which may be nil, once reported has arrived. It joins the reporters that have
 // been silent since before horizonUnixMs. It takes ownership of reported.
 func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerpb.ConsumerRecord {
 	reported.MinGenerationSum, reported.LacksFirstReport = sumGenerations(reported.Report), !reported.Report.IsFirst
 	if old == nil {
 		return reported
 	}
-	others := slices.DeleteFunc(append(slices.Clone(old.OtherReporters), replaceOtherReporters(old, nil)), func(other *peerpb.ConsumerRecord) bool {
-		return other.ReportedUnixMs < horizonUnixMs
-	})
+	others := append(slices.Clone(old.OtherReporters), replaceOtherReporters(old, nil))
 	index := slices.IndexFunc(others, func(other *peerpb.ConsumerRecord) bool { return other.Report.ReporterId == reported.Report.ReporterId })
 	reported.LacksFirstReport = reported.LacksFirstReport && (index < 0 || others[index].LacksFirstReport)
 	switch {
@@ -53,7 +51,7 @@ func addReport(old, reported *peerpb.ConsumerRecord, horizonUnixMs int64) *peerp
 	case mayReplacePredecessor(reported, others):
 		others = removePredecessor(others, reported.Report)
 	}
-	record := replaceOtherReporters(reported, limitReporters(others, maxOtherReporterCount))
+	record := replaceOtherReporters(reported, limitReporters(joinSilentReporters(others, horizonUnixMs), maxOtherReporterCount))
 	record.ReportedUnixMs, record.Credential = max(reported.ReportedUnixMs, old.ReportedUnixMs+1), old.Credential
 	return record
 }
@@ -139,6 +137,22 @@ func getEndGeneration(record *peerpb.ConsumerRecord, index int) uint64 {
 		return record.EndGenerations[index]
 	}
 	return openEnd
+}
+
+// joinSilentReporters joins the reporters of equal shards that have been silent since before horizonUnixMs. Their cursors are
+// still valid on the shards that have been idle, and the history between them is too old for a hold to keep.
+func joinSilentReporters(reporters []*peerpb.ConsumerRecord, horizonUnixMs int64) (joined []*peerpb.ConsumerRecord) {
+	for _, reporter := range reporters {
+		index := slices.IndexFunc(joined, func(other *peerpb.ConsumerRecord) bool {
+			return max(other.ReportedUnixMs, reporter.ReportedUnixMs) < horizonUnixMs && slices.Equal(other.Report.Shards, reporter.Report.Shards)
+		})
+		if index < 0 {
+			joined = append(joined, reporter)
+		} else {
+			joined[index] = joinReporters(joined[index], reporter, joinedReporterID)
+		}
+	}
+	return joined
 }
 
 // limitReporters joins the oldest reporters until at most count, which is positive, remain.

@@ -70,3 +70,27 @@ func TestDelayedReportReplacesTheFirstOfItsReporter(t *testing.T) {
 		assert.Same(t, report, record.Report)
 	}
 }
+
+func TestSilentReportersStayHeldInOneRecord(t *testing.T) {
+	const runningID, stoppedCount = 100, 2 * maxOtherReporterCount
+	var record *peerpb.ConsumerRecord
+	sendReport := func(reporterID, generation uint64, reportedUnixMs int64) {
+		report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: reporterID, Shards: []uint32{0}, Generations: []uint64{generation}}
+		record = addReport(record, &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: reportedUnixMs}, reportedUnixMs-50)
+	}
+	isGenerationHeld := func(generation uint64) bool {
+		return isHeld(listHeldRanges(nil, consumerTable{{name: "customs"}: record}, "customs"), generation)
+	}
+	// A reporter of other shards must not widen the ranges of the others.
+	record = &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{Name: "customs", Shards: []uint32{1}, Generations: []uint64{0}}, EndGenerations: []uint64{1}}
+	for reporterID := uint64(1); reporterID <= stoppedCount; reporterID++ {
+		// The shard is idle from then on, so the cursor does not age.
+		generation, stoppedUnixMs := 10*reporterID, int64(100*reporterID)
+		sendReport(reporterID, generation, stoppedUnixMs)
+		record.EndGenerations = []uint64{generation}
+		sendReport(runningID, generation+5, stoppedUnixMs+60)
+		assert.True(t, isGenerationHeld(generation) && isGenerationHeld(10), "reporter %d", reporterID)
+		assert.False(t, isGenerationHeld(generation+2), "reporter %d", reporterID)
+		assert.Len(t, record.OtherReporters, 2)
+	}
+}
