@@ -163,3 +163,9 @@ func ParseCursor(cursor Cursor) (CursorInfo, error) {
 	}
 	return info, nil
 }
+
+// getOldestGeneration returns 0 if cursor has no position.
+func getOldestGeneration(cursor Cursor) uint64 {
+	info, _ := ParseCursor(cursor)
+	return info.GetOldestGeneration()
+}

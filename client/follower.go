@@ -49,7 +49,7 @@ type follower struct {
 	callCount, handlerCount int
 	pushedShardCount        int
 	window                  readWindow
-	// A reload is scheduled after a handler error, and runs while no handler does.
+	// A reload is scheduled after a handler error or a refused cursor, and runs while no handler does.
 	isReloadScheduled, isReloadDue, isReloading bool
 	loadFailureCount                            int
 	// reloadBlockerCount counts the running handler calls that began before the reload was due. Others start until those return.
@@ -80,9 +80,11 @@ type followedShard struct {
 	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
 	// blocksReload is true while the handler call counts in reloadBlockerCount.
 	blocksReload bool
-	// isFailed is true from a handler error until the reload.
+	// isFailed is true from a handler error or a refusal until the reload.
 	isFailed                              bool
 	readFailureCount, handlerFailureCount int
+	// refusal is the cluster's refusal of cursor. It ends Follow unless the reload finds a later cursor.
+	refusal *Error
 
 	isBehind    bool
 	behindSince time.Duration
@@ -440,6 +442,13 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 		f.retryRead(shard)
 	case err.Code == apierror.Resnapshot && f.member != nil && f.member.scheduleRestartIfLeaseExpired():
 		f.retryRead(shard)
+	case err.Code == apierror.Resnapshot && f.member == nil && f.options.LoadCursors != nil:
+		// Another instance may have advanced the stored cursor.
+		shard.isFailed, shard.refusal = true, err
+		if !f.isReloadScheduled {
+			f.isReloadScheduled = true
+			f.markReloadDue()
+		}
 	case isPermanent(err.Code):
 		f.cancel(err)
 	default:
@@ -507,6 +516,14 @@ func (f *follower) reloadCursors() {
 		return
 	}
 	f.loadFailureCount = 0
+	for index, shardID := range f.shardIDs {
+		shard := &f.shards[index]
+		if shard.refusal != nil && getOldestGeneration(cursors[shardID]) <= getOldestGeneration(shard.cursor) {
+			f.cancel(shard.refusal)
+			return
+		}
+		shard.refusal = nil
+	}
 	for index, shardID := range f.shardIDs {
 		if shard := &f.shards[index]; shard.isFailed || shard.cursor != cursors[shardID] {
 			if err := f.resetShard(shard, cursors[shardID]); err != nil {

@@ -229,8 +229,9 @@ type FollowOptions struct {
 	// ReuseBytes is as in DiffOptions, and applies to the Batch too.
 	ReuseBytes bool
 	// LoadCursors returns the stored cursors by shard. A shard without one starts with a snapshot. It
-	// is called at the start, after each assignment of a Group and, with backoff, after a handler error, never while a handler runs. If
-	// it is nil and StoreCursors is false, every shard starts with a snapshot and a handler error ends Follow.
+	// is called at the start, after each assignment of a Group, with backoff after a handler error, and without a Group before an
+	// expired cursor ends Follow, but never while a handler runs.
+	// If it is nil and StoreCursors is false, every shard starts with a snapshot and a handler error ends Follow.
 	LoadCursors func(ctx context.Context) (map[uint32]Cursor, error)
 	// AllowResnapshot starts a new snapshot of a shard whose cursor is refused, instead of failing with
 	// ErrResnapshotRequired. It recovers from an outage longer than the retention period unattended. It
