@@ -27,7 +27,7 @@ func (f *follower) runReporter(selection *diffSelection) {
 	currentAt := make([]time.Duration, len(f.shards))
 	// A report without generations is held from the start, so the streams of a proxy can share an ID.
 	var reporterID uint64
-	if !f.options.DeferConfirmation {
+	if f.isPositionKnown() {
 		reporterID = rand.Uint64()
 	}
 	// The first report reopens a hold before the cursors move on, and the second has their age.
@@ -45,6 +45,11 @@ func (f *follower) runReporter(selection *diffSelection) {
 			return
 		}
 	}
+}
+
+// isPositionKnown reports whether the consumer has stored the cursor of each batch whose handler has returned.
+func (f *follower) isPositionKnown() bool {
+	return !f.options.DeferConfirmation && !rpc.IsPositionUnknown(f.ctx)
 }
 
 // sendReport tries one node after another, starting with firstAddress unless that is empty, until one accepts or refuses report.
@@ -110,7 +115,7 @@ func (f *follower) buildReport(currentAt []time.Duration) *rootdiffv1.ConsumerRe
 	confirmed := f.cluster.hub.copyConfirmedShards()
 	f.collectDoorbells()
 	wait.Notify(f.subscription.wake)
-	now := getMonotonicTime()
+	now, isPositionKnown := getMonotonicTime(), f.isPositionKnown()
 	for index, shardID := range f.shardIDs {
 		shard, since := &f.shards[index], now
 		if shard.isBehind {
@@ -124,9 +129,9 @@ func (f *follower) buildReport(currentAt []time.Duration) *rootdiffv1.ConsumerRe
 		case shard.cursor != "" || !shard.isBehind:
 			report.IsLagUnknown = true // No answer has given the age of the cursor, or no doorbell has arrived.
 		}
-		if !f.options.DeferConfirmation {
-			info, _ := ParseCursor(shard.cursor) // Without a position the generation is 0, from which a hold keeps everything.
-			report.Shards, report.Generations = append(report.Shards, shardID), append(report.Generations, info.GetOldestGeneration())
+		if isPositionKnown {
+			// From generation 0 a hold keeps everything.
+			report.Shards, report.Generations = append(report.Shards, shardID), append(report.Generations, getOldestGeneration(shard.cursor))
 		}
 		if shard.isBehind || !confirmed.hasShard(shardID) {
 			report.BehindShardCount++

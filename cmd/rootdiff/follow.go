@@ -11,6 +11,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 // followConcurrency is the number of batches that are encoded at once, each of another shard.
@@ -83,6 +84,10 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 			}
 			var delivery deliveryTracker
 			delivery.file, delivery.mode = getOutputFile(command.OutOrStdout())
+			if !delivery.mode.IsRegular() {
+				// A reader stores a cursor at an unknown time after it has read the line.
+				ctx = rpc.WithUnknownPosition(ctx)
+			}
 			return ignoreInterrupt(ctx, command.client.Follow(ctx, options, func(_ context.Context, batch *client.Batch) error {
 				lines := bulkencode.AppendInParallel(nil, batch.Changes, func(buffer []byte, change *client.Change) []byte {
 					return append(jsonform.AppendShardChange(buffer, batch.Shard, change, filter.Fields), '\n')
@@ -95,7 +100,7 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 					endOffset, cursors[batch.Shard] = delivery.writtenBytes.Add(int64(len(lines))), batch.Cursor
 				}
 				outputMutex.Unlock()
-				// Once this handler returns, the cluster stores the cursor of the batch, or moves a hold to it.
+				// Once this handler returns, the cluster stores the cursor of the batch, or the consumer's lag and hold advance to it.
 				if err == nil && (options.StoreCursors || options.ConsumerName != "") {
 					err = delivery.waitForDelivery(command.unbuffered.ctx, endOffset)
 				}
