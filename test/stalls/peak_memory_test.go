@@ -68,11 +68,11 @@ func sendAndStall(ctx context.Context, t *testing.T, address string, request []b
 }
 
 // readMemory returns the heap in use and the resident memory. heapBytes omits the memory limit that
-// goheap.AdviseHugePages briefly allocates and never touches.
+// goheap.AdviseHugePages briefly allocates and never touches, but that subtraction never takes it below residentBytes.
 func (f *fixture) readMemory(t *testing.T) (heapBytes, residentBytes int) {
 	heapBytes, residentBytes = f.readNumber(t, "/metrics", "go_memstats_heap_inuse_bytes"), f.readNumber(t, "/metrics", "process_resident_memory_bytes")
 	if heapBytes > max(residentBytes, memoryLimitBytes) {
-		return heapBytes - memoryLimitBytes, residentBytes
+		return max(heapBytes-memoryLimitBytes, residentBytes), residentBytes
 	}
 	return heapBytes, residentBytes
 }

@@ -84,6 +84,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	trackStreams := grpc.ChainStreamInterceptor(n.budget.NewResponseInterceptor(auth.PeerMethodPrefix), n.budget.NewStreamUploadInterceptor(auth.PeerMethodPrefix))
 	// trackStreams replaces SendMsg and RecvMsg, so the authenticator must wrap its stream to check for a revoked token.
 	options := slices.Concat(rpc.NewServerOptions(), []grpc.ServerOption{trackStreams}, n.newLimitOptions(), authenticator.NewServerOptions(newConnectionHandle(limitedGRPC), reserveUpload), n.newStartupInterceptors())
+	options = append(options, rpc.NewReceivePoolOption(n.budget.GetLimitBytes()))
 	if n.certificates != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
 		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())
