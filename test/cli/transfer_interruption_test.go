@@ -86,6 +86,27 @@ func TestExportKeepsFileThatAppearsMeanwhile(t *testing.T) {
 	require.Equal(t, s.runCommand("export"), s.readFile("out.jsonl"))
 }
 
+func TestExportKeepsAFinishedFileThatIsLinkedToItsPartialFile(t *testing.T) {
+	for _, flag := range []string{"--resume=false", "--resume=true"} {
+		t.Run(flag, func(t *testing.T) {
+			s := newBulkShell(t)
+			s.runCommand("import", "bulk.csv")
+			process := s.startStream("export", "out.jsonl", slowRate)
+			s.waitUntil(func() bool { return s.readProgress("out.jsonl.partial.resume") != nil })
+			require.NotZero(t, process.stopProcess(syscall.SIGTERM))
+			// A kill between the link and the removal leaves these names, once the user has renamed the finished file.
+			require.NoError(t, os.Link(s.getPath("out.jsonl.partial"), s.getPath("monday.jsonl")))
+			expected := s.readFile("monday.jsonl")
+
+			s.runCommand("put", "later", "value")
+			s.runCommand("export", "out.jsonl", flag)
+			require.True(t, expected == s.readFile("monday.jsonl"), "the export changed monday.jsonl")
+			require.True(t, s.runCommand("export") == s.readFile("out.jsonl"), "out.jsonl is not a new export")
+			require.NoFileExists(t, s.getPath("out.jsonl.partial"))
+		})
+	}
+}
+
 func TestExportDoesNotResumeAnotherCSVLayout(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("import", "bulk.csv")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
@@ -70,6 +71,23 @@ func TestUndoRestoresForeignWriteAgainAfterItWasReverted(t *testing.T) {
 	require.Equal(t, 1, s.runUndo("undo"))
 	require.Zero(t, s.runUndo("undo"))
 	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
+}
+
+func TestUndoOfAContinuationRevertsAKeyThatAnInterruptedUndoDidNotReach(t *testing.T) {
+	s := newBulkShell(t)
+	s.importRun(false, nil, "first")
+	require.Zero(t, s.runUndo("undo", "--prefix=other"))
+	// An undo without --prefix that is interrupted before k leaves this content.
+	s.writeFile("undo.undo-log", strings.ReplaceAll(s.readFile("undo.undo-log"), `"prefixes_base64"`, `"unused"`))
+	s.runCommand("import", s.writeFile("b.csv", "key,value\nk,later\n"), "--undo-file=b.undo")
+	require.Equal(t, 1, s.runUndo("b.undo"))
+	s.importRun(false, nil, "second")
+	require.Equal(t, 1, s.runUndo("undo"))
+	var violation error
+	if records := s.runCommand("scan"); records != "" {
+		violation = fmt.Errorf("the undo left %q, expected no record", records)
+	}
+	knownbug.ExpectFailure(t, "tredo-2", violation)
 }
 
 func TestUndoOfAContinuationRevertsARestoredWrite(t *testing.T) {

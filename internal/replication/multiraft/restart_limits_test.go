@@ -42,6 +42,20 @@ func TestMajorityServesAfterAPowerLossBesideADeadNode(t *testing.T) {
 	knownbug.ExpectFailure(t, "K10", s.checkWritable())
 }
 
+func TestGroupServesAfterAPowerLossBesideADiskFromBeforeAMove(t *testing.T) {
+	s := newThreeReplicaSimulator(t, 4)
+	disk := s.copyDisk(4)
+	s.setDesiredNodes(0, 1, 2, 4)
+	s.waitUntilHealthy()
+	for _, node := range []NodeID{2, 4} {
+		s.cutPower(node)
+	}
+	s.replaceDisk(4, disk)
+	s.start(2)
+	s.start(4)
+	knownbug.ExpectFailure(t, "rec5-1", s.checkWritable())
+}
+
 func TestMajorityServesWhileTheWitnessIsDown(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	stopBesideDeadNode(s)

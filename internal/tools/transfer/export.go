@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -180,14 +179,11 @@ func ExportFile(ctx context.Context, store *client.Client, path string, resume b
 	statePath := path + partialSuffix + stateSuffix
 	saved := state[exportJob, ExportProgress]{Version: stateVersion,
 		Job: exportJob{client.ClusterID(topology.ClusterId).String(), options.Format, fmt.Sprintf("%q", options.Prefixes)}}
-	file, err := os.OpenFile(path+partialSuffix, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := openPartialFile(path+partialSuffix, statePath)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if err := lockPartialFile(file); err != nil {
-		return nil, err
-	}
 	if resume {
 		if _, err := saved.load(statePath); err != nil {
 			return nil, err
