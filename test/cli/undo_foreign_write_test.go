@@ -159,3 +159,12 @@ func TestRepeatedUndoKeepsForeignWriteThatEqualsAnEarlierLineOfItsKey(t *testing
 	require.Zero(t, s.runUndo("undo"))
 	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
 }
+
+func TestRepeatedUndoCountsNoKeyThatTheFirstRestored(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("put", "k", "loaded")
+	s.importRun(false, nil, "arrived", "loaded", "departed")
+	require.Equal(t, 1, s.runUndo("undo"))
+	require.Equal(t, "reverted 0 keys\n", s.runCommand("undo", "undo", "--force"))
+	require.Equal(t, "k\tloaded\n", s.runCommand("scan"))
+}

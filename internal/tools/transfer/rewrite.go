@@ -35,7 +35,8 @@ type override struct {
 	operation *client.Operation
 	// isUnrestorable is true if the import overwrote a state that no saved root holds.
 	isUnrestorable bool
-	// isRewritten is true if another writer has repeated the write after an earlier undo.
+	// isRewritten is true if the key has returned to the command's write after an earlier undo. The key is skipped, and
+	// counts as such if it needed a write: operation, or else the one for its change in the diff.
 	isRewritten bool
 }
 
@@ -79,7 +80,7 @@ func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, ne
 	}
 	var operations []client.Operation
 	for key, override := range overrides {
-		if override.isUnrestorable || override.isRewritten {
+		if override.isUnrestorable || override.isRewritten && override.operation != nil {
 			onExcluded([]byte(key), override)
 		} else if override.operation != nil {
 			operations = append(operations, *override.operation)
@@ -94,9 +95,11 @@ func (r *Rewrite) visitShard(ctx context.Context, options client.DiffOptions, ne
 		operations = operations[:0]
 		for index := range page.Changes {
 			operation, isSelected := r.getOperation(&page.Changes[index])
-			_, isOverridden := overrides[string(operation.Key)]
+			override, isOverridden := overrides[string(operation.Key)]
 			if isSelected && !isOverridden {
 				operations = append(operations, operation)
+			} else if override.isRewritten && override.operation == nil {
+				onExcluded(operation.Key, override)
 			}
 		}
 		return visit(ctx, operations)

@@ -109,7 +109,12 @@ func (f *UndoFile) findOverwrittenChanges(ctx context.Context, store *client.Cli
 			overrides[key] = override{operation: new(invertChange(&client.Change{Kind: kind, Key: []byte(key), Value: change.Value, OldValue: foreign.value},
 				f.hasOutcomeAfter(change.Key, recordCreated, foreign.headerCount) || foreign.kind == client.ChangeDelete))}
 		case isRewritten || !isOwn && (isWritten[key] || f.mayHaveWritten(change.Key)):
-			foreignChanges[key], overrides[key] = append(earlierChanges, foreignChange{change.Kind, bytes.Clone(change.Value), headerCount}), override{isRewritten: isRewritten}
+			overrides[key] = override{isRewritten: isRewritten}
+			foreign := foreignChange{kind: change.Kind, headerCount: headerCount}
+			if headerCount != math.MaxUint32 { // No write of the command follows the last step, so its values are never restored.
+				foreign.value = bytes.Clone(change.Value)
+			}
+			foreignChanges[key] = append(earlierChanges, foreign)
 		}
 	}
 	for _, target := range targets {

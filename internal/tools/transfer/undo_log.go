@@ -197,7 +197,7 @@ func (l *UndoLog) isRestored(key []byte, index int, headerCount uint32) bool {
 	})
 }
 
-// excludeRewrittenKeys adds an override without a write for each key of diff that has changed and changed back since an earlier undo selected it.
+// excludeRewrittenKeys adds an override that skips each key of diff that has changed and changed back since an earlier undo selected it.
 func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client, file *UndoFile, diff client.DiffOptions, overrides map[string]override) error {
 	indexes, err := l.listUndosBefore(ctx, store, diff)
 	if err != nil {
@@ -212,7 +212,7 @@ func (l *UndoLog) excludeRewrittenKeys(ctx context.Context, store *client.Client
 		}
 		for key := range keys {
 			if entry.isSelected([]byte(key)) && !l.isRestored([]byte(key), index, math.MaxUint32) {
-				overrides[key] = override{isRewritten: true}
+				overrides[key] = override{operation: overrides[key].operation, isRewritten: true}
 			}
 		}
 	}
