@@ -18,6 +18,8 @@ const (
 	reportAttemptTimeout   = time.Second
 	// finalReportTimeout allows for one node that does not answer.
 	finalReportTimeout = 2 * reportAttemptTimeout
+	// unknownPositionReporterID differs from 0, with which earlier clients report their generations.
+	unknownPositionReporterID = 1
 )
 
 // runReporter reports the consumer's lag, also while its handlers are blocked. A hold covers the cursors that follow a
@@ -26,7 +28,7 @@ func (f *follower) runReporter(selection *diffSelection) {
 	// currentAt holds, like f.shards, the last report at which the copy was known to be current, or 0.
 	currentAt := make([]time.Duration, len(f.shards))
 	// A report without generations is held from the start, so the streams of a proxy can share an ID.
-	var reporterID uint64
+	reporterID := uint64(unknownPositionReporterID)
 	if f.isPositionKnown() {
 		reporterID = rand.Uint64()
 	}

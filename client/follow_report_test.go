@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 func TestShortFollowRepeatsItsFailedReport(t *testing.T) {
@@ -17,4 +19,20 @@ func TestShortFollowRepeatsItsFailedReport(t *testing.T) {
 		return StopFollow(nil)
 	}))
 	fake.runLocked(func() { assert.NotEmpty(t, fake.reports) })
+}
+
+func TestReportsWithoutAPositionShareAnIDThatEarlierClientsDoNotUse(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client := fake.newClient(t, Config{})
+	for range 2 {
+		require.NoError(t, client.Follow(rpc.WithUnknownPosition(t.Context()), FollowOptions{ConsumerName: "job"}, func(context.Context, *Batch) error { return StopFollow(nil) }))
+	}
+	fake.runLocked(func() {
+		assert.GreaterOrEqual(t, len(fake.reports), 2)
+		for _, report := range fake.reports {
+			assert.NotZero(t, report.ReporterId)
+			assert.Equal(t, fake.reports[0].ReporterId, report.ReporterId)
+		}
+	})
 }

@@ -445,6 +445,10 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 	case err.Code == apierror.Resnapshot && f.member == nil && f.options.LoadCursors != nil:
 		// Another instance may have advanced the stored cursor.
 		shard.isFailed, shard.refusal = true, err
+		shard.readFailureCount++
+		if f.handlerCount > 0 { // The reload waits for those calls.
+			f.errors = append(f.errors, err)
+		}
 		if !f.isReloadScheduled {
 			f.isReloadScheduled = true
 			f.markReloadDue()
@@ -511,6 +515,12 @@ func (f *follower) reloadCursors() {
 	f.runUnlocked(func() { cursors, err = f.options.LoadCursors(f.ctx) })
 	f.isReloadScheduled, f.isReloadDue, f.isReloading = false, false, false
 	if err != nil {
+		for index := range f.shards {
+			if refusal := f.shards[index].refusal; refusal != nil {
+				f.cancel(fmt.Errorf("%w; load cursors: %w", refusal, err))
+				return
+			}
+		}
 		f.loadFailureCount++
 		f.scheduleReload(err, "load cursors", f.loadFailureCount)
 		return

@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
@@ -96,4 +98,59 @@ func TestRefusedCursorEndsFollowUnlessALaterOneIsStored(t *testing.T) {
 			require.Equal(t, 1, consumer.snapshotCount)
 		})
 	}
+}
+
+func TestRefusedCursorEndsFollowIfTheReloadFails(t *testing.T) {
+	t.Parallel()
+	fake, consumer := startFakeCluster(t, 1), newTestConsumer()
+	client := fake.newClient(t, Config{})
+	putValue(t, client, "key", "stored")
+	consumer.applyBatches(t, client, FollowOptions{}, 1)
+	putValue(t, client, "key", "later")
+	fake.expireHistory()
+	errLoad, loadCount := errors.New("the database is down"), 0
+	result, _ := runInBackground(t, func(ctx context.Context) error {
+		return client.Follow(ctx, FollowOptions{OnError: func(error) {}, LoadCursors: func(ctx context.Context) (map[uint32]Cursor, error) {
+			if loadCount++; loadCount > 1 {
+				return nil, errLoad
+			}
+			return consumer.loadCursors(ctx)
+		}}, consumer.applyBatch)
+	})
+	err := receive(t, result)
+	require.ErrorIs(t, err, ErrResnapshotRequired)
+	require.ErrorIs(t, err, errLoad)
+}
+
+func TestRefusedCursorIsReportedWhileItsReloadWaitsForAHandler(t *testing.T) {
+	t.Parallel()
+	fake, consumer := startFakeCluster(t, 2), newTestConsumer()
+	client := fake.newClient(t, Config{})
+	putKeys(t, client, "key/", 20, "before the pause")
+	started, reported := make(chan struct{}, 2), make(chan error, 1)
+	resumed := []chan struct{}{make(chan struct{}), make(chan struct{})}
+	options := FollowOptions{Concurrency: 2, LoadCursors: consumer.loadCursors, OnError: func(err error) {
+		select {
+		case reported <- err:
+		default:
+		}
+	}}
+	result, _ := runInBackground(t, func(ctx context.Context) error {
+		return client.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
+			wait.Notify(started)
+			select {
+			case <-resumed[batch.Shard]:
+			case <-ctx.Done():
+			}
+			return consumer.applyBatch(ctx, batch)
+		})
+	})
+	receive(t, started)
+	receive(t, started)
+	putKeys(t, client, "key/", 20, "during the pause")
+	fake.expireHistory()
+	close(resumed[0])
+	require.ErrorIs(t, receive(t, reported), ErrResnapshotRequired)
+	close(resumed[1])
+	require.ErrorIs(t, receive(t, result), ErrResnapshotRequired)
 }

@@ -5,4 +5,4 @@
 - **Cause:** Outside a group, the refusal of the cursor in memory was final.
 - **Fix:** `Follow` reloads first, and continues only if the stored cursor is of a later generation. A missing or earlier one must not start a snapshot or repeat batches.
 - **Test:** `TestRefusedCursorEndsFollowUnlessALaterOneIsStored`.
-- **Cost:** The error follows one more call of `LoadCursors`, which waits for running handler calls and is retried if it fails.
+- **Cost:** The error follows one more call of `LoadCursors`, which waits for running handler calls ([thold5-1](bug-thold5-1-refused-shard-stops-silently.md)).

@@ -140,7 +140,7 @@ func getEndGeneration(record *peerpb.ConsumerRecord, index int) uint64 {
 }
 
 // joinSilentReporters joins the reporters of equal shards that have been silent since before horizonUnixMs. Their cursors are
-// still valid on the shards that have been idle, and the history between them is too old for a hold to keep.
+// still valid on the shards that have been idle. The history between them is too old for the present hold, if any, to keep.
 func joinSilentReporters(reporters []*peerpb.ConsumerRecord, horizonUnixMs int64) (joined []*peerpb.ConsumerRecord) {
 	for _, reporter := range reporters {
 		index := slices.IndexFunc(joined, func(other *peerpb.ConsumerRecord) bool {

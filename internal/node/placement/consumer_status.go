@@ -48,6 +48,11 @@ func describeConsumer(record *peerpb.ConsumerRecord, state *peerpb.ClusterState,
 	if !status.IsOnline {
 		status.LagMs += status.ReportAgeMs
 	}
+	for _, other := range record.OtherReporters {
+		if now.UnixMilli()-other.ReportedUnixMs < consumerOfflineTimeout.Milliseconds() && other.Report.LagMs > status.LagMs {
+			status.LagMs, status.BehindShardCount, status.IsLagUnknown = other.Report.LagMs, other.Report.BehindShardCount, other.Report.IsLagUnknown
+		}
+	}
 	if status.ReportAgeMs < uint64(consumerSaveInterval.Milliseconds()) {
 		status.MemberCount = record.MemberCount
 	}

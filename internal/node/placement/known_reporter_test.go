@@ -97,3 +97,41 @@ func TestReportSurvivesALeaderThatStopsBeforeItsCommit(t *testing.T) {
 		knownbug.ExpectRace(t, "app3-7", violation)
 	})
 }
+
+// describeTwoReporters returns the status 1 s after a current process has reported, and stalledAge after a stalled one has.
+func describeTwoReporters(stalledID, currentID uint64, stalledAge time.Duration) *rootdiffv1.ConsumerStatus {
+	now := time.UnixMilli(1_000_000)
+	stalled := &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{Name: "search", ReporterId: stalledID, LagMs: 20_000, BehindShardCount: 1}, ReportedUnixMs: now.Add(-stalledAge).UnixMilli()}
+	current := &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{Name: "search", ReporterId: currentID}, ReportedUnixMs: now.Add(-time.Second).UnixMilli()}
+	return describeConsumer(addReport(stalled, current, 0), &peerpb.ClusterState{Config: &rootdiffv1.ClusterConfig{RetentionMs: 60_000}}, now)
+}
+
+func TestInstanceHasTheLagOfItsSlowestRunningProcess(t *testing.T) {
+	status := describeTwoReporters(1, 2, 4*time.Second)
+	require.EqualValues(t, 20_000, status.LagMs)
+	require.EqualValues(t, 1, status.BehindShardCount)
+	require.EqualValues(t, 40_000, status.ExpiresInMs)
+	require.Zero(t, describeTwoReporters(1, 2, consumerOfflineTimeout).LagMs, "the stalled process has stopped")
+}
+
+func TestInstanceHasTheLagOfAStalledProcessWithASharedID(t *testing.T) {
+	var violation error
+	if describeTwoReporters(1, 1, 4*time.Second).LagMs == 0 {
+		violation = errors.New("the lag is 0, expected 20 s")
+	}
+	knownbug.ExpectFailure(t, "thold5-4", violation)
+}
+
+func TestLateHoldKeepsNoHistoryBetweenLongStoppedProcesses(t *testing.T) {
+	var record *peerpb.ConsumerRecord
+	for index, generation := range []uint64{10, 20, 30} {
+		// No hold exists yet, so the horizon follows from the retention.
+		report, reportedUnixMs := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: generation, Shards: []uint32{0}, Generations: []uint64{generation}}, int64(100*(index+1))
+		record = addReport(record, &peerpb.ConsumerRecord{Report: report, ReportedUnixMs: reportedUnixMs, EndGenerations: []uint64{generation + 1}}, reportedUnixMs-50)
+	}
+	var violation error
+	if isHeld(listHeldRanges(nil, consumerTable{{name: "customs"}: record}, "customs"), 15) {
+		violation = errors.New("generation 15, between the stops at 11 and 20, is held")
+	}
+	knownbug.ExpectFailure(t, "thold5-3", violation)
+}
