@@ -9,3 +9,5 @@
 - **Test:** The test above, which passed 40 of 40 runs with at most 218 MiB in this case, and `TestReaderYieldsOnlyToAllocateFramesBeyondTheThreshold`.
 - **Cost:** While frame buffers exceed the budget and the processors are busy, large gRPC messages arrive more slowly, also those from other nodes. The yield changes the
   order of scheduling and is no hard bound: a reader that blocked could stop replication.
+  An independent tester (a model) ran three nodes with a limit of 256 MiB on two cores, under bursts of 1 MiB writes from 300 Go clients. In 20 pairs of runs, 12 shards had 8.5 elections
+  per burst with the pool and 4.8 without; the ranges overlap. The pool did not lower the resident memory in that case: 465 MiB against 474. Its cause was not traced.

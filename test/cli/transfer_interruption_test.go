@@ -107,6 +107,21 @@ func TestExportKeepsAFinishedFileThatIsLinkedToItsPartialFile(t *testing.T) {
 	}
 }
 
+func TestExportWritesThroughNoSymbolicLinkAtATemporaryPath(t *testing.T) {
+	for _, name := range []string{"out.jsonl.partial", "out.jsonl.partial.resume.tmp"} {
+		t.Run(name, func(t *testing.T) {
+			s := newBulkShell(t)
+			s.writeFile("monday.jsonl", "archived")
+			require.NoError(t, os.Symlink("monday.jsonl", s.getPath(name)))
+			output, err := s.newCommand("export", "out.jsonl").CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(output), name)
+			require.Contains(t, string(output), "symbolic link")
+			require.Equal(t, "archived", s.readFile("monday.jsonl"))
+		})
+	}
+}
+
 func TestExportDoesNotResumeAnotherCSVLayout(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("import", "bulk.csv")
