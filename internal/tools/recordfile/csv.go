@@ -56,7 +56,7 @@ func (l *csvLayout) parseChunk(data []byte, firstLine int64) ([]Entry, error) {
 		} else if err != nil {
 			return entries, err
 		}
-		if !slices.ContainsFunc(row, isFilled) {
+		if chunk.isEmptyRow(row) {
 			continue
 		}
 		line, _ := reader.FieldPos(0)
@@ -69,6 +69,20 @@ func (l *csvLayout) parseChunk(data []byte, firstLine int64) ([]Entry, error) {
 }
 
 func isFilled(field string) bool { return strings.TrimLeft(field, padding) != "" }
+
+// isEmptyRow reports whether the current row has only padding. Between quotes in a column of the key, padding is data.
+func (c *csvChunk) isEmptyRow(row []string) bool {
+	keyIndexes := c.fieldIndexes
+	if c.template == nil {
+		keyIndexes = keyIndexes[keyColumn : keyColumn+1]
+	}
+	for index, field := range row {
+		if isFilled(field) || field != "" && slices.Contains(keyIndexes, index) && c.isQuoted(index) {
+			return false
+		}
+	}
+	return true
+}
 
 func (c *csvChunk) fillEntry(entry *Entry, row []string) (err error) {
 	if err := c.checkNotHeader(row, entry.Line); err != nil {

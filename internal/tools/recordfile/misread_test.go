@@ -155,3 +155,14 @@ func TestEditedExportIsNotMisread(t *testing.T) {
 		})
 	}
 }
+
+func TestQuotedWhitespaceKeyIsNotAnEmptyRow(t *testing.T) {
+	const emptyRows = "\n,\n,,\n\"\",\"\"\n \u00a0,\t\n  \n\"\",\" \"\n"
+	for _, spaces := range []Spaces{Options{}.Spaces, SpacesKeep, SpacesTrim} {
+		require.Equal(t, []record{{" ", ""}, {"\u00a0", " "}},
+			readRecords(t, "key,value\n\" \",\"\"\n"+emptyRows+"\"\u00a0\",\" \"\n", Options{Spaces: spaces}))
+	}
+	require.Equal(t, []record{{"\t", ""}}, readRecords(t, "value,key\n\" \"\n,\"\t\"\n", Options{}))
+	require.Equal(t, []record{{"a", ""}}, readRecords(t, "key_base64,value\n\" \",\nYQ==,\n", Options{}))
+	require.Equal(t, []record{{"dock/ ", `{"id":" ","dock":""}`}}, readRecords(t, "id,dock\n\" \",\n"+emptyRows, Options{KeyTemplate: "dock/${id}"}))
+}
