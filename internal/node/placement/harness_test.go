@@ -54,8 +54,9 @@ type testNode struct {
 	// getLoad, unless nil, is Config.GetLoad at the next start.
 	getLoad func() Load
 
-	agent *Agent
-	host  atomic.Pointer[multiraft.Host]
+	agent     *Agent
+	registrar *lateRegistrar
+	host      atomic.Pointer[multiraft.Host]
 	// raftStall, unless nil, blocks the Raft workers in their next send until it is closed.
 	raftStall atomic.Pointer[chan struct{}]
 	// failures receives the error that ends the process.
@@ -265,6 +266,7 @@ func (n *testNode) start() *testNode {
 	registrar := &lateRegistrar{services: map[string]any{}, methods: map[string]grpc.StreamHandler{}}
 	registrar.beforeUnaryCall = func() { c.faults.delayRequest(ownAddress) }
 	agent.Register(registrar)
+	n.registrar = registrar
 	server := grpc.NewServer(append(rpc.NewServerOptions(), grpc.UnknownServiceHandler(registrar.handleStream))...)
 	listener, listenAddress := bufconn.Listen(64<<10), n.address
 	if n.listenAddress != "" {

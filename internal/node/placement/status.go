@@ -20,6 +20,8 @@ const (
 	maxPolledNodes = 16
 	// statusForwardTimeout leaves time to answer without the leader if that is silent.
 	statusForwardTimeout = 2 * time.Second
+
+	unhealthyNodeFormat = "node %d is unhealthy: %s"
 )
 
 // getStatus asks the metadata leader, or else polls the nodes in this node's copy of the state.
@@ -38,6 +40,9 @@ func (a *Agent) getStatus(ctx context.Context, request *rootdiffv1.StatusRequest
 			func(l *leader, ctx context.Context, request *rootdiffv1.StatusRequest) (*rootdiffv1.StatusResponse, error) {
 				return a.collectStatus(ctx, a.getState(), l, request), nil
 			})
+		if err == nil && response.FormatVersion == 0 {
+			a.completeFirstReleaseStatus(ctx, response)
+		}
 		if err == nil || isForwarded(ctx) {
 			return response, err
 		}
@@ -132,7 +137,7 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		response.Nodes = append(response.Nodes, nodesByID[node.Id])
 		if problem := report.GetHealthProblem(); problem != "" {
 			hasFailingNode, nodesByID[node.Id].HealthProblem = true, problem
-			addProblem("node %d is unhealthy: %s", node.Id, problem)
+			addProblem(unhealthyNodeFormat, node.Id, problem)
 		}
 		if report.GetIsDiskFull() {
 			hasFailingNode = true
