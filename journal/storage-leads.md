@@ -5,7 +5,7 @@ The independent testers left these leads untried.
 | Lead | Result |
 |---|---|
 | A failed replay makes a returning replica delete its history | A loss, fixed as leads-2 |
-| The check for disk space during a move | Wrong, but no loss; [fixed](bug-space-check-during-a-move.md) |
+| The check for disk space during a move | Wrong, but no loss; [fixed](bugs/space-check-during-a-move.md) |
 | A replica stays closed after a transient `EIO` | Fixed as mixed-3. The case of replication-2 with real `EIO` keeps all 220 writes |
 | Power losses that undo renames | No loss in `TestPowerLossDuringAReplacementKeepsAllHistory`, which drops all unsynced directory changes before each operation. A filesystem whose rename between two directories is not atomic was not tried |
 | Wall-clock jumps | Found as restore-1, in consumers' reports. Not tried again here |

@@ -1,8 +1,0 @@
-# checks-1: before format version 3, a damaged replica's log grows while another replica is down (open)
-
-- **Found by:** a developer (a model), who ran the scenarios of `multiraft` in format version 2 again ([K35](bug-K35-weakened-tests.md)).
-- **Symptom:** In the simulation, with one of three replicas down and one damaged, the damaged one's log passed twice its limit. It was not tried on real processes.
-- **Cause:** Since [replication-2](bug-replication-2-low-disk-truncates-unflushed-entries.md) a log keeps every entry that its state machine has not flushed, and a damaged machine flushes nothing.
-  Version 3 rebuilds it in place. Earlier versions remove the replica and add a new one, which must wait while the quorum needs its vote.
-- **Fix:** None. Truncating would bring back the loss of replication-2, and released nodes do not know the rebuild in place. The growth ends when the absent replica returns or the upgrade is complete.
-- **Test:** `TestScenariosInFormatVersion2/TestLogStaysBounded`, as an expected failure.

@@ -1,8 +1,0 @@
-# tyield-1: a slow successor transferred its shard back to a leader that could not commit
-
-- **Found by:** an independent tester of the fixes of yields and metadata moves (a model). It is what remained of [tend-2](bug-tend-2-no-yield-beside-slow-followers.md).
-- **Symptom:** A node with a fast disk lost its large packets, and the syncs of both others took 450 ms. No shard took a write in 75 s, and the node yielded 66 times.
-- **Cause:** The successor transferred the leadership to the only fast disk, although that peer had yielded: in the simulator, once its oldest write was 0.7 s old. A verdict on its log allowed the same transfer.
-- **Fix:** A log that is merely slow justifies a transfer to a peer that has yielded only if a quorum has fast disks. Otherwise each commit would still wait for a slow one. A write of 1.5 s, a verdict on another resource, damage and a drain hand over as before. On real processes, each shard then yielded once, and the longest gap in writes was 5.8 s with syncs of 450 ms and 8.0 s with 700 ms, in one run each.
-- **Test:** `TestSlowSuccessorDoesNotTransferBackToALeaderThatHasYielded` fails without the fix. `TestLeaderWithASlowDiskHandsOverToARecoveredPeer` checks the handovers that must remain. A write of 1.5 s may be a hung disk, so the transfer back remains there; `TestStalledSuccessorDoesNotTransferBackToALeaderThatHasYielded` expects that failure.
-- **Cost:** If that peer has recovered and the third replica is slow or down, a slow leader stays for up to a minute longer, and one whose disk hangs hands over after 1.5 s instead of 0.7 s.

@@ -1,0 +1,7 @@
+# K12: A cut-off node refuses valid tokens (open)
+
+- **Found by:** reviewers of security (a model).
+- **Symptom:** Without the metadata group and half the nodes, a node refuses every token after 10 minutes or a restart.
+- **Cause:** Its lease on the token list expires, since it cannot know of a revocation.
+- **Fix:** None is possible beside K8; [that entry](K8-restart-renews-token-lease.md#why-the-rest-has-no-fix) shows why.
+- **Test:** `TestKnownBugTokensOnCutOffNode`, an expected failure.
