@@ -10,6 +10,8 @@ const (
 	FormatVersion2 = 2
 	// FormatVersion3 enables the log entries, metadata and peer messages that a version 2 program would misapply.
 	FormatVersion3 = 3
+	// FormatVersion4 adds operations, hold slots and exclusive leases.
+	FormatVersion4 = 4
 	// LatestFormatVersion is the highest version that this build supports. A new cluster starts with it.
-	LatestFormatVersion = FormatVersion3
+	LatestFormatVersion = FormatVersion4
 )
