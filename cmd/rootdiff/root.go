@@ -49,7 +49,7 @@ func newRootCommand() *cobra.Command {
 		Example:       "  rootdiff demo\n  rootdiff dev --data-dir ./data\n  rootdiff put parcels/FW1 received",
 		SilenceUsage:  true,
 		SilenceErrors: true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
 			if command.Annotations[ownClusterAnnotation] != "" {
 				_ = os.Unsetenv("ROOTDIFF_ENDPOINTS")
 			}
@@ -68,7 +68,7 @@ func newRootCommand() *cobra.Command {
 			if global.timeout <= 0 {
 				return newUsageError("--timeout is %s, expected above 0", global.timeout)
 			}
-			return nil
+			return validatePaths(command, arguments)
 		},
 	}
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
