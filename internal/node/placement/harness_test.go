@@ -301,7 +301,7 @@ func (n *testNode) start() *testNode {
 		network.Register(registrar)
 		host, err := multiraft.NewHost(multiraft.Config{
 			TrustSoleVoter: agent.GetReplicaCount() == 1, ListPossibleHosts: agent.ListPossibleHosts,
-			GetFormatVersion: func() uint32 { return agent.GetTopology().GetFormatVersion() }, OnOldDisk: agent.HandleOldDisk,
+			OnOldDisk: agent.HandleOldDisk,
 			NodeID: identity.NodeID, Log: log, Transport: stallingTransport{network, n}, Machines: agent.WrapMachineFactory(emptyShards{}), Logger: logger, OnFatal: onFatal,
 		})
 		if !assert.NoError(c.t, err) {

@@ -308,7 +308,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 func (n *node) newHostConfig(machines multiraft.MachineFactory, trustsSoleVoter bool) multiraft.Config {
 	return multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: machines, PreserveEntries: n.shards.PreserveEntries,
-		Health: n.health, GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() },
+		Health: n.health,
 		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
 		IsDiskExhausted: n.isDiskBlocked, ListPossibleHosts: n.agent.ListPossibleHosts, OnOldDisk: n.agent.HandleOldDisk,
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
@@ -100,17 +99,6 @@ func TestNodeThatCannotReceiveEntriesFromHalfOfItsPeersHandsItsLeadershipsOver(t
 	s.runFor(10 * time.Second)
 	require.Greater(t, s.findLeader(0), NodeID(1))
 	require.Equal(t, make([]string, 6), s.listProblems()[1:], "the other nodes are healthy")
-}
-
-func TestStallReportInFormatVersion2HasAReleasedKind(t *testing.T) {
-	s := newHealthSimulator(t, 3)
-	s.formatVersion = wire.FormatVersion2
-	s.dropMessage = func(m message) bool {
-		require.NotEqual(t, kindHealthWithStall, m.body.getKind())
-		return false
-	}
-	s.stallBulkLinksTo(1)
-	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
 }
 
 // Node 1 follows no leader, so no node sends it entries.
@@ -301,45 +289,16 @@ func TestLeaderThatBecomesUnhealthyHandsOverToPeersThatYieldedEarlier(t *testing
 	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
 }
 
-// A node of the first release reports a hung disk only with flagAvoidsLeadership.
-func TestLeaderStaysBesideHungDisksOfTheFirstRelease(t *testing.T) {
+// Under load, a write waits for several syncs, so syncs of 120 ms give the stalls that this test injects.
+func TestLeaderThatLosesEntriesYieldsBesideTwoSlowFollowers(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
-	s.formatVersion = wire.FormatVersion1
-	s.dropMessage = func(m message) bool {
-		if reply, isReply := m.body.(*heartbeatReply); isReply {
-			reply.flags &^= flagHasStalled | flagSyncOverdue
-		}
-		return false
-	}
-	for _, node := range []NodeID{2, 3} {
-		s.getNode(node).diskStalledUntil = s.now + time.Minute
-	}
-	require.False(t, s.tryWrite(0, 10*time.Second))
-	require.EqualValues(t, 1, s.findLeader(0))
-}
-
-// Under load, a write waits for several syncs, so syncs of 120 ms give the stalls that this check injects.
-func checkYieldBesideTwoSlowFollowers(t *testing.T, formatVersion uint32) error {
-	s := newThreeReplicaSimulator(t, 3)
-	s.formatVersion = formatVersion
 	for _, node := range []NodeID{2, 3} {
 		w := s.findReplica(node, 0).worker
 		w.stalledUntilTick = w.tickCount + 60*ticksPerSecond
 	}
 	s.write(0, 1)
 	s.dropEntriesFrom(1)
-	if !s.tryWrite(0, 20*time.Second) {
-		return errors.New("nothing commits within 20 s beside two followers that report stalls")
-	}
-	return nil
-}
-
-func TestLeaderThatLosesEntriesYieldsBesideTwoSlowFollowers(t *testing.T) {
-	require.NoError(t, checkYieldBesideTwoSlowFollowers(t, wire.LatestFormatVersion))
-}
-
-func TestLeaderYieldsBesideTwoSlowFollowersInFormatVersion2(t *testing.T) {
-	knownbug.ExpectFailure(t, "tend-2", checkYieldBesideTwoSlowFollowers(t, wire.FormatVersion2))
+	require.True(t, s.tryWrite(0, 20*time.Second), "nothing commits within 20 s beside two followers that report stalls")
 }
 
 // Node 1 becomes unhealthy, node 2 loses its entries, and node 3 avoids leadership. Nodes 1 and 3 have slow disks.

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // Entries and heartbeats use different connections, so a leader can keep its followers while none of its entries reaches
@@ -53,10 +51,6 @@ func (r *replica) yieldIfCommitsStall() bool {
 			"stall", time.Duration(stallTickCount)*tickInterval, "successor", successor.id.GetNodeID())
 	}
 	r.commitStalledUntilTick, r.earliestCampaignTick = tick+commitStallMemoryTicks, tick+commitStallTicks
-	if !r.hasFormatVersion3() {
-		// A successor of an earlier release lacks campaignAfterYield. Its first two vote timeouts take up to commitStallTicks.
-		r.earliestCampaignTick += commitStallTicks
-	}
 	r.sendRaftMessage(&pb.Message{
 		Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.id)), To: new(uint64(successor.id)), Term: new(l.term), Index: new(r.lastEntry.index),
 	})
@@ -81,18 +75,6 @@ func (r *replica) isNextEntryInTransit() bool {
 	})
 }
 
-// getCommitFailureFlags returns the flags of a follower that has lately yielded or whose disk may hang. Earlier releases
-// report those only with flags that a slow disk sets too.
-func (r *replica) getCommitFailureFlags() replicaFlags {
-	switch {
-	case r.hasFormatVersion3():
-		return flagHasYielded | flagSyncOverdue
-	case r.hasFormatVersion(wire.FormatVersion2):
-		return flagHasStalled
-	}
-	return flagHasStalled | flagAvoidsLeadership
-}
-
 // findIndependentSuccessor returns a follower that can win without this replica's vote, or nil. It also returns nil
 // if the next entry has reached a quorum, and waits only for this replica's disk.
 func (r *replica) findIndependentSuccessor() (successor *peer) {
@@ -103,7 +85,7 @@ func (r *replica) findIndependentSuccessor() (successor *peer) {
 	}
 	// Such a peer is the successor only if its log is the longest. It replicates that log, and then hands over if it avoids leadership.
 	isImpaired := func(p *peer) bool { return p.reply.flags&(flagHasStalled|flagAvoidsLeadership) != 0 }
-	isUntried := func(p *peer) bool { return p.reply.flags&r.getCommitFailureFlags() == 0 }
+	isUntried := func(p *peer) bool { return p.reply.flags&(flagHasYielded|flagSyncOverdue) == 0 }
 	hasUntriedCandidate := false
 	for _, p := range r.leadership.peers {
 		if !canVote(p) || p.reply.flags&flagDamaged != 0 {

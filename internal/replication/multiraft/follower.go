@@ -114,9 +114,9 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	}
 	r.updateConfirmation()
 	r.checkDigest(m.majorityDigest)
-	r.sendHeartbeatReply(from, &heartbeatReply{
+	r.send(from, &heartbeatReply{
 		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags(),
-		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex),
+		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex), recoveryNumber: r.ownRecoveryNumber,
 	})
 }
 
@@ -135,7 +135,7 @@ func (r *replica) getFlags() replicaFlags {
 	if r.worker.avoidsLeadership() {
 		flags |= flagAvoidsLeadership
 	}
-	if (r.worker.exhaustedAt != 0 || r.worker.isDiskStalled()) && r.hasFormatVersion3() {
+	if r.worker.exhaustedAt != 0 || r.worker.isDiskStalled() {
 		flags |= flagCannotAppend
 	}
 	if r.worker.hasStalled() {

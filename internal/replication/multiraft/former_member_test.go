@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // destroyRecorder records the nodes that delete a state without retiring it.
@@ -26,9 +23,8 @@ func (f destroyRecorder) Destroy(id GroupID) error {
 }
 
 // startMoveToPartialVoter returns once node 4, which is to replace node 3, votes with partial history.
-func startMoveToPartialVoter(t *testing.T, formatVersion uint32) (s *simulator, destroyedNodes *[]NodeID) {
+func startMoveToPartialVoter(t *testing.T) (s *simulator, destroyedNodes *[]NodeID) {
 	s, destroyedNodes = newSimulator(t, 1, 4), new([]NodeID)
-	s.formatVersion = formatVersion
 	s.wrapMachines = func(node *simulatedNode) MachineFactory {
 		return destroyRecorder{node.machines, node.id, destroyedNodes}
 	}
@@ -42,28 +38,19 @@ func startMoveToPartialVoter(t *testing.T, formatVersion uint32) (s *simulator, 
 }
 
 func TestCompletedMoveDeletesItsSource(t *testing.T) {
-	s, destroyedNodes := startMoveToPartialVoter(t, wire.FormatVersion3)
+	s, destroyedNodes := startMoveToPartialVoter(t)
 	s.findReplica(4, 0).group.SetHistoryProblem("")
 	s.verifyConvergence()
 	require.Equal(t, []NodeID{3}, *destroyedNodes)
 }
 
 func TestCancelledMoveRetiresItsTarget(t *testing.T) {
-	s, destroyedNodes := startMoveToPartialVoter(t, wire.FormatVersion3)
+	s, destroyedNodes := startMoveToPartialVoter(t)
 	s.setDesiredNodes(0, 1, 2, 3)
 	s.verifyConvergence()
 	s.kill(4)
 	s.start(4)
 	s.runFor(time.Second)
-	require.Empty(t, *destroyedNodes)
-}
-
-func TestMoveInFormatVersion2RetiresASourceThatWasDown(t *testing.T) {
-	s, destroyedNodes := startMoveToPartialVoter(t, wire.FormatVersion2)
-	s.kill(3)
-	s.waitUntilHealthy()
-	s.start(3)
-	s.verifyConvergence()
 	require.Empty(t, *destroyedNodes)
 }
 
@@ -74,10 +61,9 @@ func (unverifiedRestoreFactory) Restore(context.Context, GroupID, io.Reader) err
 	return errors.New("no peer's copy is verified")
 }
 
-// checkDamagedReplicaKeepsItsLog returns node 3 damaged, with unflushed entries, and behind the leader's log.
-func checkDamagedReplicaKeepsItsLog(t *testing.T, formatVersion uint32) error {
+// Node 3 returns damaged, with unflushed entries, and behind the leader's log.
+func TestDamagedReplicaBehindTheLeadersLogKeepsItsUnflushedEntries(t *testing.T) {
 	s := newSmallLogSimulator(t)
-	s.formatVersion = formatVersion
 	s.getNode(3).machines.flushInterval = 1 << 40
 	s.write(0, 5)
 	s.runFor(100 * time.Millisecond)
@@ -94,13 +80,5 @@ func checkDamagedReplicaKeepsItsLog(t *testing.T, formatVersion uint32) error {
 	s.start(3)
 	s.runFor(5 * time.Second)
 	_, err := s.getNode(3).process.log.GetGroup(0).Entries(unflushedIndex, unflushedIndex+1, 0)
-	return err
-}
-
-func TestDamagedReplicaBehindTheLeadersLogKeepsItsUnflushedEntries(t *testing.T) {
-	require.NoError(t, checkDamagedReplicaKeepsItsLog(t, wire.FormatVersion3))
-}
-
-func TestDamagedReplicaKeepsItsUnflushedEntriesInFormatVersion2(t *testing.T) {
-	knownbug.ExpectFailure(t, "storage-1", checkDamagedReplicaKeepsItsLog(t, wire.FormatVersion2))
+	require.NoError(t, err)
 }

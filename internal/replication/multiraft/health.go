@@ -10,39 +10,25 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 )
 
-// kindHealth needs format version 2. Its number leaves room for the kinds that concern one group.
-const kindHealth messageKind = 20
-
-// kindHealthWithStall is kindHealth with Report.HasStall. It needs format version 3.
-const kindHealthWithStall messageKind = 21
-
 // healthReport concerns two nodes. It is addressed like the heartbeat that it accompanies.
 type healthReport struct{ health.Report }
 
-func (m *healthReport) getKind() messageKind {
-	if m.HasStall {
-		return kindHealthWithStall
-	}
-	return kindHealth
-}
+func (*healthReport) getKind() messageKind { return kindHealth }
 
 func (m *healthReport) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendUvarints(buffer, encodeBool(m.IsReply), encodeBool(m.IsUnhealthy), uint64(m.SentAt), uint64(m.LinkDelay), uint64(len(m.Delays)))
+	buffer = wire.AppendUvarints(buffer, encodeBool(m.IsReply), encodeBool(m.IsUnhealthy), encodeBool(m.HasStall), uint64(m.SentAt), uint64(m.LinkDelay))
 	for _, delay := range m.Delays {
 		buffer = wire.AppendUvarints(buffer, uint64(delay))
 	}
 	return buffer
 }
 
-// readHealthReport skips the resources of a later release.
-func readHealthReport(decoder *wire.Decoder, hasStall bool) *healthReport {
+func readHealthReport(decoder *wire.Decoder) *healthReport {
 	readDuration := func() time.Duration { return time.Duration(min(decoder.ReadUvarint(), math.MaxInt64/8)) }
-	m := &healthReport{health.Report{HasStall: hasStall}}
-	m.IsReply, m.IsUnhealthy, m.SentAt, m.LinkDelay = readBool(decoder), readBool(decoder), readDuration(), readDuration()
-	for index := range readCount(decoder) {
-		if delay := readDuration(); index < len(m.Delays) {
-			m.Delays[index] = delay
-		}
+	m := new(healthReport)
+	m.IsReply, m.IsUnhealthy, m.HasStall, m.SentAt, m.LinkDelay = readBool(decoder), readBool(decoder), readBool(decoder), readDuration(), readDuration()
+	for index := range m.Delays {
+		m.Delays[index] = readDuration()
 	}
 	return m
 }
@@ -50,11 +36,10 @@ func readHealthReport(decoder *wire.Decoder, hasStall bool) *healthReport {
 // sendHealthProbe follows a heartbeat to a peer. Each node gets one per heartbeat interval, for all its groups.
 func (r *replica) sendHealthProbe(to ReplicaID) {
 	host := r.worker.host
-	if host.config.Health == nil || host.config.GetFormatVersion() < wire.FormatVersion2 {
+	if host.config.Health == nil {
 		return
 	}
 	if probe, isDue := host.config.Health.CreateProbe(to.GetNodeID(), host.convertTimestamp(r.worker.now), tickInterval); isDue {
-		probe.HasStall = probe.HasStall && r.hasFormatVersion3()
 		r.send(to, &healthReport{probe})
 		if host.config.Transport.HasSentLargeBatch(to.GetNodeID()) {
 			host.config.Health.ObserveLargeMessage(to.GetNodeID(), host.convertTimestamp(r.worker.now))

@@ -40,11 +40,9 @@ type Config struct {
 	// Admission receives the queueing delays, and sets the batch window. It may be nil.
 	Admission *admission.Controller
 	// Health receives the delays and the peers' reports. While it has a problem, the node gives its leaderships
-	// away. It may be nil, and otherwise needs GetFormatVersion.
+	// away. It may be nil.
 	Health *health.Monitor
-	// GetFormatVersion returns the cluster's format version, and must not block.
-	GetFormatVersion func() uint32
-	Logger           *slog.Logger
+	Logger *slog.Logger
 	// OnFatal is called at most once, on its own goroutine, when the node can no
 	// longer acknowledge writes. Every replica has then stopped or is stopping.
 	OnFatal func(error)

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // versionCopy is one node's copy of one old version of group 0.
@@ -137,13 +135,4 @@ func TestSimulationKeepsTheLastReadableCopy(t *testing.T) {
 			m.verifyRepairs()
 		})
 	}
-}
-
-func TestRebuildInFormatVersion2KeepsTheLastReadableCopy(t *testing.T) {
-	m, holder := newCopyModel(t, 0)
-	m.formatVersion = wire.FormatVersion2
-	damaged := m.findReplica(holder, 0)
-	damaged.group.ReportDamage(errors.New("bad checksum"))
-	m.runUntil(5*time.Second, "the removal", func() bool { return damaged.isClosed })
-	m.verifyRepairs()
 }

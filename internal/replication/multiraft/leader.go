@@ -58,7 +58,6 @@ type leadership struct {
 	// addedLearners were added in this term and never promoted, so they hold only what the voters have sent them.
 	addedLearners []ReplicaID
 	// A voter gets the recovery numbers until it answers a heartbeat that was sent after recoveryNumbersChangedAt.
-	// Before format version 3 none can be sent, so that time advances with each heartbeat.
 	recoveryNumbersChangedAt timestamp
 }
 
@@ -306,9 +305,6 @@ func (r *replica) updateCaughtUpPeers() {
 func (r *replica) sendHeartbeats() {
 	l := r.leadership
 	r.confirmLeadership()
-	if !r.hasFormatVersion3() {
-		l.recoveryNumbersChangedAt = r.worker.now
-	}
 	for _, p := range l.peers {
 		if r.configuration.isLearner(p.id) || p.reply.heartbeatSentAt <= l.recoveryNumbersChangedAt {
 			r.sendRecoveryNumbers(p.id)
@@ -321,13 +317,13 @@ func (r *replica) sendHeartbeats() {
 	}
 }
 
-func (r *replica) handleHeartbeatReply(from ReplicaID, reply *heartbeatReply, recoveryNumber uint64) {
+func (r *replica) handleHeartbeatReply(from ReplicaID, reply *heartbeatReply) {
 	p := r.findPeer(from)
-	if p == nil || !r.checkRecoveryNumber(from, recoveryNumber) || reply.term != r.leadership.term || reply.heartbeatSentAt < p.reply.heartbeatSentAt {
+	if p == nil || !r.checkRecoveryNumber(from, reply.recoveryNumber) || reply.term != r.leadership.term || reply.heartbeatSentAt < p.reply.heartbeatSentAt {
 		return
 	}
 	p.reply, p.replyTick = *reply, r.worker.tickCount
-	r.recordPeerRecovery(recoveryNotice{from, recoveryNumber})
+	r.recordPeerRecovery(recoveryNotice{from, reply.recoveryNumber})
 	r.recordDigest(p, reply.digest)
 	r.confirmLeadership()
 	if p.unconfirmedAt == 0 {

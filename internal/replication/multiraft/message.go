@@ -15,24 +15,20 @@ const packetVersion = 1
 
 type messageKind uint8
 
+// The numbers 3, 5, 6, 9, 20 and 21 are reserved.
 const (
-	kindRaft messageKind = iota + 1
-	kindHeartbeat
-	kindHeartbeatReply
-	kindAbsent
-	kindPoll
-	kindPollReply
-	kindCreate
-	kindCreateReply
-	kindLogReset
-	// The kinds from here on need format version 2.
-	kindTokenRequest
-	kindTokenReply
-	// The kinds from here on need format version 3.
-	kindNumberedPoll
-	kindNumberedHeartbeatReply
-	kindRecoveryNotice
-	kindNumberedPollReply
+	kindRaft           messageKind = 1
+	kindHeartbeat      messageKind = 2
+	kindAbsent         messageKind = 4
+	kindCreate         messageKind = 7
+	kindCreateReply    messageKind = 8
+	kindTokenRequest   messageKind = 10
+	kindTokenReply     messageKind = 11
+	kindPoll           messageKind = 12
+	kindHeartbeatReply messageKind = 13
+	kindRecoveryNotice messageKind = 14
+	kindPollReply      messageKind = 15
+	kindHealth         messageKind = 22
 )
 
 // message is one peer message about one group.
@@ -89,7 +85,7 @@ const (
 	flagIncompleteHistory
 	// flagHasStalled: the node has had a stall lately; see stall.go.
 	flagHasStalled
-	// flagCannotAppend: the node's disk is exhausted or hangs, so it cannot store a vote. It needs format version 3.
+	// flagCannotAppend: the node's disk is exhausted or hangs, so it cannot store a vote.
 	flagCannotAppend
 	// flagHasYielded: the replica has lately yielded because it could not commit; see commit_stall.go. It implies flagHasStalled.
 	flagHasYielded
@@ -105,14 +101,15 @@ type heartbeatReply struct {
 	// configurationIndex is that of the sender's durable configuration.
 	configurationIndex uint64
 	digest             indexedDigest
+	recoveryNumber     uint64
 }
 
 // absent says that the replica named as the sender does not exist on its node.
 // That is final, because a replica ID is never created twice.
 type absent struct{}
 
-// poll asks a node what it knows about a group.
-type poll struct{ nonce uint64 }
+// poll asks a node what it knows about a group. Both fields are 0 unless the poll is part of a recovery.
+type poll struct{ nonce, recoveryNumber uint64 }
 
 type pollReply struct {
 	nonce uint64
@@ -123,6 +120,8 @@ type pollReply struct {
 	lastEntry             entryID
 	configuration         *configuration
 	pendingConfigurations []*configuration
+	// recoveryNumbers is set only in a replica's answer to a recovery.
+	recoveryNumbers
 }
 
 // createRequest asks a node for a fresh replica. message.to holds only a node ID.
@@ -131,11 +130,6 @@ type createRequest struct{ configuration *configuration }
 // createReply comes from the fresh replica, once that is durable.
 type createReply struct{ configurationIndex uint64 }
 
-// logReset is a snapshot without state, for a damaged replica that is behind the
-// leader's log. It lets that replica store entries again, which a quorum may need.
-type logReset struct{ snapshotTrailer }
-
-func (*logReset) getKind() messageKind       { return kindLogReset }
 func (raftMessage) getKind() messageKind     { return kindRaft }
 func (*heartbeat) getKind() messageKind      { return kindHeartbeat }
 func (*heartbeatReply) getKind() messageKind { return kindHeartbeatReply }
@@ -246,24 +240,27 @@ func (m *heartbeat) appendTo(buffer []byte) []byte {
 
 func (m *heartbeatReply) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.heartbeatSentAt), uint64(m.sentAt), uint64(m.flags), m.configurationIndex)
-	return appendDigest(buffer, m.digest)
+	return wire.AppendUvarints(appendDigest(buffer, m.digest), m.recoveryNumber)
 }
 
 func readHeartbeatReply(d *wire.Decoder) heartbeatReply {
-	return heartbeatReply{d.ReadUvarint(), timestamp(d.ReadUvarint()), timestamp(d.ReadUvarint()), replicaFlags(d.ReadUvarint()), d.ReadUvarint(), readDigest(d)}
+	return heartbeatReply{d.ReadUvarint(), timestamp(d.ReadUvarint()), timestamp(d.ReadUvarint()), replicaFlags(d.ReadUvarint()),
+		d.ReadUvarint(), readDigest(d), d.ReadUvarint()}
 }
 
 func (absent) appendTo(buffer []byte) []byte { return buffer }
 
-func (m *poll) appendTo(buffer []byte) []byte { return wire.AppendUvarints(buffer, m.nonce) }
+func (m *poll) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, m.nonce, m.recoveryNumber)
+}
 
 func (m *pollReply) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, m.nonce, encodeBool(m.isAddressee), m.term, m.lastEntry.term, m.lastEntry.index)
-	return appendConfigurations(appendConfiguration(buffer, m.configuration), m.pendingConfigurations)
+	return m.appendRecoveryNumbers(appendConfigurations(appendConfiguration(buffer, m.configuration), m.pendingConfigurations))
 }
 
 func readPollReply(d *wire.Decoder) pollReply {
-	return pollReply{d.ReadUvarint(), readBool(d), d.ReadUvarint(), readEntryID(d), readConfiguration(d), readConfigurations(d)}
+	return pollReply{d.ReadUvarint(), readBool(d), d.ReadUvarint(), readEntryID(d), readConfiguration(d), readConfigurations(d), readRecoveryNumbers(d)}
 }
 
 func (m *createRequest) appendTo(buffer []byte) []byte {
@@ -297,28 +294,20 @@ func readMessage(d *wire.Decoder) message {
 			d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), readDigest(d)}
 	case kindHeartbeatReply:
 		m.body = new(readHeartbeatReply(d))
-	case kindNumberedHeartbeatReply:
-		m.body = &numberedHeartbeatReply{readHeartbeatReply(d), d.ReadUvarint()}
 	case kindAbsent:
 		m.body = absent{}
 	case kindPoll:
-		m.body = &poll{d.ReadUvarint()}
-	case kindNumberedPoll:
-		m.body = &numberedPoll{poll{d.ReadUvarint()}, d.ReadUvarint()}
+		m.body = &poll{d.ReadUvarint(), d.ReadUvarint()}
 	case kindRecoveryNotice:
 		m.body = new(readRecoveryNotice(d))
 	case kindPollReply:
 		m.body = new(readPollReply(d))
-	case kindNumberedPollReply:
-		m.body = &numberedPollReply{readPollReply(d), readRecoveryNumbers(d)}
 	case kindCreate:
 		m.body = &createRequest{readConfiguration(d)}
 	case kindCreateReply:
 		m.body = &createReply{d.ReadUvarint()}
-	case kindHealth, kindHealthWithStall:
-		m.body = readHealthReport(d, kind == kindHealthWithStall)
-	case kindLogReset:
-		m.body = &logReset{readSnapshotTrailer(d)}
+	case kindHealth:
+		m.body = readHealthReport(d)
 	case kindTokenRequest:
 		m.body = &tokenRequest{d.ReadUvarint(), d.ReadUvarint(), readBool(d)}
 	case kindTokenReply:

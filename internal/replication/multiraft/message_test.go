@@ -32,11 +32,9 @@ func newSampleMessages() (messages []message) {
 		Entries: []*pb.Entry{newEntry(3, 9, pb.EntryNormal, []byte("data")), newEntry(3, 10, pb.EntryConfChange, nil)},
 	}
 	for _, body := range []messageBody{
-		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest},
-		&numberedPoll{poll{9}, 8}, &numberedHeartbeatReply{heartbeatReply{1, 2, 3, flagDamaged, 5, digest}, 8}, &recoveryNotice{2, 8},
-		absent{}, &poll{9}, &pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}},
-		&numberedPollReply{pollReply{1, true, 2, entryID{3, 4}, sample, nil}, recoveryNumbers{8, []recoveryNotice{{3, 9}}}},
-		&createRequest{sample}, &createReply{9}, &logReset{snapshotTrailer{entryID{1, 2}, sample}},
+		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest, 8},
+		absent{}, &poll{9, 8}, &recoveryNotice{2, 8}, &createRequest{sample}, &createReply{9},
+		&pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}, recoveryNumbers{8, []recoveryNotice{{3, 9}}}},
 	} {
 		messages = append(messages, message{MetadataGroup, 1, 2, body})
 	}

@@ -2,13 +2,11 @@ package multiraft
 
 import (
 	"slices"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// From format version 3 on, a damaged replica keeps its ID, its log and its vote, and the leader replaces its state
+// A damaged replica keeps its ID, its log and its vote, and the leader replaces its state
 // with a snapshot that Raft has not requested. The group therefore tolerates as many lost logs during a rebuild as
-// before it. A node of an earlier release refuses such a snapshot, and must be removed and added again.
+// before it.
 
 // replacementState is the part of a peer that concerns the replacement of its state or of the whole replica.
 type replacementState struct {
@@ -18,13 +16,6 @@ type replacementState struct {
 	recoveryPollTick int64
 }
 
-func (r *replica) hasFormatVersion3() bool { return r.hasFormatVersion(wire.FormatVersion3) }
-
-func (r *replica) hasFormatVersion(version uint32) bool {
-	getVersion := r.worker.host.config.GetFormatVersion
-	return getVersion != nil && getVersion() >= version
-}
-
 // rebuildDamagedPeers waits for a leader with all history. Until then the damaged replicas repair themselves.
 func (r *replica) rebuildDamagedPeers(desired []NodeID) {
 	for _, p := range r.leadership.peers {
@@ -32,7 +23,7 @@ func (r *replica) rebuildDamagedPeers(desired []NodeID) {
 			p.rebuildIndex = 0
 			continue
 		}
-		if !r.hasFormatVersion3() || !r.hasCompleteHistory() || !slices.Contains(desired, p.id.GetNodeID()) ||
+		if !r.hasCompleteHistory() || !slices.Contains(desired, p.id.GetNodeID()) ||
 			!p.isReplicating || p.isReceivingSnapshot {
 			continue
 		}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // rebuildRecorder records that a snapshot replaced the machine of a damaged replica of group 0.
@@ -26,15 +24,12 @@ func (f rebuildRecorder) Restore(ctx context.Context, id GroupID, snapshot io.Re
 	return err
 }
 
-// wasRebuilt reports whether the node's first replica of group 0 was found damaged and then replaced: in format
-// version 2 by a replica with another ID, and later in place. The snapshot of a lagging replica does not count.
+// wasRebuilt reports whether the node's first replica of group 0 was found damaged and then rebuilt in place.
+// The snapshot of a lagging replica does not count.
 func (s *simulator) wasRebuilt(node NodeID) bool {
 	r := s.findReplica(node, 0)
 	if r == nil || r.damage != nil {
 		return false
-	}
-	if s.formatVersion < wire.FormatVersion3 {
-		return r.id != ReplicaID(node)
 	}
 	return r.id == ReplicaID(node) && s.getNode(node).process.hasRebuilt
 }

@@ -60,18 +60,14 @@ func (r *replica) proposeChange(kind pb.ConfChangeType, id ReplicaID) {
 	r.handleReady()
 }
 
-// repairMembers promotes a learner or removes an absent, damaged or undesired member, and reports whether it did.
+// repairMembers promotes a learner or removes an absent or undesired member, and reports whether it did.
 func (r *replica) repairMembers(desired []NodeID) bool {
-	l, peers := r.leadership, r.leadership.peers
-	isBuilding := slices.ContainsFunc(peers, func(p *peer) bool { return r.configuration.isLearner(p.id) && r.isPeerLive(p) })
-	voterCount := len(r.configuration.voters)
-	hasSpareVoter := voterCount >= len(desired) || voterCount > getQuorumSize(len(desired))
-	for _, p := range peers {
+	l := r.leadership
+	for _, p := range l.peers {
 		isDesired := slices.Contains(desired, p.id.GetNodeID())
-		needsSuccessor := isDesired && p.reply.flags&flagDamaged != 0 && !r.hasFormatVersion3()
 		var shouldRemove bool
 		if r.configuration.isLearner(p.id) {
-			shouldRemove = p.isAbsent || needsSuccessor || isDesired && r.isRecoveryBlocked(p) ||
+			shouldRemove = p.isAbsent || isDesired && r.isRecoveryBlocked(p) ||
 				!isDesired && (slices.Contains(l.addedLearners, p.id) || r.areDesiredNodesComplete(desired))
 			if !shouldRemove && isDesired && r.canPromote(p, desired) {
 				l.addedLearners = slices.DeleteFunc(l.addedLearners, func(id ReplicaID) bool { return id == p.id })
@@ -79,9 +75,7 @@ func (r *replica) repairMembers(desired []NodeID) bool {
 				return true
 			}
 		} else {
-			// A damaged voter still stores entries, so it stays until it is next to be rebuilt.
-			shouldRemove = (p.isAbsent || needsSuccessor && hasSpareVoter && !isBuilding && r.hasCompleteVoterWithout(p)) &&
-				r.hasQuorumWithout(p)
+			shouldRemove = p.isAbsent && r.hasQuorumWithout(p)
 		}
 		if shouldRemove {
 			r.proposeChange(pb.ConfChangeRemoveNode, p.id)
@@ -160,7 +154,7 @@ func (r *replica) removeExtraVoter(desired []NodeID) bool {
 		if r.configuration.isVoter(p.id) && !slices.Contains(desired, p.id.GetNodeID()) &&
 			(isComplete || isDownOrDamaged) && r.hasQuorumWithout(p) && r.hasCompleteVoterWithout(p) {
 			kind := pb.ConfChangeRemoveNode
-			if !isComplete && r.hasFormatVersion3() {
+			if !isComplete {
 				kind = pb.ConfChangeAddLearnerNode
 			}
 			r.proposeChange(kind, p.id)

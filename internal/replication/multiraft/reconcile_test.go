@@ -2,15 +2,11 @@ package multiraft
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func (s *simulator) getStats(node NodeID) Stats { return s.getNode(node).process.host.Stats() }
@@ -51,20 +47,20 @@ func TestReplicaRemovedWhileDownIsDeleted(t *testing.T) {
 
 func TestDamagedVoterIsKeptWhileQuorumNeedsIt(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
-	s.formatVersion = wire.FormatVersion2
 	s.write(0, 20)
 	s.kill(3)
 	s.runFor(time.Second)
 	s.findReplica(2, 0).group.ReportDamage(errors.New("bad checksum"))
 	require.False(t, s.getStatus(2).Serving)
+	s.runFor(10 * time.Millisecond)
+	require.Contains(t, s.getStatus(2).StalledReason, "bad checksum")
 
 	s.write(0, 300)
 	require.EqualValues(t, 2, s.findReplica(2, 0).id)
 	require.Contains(t, s.getNode(2).machines.images, GroupID(0))
-	require.Contains(t, s.getStatus(2).StalledReason, "bad checksum")
 	s.start(3)
 	s.verifyConvergence()
-	require.NotEqualValues(t, 2, s.findReplica(2, 0).id)
+	s.requireRebuild(2, true)
 }
 
 func TestDamagedVoterBehindLogStillFormsQuorum(t *testing.T) {
@@ -169,21 +165,12 @@ func TestLogStaysBounded(t *testing.T) {
 	s.kill(3)
 	s.findReplica(2, 1).group.ReportDamage(errors.New("bad checksum"))
 	s.startLoad(2 * time.Millisecond)
-	var violation error
 	for range 100 {
 		s.runFor(200 * time.Millisecond)
 		require.Less(t, s.getNode(1).process.log.Stats().RetainedBytes, 2*s.maxLogBytes)
-		retainedBytes := s.getNode(2).process.log.Stats().RetainedBytes
-		if retainedBytes >= 2*s.maxLogBytes {
-			violation = fmt.Errorf("the log of node 2 retains %d bytes, expected less than %d", retainedBytes, 2*s.maxLogBytes)
-		}
+		require.Less(t, s.getNode(2).process.log.Stats().RetainedBytes, 2*s.maxLogBytes)
 	}
 	require.Greater(t, int64(s.getNode(1).process.log.Stats().WrittenBytes), 4*s.maxLogBytes)
-	if s.formatVersion < wire.FormatVersion3 {
-		knownbug.ExpectFailure(t, "checks-1", violation)
-	} else {
-		require.NoError(t, violation)
-	}
 }
 
 func TestScenarioEndlessRebuild(t *testing.T) {

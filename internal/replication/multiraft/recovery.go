@@ -152,6 +152,10 @@ func (r *replica) tickRecovery() {
 // handlePoll answers in any state. It waits until the reported entry is durable,
 // because the poller will refuse to vote for a log without it.
 func (r *replica) handlePoll(from ReplicaID, m *poll) {
+	if m.nonce != 0 && !r.checkRecoveryNumber(from, m.recoveryNumber) {
+		return
+	}
+	r.recordPeerRecovery(recoveryNotice{from, m.recoveryNumber})
 	if from == r.leader && r.node != nil && m.nonce != 0 {
 		r.forgetLeader(0) // The leader has restarted.
 	}
@@ -169,6 +173,9 @@ func (r *replica) handlePoll(from ReplicaID, m *poll) {
 }
 
 func (r *replica) handlePollReply(from ReplicaID, reply *pollReply) {
+	for _, notice := range append(reply.peerRecoveries, recoveryNotice{from, reply.ownRecoveryNumber}) {
+		r.recordPeerRecovery(notice)
+	}
 	// A leader learns its configuration from its own log only.
 	r.handleReady()
 	if r.leadership != nil {
@@ -209,12 +216,11 @@ func (r *replica) listPossibleHosts() []NodeID {
 	return config.ListPossibleHosts(r.slot.id)
 }
 
-// canTrustItself is false while the group may have moved to another node since the disk was copied. Before format
-// version 3, a node does not answer for a group that it has never hosted, so no answer is required.
+// canTrustItself is false while the group may have moved to another node since the disk was copied.
 func (r *replica) canTrustItself() bool {
 	ownNode, nodes := r.id.GetNodeID(), r.listPossibleHosts()
 	isAwaited := func(node NodeID) bool {
-		return node != ownNode && !r.recovery.repliedNodes[node] && r.hasFormatVersion3()
+		return node != ownNode && !r.recovery.repliedNodes[node]
 	}
 	return r.worker.tickCount-r.recovery.startTick > soleVoterDelayTicks && slices.Contains(nodes, ownNode) && !slices.ContainsFunc(nodes, isAwaited)
 }

@@ -10,7 +10,7 @@ import (
 
 // Recovery numbers. A run that cannot reach the sync marker of the previous one, as in a container, leaves that marker
 // behind, where it would prove a restored copy of the disk current. Such a run has no marker of its own, so it polls every
-// other voter before it acknowledges anything. From format version 3 on, that leaves a trace outside the node:
+// other voter before it acknowledges anything. That leaves a trace outside the node:
 //
 //  1. Each recovery has a higher number than the replica's last. Its polls carry it, and the peers log it before they answer.
 //  2. A leader also logs the numbers in heartbeat replies, and passes all on to the members, which may have missed the polls.
@@ -20,46 +20,13 @@ import (
 //
 // Any quorum with the restored replica includes another, which therefore refuses it.
 
-// numberedPoll is the poll of a recovery.
-type numberedPoll struct {
-	poll
-	number uint64
-}
-
-// numberedPollReply is a replica's answer to a recovery. It is one message, so that the answer cannot arrive without the numbers.
-type numberedPollReply struct {
-	pollReply
-	recoveryNumbers
-}
-
-// numberedHeartbeatReply is the heartbeatReply of a replica whose number is not 0.
-type numberedHeartbeatReply struct {
-	heartbeatReply
-	number uint64
-}
-
 // recoveryNotice says that a replica has started the recovery with a number.
 type recoveryNotice struct {
 	id     ReplicaID
 	number uint64
 }
 
-func (*numberedPoll) getKind() messageKind           { return kindNumberedPoll }
-func (*numberedPollReply) getKind() messageKind      { return kindNumberedPollReply }
-func (*numberedHeartbeatReply) getKind() messageKind { return kindNumberedHeartbeatReply }
-func (*recoveryNotice) getKind() messageKind         { return kindRecoveryNotice }
-
-func (m *numberedPoll) appendTo(buffer []byte) []byte {
-	return wire.AppendUvarints(buffer, m.nonce, m.number)
-}
-
-func (m *numberedPollReply) appendTo(buffer []byte) []byte {
-	return m.appendRecoveryNumbers(m.pollReply.appendTo(buffer))
-}
-
-func (m *numberedHeartbeatReply) appendTo(buffer []byte) []byte {
-	return wire.AppendUvarints(m.heartbeatReply.appendTo(buffer), m.number)
-}
+func (*recoveryNotice) getKind() messageKind { return kindRecoveryNotice }
 
 func (m *recoveryNotice) appendTo(buffer []byte) []byte {
 	return wire.AppendUvarints(buffer, uint64(m.id), m.number)
@@ -107,42 +74,18 @@ func (r *replica) raiseRecoveryNumber() {
 
 // sendPoll takes the nonce 0 for a poll that is no part of a recovery.
 func (r *replica) sendPoll(to ReplicaID, nonce uint64) {
-	if nonce != 0 && r.hasFormatVersion3() {
-		r.send(to, &numberedPoll{poll{nonce}, r.ownRecoveryNumber})
-	} else {
-		r.send(to, &poll{nonce})
+	m := &poll{nonce: nonce}
+	if nonce != 0 {
+		m.recoveryNumber = r.ownRecoveryNumber
 	}
+	r.send(to, m)
 }
 
-// sendPollReply does not require a numberedPoll, because an old disk may have an old format version.
 func (r *replica) sendPollReply(to ReplicaID, reply *pollReply) {
-	if reply.nonce != 0 && r.hasFormatVersion3() {
-		r.send(to, &numberedPollReply{*reply, r.recoveryNumbers})
-	} else {
-		r.send(to, reply)
+	if reply.nonce != 0 {
+		reply.recoveryNumbers = r.recoveryNumbers
 	}
-}
-
-func (r *replica) sendHeartbeatReply(to ReplicaID, reply *heartbeatReply) {
-	if r.ownRecoveryNumber != 0 && r.hasFormatVersion3() {
-		r.send(to, &numberedHeartbeatReply{*reply, r.ownRecoveryNumber})
-	} else {
-		r.send(to, reply)
-	}
-}
-
-func (r *replica) handleNumberedPoll(from ReplicaID, m *numberedPoll) {
-	if r.checkRecoveryNumber(from, m.number) {
-		r.recordPeerRecovery(recoveryNotice{from, m.number})
-		r.handlePoll(from, &m.poll)
-	}
-}
-
-func (r *replica) handleNumberedPollReply(from ReplicaID, m *numberedPollReply) {
-	for _, notice := range append(m.peerRecoveries, recoveryNotice{from, m.ownRecoveryNumber}) {
-		r.recordPeerRecovery(notice)
-	}
-	r.handlePollReply(from, &m.pollReply)
+	r.send(to, reply)
 }
 
 func (r *replica) recordPeerRecovery(notice recoveryNotice) {
@@ -183,9 +126,6 @@ func hasRecoveryNumber(m *pb.Message) bool {
 
 // sendRecoveryNumbers precedes each heartbeat to a learner, or to a voter that may lack a number.
 func (r *replica) sendRecoveryNumbers(to ReplicaID) {
-	if !r.hasFormatVersion3() {
-		return
-	}
 	for _, notice := range append(slices.Clip(r.peerRecoveries), recoveryNotice{r.id, r.ownRecoveryNumber}) {
 		if notice.id != to && notice.number != 0 && r.configuration.isMember(notice.id) {
 			r.send(to, &notice)

@@ -10,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // runWithoutMarker starts node 2 where its marker is out of reach. restore gives it the earlier disk and that marker.
@@ -76,26 +74,6 @@ func TestLeftoverMarkerDoesNotProveARestoredDiskToARestoredPeer(t *testing.T) {
 	s.reboot(3)
 	s.verifyConvergence()
 	require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, restore))
-}
-
-func TestLeftoverMarkerDoesNotProveARestoredDiskInFormatVersion2(t *testing.T) {
-	s := newThreeReplicaSimulator(t, 3)
-	s.formatVersion = wire.FormatVersion2
-	knownbug.ExpectFailure(t, "hist-5", s.checkRestoredDiskElectsNoLeader(3, s.runWithoutMarker()))
-}
-
-func TestLeftoverMarkerFromFormatVersion2DoesNotProveADiskRestoredAfterTheUpgrade(t *testing.T) {
-	for _, desired := range [][]NodeID{{1, 2, 3}, {2, 1, 3}} {
-		s := newThreeReplicaSimulator(t, 3)
-		s.formatVersion = wire.FormatVersion2
-		restore := s.runWithoutMarker()
-		s.setDesiredNodes(0, desired...)
-		s.runFor(15 * time.Second)
-		require.Equal(t, desired[0], s.findLeader(0))
-		s.formatVersion = wire.FormatVersion3
-		s.runFor(time.Second)
-		require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, restore))
-	}
 }
 
 // Node 3 is down during the recovery of node 2, and so gets no poll.

@@ -15,8 +15,7 @@ type RemovedLog struct {
 }
 
 func (r *replica) canPreserveEntries() bool {
-	// A release before format version 3 would never discard a tombstone's entries after a downgrade.
-	return r.worker.host.config.PreserveEntries != nil && r.hasFormatVersion3() && r.slot.id != MetadataGroup && r.commitIndex > r.getBaseIndex()
+	return r.worker.host.config.PreserveEntries != nil && r.slot.id != MetadataGroup && r.commitIndex > r.getBaseIndex()
 }
 
 // retireAfterPreservingEntries needs the log to show the removed replica's entries and commit index. record is its tombstone.

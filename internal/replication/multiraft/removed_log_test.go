@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func TestCancelledMoveKeepsItsTargetsEntriesUntilTheyArePreserved(t *testing.T) {
@@ -21,7 +19,7 @@ func TestCancelledMoveKeepsItsTargetsEntriesUntilTheyArePreserved(t *testing.T) 
 			s := newSimulator(t, 1, 4)
 			var writtenIndex uint64
 			var preserved []Entry
-			s.formatVersion, s.preserveEntries = wire.FormatVersion3, func(_ context.Context, log RemovedLog) {
+			s.preserveEntries = func(_ context.Context, log RemovedLog) {
 				require.GreaterOrEqual(t, log.LastIndex, writtenIndex)
 				require.ElementsMatch(t, []NodeID{1, 2, 3}, log.Voters)
 				entries, err := log.ReadEntries(writtenIndex, writtenIndex)
@@ -61,7 +59,7 @@ func TestSimulationOfRemovalsThatPreserveEntries(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newFaultSchedule(t, seed)
-			s.formatVersion, s.preserveEntries = wire.FormatVersion3, func(_ context.Context, log RemovedLog) {
+			s.preserveEntries = func(_ context.Context, log RemovedLog) {
 				for index := log.FirstIndex; index <= log.LastIndex; index++ {
 					_, err := log.ReadEntries(index, index)
 					require.NoError(t, err)

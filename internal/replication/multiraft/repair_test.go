@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func TestLeadershipAvoidsIncompleteHistory(t *testing.T) {
@@ -51,7 +49,7 @@ func TestReplicaIsKeptWhileNoOtherHasAllHistory(t *testing.T) {
 					r.group.SetHistoryProblem("")
 				}
 			}
-			isRebuiltInPlace := name == "damaged" && s.formatVersion >= wire.FormatVersion3
+			isRebuiltInPlace := name == "damaged"
 			s.runUntil(15*time.Second, "the replacement", func() bool { return kept.isClosed || isRebuiltInPlace && s.wasRebuilt(3) })
 			require.Equal(t, !isRebuiltInPlace, kept.isClosed)
 			s.verifyConvergence()

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
@@ -74,30 +72,4 @@ func TestLeaderWithASlowDiskHandsOverToARecoveredPeer(t *testing.T) {
 			s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
 		})
 	}
-}
-
-// Released nodes ignore the Index of MsgTimeoutNow, so the filter removes it.
-func checkYieldToAnEarlierRelease(t *testing.T, syncDuration time.Duration) error {
-	s := newThreeReplicaSimulator(t, 3)
-	s.formatVersion = wire.FormatVersion2
-	s.repeatFor(time.Minute, 10*time.Millisecond, func() { s.getNode(3).diskStalledUntil = s.now + syncDuration })
-	s.runFor(8 * time.Second)
-	s.dropMessage = func(m message) bool {
-		if isRaftMessage(m, pb.MsgTimeoutNow) {
-			m.body.(raftMessage).Index = nil
-		}
-		return isRaftMessage(m, pb.MsgApp) && m.from.GetNodeID() == 1
-	}
-	if !s.tryWrite(0, 20*time.Second) {
-		return fmt.Errorf("nothing commits within 20 s beside a voter with syncDuration %s", syncDuration)
-	}
-	return nil
-}
-
-func TestYieldToAnEarlierReleaseSucceedsWithASlowVoter(t *testing.T) {
-	require.NoError(t, checkYieldToAnEarlierRelease(t, 1200*time.Millisecond))
-}
-
-func TestYieldToAnEarlierReleaseSucceedsWithAVerySlowVoter(t *testing.T) {
-	knownbug.ExpectFailure(t, "tyield-2", checkYieldToAnEarlierRelease(t, 1400*time.Millisecond))
 }

@@ -170,27 +170,19 @@ func (r *replica) handleMessage(m message) {
 	case *heartbeat:
 		r.handleHeartbeat(m.from, body)
 	case *heartbeatReply:
-		r.handleHeartbeatReply(m.from, body, 0)
-	case *numberedHeartbeatReply:
-		r.handleHeartbeatReply(m.from, &body.heartbeatReply, body.number)
+		r.handleHeartbeatReply(m.from, body)
 	case absent:
 		if p := r.findPeer(m.from); p != nil {
 			p.isAbsent = true
 		}
 	case *poll:
 		r.handlePoll(m.from, body)
-	case *numberedPoll:
-		r.handleNumberedPoll(m.from, body)
 	case *recoveryNotice:
 		r.handleRecoveryNotice(body)
 	case *pollReply:
 		r.handlePollReply(m.from, body)
-	case *numberedPollReply:
-		r.handleNumberedPollReply(m.from, body)
 	case *createReply:
 		r.handleCreateReply(m.from, body)
-	case *logReset:
-		r.handleLogReset(body)
 	}
 }
 

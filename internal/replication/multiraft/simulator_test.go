@@ -72,7 +72,6 @@ type simulator struct {
 	// isBusy makes the hosts that start propose in rounds, and their followers defer entries.
 	isBusy bool
 
-	formatVersion uint32
 	// listPossibleHosts, if set, also has every sole voter trusted.
 	listPossibleHosts func(GroupID) []NodeID
 	// wrapMachines, if set, decorates the factory of each process that starts.
@@ -124,7 +123,7 @@ type simulatedProcess struct {
 func newSimulator(t *testing.T, seed uint64, nodeCount int) *simulator {
 	s := &simulator{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), maxDelay: time.Millisecond, snapshotDuration: 20 * time.Millisecond,
-		blockedLinks: map[[2]NodeID]bool{}, linkBusyUntil: map[[3]uint32]time.Duration{}, formatVersion: selectFormatVersion(t),
+		blockedLinks: map[[2]NodeID]bool{}, linkBusyUntil: map[[3]uint32]time.Duration{},
 	}
 	s.checker = checker{simulator: s, histories: map[GroupID]*groupHistory{}}
 	for index := range nodeCount {
@@ -207,7 +206,7 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 		IsDiskLow:       func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
 		IsDiskExhausted: func() bool { return node.isDiskExhausted },
 		TrustSoleVoter:  len(s.nodes) == 1 || s.listPossibleHosts != nil, ListPossibleHosts: s.listPossibleHosts,
-		Health: health.NewMonitor(p.getTime()), GetFormatVersion: func() uint32 { return s.formatVersion },
+		Health:  health.NewMonitor(p.getTime()),
 		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
 	}
 	if s.wrapMachines != nil {

@@ -139,12 +139,12 @@ func (w *worker) replaceLogWithTombstone(slot *groupSlot, record replicaRecord) 
 }
 
 // hasVerifiedSuccessor reports whether the removal of the replica, whose last configuration as a member was previous, has
-// completed a move. From format version 3 on, a later voter has then copied all history, and verified it while doing so.
+// completed a move. A later voter has then copied all history, and verified it while doing so.
 func (r *replica) hasVerifiedSuccessor(previous *configuration) bool {
 	desired := r.configuration.desired.nodes
 	// Voters are in the order of their promotion.
 	earlierVoters := previous.voters[:min(len(previous.voters), len(desired))]
-	return r.hasFormatVersion3() && !slices.Contains(desired, r.id.GetNodeID()) && slices.ContainsFunc(r.configuration.voters, func(id ReplicaID) bool {
+	return !slices.Contains(desired, r.id.GetNodeID()) && slices.ContainsFunc(r.configuration.voters, func(id ReplicaID) bool {
 		return !slices.Contains(earlierVoters, id) && slices.Contains(desired, id.GetNodeID())
 	})
 }
@@ -189,8 +189,6 @@ func (w *worker) routeMessage(m message) {
 			reply.body = absent{}
 		}
 	case *poll:
-		reply.body = slot.answerPoll(body.nonce)
-	case *numberedPoll:
 		reply.body = slot.answerPoll(body.nonce)
 	}
 	if reply.body != nil {

@@ -78,18 +78,11 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 	if p == nil || p.isReceivingSnapshot {
 		return
 	}
-	// A logReset discards entries that only the peers' unverified files replace, whereas Restore can refuse to.
-	isDamaged := p.reply.flags&flagDamaged != 0
-	term, err := r.log.Term(minimumIndex)
-	switch {
-	case isDamaged && err == nil && !r.hasFormatVersion3():
-		r.send(to, &logReset{snapshotTrailer{entryID{term, minimumIndex}, r.configuration}})
-		r.node.ReportSnapshot(uint64(to), raft.SnapshotFinish)
-	case isDamaged && r.configuration.isLearner(to) && !slices.Contains(r.getDesiredNodes(), to.GetNodeID()):
+	if p.reply.flags&flagDamaged != 0 && r.configuration.isLearner(to) && !slices.Contains(r.getDesiredNodes(), to.GetNodeID()) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
-	default:
-		r.startSnapshot(p, minimumIndex)
+		return
 	}
+	r.startSnapshot(p, minimumIndex)
 }
 
 // startSnapshot reports the result to Raft, which ignores it unless it has requested a snapshot.
@@ -284,20 +277,6 @@ func (r *replica) finishRestore(trailer *snapshotTrailer, isRebuild bool, err er
 			r.installSnapshot(trailer)
 		}
 		r.runWhenDurable(func() { r.openMachine(func() { done(err) }) })
-	})
-}
-
-// handleLogReset needs no check of the sender's term, because the entry is committed.
-func (r *replica) handleLogReset(m *logReset) {
-	r.handleReady()
-	if r.node == nil || r.machineState != machineDamaged || m.entry.index <= r.commitIndex {
-		return
-	}
-	r.stopNode()
-	r.runWhenDurable(func() {
-		if !r.isClosed {
-			r.installSnapshot(&m.snapshotTrailer)
-		}
 	})
 }
 

@@ -83,12 +83,12 @@ func (r *replica) canTakeOver(p *peer) bool {
 }
 
 // mustOverrideAvoidance reports whether p can write its log and this leader cannot, or serves nothing because it is damaged.
-// Then p is the better leader even if it is draining or unhealthy. Before format version 3, a peer does not report a full disk.
+// Then p is the better leader even if it is draining or unhealthy.
 func (r *replica) mustOverrideAvoidance(p *peer) bool {
 	if r.machineState == machineDamaged {
 		return p.reply.flags&flagCannotAppend == 0
 	}
-	return r.worker.isDiskStalled() && p.reply.flags&(flagCannotAppend|flagHasStalled) == 0 && r.hasFormatVersion3()
+	return r.worker.isDiskStalled() && p.reply.flags&(flagCannotAppend|flagHasStalled) == 0
 }
 
 // canElectSuccessor reports whether a quorum can store its votes. Otherwise a transfer would leave the group
