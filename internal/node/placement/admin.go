@@ -10,7 +10,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
@@ -101,12 +100,6 @@ func (s adminService) ReleaseConsumer(ctx context.Context, request *rootdiffv1.R
 }
 
 func (s adminService) CreateToken(ctx context.Context, request *rootdiffv1.CreateTokenRequest) (*rootdiffv1.CreateTokenResponse, error) {
-	// A leader of format version 1 would drop the names.
-	if len(request.Consumers) > 0 && s.agent.HasIdentity() {
-		if err := cmp.Or(checkAdmin(ctx), requireFormatVersion(s.agent.getState(), wire.FormatVersion2, "a token with consumer names")); err != nil {
-			return nil, err
-		}
-	}
 	return serveOnLeader(ctx, s, rootdiffv1.Admin_CreateToken_FullMethodName, request, (*leader).createToken)
 }
 

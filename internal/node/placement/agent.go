@@ -60,9 +60,7 @@ type Agent struct {
 	savedTokensVersion atomic.Uint64 // That of the tokens in the membership file, or 0 until this process has saved it.
 	hostVersion        atomic.Uint64 // The last state version that was handed to the host.
 	isBootstrapped     atomic.Bool
-	// storedFormatVersion is the format version in which this process has written both membership files, or 0.
-	storedFormatVersion atomic.Uint32
-	rates               rateTracker
+	rates              rateTracker
 	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
 	lastContactAt atomic.Pointer[time.Time]
 	tokenLease    tokenLease
@@ -107,7 +105,6 @@ func NewAgent(config Config) (*Agent, error) {
 	a.view.Store(&stateView{superseded: make(chan struct{})})
 	a.lastSyncedAt.Store(new(time.Now()))
 	if membership != nil {
-		a.confirmation.isIncomplete.Store(getRequiredFormatVersion(membership.State) < wire.LatestFormatVersion)
 		a.adoptMembership(membership)
 	}
 	return a, nil
@@ -195,21 +192,12 @@ func (a *Agent) getMemberState() (*peerpb.ClusterState, error) {
 	return nil, apierror.New(apierror.Unavailable, `node %s belongs to no cluster yet: run "rootdiff cluster init", or start it with --join`, a.config.GRPCAddress)
 }
 
-// supersedesState reports whether state is newer than old, or has fields that an earlier program has dropped from old.
-// A format version never falls, so a state with a lower one has lost fields itself. Either may be nil.
-func supersedesState(state, old *peerpb.ClusterState) bool {
-	if state.GetVersion() != old.GetVersion() {
-		return state.GetVersion() > old.GetVersion() && getFormatVersion(state) >= getFormatVersion(old)
-	}
-	return getRequiredFormatVersion(state) > getRequiredFormatVersion(old) || state.GetHolds().GetVersion() > old.GetHolds().GetVersion()
-}
-
-// publishState makes state the current one if it supersedes that.
+// publishState makes state the current one if it is newer.
 func (a *Agent) publishState(state *peerpb.ClusterState) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	old := a.view.Load()
-	if !supersedesState(state, old.state) {
+	if state.GetVersion() <= old.state.GetVersion() {
 		return
 	}
 	next := &stateView{state: state, topology: buildTopology(state), tokens: old.tokens, holds: old.holds, superseded: make(chan struct{})}

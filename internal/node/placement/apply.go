@@ -24,7 +24,7 @@ func (a *Agent) runApplyLoop() {
 		current := a.view.Load()
 		state := current.state
 		if state != saved && (isSaveDue || mustSave(saved, state, identity.NodeID)) {
-			if err := a.saveMembership(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: state}); err != nil {
+			if err := a.directory.writeMembership(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: state}); err != nil {
 				a.config.Logger.Error("cannot save the local copy of the metadata", "error", err)
 			} else {
 				saved = state
@@ -68,7 +68,7 @@ func (a *Agent) runApplyLoop() {
 func mustSave(saved, state *peerpb.ClusterState, self uint32) bool {
 	if saved.GetVersion() <= foundingVersion || len(saved.Shards) != len(state.Shards) || state.Metadata.Version > saved.Version ||
 		state.Tokens.GetVersion() > saved.Version || !proto.Equal(saved.Config, state.Config) ||
-		saved.FormatVersion != state.FormatVersion || saved.NextFormatVersion != state.NextFormatVersion {
+		saved.FormatVersion != state.FormatVersion {
 		return true
 	}
 	for _, record := range selectNewer(state.Nodes, saved.Version) {

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
@@ -18,9 +17,6 @@ import (
 type stateConfirmation struct {
 	// replica is the local replica of the metadata group, or nil.
 	replica atomic.Pointer[multiraft.Group]
-	// isIncomplete is true while the state may come from an earlier program, which keeps the version and drops the
-	// fields that it does not know. Such a state is never confirmed.
-	isIncomplete atomic.Bool
 	// mutex serializes the writers of receivedTime, which is the latest time that another node passed on.
 	mutex        sync.Mutex
 	receivedTime atomic.Pointer[time.Time]
@@ -28,9 +24,6 @@ type stateConfirmation struct {
 
 // getTime returns the zero time if the state has not been confirmed since this process started.
 func (c *stateConfirmation) getTime() (confirmedAt time.Time) {
-	if c.isIncomplete.Load() {
-		return time.Time{}
-	}
 	if replica := c.replica.Load(); replica != nil {
 		confirmedAt = replica.GetStatus().ConfirmedAt
 	}
@@ -63,19 +56,13 @@ func (c *stateConfirmation) recordOffset(sentAt time.Time, offsetMs *int64) {
 	}
 }
 
-// getDeltaBase returns the state, and the version from which a delta must start to bring it up to date.
-func (a *Agent) getDeltaBase() (base *peerpb.ClusterState, knownVersion uint64) {
-	if a.confirmation.isIncomplete.Load() {
-		return a.getState(), 0
-	}
-	base = a.getState()
-	return base, base.Version
-}
-
 // GetRetention returns the retention settings with their confirmation. It takes no lock.
 func (a *Agent) GetRetention() wire.RetentionPolicy {
 	confirmedAt := a.confirmation.getTime()
 	current := a.view.Load()
+	if !isMigrated(current.state) {
+		confirmedAt = time.Time{} // A copy in an earlier format may lack the holds.
+	}
 	return wire.RetentionPolicy{Period: time.Duration(current.topology.GetRetentionMs()) * time.Millisecond, ConfirmedAt: confirmedAt,
 		RaisedAt: current.retentionRaisedAt, Holds: current.holds}
 }

@@ -256,9 +256,6 @@ func (l *leader) saveConsumers(now time.Time) {
 }
 
 func (l *leader) removeConsumer(_ context.Context, request *rootdiffv1.RemoveConsumerRequest) (*rootdiffv1.RemoveConsumerResponse, error) {
-	if err := requireFormatVersion(l.agent.getState(), wire.FormatVersion2, "removing a consumer"); err != nil {
-		return nil, err
-	}
 	l.proposalMutex.Lock()
 	defer l.proposalMutex.Unlock()
 	instances := l.listInstances(request.Name)

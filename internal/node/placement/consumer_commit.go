@@ -8,7 +8,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // A report is acknowledged before it is replicated, since the next one makes up for its loss. The last one of a run has no
@@ -21,7 +20,7 @@ const (
 // CanCommitReport reports whether ConsumerReport.needs_commit has an effect for the consumer name.
 func (a *Agent) CanCommitReport(name string) bool {
 	state := a.getState()
-	return findHold(state, name) != nil && getFormatVersion(state) >= wire.FormatVersion3
+	return findHold(state, name) != nil
 }
 
 // commitConsumerReport returns nil once the replicated record of aged's instance covers its run.

@@ -216,9 +216,6 @@ func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
 			d.editNode(id).InitialShards = nil
 		}
 	}
-	if d.advanceFormatVersion(reports) {
-		l.agent.config.Logger.Info("every node supports a new format version", "format_version", d.FormatVersion)
-	}
 	observations := indexReports(reports)
 	cluster.Metadata = describeGroup(d.Metadata, observations[multiraft.MetadataGroup])
 	cluster.Shards = make([]planner.Group, len(d.Shards))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -23,9 +24,9 @@ const metadataFileName = "metadata"
 var membershipFileNames = []string{"membership", "membership.copy"}
 
 // encodeFile returns the format version (1 byte), the message, and the CRC-32 of both.
-func encodeFile(formatVersion uint32, contents proto.Message) ([]byte, error) {
+func encodeFile(contents proto.Message) ([]byte, error) {
 	payload, err := proto.Marshal(contents)
-	data := append([]byte{byte(formatVersion)}, payload...)
+	data := append([]byte{wire.LatestFormatVersion}, payload...)
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
 }
 
@@ -72,8 +73,8 @@ func (d directory) readFile(name string, contents proto.Message) (found bool, er
 }
 
 // writeFiles durably replaces each named file with contents.
-func (d directory) writeFiles(formatVersion uint32, contents proto.Message, names ...string) error {
-	data, err := encodeFile(formatVersion, contents)
+func (d directory) writeFiles(contents proto.Message, names ...string) error {
+	data, err := encodeFile(contents)
 	if err != nil {
 		return err
 	}
@@ -100,6 +101,10 @@ func (d directory) removeFile(name string) error {
 		return err
 	}
 	return fsync.SyncDirectory(d.fs, d.path)
+}
+
+func (d directory) writeMembership(membership *peerpb.MembershipFile) error {
+	return d.writeFiles(membership, membershipFileNames...)
 }
 
 // readMembership returns the first intact copy, or nil if the node has no identity. It returns multiraft.ErrDamaged

@@ -96,9 +96,9 @@ func takeNextIDs(pendingIDs *[]uint32, allIDs []uint32) []uint32 {
 
 // fetchStates adopts the newest state of the members nodeIDs, and returns one of them that has a leader, or 0.
 func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
-	base, knownVersion := a.getDeltaBase()
+	base := a.getState()
 	sentAt := time.Now()
-	request := &peerpb.FetchStateRequest{ClusterId: base.ClusterId, NodeId: a.identity.Load().NodeID, KnownVersion: knownVersion}
+	request := &peerpb.FetchStateRequest{ClusterId: base.ClusterId, NodeId: a.identity.Load().NodeID, KnownVersion: base.Version}
 	var sourceID atomic.Uint32
 	var calls sync.WaitGroup
 	for _, id := range nodeIDs {

@@ -64,9 +64,6 @@ func (a *Agent) forwardGroupHeartbeat(ctx context.Context, heartbeat *rootdiffv1
 	if err := auth.GetPrincipal(ctx).CheckGroup(heartbeat.Group, heartbeat.Prefixes); err != nil {
 		return nil, err
 	}
-	if err := requireFormatVersion(current.state, wire.FormatVersion2, "a consumer group"); err != nil {
-		return nil, err
-	}
 	heartbeat, err := group.ValidateHeartbeat(heartbeat, current.topology)
 	if err != nil {
 		return nil, err
@@ -88,7 +85,7 @@ func (a *Agent) forwardGroupHeartbeat(ctx context.Context, heartbeat *rootdiffv1
 		return nil, apierror.New(apierror.Code(result.Error.Code), "%s", result.Error.Message)
 	}
 	if result.Assignment != nil {
-		result.Assignment.FormatVersion = getFormatVersion(current.state)
+		result.Assignment.FormatVersion = wire.LatestFormatVersion
 	}
 	return result.Assignment, nil
 }

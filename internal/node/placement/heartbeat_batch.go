@@ -54,9 +54,9 @@ func (a *Agent) forwardBatch() {
 	queue.mutex.Unlock()
 	defer close(batch.done)
 
-	base, knownVersion := a.getDeltaBase()
+	base := a.getState()
 	request := &batch.request
-	request.ClusterId, request.NodeId, request.KnownVersion = base.ClusterId, a.identity.Load().NodeID, knownVersion
+	request.ClusterId, request.NodeId, request.KnownVersion = base.ClusterId, a.identity.Load().NodeID, base.Version
 	ctx, cancel := context.WithTimeout(a.ctx, heartbeatForwardTimeout)
 	defer cancel()
 	sentAt := time.Now()
@@ -73,27 +73,27 @@ func (a *Agent) forwardBatch() {
 }
 
 // forwardHeartbeat passes a heartbeat to the leader and then holds the call as the leader would. isRecorded is false
-// if the leader was not reached. delegateID is 0 unless the leader runs 0.1.0, whose nodes follow it.
-func (a *Agent) forwardHeartbeat(ctx context.Context, request *peerpb.SyncRequest) (delegateID uint32, isRecorded bool, err error) {
-	receivedAt, index := time.Now(), 0
+// if the leader was not reached.
+func (a *Agent) forwardHeartbeat(ctx context.Context, request *peerpb.SyncRequest) (isRecorded bool, err error) {
+	receivedAt := time.Now()
 	batch := a.addToBatch(func(batch *peerpb.ForwardHeartbeatsRequest) {
-		index, batch.Heartbeats = len(batch.Heartbeats), append(batch.Heartbeats, request)
+		batch.Heartbeats = append(batch.Heartbeats, request)
 	})
 	select {
 	case <-batch.done:
 	case <-a.ctx.Done():
-		return 0, false, nil
+		return false, nil
 	}
-	if len(batch.response.GetDelegateIds()) <= index {
-		return 0, false, nil
+	if batch.response == nil {
+		return false, nil
 	}
 	if err := a.holdHeartbeat(ctx, a.ctx, request, receivedAt, time.Duration(batch.response.IntervalMs)*time.Millisecond); err != nil {
 		a.addToBatch(func(batch *peerpb.ForwardHeartbeatsRequest) {
 			batch.DisconnectedNodeIds = append(batch.DisconnectedNodeIds, request.Node.Id)
 		})
-		return 0, false, err
+		return false, err
 	}
-	return batch.response.DelegateIds[index], true, nil
+	return true, nil
 }
 
 func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.ForwardHeartbeatsRequest) (*peerpb.ForwardHeartbeatsResponse, error) {
@@ -108,7 +108,7 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 		l.markDisconnected(id, func(h heartbeat) bool { return h.forwarderID == request.NodeId })
 	}
 	response := &peerpb.ForwardHeartbeatsResponse{
-		IntervalMs: uint32(l.getInterval(state).Milliseconds()), ConfirmationOffsetMs: confirmationOffsetMs, DelegateIds: make([]uint32, len(request.Heartbeats)),
+		IntervalMs: uint32(l.getInterval(state).Milliseconds()), ConfirmationOffsetMs: confirmationOffsetMs,
 	}
 	for _, h := range request.Heartbeats {
 		// Any other node sees that from the state, and comes to the leader, which registers or refuses it.

@@ -64,10 +64,8 @@ func getExpiryHorizon(state *peerpb.ClusterState, nowUnixMs int64) int64 {
 
 // recordExpiry must precede an increase of the retention, which brings no root back.
 func (l *leader) recordExpiry(d *draft) {
-	if getFormatVersion(d.ClusterState) >= wire.FormatVersion2 {
-		d.setHolds(d.Holds.GetRecords())
-		d.Holds.ExpiredBeforeUnixMs = getExpiryHorizon(d.ClusterState, l.consumerClock.convertTime(time.Now()).UnixMilli())
-	}
+	d.setHolds(d.Holds.GetRecords())
+	d.Holds.ExpiredBeforeUnixMs = getExpiryHorizon(d.ClusterState, l.consumerClock.convertTime(time.Now()).UnixMilli())
 }
 
 func buildHoldTable(holds *peerpb.HoldSet) wire.HoldTable {
@@ -82,9 +80,6 @@ func buildHoldTable(holds *peerpb.HoldSet) wire.HoldTable {
 }
 
 func (l *leader) holdConsumer(ctx context.Context, request *rootdiffv1.HoldConsumerRequest) (*rootdiffv1.HoldConsumerResponse, error) {
-	if err := requireFormatVersion(l.agent.getState(), wire.FormatVersion2, "a hold"); err != nil {
-		return nil, err
-	}
 	err := l.mutate(ctx, func(d *draft) error {
 		retentionMs, nowUnixMs := d.Config.RetentionMs, l.consumerClock.convertTime(time.Now()).UnixMilli()
 		hold := &peerpb.HoldRecord{
@@ -246,7 +241,7 @@ func (l *leader) refreshHolds(d *draft, now time.Time) {
 
 // recordEndGenerations queues the records of silent consumers with the shards' present generations, in which 0 means unknown.
 func (l *leader) recordEndGenerations(state *peerpb.ClusterState, generations []uint64, now time.Time) {
-	if getFormatVersion(state) < wire.FormatVersion2 || len(generations) == 0 {
+	if len(generations) == 0 {
 		return
 	}
 	consumers := l.getConsumers()

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"context"
 	"io/fs"
 	"slices"
 	"testing"
@@ -9,10 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -210,7 +206,7 @@ func TestOnlyDamageAdvisesEmptyingTheDirectory(t *testing.T) {
 		return err.Error()
 	}
 	const advice = "empty the data directory"
-	require.NoError(t, disk.writeFiles(wire.LatestFormatVersion+1, &peerpb.MembershipFile{}, membershipFileNames...))
+	writeFilesInFormat(t, disk, wire.LatestFormatVersion+1, &peerpb.MembershipFile{}, membershipFileNames...)
 	require.NotContains(t, getStartError(disk.fs), advice)
 	for _, name := range membershipFileNames {
 		file, err := disk.fs.Create("/placement/"+name, vfs.WriteCategoryUnspecified)
@@ -219,24 +215,4 @@ func TestOnlyDamageAdvisesEmptyingTheDirectory(t *testing.T) {
 	}
 	require.NotContains(t, getStartError(unreadableFS{disk.fs, "/placement/membership"}), advice)
 	require.Contains(t, getStartError(disk.fs), advice)
-}
-
-func TestNewCommandsAreUnavailableBesideAnEarlierRelease(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		c := startCluster(t, 3, newSmallConfig())
-		// The leader accepts the request, as one of format version 1 does.
-		follower := c.getFollower()
-		view := *follower.agent.view.Load()
-		view.state = copyState(view.state)
-		view.state.FormatVersion = wire.FormatVersion1
-		follower.agent.view.Store(&view)
-		_, err := follower.getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "billing", Rights: []string{"read"}, Consumers: []string{"invoices"}})
-		require.ErrorIs(t, err, apierror.Unavailable)
-
-		err = ReportUnknownOutcome(t.Context(), rootdiffv1.Admin_HoldConsumer_FullMethodName, nil, nil, nil,
-			func(context.Context, string, any, any, *grpc.ClientConn, ...grpc.CallOption) error {
-				return status.Error(codes.Unimplemented, "unknown method")
-			})
-		require.ErrorIs(t, err, apierror.Unavailable)
-	})
 }

@@ -14,7 +14,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -57,7 +56,7 @@ func (a *Agent) storeNewIdentity(host *multiraft.Host) error {
 		return err
 	}
 	identity := a.identity.Load()
-	return a.saveMembership(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: a.firstSavedState})
+	return a.directory.writeMembership(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: a.firstSavedState})
 }
 
 // createIdentity adopts a new membership, which Start stores. The caller holds identityMutex.
@@ -69,7 +68,7 @@ func (a *Agent) createIdentity(membership *peerpb.MembershipFile) {
 
 // joinCluster asks the --join nodes in turn until one admits this node, or Init gives it an identity.
 func (a *Agent) joinCluster(ctx context.Context) error {
-	request := &peerpb.JoinRequest{Node: a.describeSelf(0), DiskId: rand.Uint64(), ProcessId: a.processID, SupportedFormatVersion: wire.LatestFormatVersion}
+	request := &peerpb.JoinRequest{Node: a.describeSelf(0), DiskId: rand.Uint64(), ProcessId: a.processID}
 	startedAt, loggedAt := time.Now(), time.Time{}
 	empty := a.view.Load()
 	seeds := a.listOtherSeeds()
@@ -201,9 +200,6 @@ func (l *leader) admitNode(ctx context.Context, request *peerpb.JoinRequest) (*p
 		}
 	}
 	err := l.mutate(ctx, func(d *draft) error {
-		if err := checkFormatSupport(node.GrpcAddress, request.SupportedFormatVersion, getRequiredFormatVersion(d.ClusterState)); err != nil {
-			return err
-		}
 		node.Id = findNodeByAddress(d.ClusterState, node.GrpcAddress)
 		if node.Id == 0 {
 			node.Id = uint32(len(d.Nodes)) + 1

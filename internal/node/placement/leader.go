@@ -199,7 +199,7 @@ func checkEntrySize(byteCount int) error {
 
 // propose reports whether entry is known to have been applied. The caller holds proposalMutex.
 func (l *leader) propose(entry *peerpb.MetadataEntry) bool {
-	entry.FormatVersion = getFormatVersion(l.agent.getState())
+	entry.FormatVersion = wire.LatestFormatVersion
 	data, err := proto.Marshal(entry)
 	if err != nil || l.ctx.Err() != nil {
 		return false

@@ -49,8 +49,8 @@ func (f machineFactory) Open(group *multiraft.Group) (multiraft.StateMachine, er
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{agent: f.agent, group: group, appliedIndex: snapshot.AppliedIndex, state: snapshot.State, consumers: consumerTable{}}
-	m.consumers.merge(snapshot.Consumers)
+	m := &machine{agent: f.agent, group: group}
+	m.loadSnapshot(snapshot)
 	m.durableIndex.Store(snapshot.AppliedIndex)
 	f.agent.publishState(m.state)
 	f.agent.confirmation.replica.Store(group)
@@ -69,7 +69,7 @@ func (f machineFactory) Restore(ctx context.Context, group multiraft.GroupID, in
 	if err := decodeFile(data, snapshot); err != nil {
 		return fmt.Errorf("metadata snapshot: %w", err)
 	}
-	return f.agent.directory.writeFiles(getFormatVersion(snapshot.State), snapshot, metadataFileName)
+	return f.agent.directory.writeFiles(snapshot, metadataFileName)
 }
 
 // Retire keeps nothing of a metadata replica, whose successor gets the state from the leader's memory.
@@ -94,6 +94,10 @@ type machine struct {
 	group        *multiraft.Group
 	durableIndex atomic.Uint64
 	leader       atomic.Pointer[leader]
+	// migration is the entry that precedes the start of leader, until Raft takes it.
+	migration atomic.Pointer[multiraft.Proposal]
+	// isRaftLeader belongs to SetLeader and Apply.
+	isRaftLeader bool
 
 	mutex        sync.Mutex // Guards the fields below.
 	appliedIndex uint64
@@ -102,6 +106,9 @@ type machine struct {
 }
 
 func (m *machine) TakeProposal(time.Time) (multiraft.Proposal, time.Duration) {
+	if proposal := m.migration.Swap(nil); proposal != nil {
+		return *proposal, 0
+	}
 	if l := m.leader.Load(); l != nil {
 		select {
 		case proposal := <-l.proposals:
@@ -119,8 +126,13 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 			return fmt.Errorf("metadata entry %d: %w", entry.Index, err)
 		}
 		m.agent.publishState(m.state)
-		if result, isOwn := entry.Context.(chan bool); isOwn {
-			result <- isApplied
+		switch proposer := entry.Context.(type) {
+		case chan bool:
+			proposer <- isApplied
+		case migrationContext:
+			if m.isRaftLeader && m.leader.Load() == nil {
+				m.leader.Store(startLeader(m))
+			}
 		}
 	}
 	if m.appliedIndex >= m.durableIndex.Load()+flushIntervalEntries {
@@ -148,6 +160,9 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 	if command.Delta != nil {
 		m.state = mergeDelta(m.state, command.Delta)
 	}
+	if command.MigrationUnixMs != 0 {
+		m.applyMigration(time.UnixMilli(command.MigrationUnixMs))
+	}
 	m.consumers.merge(command.Consumers)
 	m.consumers.updateGroups(command.GroupUpdates)
 	for _, removed := range command.RemovedConsumers {
@@ -160,10 +175,13 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 }
 
 func (m *machine) SetLeader(isLeader bool) {
-	if isLeader {
-		m.leader.Store(startLeader(m))
-	} else if l := m.leader.Swap(nil); l != nil {
+	m.isRaftLeader = isLeader
+	m.migration.Store(nil)
+	if l := m.leader.Swap(nil); l != nil {
 		l.stop()
+	}
+	if isLeader && !m.proposeMigration() {
+		m.leader.Store(startLeader(m))
 	}
 }
 
@@ -182,6 +200,17 @@ func (m *machine) getConsumers() consumerTable {
 func (m *machine) takeSnapshot() *peerpb.MetadataSnapshot {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.buildSnapshot()
+}
+
+// loadSnapshot replaces all replicated state. It is the inverse of buildSnapshot. The caller holds mutex, or is Open.
+func (m *machine) loadSnapshot(snapshot *peerpb.MetadataSnapshot) {
+	m.appliedIndex, m.state, m.consumers = snapshot.AppliedIndex, snapshot.State, consumerTable{}
+	m.consumers.merge(snapshot.Consumers)
+}
+
+// buildSnapshot returns all replicated state. The caller holds mutex.
+func (m *machine) buildSnapshot() *peerpb.MetadataSnapshot {
 	return &peerpb.MetadataSnapshot{AppliedIndex: m.appliedIndex, State: m.state, Consumers: slices.Collect(maps.Values(m.consumers))}
 }
 
@@ -193,7 +222,7 @@ func (m *machine) RequestFlush() {
 	if !m.agent.isMetadataFileDamaged.Swap(false) && snapshot.AppliedIndex == m.durableIndex.Load() {
 		return
 	}
-	if err := m.agent.directory.writeFiles(getFormatVersion(snapshot.State), snapshot, metadataFileName); err != nil {
+	if err := m.agent.directory.writeFiles(snapshot, metadataFileName); err != nil {
 		m.agent.config.Logger.Error("cannot save the metadata replica", "error", err)
 		return
 	}
@@ -202,7 +231,7 @@ func (m *machine) RequestFlush() {
 
 func (m *machine) WriteSnapshot(output io.Writer) (uint64, error) {
 	snapshot := m.takeSnapshot()
-	data, err := encodeFile(getFormatVersion(snapshot.State), snapshot)
+	data, err := encodeFile(snapshot)
 	if err == nil {
 		_, err = output.Write(data)
 	}

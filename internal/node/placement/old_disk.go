@@ -7,7 +7,6 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -61,7 +60,7 @@ func (a *Agent) runVerifiedFileLoop() {
 		case l.hasVerifiedFile && !isVerified:
 			l.hasVerifiedFile = a.directory.removeFile(verifiedTokensFileName) != nil
 		case !l.hasVerifiedFile && isVerified && a.getState().Tokens.GetVersion() <= a.savedTokensVersion.Load():
-			l.hasVerifiedFile = a.directory.writeFiles(wire.FormatVersion1, &emptypb.Empty{}, verifiedTokensFileName) == nil
+			l.hasVerifiedFile = a.directory.writeFiles(&emptypb.Empty{}, verifiedTokensFileName) == nil
 		}
 	}
 }
@@ -70,7 +69,7 @@ func (a *Agent) runVerifiedFileLoop() {
 // once it has been confirmed. Nothing can confirm the metadata group's own placement, which may have moved to any member,
 // since a drain can be cancelled.
 func (a *Agent) ListPossibleHosts(group multiraft.GroupID) []multiraft.NodeID {
-	isConfirmed, isSynced := a.confirmation.getTime().After(a.startedAt), a.tokenLease.syncedAt.Load() != nil
+	isConfirmed := a.confirmation.getTime().After(a.startedAt)
 	state := a.getState()
 	if group == multiraft.MetadataGroup {
 		var nodeIDs []multiraft.NodeID
@@ -79,8 +78,7 @@ func (a *Agent) ListPossibleHosts(group multiraft.GroupID) []multiraft.NodeID {
 		}
 		return nodeIDs
 	}
-	// The release with format version 1 passes no confirmation on.
-	if int(group) < len(state.Shards) && (isConfirmed || isSynced && getFormatVersion(state) == wire.FormatVersion1) {
+	if int(group) < len(state.Shards) && isConfirmed {
 		return listHosts(state.Shards[group])
 	}
 	return nil

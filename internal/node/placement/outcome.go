@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -37,9 +36,6 @@ func ReportUnknownOutcome(ctx context.Context, method string, request, response 
 	}
 	var server peer.Peer
 	err := invoke(ctx, method, request, response, connection, append(slices.Clip(options), grpc.Peer(&server))...)
-	if status.Code(err) == codes.Unimplemented {
-		return apierror.New(apierror.Unavailable, "%s runs an earlier release, which lacks %s; upgrade every node first", server.Addr, method)
-	}
 	// gRPC sets server.Addr only if it opened a stream. Only an error that a node returned has details.
 	if failure := status.Convert(err); err != nil && server.Addr != nil && len(failure.Details()) == 0 {
 		return apierror.New(apierror.OutcomeUnknown, "the change was sent to %s and may have been applied, but no response arrived: %s", server.Addr, failure.Message())

@@ -9,7 +9,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const maxStopReasons = 20
@@ -41,14 +40,6 @@ func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdi
 	}
 	reports := nodeReports{}
 	a.pollReports(ctx, reports, ids, probedIDs)
-	if getFormatVersion(state) == wire.FormatVersion1 {
-		// A replica with a damaged file serves, and only the end of the upgrade lets it be repaired.
-		for _, report := range reports {
-			for _, replica := range report.Replicas {
-				replica.HistoryProblem = ""
-			}
-		}
-	}
 	reasons := findStopReasons(affected, reports, stopping)
 	for _, id := range stopping {
 		for _, replica := range reports[id].GetReplicas() {

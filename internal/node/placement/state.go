@@ -8,6 +8,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -30,7 +31,7 @@ func copyState(state *peerpb.ClusterState) *peerpb.ClusterState {
 		InitialNodeCount: state.InitialNodeCount, InitRequestId: state.InitRequestId,
 		Nodes: state.Nodes, Shards: state.Shards, Metadata: state.Metadata,
 		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens,
-		FormatVersion: state.FormatVersion, NextFormatVersion: state.NextFormatVersion, Holds: state.Holds,
+		FormatVersion: state.FormatVersion, Holds: state.Holds,
 	}
 }
 
@@ -158,7 +159,7 @@ func buildTopology(state *peerpb.ClusterState) *rootdiffv1.Topology {
 		return nil
 	}
 	topology := &rootdiffv1.Topology{
-		ClusterId: state.ClusterId, Version: state.Version, RelayNodeIds: state.RelayNodeIds, FormatVersion: getFormatVersion(state),
+		ClusterId: state.ClusterId, Version: state.Version, RelayNodeIds: state.RelayNodeIds, FormatVersion: wire.LatestFormatVersion,
 		ShardCount: state.Config.ShardCount, ReplicaCount: state.Config.ReplicaCount, RetentionMs: state.Config.RetentionMs,
 		Nodes: make([]*rootdiffv1.Node, 0, len(state.Nodes)), Shards: make([]*rootdiffv1.ShardPlacement, len(state.Shards)),
 	}

@@ -90,7 +90,7 @@ func TestMembershipSurvivesCrashAndOneDamagedCopy(t *testing.T) {
 	d := directory{fs, "/placement"}
 	require.NoError(t, d.create())
 	expected := &peerpb.MembershipFile{NodeId: 3, DiskId: 9, State: newTestState(3, 4)}
-	require.NoError(t, d.writeFiles(wire.LatestFormatVersion, expected, membershipFileNames...))
+	require.NoError(t, d.writeFiles(expected, membershipFileNames...))
 	d.fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	for _, name := range membershipFileNames {
 		actual, err := d.readMembership()
@@ -110,7 +110,7 @@ func TestMachineRefusesUnknownEntryFormat(t *testing.T) {
 	data, err := proto.Marshal(&peerpb.MetadataEntry{FormatVersion: wire.LatestFormatVersion + 1})
 	require.NoError(t, err)
 	err = (&machine{}).Apply([]multiraft.Entry{{Index: 5, Data: data}})
-	require.EqualError(t, err, "metadata entry 5: expected format version 1 to 3, actual 4")
+	require.EqualError(t, err, "metadata entry 5: expected format version 1 to 4, actual 5")
 }
 
 func TestSilenceCountsFromStartOfListening(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -20,8 +19,6 @@ const (
 	maxPolledNodes = 16
 	// statusForwardTimeout leaves time to answer without the leader if that is silent.
 	statusForwardTimeout = 2 * time.Second
-
-	unhealthyNodeFormat = "node %d is unhealthy: %s"
 )
 
 // getStatus asks the metadata leader, or else polls the nodes in this node's copy of the state.
@@ -40,9 +37,6 @@ func (a *Agent) getStatus(ctx context.Context, request *rootdiffv1.StatusRequest
 			func(l *leader, ctx context.Context, request *rootdiffv1.StatusRequest) (*rootdiffv1.StatusResponse, error) {
 				return a.collectStatus(ctx, a.getState(), l, request), nil
 			})
-		if err == nil && response.FormatVersion == 0 {
-			a.completeFirstReleaseStatus(ctx, response)
-		}
 		if err == nil || isForwarded(ctx) {
 			return response, err
 		}
@@ -132,12 +126,12 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 			FreeDiskBytes: report.GetFreeDiskBytes(), TotalDiskBytes: report.GetTotalDiskBytes(), SubscriberCount: report.GetSubscriberCount(),
 		}
 		if report != nil {
-			nodesByID[node.Id].Release, nodesByID[node.Id].SupportedFormatVersion = report.Release, max(report.SupportedFormatVersion, wire.FormatVersion1)
+			nodesByID[node.Id].Release, nodesByID[node.Id].SupportedFormatVersion = report.Release, report.SupportedFormatVersion
 		}
 		response.Nodes = append(response.Nodes, nodesByID[node.Id])
 		if problem := report.GetHealthProblem(); problem != "" {
 			hasFailingNode, nodesByID[node.Id].HealthProblem = true, problem
-			addProblem(unhealthyNodeFormat, node.Id, problem)
+			addProblem("node %d is unhealthy: %s", node.Id, problem)
 		}
 		if report.GetIsDiskFull() {
 			hasFailingNode = true
@@ -178,9 +172,6 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 	}
 	if len(state.Shards) == 0 {
 		addProblem("%s", describeInitWait(state, reports))
-	}
-	if outdatedIDs := listOutdatedNodes(state, reports); response.FormatVersion < wire.LatestFormatVersion && len(outdatedIDs) > 0 {
-		addProblem("the upgrade to format version %d waits for %d nodes that are down or run an earlier release, such as node %d", wire.LatestFormatVersion, len(outdatedIDs), outdatedIDs[0])
 	}
 	if response.Metadata.Leader == 0 {
 		addProblem("the metadata group has no leader: shards that have a leader keep working, but joins, repairs and changes of settings wait")

@@ -29,10 +29,10 @@ func (a *Agent) hasLeader() bool { return a.leaderID.Load() != 0 }
 // syncWith sends one heartbeat and adopts what the response carries.
 func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse, error) {
 	identity := a.identity.Load()
-	base, knownVersion := a.getDeltaBase()
+	base := a.getState()
 	request := &peerpb.SyncRequest{
 		ClusterId: base.ClusterId, Node: a.describeSelf(identity.NodeID), DiskId: identity.DiskID, ProcessId: a.processID,
-		KnownVersion: knownVersion, Report: a.buildReport(), Consumers: a.listConsumerReports(), IsDelegated: isForwarder,
+		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(), IsDelegated: isForwarder,
 	}
 	sentAt := time.Now()
 	response, err := call[peerpb.SyncResponse](a.ctx, a.pool, address, syncTimeout, peerpb.Placement_Sync_FullMethodName, request)
@@ -44,9 +44,6 @@ func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse
 	}
 	if response.Delta != nil {
 		a.publishState(mergeDelta(base, response.Delta))
-		if response.IsRecorded && response.Delta.Version >= base.Version {
-			a.confirmation.isIncomplete.Store(false)
-		}
 	}
 	a.confirmation.recordOffset(sentAt, response.ConfirmationOffsetMs)
 	if response.IsRecorded {
@@ -91,9 +88,6 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	if record.GetState() == nodeRemoved {
 		return nil, newRemovedError(node.Id)
 	}
-	if err := checkFormatSupport(node.GrpcAddress, request.Report.SupportedFormatVersion, getFormatVersion(state)); err != nil {
-		return nil, err
-	}
 	if registered := record.GetNode().GetGrpcAddress(); record != nil && registered != node.GrpcAddress {
 		responses := a.identifyNodes(ctx, []string{registered, node.GrpcAddress}, identifyTimeout)
 		if err := a.checkClaimants(responses, node.Id, request.ProcessId, node.GrpcAddress); err != nil {
@@ -113,7 +107,7 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		response.IsRecorded = l.ctx.Err() == nil
 	} else if request.IsDelegated && record != nil {
 		var err error
-		response.DelegateId, response.IsRecorded, err = a.forwardHeartbeat(ctx, request)
+		response.IsRecorded, err = a.forwardHeartbeat(ctx, request)
 		if err != nil {
 			return nil, err
 		}

@@ -89,11 +89,6 @@ func (l *leader) createToken(ctx context.Context, request *rootdiffv1.CreateToke
 	if err := checkTokenRequest(request); err != nil {
 		return nil, err
 	}
-	if len(request.Consumers) > 0 {
-		if err := requireFormatVersion(l.agent.getState(), wire.FormatVersion2, "a token with consumer names"); err != nil {
-			return nil, err
-		}
-	}
 	secret := secretPrefix + rand.Text()
 	hash := sha256.Sum256([]byte(secret))
 	record := &peerpb.TokenRecord{SecretHash: hash[:], Token: &rootdiffv1.Token{

@@ -38,12 +38,11 @@ type ClusterState struct {
 	Metadata     *PlacementRecord   `protobuf:"bytes,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	RelayNodeIds []uint32           `protobuf:"varint,9,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
 	Tokens       *TokenSet          `protobuf:"bytes,10,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	// The version in use, and the one that the cluster is switching to. 0 means 1.
-	FormatVersion     uint32   `protobuf:"varint,11,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	NextFormatVersion uint32   `protobuf:"varint,12,opt,name=next_format_version,json=nextFormatVersion,proto3" json:"next_format_version,omitempty"`
-	Holds             *HoldSet `protobuf:"bytes,13,opt,name=holds,proto3" json:"holds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The format of the replicated metadata. 0 means 1.
+	FormatVersion uint32   `protobuf:"varint,11,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Holds         *HoldSet `protobuf:"bytes,13,opt,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -149,13 +148,6 @@ func (x *ClusterState) GetTokens() *TokenSet {
 func (x *ClusterState) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
-	}
-	return 0
-}
-
-func (x *ClusterState) GetNextFormatVersion() uint32 {
-	if x != nil {
-		return x.NextFormatVersion
 	}
 	return 0
 }
@@ -1182,8 +1174,10 @@ type MetadataEntry struct {
 	// Consumers to forget, by name and instance.
 	RemovedConsumers []*v1.ConsumerReport `protobuf:"bytes,6,rep,name=removed_consumers,json=removedConsumers,proto3" json:"removed_consumers,omitempty"`
 	GroupUpdates     []*GroupUpdate       `protobuf:"bytes,7,rep,name=group_updates,json=groupUpdates,proto3" json:"group_updates,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in the entry whose delta raises the format version: the time that every replica converts its metadata with.
+	MigrationUnixMs int64 `protobuf:"varint,15,opt,name=migration_unix_ms,json=migrationUnixMs,proto3" json:"migration_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MetadataEntry) Reset() {
@@ -1263,6 +1257,13 @@ func (x *MetadataEntry) GetGroupUpdates() []*GroupUpdate {
 		return x.GroupUpdates
 	}
 	return nil
+}
+
+func (x *MetadataEntry) GetMigrationUnixMs() int64 {
+	if x != nil {
+		return x.MigrationUnixMs
+	}
+	return 0
 }
 
 type MetadataSnapshot struct {
@@ -1591,13 +1592,12 @@ func (x *IdentifyResponse) GetIsMemberAddress() bool {
 }
 
 type JoinRequest struct {
-	state                  protoimpl.MessageState `protogen:"open.v1"`
-	Node                   *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	DiskId                 uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	ProcessId              uint64                 `protobuf:"varint,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	SupportedFormatVersion uint32                 `protobuf:"varint,4,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	DiskId        uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId     uint64                 `protobuf:"varint,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -1647,13 +1647,6 @@ func (x *JoinRequest) GetDiskId() uint64 {
 func (x *JoinRequest) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
-	}
-	return 0
-}
-
-func (x *JoinRequest) GetSupportedFormatVersion() uint32 {
-	if x != nil {
-		return x.SupportedFormatVersion
 	}
 	return 0
 }
@@ -1972,8 +1965,6 @@ type SyncResponse struct {
 	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Set unless is_recorded.
 	AddressHints []*AddressHint `protobuf:"bytes,4,rep,name=address_hints,json=addressHints,proto3" json:"address_hints,omitempty"`
-	// The node that should get the next heartbeat, or 0 for the leader. Only 0.1.0 names one, or follows it.
-	DelegateId uint32 `protobuf:"varint,5,opt,name=delegate_id,json=delegateId,proto3" json:"delegate_id,omitempty"`
 	// When the state was last known to be current, relative to the arrival of the request. Unset if never.
 	ConfirmationOffsetMs *int64 `protobuf:"zigzag64,6,opt,name=confirmation_offset_ms,json=confirmationOffsetMs,proto3,oneof" json:"confirmation_offset_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -2036,13 +2027,6 @@ func (x *SyncResponse) GetAddressHints() []*AddressHint {
 		return x.AddressHints
 	}
 	return nil
-}
-
-func (x *SyncResponse) GetDelegateId() uint32 {
-	if x != nil {
-		return x.DelegateId
-	}
-	return 0
 }
 
 func (x *SyncResponse) GetConfirmationOffsetMs() int64 {
@@ -2133,10 +2117,8 @@ func (x *ForwardHeartbeatsRequest) GetDisconnectedNodeIds() []uint32 {
 type ForwardHeartbeatsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SyncResponse.
-	Delta *ClusterState `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
-	// The delegate_id for each heartbeat.
-	DelegateIds []uint32 `protobuf:"varint,2,rep,packed,name=delegate_ids,json=delegateIds,proto3" json:"delegate_ids,omitempty"`
-	IntervalMs  uint32   `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	Delta      *ClusterState `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	IntervalMs uint32        `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
 	// As in SyncResponse.
 	ConfirmationOffsetMs *int64 `protobuf:"zigzag64,4,opt,name=confirmation_offset_ms,json=confirmationOffsetMs,proto3,oneof" json:"confirmation_offset_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -2176,13 +2158,6 @@ func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
 func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
 	if x != nil {
 		return x.Delta
-	}
-	return nil
-}
-
-func (x *ForwardHeartbeatsResponse) GetDelegateIds() []uint32 {
-	if x != nil {
-		return x.DelegateIds
 	}
 	return nil
 }
@@ -2390,9 +2365,8 @@ type NodeReport struct {
 	SubscriberCount uint32           `protobuf:"varint,7,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
 	// The version of the program.
 	Release string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
-	// The highest format version that the program supports, and the one that its membership file requires. 0 means 1.
+	// The highest format version that the program supports.
 	SupportedFormatVersion uint32 `protobuf:"varint,9,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
-	StoredFormatVersion    uint32 `protobuf:"varint,10,opt,name=stored_format_version,json=storedFormatVersion,proto3" json:"stored_format_version,omitempty"`
 	// The disk space that each hold takes in the shards that the node leads, by name.
 	HeldBytes map[string]uint64 `protobuf:"bytes,20,rep,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Why the node is unhealthy, or empty.
@@ -2494,13 +2468,6 @@ func (x *NodeReport) GetRelease() string {
 func (x *NodeReport) GetSupportedFormatVersion() uint32 {
 	if x != nil {
 		return x.SupportedFormatVersion
-	}
-	return 0
-}
-
-func (x *NodeReport) GetStoredFormatVersion() uint32 {
-	if x != nil {
-		return x.StoredFormatVersion
 	}
 	return 0
 }
@@ -2708,7 +2675,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xe1\x04\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xb7\x04\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -2722,9 +2689,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0erelay_node_ids\x18\t \x03(\rR\frelayNodeIds\x122\n" +
 	"\x06tokens\x18\n" +
 	" \x01(\v2\x1a.rootdiff.peer.v1.TokenSetR\x06tokens\x12%\n" +
-	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12.\n" +
-	"\x13next_format_version\x18\f \x01(\rR\x11nextFormatVersion\x12/\n" +
-	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v1.HoldSetR\x05holds\"\xde\x01\n" +
+	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12/\n" +
+	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v1.HoldSetR\x05holdsJ\x04\b\f\x10\r\"\xde\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
@@ -2818,7 +2784,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rootdiff.v1.GroupAssignmentR\n" +
 	"assignment\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\x96\x03\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\xc2\x03\n" +
 	"\rMetadataEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x124\n" +
@@ -2826,7 +2792,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\tconsumers\x18\x04 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\x127\n" +
 	"\x18consumer_horizon_unix_ms\x18\x05 \x01(\x03R\x15consumerHorizonUnixMs\x12H\n" +
 	"\x11removed_consumers\x18\x06 \x03(\v2\x1b.rootdiff.v1.ConsumerReportR\x10removedConsumers\x12B\n" +
-	"\rgroup_updates\x18\a \x03(\v2\x1d.rootdiff.peer.v1.GroupUpdateR\fgroupUpdates\"\xad\x01\n" +
+	"\rgroup_updates\x18\a \x03(\v2\x1d.rootdiff.peer.v1.GroupUpdateR\fgroupUpdates\x12*\n" +
+	"\x11migration_unix_ms\x18\x0f \x01(\x03R\x0fmigrationUnixMs\"\xad\x01\n" +
 	"\x10MetadataSnapshot\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\x12>\n" +
@@ -2853,13 +2820,12 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vis_founding\x18\x04 \x01(\bR\n" +
 	"isFounding\x12-\n" +
 	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\x12*\n" +
-	"\x11is_member_address\x18\x06 \x01(\bR\x0fisMemberAddress\"\xa6\x01\n" +
+	"\x11is_member_address\x18\x06 \x01(\bR\x0fisMemberAddress\"r\n" +
 	"\vJoinRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\x04R\tprocessId\x128\n" +
-	"\x18supported_format_version\x18\x04 \x01(\rR\x16supportedFormatVersion\"]\n" +
+	"process_id\x18\x03 \x01(\x04R\tprocessIdJ\x04\b\x04\x10\x05\"]\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xd3\x02\n" +
@@ -2884,17 +2850,15 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x1bCommitConsumerReportRequest\x12<\n" +
 	"\x06report\x18\x01 \x01(\v2$.rootdiff.peer.v1.AgedConsumerReportR\x06report\x12K\n" +
 	"\x0equeued_reports\x18\x02 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\rqueuedReports\"\x1e\n" +
-	"\x1cCommitConsumerReportResponse\"\xb8\x02\n" +
+	"\x1cCommitConsumerReportResponse\"\x9d\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
 	"isRecorded\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12B\n" +
-	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.AddressHintR\faddressHints\x12\x1f\n" +
-	"\vdelegate_id\x18\x05 \x01(\rR\n" +
-	"delegateId\x129\n" +
+	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.AddressHintR\faddressHints\x129\n" +
 	"\x16confirmation_offset_ms\x18\x06 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01B\x19\n" +
-	"\x17_confirmation_offset_ms\"\xea\x01\n" +
+	"\x17_confirmation_offset_msJ\x04\b\x05\x10\x06\"\xea\x01\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -2903,14 +2867,13 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"heartbeats\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.SyncRequestR\n" +
 	"heartbeats\x122\n" +
-	"\x15disconnected_node_ids\x18\x05 \x03(\rR\x13disconnectedNodeIds\"\xeb\x01\n" +
+	"\x15disconnected_node_ids\x18\x05 \x03(\rR\x13disconnectedNodeIds\"\xce\x01\n" +
 	"\x19ForwardHeartbeatsResponse\x124\n" +
-	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12!\n" +
-	"\fdelegate_ids\x18\x02 \x03(\rR\vdelegateIds\x12\x1f\n" +
+	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vinterval_ms\x18\x03 \x01(\rR\n" +
 	"intervalMs\x129\n" +
 	"\x16confirmation_offset_ms\x18\x04 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01B\x19\n" +
-	"\x17_confirmation_offset_ms\"p\n" +
+	"\x17_confirmation_offset_msJ\x04\b\x02\x10\x03\"p\n" +
 	"\x11FetchStateRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -2923,7 +2886,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xd1\x05\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xa3\x05\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -2935,9 +2898,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"isDiskFull\x12)\n" +
 	"\x10subscriber_count\x18\a \x01(\rR\x0fsubscriberCount\x12\x18\n" +
 	"\arelease\x18\b \x01(\tR\arelease\x128\n" +
-	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x122\n" +
-	"\x15stored_format_version\x18\n" +
-	" \x01(\rR\x13storedFormatVersion\x12J\n" +
+	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x12J\n" +
 	"\n" +
 	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v1.NodeReport.HeldBytesEntryR\theldBytes\x12%\n" +
 	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x120\n" +
@@ -2945,7 +2906,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x12has_unsaved_tokens\x18( \x01(\bR\x10hasUnsavedTokens\x1a<\n" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +
+	"\x10\v\"\x98\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

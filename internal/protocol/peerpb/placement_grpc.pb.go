@@ -51,7 +51,7 @@ type PlacementClient interface {
 	ForwardHeartbeats(ctx context.Context, in *ForwardHeartbeatsRequest, opts ...grpc.CallOption) (*ForwardHeartbeatsResponse, error)
 	// CoordinateGroups passes the heartbeats of consumer group members to the metadata leader.
 	CoordinateGroups(ctx context.Context, in *GroupHeartbeats, opts ...grpc.CallOption) (*GroupAssignments, error)
-	// CommitConsumerReport returns once the metadata leader has replicated the run that a report belongs to. It needs format version 3.
+	// CommitConsumerReport returns once the metadata leader has replicated the run that a report belongs to.
 	CommitConsumerReport(ctx context.Context, in *CommitConsumerReportRequest, opts ...grpc.CallOption) (*CommitConsumerReportResponse, error)
 	GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error)
 	ConfirmDisk(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*v1.ConfirmDiskResponse, error)
@@ -175,7 +175,7 @@ type PlacementServer interface {
 	ForwardHeartbeats(context.Context, *ForwardHeartbeatsRequest) (*ForwardHeartbeatsResponse, error)
 	// CoordinateGroups passes the heartbeats of consumer group members to the metadata leader.
 	CoordinateGroups(context.Context, *GroupHeartbeats) (*GroupAssignments, error)
-	// CommitConsumerReport returns once the metadata leader has replicated the run that a report belongs to. It needs format version 3.
+	// CommitConsumerReport returns once the metadata leader has replicated the run that a report belongs to.
 	CommitConsumerReport(context.Context, *CommitConsumerReportRequest) (*CommitConsumerReportResponse, error)
 	GetReport(context.Context, *NodeTarget) (*NodeReport, error)
 	ConfirmDisk(context.Context, *NodeTarget) (*v1.ConfirmDiskResponse, error)

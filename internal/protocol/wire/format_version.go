@@ -1,17 +1,16 @@
 package wire
 
-// A cluster's format version says what all of its nodes can read: files, log entries and peer messages.
-// It rises once every node supports the next version, and never falls. Until then, a node writes and
-// sends nothing that a node of the earlier version would reject or interpret differently.
+// A format version names the encodings of files, log entries and messages. A program reads the stored data of
+// every version, and writes and sends only LatestFormatVersion.
 const (
-	// FormatVersion1 is the format of the first release.
+	// FormatVersion1 is the oldest format of stored data.
 	FormatVersion1 = 1
-	// FormatVersion2 adds history in key order, and the log entries and peer messages that version 1 lacks.
+	// FormatVersion2 adds history in key order, holds, consumer groups and runs of idempotency keys.
 	FormatVersion2 = 2
-	// FormatVersion3 enables the log entries, metadata and peer messages that a version 2 program would misapply.
+	// FormatVersion3 adds recovery numbers, write-back depths and discarded outcomes.
 	FormatVersion3 = 3
 	// FormatVersion4 adds operations, hold slots and exclusive leases.
 	FormatVersion4 = 4
-	// LatestFormatVersion is the highest version that this build supports. A new cluster starts with it.
+	// LatestFormatVersion is the version of this program, and of every node and Go client that it accepts.
 	LatestFormatVersion = FormatVersion4
 )
