@@ -33,7 +33,7 @@ func (b *Budget) scheduleCheck() {
 			b.warning.Do(func() {
 				b.config.Logger.Warn("closing stalled connections to free memory", "remote_address", connection.RemoteAddr(), "limit", b.config.LimitBytes)
 			})
-			if socket, isTCP := connection.(*net.TCPConn); isTCP {
+			if socket, isTCP := connection.(interface{ SetLinger(seconds int) error }); isTCP {
 				_ = socket.SetLinger(0) // The kernel discards its unsent bytes too.
 			}
 			_ = connection.Close()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 
 	"google.golang.org/grpc/peer"
 )
@@ -40,11 +41,18 @@ func (l headerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &headerConnection{TCPConn: connection.(*net.TCPConn), budget: l.budget}, nil
+	return &headerConnection{streamConnection: connection.(streamConnection), budget: l.budget}, nil
+}
+
+// streamConnection has the methods of *net.TCPConn that net/http and the socket statistics use.
+type streamConnection interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
 }
 
 type headerConnection struct {
-	*net.TCPConn
+	streamConnection
 	budget *Budget
 
 	mutex       sync.Mutex // Guards the fields below.
@@ -60,7 +68,7 @@ func (c *headerConnection) Read(buffer []byte) (int, error) {
 		buffer = buffer[:min(len(buffer), headerReadBytes)]
 	}
 	c.mutex.Unlock()
-	byteCount, err := c.TCPConn.Read(buffer)
+	byteCount, err := c.streamConnection.Read(buffer)
 	// HTTP/2 may begin a read during one request, and end it with the body of the next.
 	refusal := c.reserveHeaderBytes(min(byteCount, headerReadBytes))
 	if refusal != nil {

@@ -33,6 +33,8 @@ type Config struct {
 	// Release is the version of the program.
 	Release string
 	Logger  *slog.Logger
+	// Environment is nil for that of the operating system.
+	Environment *Environment
 }
 
 // GetDefaultMarkerDirectory returns a directory that a reboot empties.

@@ -198,7 +198,7 @@ func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 			return
 		}
 		// The callback runs on an apply worker, which must not wait for a disk or a client.
-		startRead(func() {
+		e.node.listeners.reads.startRead(func() {
 			select {
 			case e.readSlots <- struct{}{}:
 			case <-e.ctx.Done():

@@ -37,6 +37,7 @@ type listeners struct {
 	http   *http.Server
 	health *health.Server
 	client *client.Client
+	reads  readPool
 	// These services need the node's identity. gRPC requires them registered before it serves, so they
 	// are filled in later and refused until then.
 	transport struct{ peerpb.TransportServer }
@@ -50,8 +51,8 @@ const drainTimeout = 500 * time.Millisecond
 
 func startListeners(n *node) (_ *listeners, err error) {
 	go growDescriptorTable()
-	grpcListener, grpcErr := net.Listen("tcp", n.config.ListenAddress)
-	httpListener, httpErr := net.Listen("tcp", n.config.HTTPListenAddress)
+	grpcListener, grpcErr := n.config.Environment.Listen(n.config.ListenAddress)
+	httpListener, httpErr := n.config.Environment.Listen(n.config.HTTPListenAddress)
 	defer func() {
 		for _, listener := range []net.Listener{grpcListener, httpListener} {
 			if err != nil && listener != nil {
@@ -62,7 +63,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	if err := errors.Join(grpcErr, httpErr); err != nil {
 		return nil, err
 	}
-	l := &listeners{health: health.NewServer()}
+	l := &listeners{health: health.NewServer(), reads: make(readPool)}
 	l.client, err = client.New(client.Config{Endpoints: []string{n.config.AdvertiseAddress}, DialOptions: n.dialOptions, ReadAheadBytes: n.config.getReadAheadBytes()})
 	if err != nil {
 		return nil, err

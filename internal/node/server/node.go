@@ -10,7 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -92,10 +91,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+	config.Environment = cmp.Or(config.Environment, newSystemEnvironment(config.SourceAddress))
+	if err := config.Environment.FS.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(config.DataDirectory, "LOCK"))
+	lock, err := config.Environment.FS.Lock(filepath.Join(config.DataDirectory, "LOCK"))
 	if err != nil {
 		return fmt.Errorf("lock %s, which another node may be using: %w", config.DataDirectory, err)
 	}
@@ -108,7 +108,7 @@ func runNode(parent context.Context, config Config) (err error) {
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
 	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), health: health.NewMonitor(time.Now())}
-	n.fs = newWaitingFS(ctx, monitoredFS{vfs.Default, ctx, n.health, fail}, config.Logger)
+	n.fs = newWaitingFS(ctx, monitoredFS{config.Environment.FS, ctx, n.health, fail}, config.Logger)
 	n.fs.isAbandoned = n.abandonShardFile
 	n.scheduler = admission.NewScheduler(ctx, &n.admission, runtime.GOMAXPROCS(0))
 	defer func() {
@@ -162,7 +162,7 @@ func (n *node) getPath(name string) string { return filepath.Join(n.config.DataD
 
 func (n *node) start(ctx context.Context) (err error) {
 	config := &n.config
-	n.dialOptions = []grpc.DialOption{rpc.WithDialer(rpc.NewDialer(config.SourceAddress)), rpc.WithDialLimiter(&n.dialLimiter), grpc.WithUserAgent(nodeUserAgent)}
+	n.dialOptions = []grpc.DialOption{rpc.WithDialer(config.Environment.Dial), rpc.WithDialLimiter(&n.dialLimiter), grpc.WithUserAgent(nodeUserAgent)}
 	if !config.TLS.IsEmpty() {
 		n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost())
 		if err != nil {
@@ -277,7 +277,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 
 	n.transport = transport.NewGRPC(transport.Config{
 		NodeID: n.identity.NodeID, ClusterID: hex.EncodeToString(n.identity.ClusterID[:]), Resolve: n.agent.ResolveAddress,
-		DialOptions: n.dialOptions, Dial: rpc.NewDialer(n.config.SourceAddress), DialLimiter: &n.dialLimiter, Logger: n.logger,
+		DialOptions: n.dialOptions, Dial: n.config.Environment.Dial, DialLimiter: &n.dialLimiter, Logger: n.logger,
 	})
 	n.addCleanup(n.transport.Close)
 	defer n.addCleanup(n.startRepairs())

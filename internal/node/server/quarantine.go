@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
@@ -104,7 +102,7 @@ func (n *node) runLogScrub(ctx context.Context) {
 func quarantineData(ctx context.Context, config Config, lost *lostLogError) error {
 	destination := filepath.Join(config.DataDirectory, "damaged-"+time.Now().UTC().Format("20060102T150405.000"))
 	config.Logger.Error("the log is lost; rejoining with new replicas. Delete the moved files once the cluster is healthy", "error", lost.cause, "moved_to", destination)
-	filesystem := newWaitingFS(ctx, vfs.Default, config.Logger)
+	filesystem := newWaitingFS(ctx, config.Environment.FS, config.Logger)
 	if err := filesystem.MkdirAll(destination, 0o700); err != nil {
 		return err
 	}
@@ -118,7 +116,7 @@ func quarantineData(ctx context.Context, config Config, lost *lostLogError) erro
 		return nil
 	}
 	// Whatever could not be linked is still in destination.
-	if err := shard.LinkAsRetired(vfs.Default, filepath.Join(destination, shardsDirectory), filepath.Join(config.DataDirectory, shardsDirectory)); err != nil {
+	if err := shard.LinkAsRetired(config.Environment.FS, filepath.Join(destination, shardsDirectory), filepath.Join(config.DataDirectory, shardsDirectory)); err != nil {
 		config.Logger.Warn("some of the moved files are no source for repairs", "error", err)
 	}
 	return nil

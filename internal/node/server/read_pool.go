@@ -5,25 +5,25 @@ import "time"
 // readWorkerLifetime returns the memory of a burst's goroutines.
 const readWorkerLifetime = time.Second
 
-// readTasks reaches the idle workers of startRead.
-var readTasks = make(chan func())
+// readPool is an unbuffered channel that reaches the idle workers of startRead.
+type readPool chan func()
 
 // startRead is a go statement that reuses goroutines. Growing a new one's stack to the depth of a tree
 // lookup costs almost as much as the lookup.
-func startRead(task func()) {
+func (p readPool) startRead(task func()) {
 	select {
-	case readTasks <- task:
+	case p <- task:
 	default:
-		go runReadWorker(task)
+		go p.runWorker(task)
 	}
 }
 
-func runReadWorker(task func()) {
+func (p readPool) runWorker(task func()) {
 	expiry := time.NewTimer(readWorkerLifetime)
 	for {
 		task()
 		select {
-		case task = <-readTasks:
+		case task = <-p:
 		case <-expiry.C:
 			return
 		}

@@ -35,7 +35,7 @@ func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.
 	connection, err := c.dial(ctx, address)
 	// The kernel would keep sending the data of a closed socket, also after the process has exited. An abandoned
 	// write could then overwrite a later one, such as that of the restarted program.
-	tcpConnection, isTCP := connection.(*net.TCPConn)
+	tcpConnection, isTCP := connection.(interface{ SetLinger(seconds int) error })
 	if err == nil && isTCP {
 		_ = tcpConnection.SetLinger(0) // It fails only for a socket that is closed already.
 	}

@@ -1,0 +1,24 @@
+package server
+
+import (
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+)
+
+// Environment is the filesystem and the network of a node. All I/O of its data and its connections goes through it.
+type Environment struct {
+	// FS holds the data directory and the marker directory.
+	FS vfs.FS
+	// Listen opens a TCP listener on address (host:port). Its connections implement CloseWrite and syscall.Conn.
+	Listen func(address string) (net.Listener, error)
+	Dial   rpc.Dialer
+}
+
+// newSystemEnvironment returns the environment of the operating system. A nil sourceAddress dials from any local address.
+func newSystemEnvironment(sourceAddress net.IP) *Environment {
+	listen := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	return &Environment{FS: vfs.Default, Listen: listen, Dial: rpc.NewDialer(sourceAddress)}
+}
