@@ -33,7 +33,7 @@ func addChoiceFlag[Value ~string](command *cobra.Command, value *Value, name, us
 }
 
 func addInputFlags(command *cobra.Command, options *recordfile.Options) {
-	options.Spaces = recordfile.SpacesAuto
+	options.Spaces, options.Quotes = recordfile.SpacesAuto, recordfile.QuotesAuto
 	reported := map[string]bool{} // An import reads its file twice.
 	options.OnNotice = func(message string) {
 		if !reported[message] {
@@ -45,7 +45,10 @@ func addInputFlags(command *cobra.Command, options *recordfile.Options) {
 	command.Flags().StringVar(&options.KeyTemplate, "key-template", "", "store each row as a JSON object under this key, such as 'parcels/${tracking_number}'")
 	command.Flags().UintVar(&options.HeaderLine, "header-line", 0, "line of the CSV header (default: the first that has the required columns)")
 	addChoiceFlag(command, &options.Format, "format", "jsonl or csv (default: by the first character)", "jsonl", "csv")
-	addChoiceFlag(command, &options.Spaces, "spaces", "spaces around an unquoted CSV field: keep, trim, or auto (trim if the header has them, else refuse)", "auto", "keep", "trim")
+	addChoiceFlag(command, &options.Spaces, "spaces",
+		"spaces around an unquoted CSV field: keep, trim, or auto (trim if the header has them, else refuse)", "auto", "keep", "trim")
+	addChoiceFlag(command, &options.Quotes, "quotes",
+		"quotes around a CSV field: csv (they enclose it), none (they are text), or auto (csv, but refuse if they may enclose rows)", "auto", "csv", "none")
 }
 
 // chooseArgument returns the optional argument, or else the flag that is its other spelling.

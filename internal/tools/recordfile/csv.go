@@ -2,6 +2,7 @@ package recordfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/csv"
 	"errors"
@@ -17,21 +18,45 @@ import (
 // csvChunk is the state of one parse.
 type csvChunk struct {
 	*csvLayout
-	reader *csv.Reader
-	data   []byte
+	// reader is nil with QuotesNone, which encoding/csv lacks. Then data is the unread rest, after readLineCount lines.
+	reader        *csv.Reader
+	data          []byte
+	readLineCount int
 	// lines is data split into lines, on first use.
 	lines [][]byte
 }
 
-var errMalformedQuote = errors.New(`extraneous or missing " in a quoted field; put no text or space after its closing quote, and write each " in it as ""`)
+var errMalformedQuote = errors.New(`extraneous or missing " in a quoted field; put no text or space after its closing quote, and write each " in it as "", ` +
+	"or pass --quotes none if the file's quotes are text")
 
 // openChunk starts a parse of records, whose quoted fields must be well-formed.
 func (l *csvLayout) openChunk(records []byte) *csvChunk {
 	records = l.normalizeLineBreaks(records)
+	if l.quotes == QuotesNone {
+		return &csvChunk{csvLayout: l, data: records}
+	}
 	reader := csv.NewReader(bytes.NewReader(records))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.LazyQuotes = rune(l.delimiter), -1, true, true
 	reader.TrimLeadingSpace = l.trimsLeadingSpace()
 	return &csvChunk{csvLayout: l, reader: reader, data: records}
+}
+
+// readRow makes the next row the current one, and returns it with the line of the chunk on which it starts.
+func (c *csvChunk) readRow() (row []string, line int, err error) {
+	if c.reader != nil {
+		row, err = c.reader.Read()
+		if err == nil {
+			line, _ = c.reader.FieldPos(0)
+		}
+		return row, line, err
+	}
+	if len(c.data) == 0 {
+		return nil, 0, io.EOF
+	}
+	var text []byte
+	text, c.data, _ = bytes.Cut(c.data, []byte("\n"))
+	c.readLineCount++
+	return strings.Split(strings.TrimSuffix(string(text), "\r"), string(rune(c.delimiter))), c.readLineCount, nil
 }
 
 func (l *csvLayout) parseChunk(data []byte, firstLine int64) ([]Entry, error) {
@@ -47,10 +72,9 @@ func (l *csvLayout) parseChunk(data []byte, firstLine int64) ([]Entry, error) {
 		restError = newLineError(firstLine+countLines(data), restError)
 	}
 	chunk := l.openChunk(data)
-	reader := chunk.reader
 	entries := make([]Entry, 0, countLines(data)+1)
 	for {
-		row, err := reader.Read()
+		row, line, err := chunk.readRow()
 		if errors.Is(err, io.EOF) {
 			return entries, restError
 		} else if err != nil {
@@ -59,7 +83,6 @@ func (l *csvLayout) parseChunk(data []byte, firstLine int64) ([]Entry, error) {
 		if chunk.isEmptyRow(row) {
 			continue
 		}
-		line, _ := reader.FieldPos(0)
 		entry := Entry{Line: firstLine + int64(line) - 1}
 		if err := chunk.fillEntry(&entry, row); err != nil {
 			return entries, newLineError(entry.Line, err)
@@ -88,16 +111,8 @@ func (c *csvChunk) fillEntry(entry *Entry, row []string) (err error) {
 	if err := c.checkNotHeader(row, entry.Line); err != nil {
 		return err
 	}
-	if len(row) < len(c.names) && slices.ContainsFunc(c.names[len(row):], isFilled) {
-		return fmt.Errorf("the row has %d fields separated by %q, expected %d", len(row), c.delimiter, len(c.names))
-	}
-	if err := c.checkLineBreaks(row); err != nil {
+	if err := cmp.Or(c.checkControlCharacters(row), c.checkNotRuleOrFooter(row, entry.Line), c.checkMergedRows(row), c.checkFieldCount(row)); err != nil {
 		return err
-	}
-	for index, field := range row {
-		if (index >= len(c.names) || c.names[index] == "") && isFilled(field) {
-			return fmt.Errorf("field %d (%.40q) has no column in the header; enclose a field that contains %q in quotes", index+1, field, c.delimiter)
-		}
 	}
 	if c.template != nil {
 		return c.fillTableEntry(entry, row)
@@ -111,16 +126,6 @@ func (c *csvChunk) fillEntry(entry *Entry, row []string) (err error) {
 		return err
 	}
 	return validateEntry(entry)
-}
-
-// checkLineBreaks refuses a line ending of another kind than the file's outside quotes.
-func (c *csvChunk) checkLineBreaks(row []string) error {
-	for index, field := range row {
-		if strings.Contains(field, "\r") && !c.isQuoted(index) {
-			return fmt.Errorf("field %d contains a line break outside quotes; use one kind of line ending in the file", index+1)
-		}
-	}
-	return nil
 }
 
 // readField returns the field at index of the current row, with the line breaks that the file has.
@@ -225,6 +230,9 @@ func (c *csvChunk) locateField(index int) (lines [][]byte, offset int) {
 
 // isQuoted reports whether a non-empty field of the current row is enclosed in quotes.
 func (c *csvChunk) isQuoted(index int) bool {
+	if c.reader == nil {
+		return false
+	}
 	lines, offset := c.locateField(index)
 	return lines[0][offset] == '"'
 }

@@ -29,10 +29,13 @@ const (
 type csvLayout struct {
 	delimiter byte
 	spaces    Spaces
+	quotes    Quotes
 	isStream  bool
 	// headerLine is the line on which the header starts, below titleCount records with text.
 	headerLine int64
-	titleCount int
+	// firstRowLine is the line after the header.
+	firstRowLine int64
+	titleCount   int
 	// isHeaderExplicit is true if Options.HeaderLine is set.
 	isHeaderExplicit bool
 	// hasSwappedLineBreaks is true if the input has passed through swapLineBreaks.
@@ -64,7 +67,7 @@ func findCSVHeader(start []byte, hasSwappedLineBreaks bool, options *Options) (_
 		}
 		titleFieldCount, titleError := bestFieldCount, bestError
 		for _, delimiter := range []byte(delimiters) {
-			layout := &csvLayout{delimiter: delimiter, spaces: options.Spaces, isStream: options.IsStream, template: options.template,
+			layout := &csvLayout{delimiter: delimiter, spaces: options.Spaces, quotes: options.Quotes, isStream: options.IsStream, template: options.template,
 				headerLine: line, titleCount: titleCount, isHeaderExplicit: options.HeaderLine != 0, hasSwappedLineBreaks: hasSwappedLineBreaks}
 			length, err := layout.readNames(start[offset:])
 			if err == nil {
@@ -75,6 +78,7 @@ func findCSVHeader(start []byte, hasSwappedLineBreaks bool, options *Options) (_
 			case err == nil && fieldCount <= titleFieldCount && !layout.hasExactNames():
 				return nil, 0, fmt.Errorf("%w; if the header is on line %d, pass --header-line %[2]d", titleError, line)
 			case err == nil:
+				layout.firstRowLine = 1 + countLines(start[:offset+length])
 				return layout, offset + length, cmp.Or(layout.checkUniqueNames(), layout.checkBase64Names())
 			case fieldCount > bestFieldCount:
 				// The first of the widest lines is most likely the header.
@@ -105,7 +109,7 @@ func (l *csvLayout) readNames(data []byte) (length int, err error) {
 		return 0, errMalformedQuote
 	}
 	chunk := l.openChunk(data[:length])
-	row, err := chunk.reader.Read()
+	row, _, err := chunk.readRow()
 	if err != nil {
 		return 0, err
 	}
@@ -117,7 +121,7 @@ func (l *csvLayout) readNames(data []byte) (length int, err error) {
 		}
 		l.names[index] = trimName(chunk.readField(row, index))
 	}
-	return length, cmp.Or(checkLine(data[:length]), chunk.checkLineBreaks(row))
+	return length, cmp.Or(checkLine(data[:length]), chunk.checkControlCharacters(row))
 }
 
 func (l *csvLayout) countNames() (nameCount int) {

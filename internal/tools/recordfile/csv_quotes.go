@@ -23,6 +23,9 @@ const (
 // only with LazyQuotes, which would also let an unclosed quote silently consume the following rows.
 // onQuoted, unless nil, receives the offsets of each quoted field.
 func (l *csvLayout) scanRecords(data []byte, onQuoted func(start, end int)) (length int, state quoteState) {
+	if l.quotes == QuotesNone {
+		return bytes.LastIndexByte(data, '\n') + 1, quotesClosed
+	}
 	for offset := 0; ; {
 		unquoted, _, hasQuote := bytes.Cut(data[offset:], []byte(`"`))
 		if index := bytes.LastIndexByte(unquoted, '\n'); index >= 0 {

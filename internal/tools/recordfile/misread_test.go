@@ -130,6 +130,7 @@ func TestArbitraryTablesAreReadOrRefused(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOfN(rapid.SampledFrom(fragments), 1, 16).Draw(t, "text"), "")
 		options := Options{KeyTemplate: "${id}", Spaces: rapid.SampledFrom([]Spaces{SpacesAuto, SpacesKeep, SpacesTrim}).Draw(t, "spaces")}
+		options.Quotes = rapid.SampledFrom([]Quotes{QuotesAuto, QuotesCSV, QuotesNone}).Draw(t, "quotes")
 		entries, err := readEntries(strings.NewReader(text), options)
 		if err != nil {
 			require.ErrorIs(t, err, apierror.InvalidArgument)

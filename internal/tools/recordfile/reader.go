@@ -33,6 +33,16 @@ const (
 	SpacesTrim Spaces = "trim"
 )
 
+// Quotes says whether a quote at the start of a CSV field encloses that field.
+type Quotes string
+
+// The choices. QuotesAuto is QuotesCSV, but refuses a quoted field that would be several valid rows with QuotesNone.
+const (
+	QuotesAuto Quotes = "auto"
+	QuotesCSV  Quotes = "csv"
+	QuotesNone Quotes = "none"
+)
+
 const (
 	chunkBytes = 256 << 10
 	// maxRecordBytes covers the largest key and two values (new and old) with every byte escaped.
@@ -44,6 +54,7 @@ type Options struct {
 	// Format is empty for JSON Lines or one JSON array if the first character is a brace or bracket, and otherwise CSV.
 	Format Format
 	Spaces Spaces
+	Quotes Quotes
 	// AllowChanges also accepts the JSON output of diff and follow.
 	AllowChanges bool
 	// Encoding is the WHATWG name of the encoding of a file without a byte-order mark. Empty means UTF-8.
@@ -182,7 +193,7 @@ func splitInput(ctx context.Context, source io.Reader, options Options, submit f
 		return err
 	}
 	layout.reportIgnored(options.OnNotice)
-	return splitRecords(input, start[headerBytes:], isAtEnd, 1+countLines(start[:headerBytes]), layout, submit)
+	return splitRecords(input, start[headerBytes:], isAtEnd, layout.firstRowLine, layout, submit)
 }
 
 // isLayoutDecided reports whether start shows the format, the line ending and the CSV header, whatever follows it.

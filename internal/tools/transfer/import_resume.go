@@ -13,6 +13,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 )
 
 // importJob holds everything that decides which writes the lines before the saved one stand for.
@@ -24,8 +25,12 @@ type importJob struct {
 
 // FormatFlags returns the options that determine the write for each input line.
 func (o *ImportOptions) FormatFlags() string {
-	return fmt.Sprintf("--key-template=%q --format=%s --encoding=%s --spaces=%s --header-line=%d --if-absent=%t",
+	flags := fmt.Sprintf("--key-template=%q --format=%s --encoding=%s --spaces=%s --header-line=%d --if-absent=%t",
 		o.KeyTemplate, o.Format, o.Encoding, o.Spaces, o.HeaderLine, o.IfAbsent)
+	if o.Quotes == recordfile.QuotesNone { // The other choices give the same records.
+		flags += " --quotes=none"
+	}
+	return flags
 }
 
 // ResumeImport is Import for input that comes from the file at path, whose content has checksum. It records its
