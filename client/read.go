@@ -133,11 +133,7 @@ func (r *readCall) sendAttempt() {
 		if lane == pageLane && !r.startsAtLeader {
 			startIndex = 1
 		}
-		cluster.mutex.RLock()
-		if fallback, found := cluster.fallbackReplicas[fallbackKey{r.shard, lane}]; found && getMonotonicTime() < fallback.expiresAt {
-			preferredID = fallback.nodeID
-		}
-		cluster.mutex.RUnlock()
+		preferredID = cluster.getFallbackReplica(fallbackKey{r.shard, lane})
 		if preferredID == 0 && r.rangeStart != nil {
 			preferredID = cluster.selectIdlestReplica(r.shard, r.rangeStart, 0)
 		}
@@ -182,6 +178,16 @@ func (r *readCall) handleResult(result readResult) {
 		return
 	}
 	r.finish(result, nil)
+}
+
+// getFallbackReplica returns 0 if key has none.
+func (c *cluster) getFallbackReplica(key fallbackKey) uint32 {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if fallback := c.fallbackReplicas[key]; getMonotonicTime() < fallback.expiresAt {
+		return fallback.nodeID
+	}
+	return 0
 }
 
 func (c *cluster) setFallbackReplica(key fallbackKey, nodeID uint32) {

@@ -1,0 +1,32 @@
+package wire
+
+import (
+	"encoding/hex"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+// Limits on one step of an operation. A step with a single key may exceed MaxStepBytes.
+const (
+	MaxStepKeys  = 4096
+	MaxStepBytes = 1 << 20 // Keys and values.
+)
+
+// OperationID identifies a bulk write. The zero value means none.
+type OperationID [16]byte
+
+// String returns 32 hexadecimal digits.
+func (id OperationID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id OperationID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *OperationID) UnmarshalText(text []byte) error {
+	data, err := hex.DecodeString(string(text))
+	if err != nil || len(data) != len(id) {
+		return apierror.New(apierror.InvalidArgument, "operation ID %.40q: expected %d hexadecimal digits", text, 2*len(id))
+	}
+	*id = OperationID(data)
+	return nil
+}
