@@ -3,16 +3,14 @@ package diskerror
 
 import (
 	"errors"
-	"runtime"
+	"slices"
 	"syscall"
 )
 
-// linuxEUCLEAN is syscall.EUCLEAN, which other systems do not define.
-const linuxEUCLEAN = syscall.Errno(117)
-
 // IsDataLoss reports whether a read failed because the stored bytes are lost, and not for lack of a
 // resource or a permission. A disk reports an unreadable sector as EIO, and a filesystem that has
-// checksums reports a mismatch as EIO or EBADMSG, and damage to its own structures as EUCLEAN.
+// checksums reports a mismatch as EIO or EBADMSG.
 func IsDataLoss(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || runtime.GOOS == "linux" && errors.Is(err, linuxEUCLEAN)
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && (errno == syscall.EIO || errno == syscall.EBADMSG || slices.Contains(systemDataLossErrors, errno))
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package diskerror
+
+import "syscall"
+
+var systemDataLossErrors []syscall.Errno
