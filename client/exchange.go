@@ -41,6 +41,7 @@ type pendingRequest struct {
 	// batch is for register, whose caller holds the mutex of writer.
 	batch           *writeBatch
 	byteCount       int
+	uploadEndBytes  uint64
 	sentAt, timeout time.Duration
 }
 
@@ -104,13 +105,14 @@ func (e *exchange) register(id uint64, request pendingRequest) *Error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.err == nil {
-		e.pending[id] = request
 		if request.writer != nil {
 			e.window.timeout = request.timeout
 			e.window.recordSend(request.sentAt, request.byteCount)
 			e.upload.recordSentBytes(uint64(request.byteCount), e.getSocket)
-			request.batch.uploadEndBytes = e.upload.sentBytes
+			e.upload.presumeUpload(request.batch, request.sentAt)
+			request.uploadEndBytes, request.batch.uploadEndBytes = e.upload.sentBytes, e.upload.sentBytes
 		}
+		e.pending[id] = request
 	}
 	return e.err
 }
@@ -241,6 +243,7 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 		}
 		for _, result := range responses.Writes {
 			if request := e.pending[result.Id]; request.writer != nil {
+				e.upload.recordAnswer(request.uploadEndBytes)
 				e.window.recordAnswer(now, request.sentAt, request.byteCount, result.Error != nil)
 			}
 		}
@@ -296,7 +299,9 @@ func (e *exchange) handleTick(isLate bool) bool {
 		e.silence.Reset()
 	}
 	// A node sends nothing before it has a whole message. The kernel of a paused one takes what it can at once, and then no more.
-	if e.upload.isPending() && e.upload.recordAcknowledgedBytes(rpc.GetAcknowledgedBytes(e.getSocket()), rpc.GetSendBacklog(e.getSocket(), minBacklogBytes), getMonotonicTime()) {
+	now := getMonotonicTime()
+	if e.upload.isPending() && e.upload.recordAcknowledgedBytes(rpc.GetAcknowledgedBytes(e.getSocket()), rpc.GetSendBacklog(e.getSocket(), minBacklogBytes), now) ||
+		e.upload.advanceByPresumption(now) {
 		e.node.uploadAdvancedAt.Store(int64(e.upload.advancedAt))
 	}
 	// The requests of every lane wait behind that message in their shared socket.

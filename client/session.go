@@ -49,6 +49,7 @@ func (w *shardWriter) failAttempt(batch *writeBatch, err *Error, mayApply bool) 
 func (w *shardWriter) failAllAttempts(err *Error, mayApply bool) {
 	for _, batch := range w.queue {
 		if batch.attemptID != 0 {
+			batch.unansweredCount++
 			w.failAttempt(batch, err, mayApply)
 		}
 	}
@@ -80,7 +81,7 @@ func (w *shardWriter) recoverSession() {
 	isImmediate := w.failureCount <= 2
 	switch {
 	case err.Code == apierror.SessionExpired:
-		w.knownIndex, w.leaderID = max(w.knownIndex, err.KnownIndex), w.nodeID
+		w.knownIndex, w.leaderID = err.KnownIndex, w.nodeID
 		w.replaceSession(err, func(batch *writeBatch) bool {
 			// The monotonic clock stops during a system suspend, and the wall clock can be set back.
 			return max(time.Since(batch.firstSentAt), time.Since(batch.firstSentAt.Round(0))) >= certainExpiryAge

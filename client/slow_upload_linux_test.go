@@ -15,7 +15,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
@@ -118,10 +117,51 @@ func TestReadsBeforeASlowUploadDoNotAbortIt(t *testing.T) {
 // Without its socket, a connection reveals as little as on another system than Linux.
 func TestSlowUploadWithoutSocketStatisticsIsSaved(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "client-5", putSlowly(t, 8*time.Second, func(ctx context.Context, address string) (net.Conn, error) {
+	require.NoError(t, putSlowly(t, 8*time.Second, func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dialWithSlowUpload(ctx, address)
 		return struct{ net.Conn }{connection}, err
 	}))
+}
+
+// The proxy's kernel acknowledges the whole write at once, and the proxy then needs 6 s to pass it on.
+func TestSlowUploadBehindABufferingProxyIsSaved(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, putSlowly(t, 30*time.Second, func(ctx context.Context, address string) (net.Conn, error) {
+		upstream, err := dialWithSlowUpload(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		go runBufferingProxy(listener, upstream)
+		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	}))
+}
+
+// runBufferingProxy serves one connection, and discards its buffer when that closes.
+func runBufferingProxy(listener net.Listener, upstream net.Conn) {
+	defer upstream.Close()
+	downstream, err := listener.Accept()
+	_ = listener.Close()
+	if err != nil {
+		return
+	}
+	defer downstream.Close()
+	chunks := make(chan []byte, 4096)
+	defer close(chunks)
+	go func() { _, _ = io.Copy(downstream, upstream) }()
+	go func() {
+		for chunk := range chunks {
+			_, _ = upstream.Write(chunk)
+		}
+	}()
+	for err == nil {
+		chunk, count := make([]byte, 64<<10), 0
+		count, err = downstream.Read(chunk)
+		chunks <- chunk[:count]
+	}
 }
 
 func TestFollowThatStartsBehindASlowUploadDoesNotRestartIt(t *testing.T) {

@@ -12,6 +12,8 @@ const (
 	minUploadStepBytes = 2 << 10
 	// minBacklogBytes exceeds what small writes have in flight. The kernel of a paused node acknowledges those too.
 	minBacklogBytes = 16 << 10
+	// presumedUploadBytesPerSecond is the first estimate for an upload whose progress cannot be observed.
+	presumedUploadBytesPerSecond = 64 << 10
 )
 
 // uploadProgress estimates from the connection's acknowledged bytes how much of a stream's writes has reached the node. Other
@@ -25,6 +27,36 @@ type uploadProgress struct {
 	advancedAt        time.Duration
 	// socketEndBytes is the connection's count at which the socket's last backlog has arrived.
 	socketEndBytes uint64
+	// The upload counts as advancing, without evidence, until presumedEndAt or an answer to the write that ends at presumedEndBytes.
+	presumedEndAt    time.Duration
+	presumedEndBytes uint64
+}
+
+// presumeUpload gives a large batch time for an upload that the socket does not show: outside Linux, or in a proxy's buffer. The latter
+// is assumed once an attempt got no response. Each further such attempt doubles the time, so that a write fits any link in the end.
+func (p *uploadProgress) presumeUpload(batch *writeBatch, now time.Duration) {
+	attemptCount := batch.unansweredCount
+	if p.acknowledgedBytes == 0 {
+		attemptCount++
+	}
+	if attemptCount > 0 && len(batch.data) >= minBacklogBytes {
+		uploadTime := time.Duration(len(batch.data)) * time.Second / presumedUploadBytesPerSecond
+		p.presumedEndAt, p.presumedEndBytes = max(p.presumedEndAt, now+uploadTime<<min(attemptCount-1, 8)), p.sentBytes
+	}
+}
+
+func (p *uploadProgress) recordAnswer(uploadEndBytes uint64) {
+	if uploadEndBytes >= p.presumedEndBytes {
+		p.presumedEndAt = 0
+	}
+}
+
+// advanceByPresumption reports whether the time that presumeUpload gave has yet to end, and then counts as a step.
+func (p *uploadProgress) advanceByPresumption(now time.Duration) bool {
+	if now < p.presumedEndAt {
+		p.advancedAt = now
+	}
+	return now < p.presumedEndAt
 }
 
 // isPending reports whether a backlog of writes is on its way, down to its last bytes.
@@ -95,7 +127,7 @@ func (w *shardWriter) hasOverdueAttempt(now time.Duration) (isOverdue bool) {
 		if batch.attemptID == 0 {
 			continue
 		}
-		if upload.uploadedBytes < batch.uploadEndBytes {
+		if upload.uploadedBytes < batch.uploadEndBytes || now < upload.presumedEndAt {
 			batch.sentAt = max(batch.sentAt, upload.advancedAt)
 		}
 		isOverdue = isOverdue || now-batch.sentAt > attemptTimeout

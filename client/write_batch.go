@@ -54,6 +54,8 @@ type writeBatch struct {
 	// sentAt is when the attempt was sent, or its upload last advanced. uploadEndBytes is its end in the stream's uploadProgress.
 	sentAt         time.Duration
 	uploadEndBytes uint64
+	// unansweredCount counts the attempts that ended without a response.
+	unansweredCount int
 	// mayApply is true if an attempt ended without a certain refusal.
 	mayApply bool
 	// err is the failure of the last attempt.

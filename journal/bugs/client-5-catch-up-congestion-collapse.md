@@ -9,3 +9,6 @@
 - **Open:** That progress is unknown on other systems, and hidden by a proxy's buffer; gRPC does not report it. With 6 s of queueing in a 400 kbit/s link, the same `put` still failed.
 - **Test:** `TestPageThatOutlastsTheSilenceLimitArrives`, `TestWriteWhoseUploadOutlastsTheAttemptTimeoutIsSaved`; expected failure: `TestSlowUploadWithoutSocketStatisticsIsSaved`.
 - **Cost:** a stream that stops while another on its connection continues is not found silent.
+- **Resolution:** a large batch now gets time for an upload that the socket does not show: its size at 64 KiB/s, doubled after each attempt without a response. Where the socket has
+  statistics, the first attempt gets none, so failover is unchanged. Plain doubling of the limits was rejected: a 6 s upload would succeed only after about 15 s of aborted attempts.
+  Tests: `TestSlowUploadWithoutSocketStatisticsIsSaved`, `TestSlowUploadBehindABufferingProxyIsSaved`.

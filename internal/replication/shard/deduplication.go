@@ -93,6 +93,12 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 		current.results = slices.Delete(current.results, 0, acknowledgedCount)
 	}
 	switch {
+	case command.Sequence > command.AcknowledgedSequence && command.AcknowledgedSequence > current.lastSequence:
+		// Only a restore from disk images loses acknowledged writes. The gap would never close.
+		refusal := apierror.New(apierror.SessionExpired, "session %x ends at sequence %d, but sequence %d was acknowledged",
+			command.Session, current.lastSequence, command.AcknowledgedSequence)
+		refusal.KnownIndex = s.appliedIndex
+		return nil, Result{}, refusal
 	case command.Sequence <= current.lastSequence:
 		if age := current.lastSequence - command.Sequence; age < uint64(len(current.results)) {
 			return nil, current.results[len(current.results)-1-int(age)], nil
