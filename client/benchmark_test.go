@@ -52,8 +52,8 @@ func BenchmarkFrame(b *testing.B) {
 	hub := &cluster.hub
 	hub.cluster = cluster
 	subscription, newSet := hub.subscribe(nil, false, nil), func() shardSet { return newShardSet(shardCount) }
-	source := &relaySource{delivered: newSet(), stale: newSet(), confirmed: newSet(), stream: new(relayStream)}
-	w := &watcher{cluster: cluster, roots: make([]wire.Root, shardCount), sources: make([]rootSource, shardCount)}
+	source := &relaySource{delivered: newSet(), stale: newSet(), confirmed: newSet(), behind: newSet(), stream: new(relayStream)}
+	w := &watcher{cluster: cluster, roots: make([]wire.Root, shardCount), states: make([]rootState, shardCount)}
 	var frames [256][]byte
 	for generation := range frames {
 		for shard := range uint32(shardCount) {

@@ -19,7 +19,7 @@ func TestRootThatWaitedBeyondTheMarginNeedsAConfirmation(t *testing.T) {
 	hub.cluster = cluster
 	subscription := hub.subscribe(nil, false, nil)
 	subscription.shards.addShard(0)
-	source := &relaySource{delivered: newShardSet(1), stale: newShardSet(1), confirmed: newShardSet(1), stream: new(relayStream)}
+	source := &relaySource{delivered: newShardSet(1), stale: newShardSet(1), confirmed: newShardSet(1), behind: newShardSet(1), stream: new(relayStream)}
 	hub.feed.planner.sources = []*relaySource{source}
 	deliverFrame := func(delay time.Duration, doorbells []byte) (generations []uint64) {
 		source.clock = relayClock{builtAt: time.Now().Add(-delay), reading: 1}

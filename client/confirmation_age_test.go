@@ -22,7 +22,7 @@ func TestConfirmationExpiresWithoutAFrameOrTick(t *testing.T) {
 	hub.cluster = cluster
 	subscription := hub.subscribe(nil, true, nil)
 	subscription.shards.addShard(0)
-	source := &relaySource{delivered: newShardSet(1, 0), stale: newShardSet(1), confirmed: newShardSet(1), stream: new(relayStream)}
+	source := &relaySource{delivered: newShardSet(1, 0), stale: newShardSet(1), confirmed: newShardSet(1), behind: newShardSet(1), stream: new(relayStream)}
 	hub.feed.planner.sources = []*relaySource{source}
 	hub.applyFrame(hub.feed, source, source.stream)
 

@@ -49,6 +49,8 @@ type follower struct {
 	callCount, handlerCount int
 	pushedShardCount        int
 	window                  readWindow
+	// awaitedRoots is nil unless a run of checkAwaitedRoots is scheduled.
+	awaitedRoots []awaitedRoot
 	// A reload is scheduled after a handler error or a refused cursor, and runs while no handler does.
 	isReloadScheduled, isReloadDue, isReloading bool
 	loadFailureCount                            int
@@ -187,6 +189,7 @@ func (f *follower) collectDoorbells() {
 	f.subscription.takeDoorbells(func(shardID uint32, depths wire.DepthHistory, root *wire.Root) {
 		index, _ := slices.BinarySearch(f.shardIDs, shardID)
 		shard := &f.shards[index]
+		shard.detectRegression(root)
 		shard.latest, shard.depths = *root, append(shard.depths[:0], depths...)
 		if shard.hasUnreadChanges() {
 			shard.recordUnreadDoorbell(f.subscription.dirtySince)
@@ -400,6 +403,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	shard.cursor, shard.handlerFailureCount = cursor, 0
 	if page.Done {
 		shard.recordStoredDiff(target.Position, startedAt)
+		f.scheduleRootCheck(shard)
 	}
 	if isShortLiveDiff {
 		f.startPushes(shard, call, startedAt)

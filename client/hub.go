@@ -32,6 +32,8 @@ type doorbellHub struct {
 	// roots and depths are indexed by shard. known tells the root at position (0, 0) from no root.
 	roots  []wire.Root
 	depths []wire.DepthHistory
+	// receivedAt is when each root arrived, so a time at which it was committed.
+	receivedAt []time.Duration
 	// confirmed holds the shards that a relay confirmed at the last frame or tick; see getConfirmedShards.
 	known, confirmed shardSet
 	// confirmedAt is when the oldest of the frames behind confirmed was built.
@@ -76,6 +78,7 @@ func (h *doorbellHub) subscribe(shards []uint32, hasHeartbeats bool, cancel cont
 	defer h.mutex.Unlock()
 	if h.feed == nil {
 		h.roots, h.depths = make([]wire.Root, shardCount), make([]wire.DepthHistory, shardCount)
+		h.receivedAt = make([]time.Duration, shardCount)
 		h.known, h.confirmed, h.advanced, h.buffer = newSet(), newSet(), newSet(), newSet()
 		h.feed = newRelayFeed(h, newSet())
 	}
@@ -176,6 +179,7 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *r
 		}
 	}
 	feed.planner.recordFrame(source)
+	h.forgetLostRoots(source, builtAt)
 	isStalenessChanged := h.updateConfirmedShards()
 	for _, s := range h.subscriptions {
 		s.markDirty(h.advanced, builtAt)
@@ -211,6 +215,7 @@ func (h *doorbellHub) recordDoorbells(source *relaySource, frame *frame) {
 	clear(h.advanced)
 	doorbells, histories := frame.doorbells, wire.NewDecoder(frame.depthHistories)
 	var doorbell wire.Doorbell
+	now := getMonotonicTime()
 	for ; len(doorbells) >= wire.DoorbellBytes; doorbells = doorbells[wire.DoorbellBytes:] {
 		doorbell.Decode(doorbells)
 		shard := doorbell.Shard
@@ -221,10 +226,35 @@ func (h *doorbellHub) recordDoorbells(source *relaySource, frame *frame) {
 		h.depthBuffer = histories.ReadDepthHistory(h.depthBuffer, h.depths[shard], &doorbell)
 		if doorbell.Root.Compare(h.roots[shard].Position) > 0 || !h.known.hasShard(shard) {
 			h.roots[shard], h.depths[shard] = doorbell.Root, append(h.depths[shard][:0], h.depthBuffer...)
+			h.receivedAt[shard] = now
 			h.advanced.addShard(shard)
 		}
+		source.behind.setShard(shard, doorbell.Root != h.roots[shard])
 	}
 	h.known.addAll(h.advanced)
+}
+
+// forgetLostRoots follows a frame of source. A relay confirms a root that was current at most staleLag before builtAt. If the hub
+// had a later root by then, the shard has lost that one, as after a restore of all its replicas from disk images. The hub then
+// takes the next root that it gets, whatever its position, and each subscriber finds that this does not cover its own.
+func (h *doorbellHub) forgetLostRoots(source *relaySource, builtAt time.Duration) {
+	hasLostRoot := false
+	for shard := range source.behind.iterateShards {
+		if source.confirmed.hasShard(shard) && h.known.hasShard(shard) && h.receivedAt[shard] < builtAt-staleLag {
+			h.known.setShard(shard, false)
+			hasLostRoot = true
+		}
+	}
+	for _, other := range h.feed.planner.sources {
+		if other != source {
+			other.behind.addAll(h.advanced)
+		}
+		if hasLostRoot {
+			other.delivered.retainAll(h.known)
+			other.confirmed.retainAll(h.known)
+			h.feed.startStream(other) // Its first frame has every root.
+		}
+	}
 }
 
 // updateConfirmedShards reports whether they changed. The caller holds the write lock.

@@ -58,7 +58,7 @@ func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	newSet := func() shardSet { return newShardSet(shardCount) }
 	hub := &doorbellHub{roots: make([]wire.Root, shardCount), depths: make([]wire.DepthHistory, shardCount), known: newSet(), advanced: newSet()}
-	hub.cluster = new(cluster)
+	hub.cluster, hub.receivedAt = new(cluster), make([]time.Duration, shardCount)
 	hub.cluster.routing.Store(&routingTable{retentionMargin: math.MaxInt64})
 	s := &subscription{hub: hub, shards: newShardSet(shardCount, 0, 63, 64, 69), dirty: newSet(), heldBack: newSet()}
 	var generation uint64
@@ -79,7 +79,7 @@ func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {
 					expected[shard] = depth
 				}
 			}
-			hub.recordDoorbells(&relaySource{delivered: newSet()}, &frame{doorbells: doorbells})
+			hub.recordDoorbells(&relaySource{delivered: newSet(), behind: newSet()}, &frame{doorbells: doorbells})
 			s.markDirty(hub.advanced, 0)
 		}
 		s.takeDoorbells(func(shard uint32, depths wire.DepthHistory, root *wire.Root) {

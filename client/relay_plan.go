@@ -50,6 +50,8 @@ type relaySource struct {
 	// The planner does not use these.
 	stream *relayStream
 	clock  relayClock
+	// behind holds the shards whose last doorbell from this source is not the hub's root.
+	behind shardSet
 	// silence counts the ticks without a frame, and lateness those since frames began to arrive late.
 	silence, lateness rpc.SilenceDetector
 }
@@ -371,7 +373,7 @@ func (p *relayPlanner) openSource(relayID uint32, shards shardSet) {
 		return
 	}
 	newSet := func() shardSet { return make(shardSet, len(shards)) }
-	source := &relaySource{relayID: relayID, openedTick: p.tick, requested: newSet(), delivered: newSet(), stale: newSet(), confirmed: newSet()}
+	source := &relaySource{relayID: relayID, openedTick: p.tick, requested: newSet(), delivered: newSet(), stale: newSet(), confirmed: newSet(), behind: newSet()}
 	p.sources = append(p.sources, source)
 	p.sortSources()
 	p.markTried(relayID)

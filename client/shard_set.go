@@ -20,6 +20,13 @@ func newShardSet(shardCount uint32, shards ...uint32) shardSet {
 func (s shardSet) addShard(shard uint32)      { s[shard/64] |= 1 << (shard % 64) }
 func (s shardSet) hasShard(shard uint32) bool { return s[shard/64]&(1<<(shard%64)) != 0 }
 
+func (s shardSet) setShard(shard uint32, isMember bool) {
+	s[shard/64] &^= 1 << (shard % 64)
+	if isMember {
+		s.addShard(shard)
+	}
+}
+
 func (s shardSet) addAll(other shardSet) {
 	for index := range s {
 		s[index] |= other[index]

@@ -17,17 +17,18 @@ type watcher struct {
 	cluster *cluster
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	// Indexed by shard: the root last delivered or named in a cursor, and which of the two it is.
-	roots   []wire.Root
-	sources []rootSource
+	// Indexed by shard: the root last delivered or named in a cursor, and its state.
+	roots  []wire.Root
+	states []rootState
 }
 
-type rootSource uint8
+type rootState uint8
 
 const (
-	sourceNone rootSource = iota
-	sourceCursor
-	sourceDoorbell
+	rootAbsent rootState = iota
+	rootPresent
+	// rootAhead lasts from a doorbell that does not cover the root until one that does.
+	rootAhead
 )
 
 // Watch calls handler with doorbells, starting with the current roots, and resumes across reconnects.
@@ -36,7 +37,7 @@ const (
 // write-backs.
 //
 // Watch runs handler on the calling goroutine, and returns the error of handler or of ctx. It fails with
-// ErrResnapshotRequired if a cursor is from another cluster or from the future, or the cluster ID changes.
+// ErrResnapshotRequired if a cursor is from another cluster or from the future, or the cluster has lost a delivered root.
 func (c *Client) Watch(ctx context.Context, options WatchOptions, handler func(context.Context, []Doorbell) error) error {
 	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
 		err = c.watchCluster(ctx, options, func(ctx context.Context, doorbells []Doorbell) error {
@@ -59,7 +60,7 @@ func (c *Client) watchCluster(ctx context.Context, options WatchOptions, handler
 	if err != nil {
 		return err
 	}
-	w := &watcher{cluster: cluster, roots: make([]wire.Root, cluster.shardCount), sources: make([]rootSource, cluster.shardCount)}
+	w := &watcher{cluster: cluster, roots: make([]wire.Root, cluster.shardCount), states: make([]rootState, cluster.shardCount)}
 	for _, cursor := range options.Cursors {
 		if err := w.addCursor(cursor); err != nil {
 			return err
@@ -111,7 +112,7 @@ func (w *watcher) addCursor(cursor Cursor) error {
 		return err
 	}
 	if !info.InSnapshot && info.Position.Compare(w.roots[info.Shard].Position) >= 0 {
-		w.roots[info.Shard], w.sources[info.Shard] = wire.Root{Position: info.Position, Hash: info.Root}, sourceCursor
+		w.roots[info.Shard], w.states[info.Shard] = wire.Root{Position: info.Position, Hash: info.Root}, rootPresent
 	}
 	return nil
 }
@@ -119,13 +120,14 @@ func (w *watcher) addCursor(cursor Cursor) error {
 func (w *watcher) collectDoorbells(subscription *subscription, doorbells []Doorbell) (_ []Doorbell, minimumDepth uint8) {
 	minimumDepth = wire.MaxDepth
 	subscription.takeDoorbells(func(shard uint32, depths wire.DepthHistory, root *wire.Root) {
-		prior, source := &w.roots[shard], w.sources[shard]
-		w.sources[shard] = sourceDoorbell
-		// A cursor with a lower epoch and a higher generation names no committed state.
-		if source == sourceCursor && (root.Generation <= prior.Generation || root.Epoch < prior.Epoch) && *root != *prior {
-			go w.verifyCursor(shard, *prior)
+		prior, state := &w.roots[shard], w.states[shard]
+		if state != rootAbsent && !root.Covers(*prior) {
+			if w.states[shard] = rootAhead; state != rootAhead {
+				go w.verifyRoot(shard, *prior)
+			}
+			return
 		}
-		if source != sourceNone && root.Compare(prior.Position) <= 0 {
+		if w.states[shard] = rootPresent; state != rootAbsent && *root == *prior {
 			return
 		}
 		depth := depths.GetMinimumAfter(prior.Generation)
@@ -138,13 +140,12 @@ func (w *watcher) collectDoorbells(subscription *subscription, doorbells []Doorb
 	return doorbells, minimumDepth
 }
 
-// verifyCursor ends the watch if a cursor that is ahead of the relay is also ahead of the shard. Such a
-// cursor would suppress doorbells without any sign.
-func (w *watcher) verifyCursor(shard uint32, cursor wire.Root) {
+// verifyRoot ends the watch if a root that is ahead of the relay is also ahead of the shard. Such a
+// root would suppress doorbells without any sign.
+func (w *watcher) verifyRoot(shard uint32, prior wire.Root) {
 	current, err := waitForRoot(w.ctx, w.cluster.startRootRead(w.ctx, shard))
-	root := wire.Root{Position: current.Position, Hash: current.Root}
-	if err == nil && root != cursor && (root.Generation <= cursor.Generation || root.Epoch < cursor.Epoch) {
-		err = apierror.New(apierror.Resnapshot, "shard %d: the cursor names root %s, which was not committed; the current root is %s", shard, cursor, root)
+	if root := (wire.Root{Position: current.Position, Hash: current.Root}); err == nil && !root.Covers(prior) {
+		err = apierror.New(apierror.Resnapshot, "shard %d: root %s was not committed, or the cluster has lost it; the current root is %s", shard, prior, root)
 	}
 	if err != nil && w.cluster.getError() == nil {
 		w.cancel(err)

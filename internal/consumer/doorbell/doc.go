@@ -6,7 +6,8 @@
 //
 // The commit path overwrites a slot and shares no lock with the other stages. A relay requests a
 // shard from its own replica and from a ranked list of sources; see ranking.go. Its table keeps the
-// highest position, so duplicates and reordering are harmless.
+// highest position, so duplicates and reordering are harmless. It goes back only to a root that a
+// source confirms as current after the higher one has arrived.
 //
 // One dispatcher goroutine per relay visits the subscribers in cohorts, at a rate that follows a
 // message budget. A subscriber's state is the table version of its last frame. Subscribers of one

@@ -12,6 +12,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -42,6 +43,9 @@ type feed struct {
 	cancel context.CancelFunc
 	// requestDue wakes the goroutine that sends requests.
 	requestDue signal
+
+	// roots holds the last root that the source sent for each shard. It precedes the shard's first confirmation.
+	roots map[uint32]wire.Root
 
 	shards, plannedShards []uint32
 	intervals             feedIntervals
@@ -215,14 +219,15 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		f.isFailing = false
 		r.config.Pool.GetDialLimiter().RecordSuccess()
 	}
-	previousVersion := r.table.version
-	if err := r.table.applyDoorbells(frame.Doorbells, frame.DepthHistories); err != nil {
+	now, previousVersion := time.Now(), r.table.version
+	defer func() {
+		if r.table.version != previousVersion {
+			wait.Notify(r.wake)
+		}
+	}()
+	if err := r.table.applyDoorbells(frame.Doorbells, frame.DepthHistories, f.roots, now); err != nil {
 		return err
 	}
-	if r.table.version != previousVersion {
-		wait.Notify(r.wake)
-	}
-	now := time.Now()
 	delay := max(0, now.Sub(r.clockOrigin)-time.Duration(frame.RelayClockUs)*time.Microsecond)
 	r.frameDelay += (min(delay, feedSilenceTimeout) - r.frameDelay) / 16
 	if age := now.Sub(f.requestedAt); age > maxClockSyncInterval || age > max(minClockSyncInterval, 8*r.intervals.frame) && delay > maxFrameDelay {
@@ -239,6 +244,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		var confirmedAt time.Time
 		if state.Confirmed {
 			confirmedAt = now.Add(-delay - time.Duration(state.ConfirmationAgeUs)*time.Microsecond)
+			r.table.replaceLostRoot(state.Shard, f.roots[state.Shard], confirmedAt, now)
 		}
 		rank, hasBecomeLate := entry.sources.recordState(f.feedKey, state.IsLeader, confirmedAt)
 		if hasBecomeLate {

@@ -7,6 +7,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -138,7 +139,7 @@ func (r *Relay) getFeed(key feedKey) *feed {
 	f := r.feeds[key]
 	if f == nil {
 		ctx, cancel := context.WithCancel(r.ctx)
-		f = &feed{feedKey: key, cancel: cancel, requestDue: newSignal()}
+		f = &feed{feedKey: key, cancel: cancel, requestDue: newSignal(), roots: map[uint32]wire.Root{}}
 		r.feeds[key] = f
 		r.goroutines.Go(func() { r.runFeed(ctx, f) })
 	}

@@ -32,6 +32,8 @@ type rootTable struct {
 
 type tableEntry struct {
 	root wire.Root
+	// receivedAt is when root arrived, so a time at which it was committed.
+	receivedAt time.Time
 	// version is the table's version when root was set or first confirmed; 0 if there is no root.
 	version uint64
 	// depths is keyed by table version, and generationDepths by generation.
@@ -66,22 +68,36 @@ func decodeDoorbells(packed []byte, shardCount int, visit func(*wire.Doorbell)) 
 	return nil
 }
 
-func (t *rootTable) applyDoorbells(packed, packedHistories []byte) error {
+// applyDoorbells records the doorbells of one source, also in sourceRoots.
+func (t *rootTable) applyDoorbells(packed, packedHistories []byte, sourceRoots map[uint32]wire.Root, now time.Time) error {
 	histories := wire.NewDecoder(packedHistories)
 	return decodeDoorbells(packed, len(t.entries), func(doorbell *wire.Doorbell) {
 		entry := &t.entries[doorbell.Shard]
+		sourceRoots[doorbell.Shard] = doorbell.Root
 		t.depthBuffer = histories.ReadDepthHistory(t.depthBuffer, entry.generationDepths, doorbell)
 		if entry.version == 0 || doorbell.Root.Compare(entry.root.Position) > 0 {
-			depth := t.depthBuffer.GetMinimumAfter(entry.root.Generation)
-			t.version++
-			entry.root, entry.version = doorbell.Root, t.version
-			entry.depths = entry.depths.AddMark(t.version, depth)
-			entry.generationDepths = append(entry.generationDepths[:0], t.depthBuffer...)
-			if t.collected != nil {
-				t.collected.PublishWithDepths(doorbell.Shard, doorbell.Root, slices.Clone(t.depthBuffer))
-			}
+			t.setRoot(doorbell.Shard, doorbell.Root, t.depthBuffer, now)
 		}
 	})
+}
+
+func (t *rootTable) setRoot(shard uint32, root wire.Root, depths wire.DepthHistory, now time.Time) {
+	entry := &t.entries[shard]
+	t.version++
+	entry.depths = entry.depths.AddMark(t.version, depths.GetMinimumAfter(entry.root.Generation))
+	entry.root, entry.receivedAt, entry.version = root, now, t.version
+	entry.generationDepths = append(entry.generationDepths[:0], depths...)
+	if t.collected != nil {
+		t.collected.PublishWithDepths(shard, root, slices.Clone(depths))
+	}
+}
+
+// replaceLostRoot adopts sourceRoot if it was current at confirmedAt, although the table had a later root by then. The shard has
+// then lost the table's root, as after a restore of all its replicas from disk images.
+func (t *rootTable) replaceLostRoot(shard uint32, sourceRoot wire.Root, confirmedAt, now time.Time) {
+	if entry := &t.entries[shard]; confirmedAt.After(entry.receivedAt) && !sourceRoot.Covers(entry.root) {
+		t.setRoot(shard, sourceRoot, nil, now)
+	}
 }
 
 // confirmRoot records a confirmation. The first one counts as an advance, because frames have skipped the root so far.

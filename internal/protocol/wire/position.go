@@ -36,6 +36,11 @@ type Root struct {
 
 func (r Root) String() string { return fmt.Sprintf("%s at %s", r.Hash, r.Position) }
 
+// Covers reports whether r is earlier, or can follow it in one history, in which neither epoch nor generation decreases.
+func (r Root) Covers(earlier Root) bool {
+	return r.Generation > earlier.Generation && r.Epoch >= earlier.Epoch || r == earlier
+}
+
 // ToProto returns r as a message of the routed protocol.
 func (r Root) ToProto() *rootdiffv1.Root {
 	return &rootdiffv1.Root{Epoch: r.Epoch, Generation: r.Generation, Hash: r.Hash[:]}
