@@ -26,6 +26,7 @@ var nodeLayers = [][]string{
 	{"internal/node/gateway", "internal/consumer/push"},
 	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
 	{"internal/consumer/group"},
+	{"internal/consumer/metadata"},
 	{"internal/replication/shard"},
 	{"internal/replication/historysync", "internal/replication/multiraft"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},

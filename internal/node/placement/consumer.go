@@ -14,6 +14,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/metadata"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -170,7 +171,7 @@ func (a *Agent) dropConsumerReports(delivered []*peerpb.AgedConsumerReport) {
 }
 
 func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.Time) {
-	state, nowUnixMs := l.agent.getState(), l.consumerClock.convertTime(now).UnixMilli()
+	state, nowUnixMs := l.agent.getState(), l.consumerClock.ConvertTime(now).UnixMilli()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, aged := range reports {
@@ -181,7 +182,7 @@ func (l *leader) recordConsumers(reports []*peerpb.AgedConsumerReport, now time.
 		cursorLifetime := max(getRetention(state), time.Duration(findHold(state, key.name).GetLimitMs())*time.Millisecond)
 		reported := &peerpb.ConsumerRecord{Report: aged.Report, ReportedUnixMs: nowUnixMs - aged.AgeMs, Credential: aged.Credential}
 		old := l.findConsumer(key)
-		l.unsavedConsumers[key] = addReport(old, reported, l.consumerClock.getHorizon(now, cursorLifetime+getSilenceLimit(state)))
+		l.unsavedConsumers[key] = addReport(old, reported, l.consumerClock.GetHorizon(now, cursorLifetime+getSilenceLimit(state)))
 		// The run may end before the next leader gets a report of it.
 		if !continuesRun(old, reported) {
 			l.urgentConsumers[key] = true
@@ -207,10 +208,10 @@ func (l *leader) saveConsumers(now time.Time) {
 	l.proposalMutex.Lock() // A removal must not come between reading a record and proposing it.
 	defer l.proposalMutex.Unlock()
 	state := l.agent.getState()
-	generations := listGenerations(state, l.getReports(now))
+	generations := metadata.ListGenerations(leaderAccess{l})
 	l.collectGroupRecords(slices.Clone(generations), now)
 	l.recordEndGenerations(state, generations, now)
-	saved, nowUnixMs := l.machine.getConsumers(), l.consumerClock.convertTime(now).UnixMilli()
+	saved, nowUnixMs := l.machine.getConsumers(), l.consumerClock.ConvertTime(now).UnixMilli()
 	quota, refusedCount := newConsumerQuota(state, saved), 0
 	entry, entryBytes := &peerpb.MetadataEntry{}, 0
 	l.mutex.Lock()
@@ -241,7 +242,7 @@ func (l *leader) saveConsumers(now time.Time) {
 			times = append(times, record.ReportedUnixMs)
 		}
 	}
-	horizon := l.consumerClock.getHorizon(now, getRetention(state)) - expiredConsumerListing.Milliseconds()
+	horizon := l.consumerClock.GetHorizon(now, getRetention(state)) - expiredConsumerListing.Milliseconds()
 	if excess := len(times) - maxConsumerCount; excess > 0 {
 		slices.Sort(times)
 		horizon = max(horizon, times[excess-1]+1)

@@ -42,7 +42,7 @@ func (a *Agent) commitConsumerReport(ctx context.Context, aged *peerpb.AgedConsu
 
 func (l *leader) commitConsumerReport(ctx context.Context, request *peerpb.CommitConsumerReportRequest) (*peerpb.CommitConsumerReportResponse, error) {
 	now, key := time.Now(), getConsumerKey(request.Report.Report)
-	reported := &peerpb.ConsumerRecord{Report: request.Report.Report, ReportedUnixMs: l.consumerClock.convertTime(now).UnixMilli()}
+	reported := &peerpb.ConsumerRecord{Report: request.Report.Report, ReportedUnixMs: l.consumerClock.ConvertTime(now).UnixMilli()}
 	l.recordConsumers(request.QueuedReports, now)
 	if continuesRun(l.findSavedConsumer(key), reported) {
 		return &peerpb.CommitConsumerReportResponse{}, nil

@@ -16,7 +16,7 @@ func (l *leader) listConsumers(now time.Time) []*rootdiffv1.ConsumerStatus {
 			heldBytes[name] += byteCount
 		}
 	}
-	now = l.consumerClock.convertTime(now)
+	now = l.consumerClock.ConvertTime(now)
 	var consumers []*rootdiffv1.ConsumerStatus
 	for _, record := range l.getConsumers() {
 		status := describeConsumer(record, state, now)

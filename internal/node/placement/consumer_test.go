@@ -175,7 +175,7 @@ func TestCursorAgeOfAnOfflineGroupIsReplicated(t *testing.T) {
 		record := &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{Name: "archive", Shards: []uint32{0}, Generations: []uint64{1}},
 			ReportedUnixMs: time.Now().Add(-time.Hour).UnixMilli(), EndGenerations: []uint64{1}, MemberCount: 1, Progress: []*peerpb.GroupProgress{{Generation: 1}}}
 		expected, now := proto.CloneOf(record), time.Now()
-		expected.Progress[0].SupersededUnixMs = l.consumerClock.convertTime(now).UnixMilli()
+		expected.Progress[0].SupersededUnixMs = l.consumerClock.ConvertTime(now).UnixMilli()
 		l.proposalMutex.Lock()
 		isApplied := l.propose(&peerpb.MetadataEntry{BaseVersion: l.machine.getVersion(), Consumers: []*peerpb.ConsumerRecord{record}})
 		for _, generation := range []uint64{1, 2} {

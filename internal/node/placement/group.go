@@ -124,7 +124,7 @@ func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHear
 	l.groupMutex.Lock()
 	state := l.agent.getState()
 	l.groups.Retention, l.groups.Holds = getRetention(state), state.Holds
-	results := l.groups.ApplyHeartbeats(request.Heartbeats, state.Config.ShardCount, l.consumerClock.convertTime(time.Now()))
+	results := l.groups.ApplyHeartbeats(request.Heartbeats, state.Config.ShardCount, l.consumerClock.ConvertTime(time.Now()))
 	l.groupMutex.Unlock()
 	if slices.ContainsFunc(results, func(result group.Result) bool { return result.NeedsQuorum }) {
 		if err := l.saveLeases(ctx); err != nil {
@@ -146,11 +146,11 @@ func (l *leader) coordinateGroups(ctx context.Context, request *peerpb.GroupHear
 func (l *leader) saveLeases(ctx context.Context) error {
 	l.proposalMutex.Lock()
 	l.groupMutex.Lock()
-	changes := l.groups.TakeLeaseChanges(l.consumerClock.convertTime(time.Now()))
+	changes := l.groups.TakeLeaseChanges(l.consumerClock.ConvertTime(time.Now()))
 	l.groupMutex.Unlock()
 	if len(changes) == 0 {
 		l.proposalMutex.Unlock()
-		return l.confirmLeadership(ctx)
+		return leaderAccess{l}.ConfirmLeadership(ctx)
 	}
 	defer l.proposalMutex.Unlock()
 	for len(changes) > 0 {
@@ -169,26 +169,11 @@ func (l *leader) saveLeases(ctx context.Context) error {
 	return nil
 }
 
-// confirmLeadership returns nil if this term of leadership lasted until after the call began.
-func (l *leader) confirmLeadership(ctx context.Context) error {
-	result := make(chan error, 1)
-	l.machine.group.ReadIndex(func(err error) { result <- err })
-	select {
-	case err := <-result:
-		if err == nil && l.ctx.Err() == nil {
-			return nil
-		}
-	case <-l.ctx.Done():
-	case <-ctx.Done():
-	}
-	return errNotLeader
-}
-
 // collectGroupRecords queues the active groups as consumer records. It requires l.proposalMutex.
 func (l *leader) collectGroupRecords(generations []uint64, now time.Time) {
 	l.groupMutex.Lock()
 	defer l.groupMutex.Unlock()
-	now = l.consumerClock.convertTime(now)
+	now = l.consumerClock.ConvertTime(now)
 	if len(generations) > 0 {
 		l.groups.RecordGenerations(generations, now)
 	}
@@ -221,17 +206,4 @@ func (l *leader) listCursorAgeUpdates(saved consumerTable, interval time.Duratio
 		}
 	}
 	return updates
-}
-
-// listGenerations returns the published generation of each shard according to its leader, or 0.
-func listGenerations(state *peerpb.ClusterState, reports nodeReports) []uint64 {
-	generations := make([]uint64, len(state.Shards))
-	for _, report := range reports {
-		for _, replica := range report.Replicas {
-			if int64(replica.Group) < int64(len(generations)) {
-				generations[replica.Group] = max(generations[replica.Group], replica.Generation)
-			}
-		}
-	}
-	return generations
 }

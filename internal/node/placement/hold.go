@@ -65,7 +65,7 @@ func getExpiryHorizon(state *peerpb.ClusterState, nowUnixMs int64) int64 {
 // recordExpiry must precede an increase of the retention, which brings no root back.
 func (l *leader) recordExpiry(d *draft) {
 	d.setHolds(d.Holds.GetRecords())
-	d.Holds.ExpiredBeforeUnixMs = getExpiryHorizon(d.ClusterState, l.consumerClock.convertTime(time.Now()).UnixMilli())
+	d.Holds.ExpiredBeforeUnixMs = getExpiryHorizon(d.ClusterState, l.consumerClock.ConvertTime(time.Now()).UnixMilli())
 }
 
 func buildHoldTable(holds *peerpb.HoldSet) wire.HoldTable {
@@ -81,7 +81,7 @@ func buildHoldTable(holds *peerpb.HoldSet) wire.HoldTable {
 
 func (l *leader) holdConsumer(ctx context.Context, request *rootdiffv1.HoldConsumerRequest) (*rootdiffv1.HoldConsumerResponse, error) {
 	err := l.mutate(ctx, func(d *draft) error {
-		retentionMs, nowUnixMs := d.Config.RetentionMs, l.consumerClock.convertTime(time.Now()).UnixMilli()
+		retentionMs, nowUnixMs := d.Config.RetentionMs, l.consumerClock.ConvertTime(time.Now()).UnixMilli()
 		hold := &peerpb.HoldRecord{
 			Name: request.Name, LimitMs: request.LimitMs, EffectiveUnixMs: getExpiryHorizon(d.ClusterState, nowUnixMs), Ranges: l.newRangeLister(d.ClusterState)(request.Name),
 		}
@@ -250,7 +250,7 @@ func (l *leader) recordEndGenerations(state *peerpb.ClusterState, generations []
 	if now.Sub(l.listeningSince) < livenessTimeout {
 		return // The reports that the nodes have queued may not have arrived.
 	}
-	horizonUnixMs := l.consumerClock.getHorizon(now, getSilenceLimit(state))
+	horizonUnixMs := l.consumerClock.GetHorizon(now, getSilenceLimit(state))
 	isDue := func(record *peerpb.ConsumerRecord) bool {
 		isComplete := len(record.EndGenerations) > 0 && !slices.Contains(record.EndGenerations, 0)
 		return !isComplete && record.ReportedUnixMs <= horizonUnixMs && !slices.Equal(listEndGenerations(state, record, generations), record.EndGenerations)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/metadata"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -47,7 +48,7 @@ type leader struct {
 	ctx           context.Context // Ends with the term.
 	cancel        context.CancelFunc
 	startedAt     time.Time
-	consumerClock consumerClock
+	consumerClock metadata.Clock
 
 	mutations chan mutation
 	// roundDue starts the controller's next round early.
@@ -86,7 +87,7 @@ func startLeader(m *machine) *leader {
 	l := &leader{
 		agent: m.agent, machine: m, mutations: make(chan mutation, maxBatchedMutations), proposals: make(chan multiraft.Proposal, 1),
 		roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
-		consumerClock: clock, groups: group.NewCoordinator(records, clock.origin),
+		consumerClock: clock, groups: group.NewCoordinator(records, clock.GetOrigin()),
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
 	m.agent.leader.Store(l)

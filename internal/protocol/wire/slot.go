@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+)
+
+// SlotID names one store of cursors of a named consumer or a group. The cursors carry it, and so does each read from them.
+// The zero value means no slot.
+type SlotID struct {
+	// NameHash is HashConsumerName of the name. Number is odd for a group, and random and even for any other consumer.
+	NameHash, Number uint64
+}
+
+// HashConsumerName never returns 0.
+func HashConsumerName(name string) uint64 { return hashText(name) }
+
+func hashText(text string) uint64 {
+	hash := sha256.Sum256([]byte(text))
+	return binary.BigEndian.Uint64(hash[:]) | 1
+}
+
+// DrawSlotID returns a new slot of the consumer name.
+func DrawSlotID(name string) SlotID {
+	return SlotID{NameHash: HashConsumerName(name), Number: rand.Uint64() &^ 1}
+}
+
+// GroupInstancePrefix starts the instance of a group in the list of consumers.
+const GroupInstancePrefix = "group"
+
+// NewGroupSlotID returns the slot that the members of a group share. instance is DescribeInstance of GroupInstancePrefix and its prefixes.
+func NewGroupSlotID(name, instance string) SlotID {
+	return SlotID{NameHash: HashConsumerName(name), Number: hashText(fmt.Sprintf("%d %s%s", len(name), name, instance))}
+}
+
+// IsGroup reports whether id is a result of NewGroupSlotID.
+func (id SlotID) IsGroup() bool { return id.Number&1 != 0 }
+
+// String returns 32 hexadecimal digits.
+func (id SlotID) String() string { return fmt.Sprintf("%016x%016x", id.NameHash, id.Number) }
