@@ -29,7 +29,9 @@ type cluster struct {
 	client     *Client
 	id         ClusterID
 	shardCount uint32
-	routing    atomic.Pointer[routingTable]
+	// versionBase is the Batch.Version of generation 0.
+	versionBase uint64
+	routing     atomic.Pointer[routingTable]
 	// lifetime carries the cluster ID as metadata. Its cause is an *Error.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
@@ -57,7 +59,7 @@ type cluster struct {
 }
 
 func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
-	c := &cluster{client: client, id: ClusterID(topology.ClusterId), shardCount: topology.ShardCount,
+	c := &cluster{client: client, id: ClusterID(topology.ClusterId), shardCount: topology.ShardCount, versionBase: topology.VersionBase,
 		nodes: map[uint32]*node{}, fallbackReplicas: map[fallbackKey]fallbackReplica{}}
 	c.routing.Store(newRoutingTable(topology))
 	c.lifetime, c.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(client.lifetime, wire.ClusterIDHeader, c.id.String()))

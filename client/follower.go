@@ -216,7 +216,8 @@ func (f *follower) requestPages() {
 		}
 		reader := &shard.reader
 		// A cursor that the cluster stores trails the consumer, which may have a key from any later root.
-		reader.includesRevertedKeys = f.options.StoreCursors && shard.needsCurrentRoot
+		// A former member may apply one to a fenced sink at any time.
+		reader.includesRevertedKeys = f.options.StoreCursors && (shard.needsCurrentRoot || f.options.FencedSink)
 		if shard.reconciler != nil {
 			reader = &shard.reconciler.diffReader
 		} else if !reader.isMidDiff() {
@@ -374,7 +375,8 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	cursor := reader.getCursor()
 	*w.batch = Batch{Shard: reader.shard, PreviousCursor: shard.cursor, Cursor: cursor, Depth: max(shard.callDepth, uint8(min(page.Depth, wire.MaxDepth))),
 		SnapshotBegin: isSnapshot && isFirstPage, SnapshotEnd: isSnapshot && page.Done,
-		Done: page.Done, CaughtUp: page.Done && !shard.isResumed, Position: target.Position, Root: target.Hash}
+		Done: page.Done, CaughtUp: page.Done && !shard.isResumed, Position: target.Position, Root: target.Hash,
+		Version: f.cluster.versionBase + target.Generation}
 	if page.Done {
 		shard.needsCurrentRoot, shard.isResumed = shard.isResumed, false
 	}
@@ -405,7 +407,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		shard.recordStoredDiff(target.Position, startedAt)
 		f.scheduleRootCheck(shard)
 	}
-	if isShortLiveDiff {
+	if isShortLiveDiff && !f.options.FencedSink { // Pushes lack reverted keys.
 		f.startPushes(shard, call, startedAt)
 	}
 	f.enqueueShard(shard)

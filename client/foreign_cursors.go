@@ -99,7 +99,7 @@ func (c *cursorChecker) clearShard(ctx context.Context, shard uint32, cursor Cur
 		}
 	}
 	return c.handler(WithCause(ctx, 0), &Batch{Shard: shard, PreviousCursor: cursor, Cursor: c.cluster.buildEmptyCursor(shard, c.selection), Root: tree.EmptyRoot(), Done: true,
-		SnapshotBegin: isSnapshot, SnapshotEnd: isSnapshot, ReconciliationBegin: !isSnapshot})
+		SnapshotBegin: isSnapshot, SnapshotEnd: isSnapshot, ReconciliationBegin: !isSnapshot, Version: c.cluster.versionBase})
 }
 
 // buildEmptyCursors stands in for the cursors that a replaced cluster has stored for a group. It lists every shard of selection,

@@ -374,6 +374,10 @@ func (o *FollowOptions) validateGroup() error {
 		return apierror.New(apierror.InvalidArgument, "a group is set together with shards or a partition: expected at most one")
 	case o.NeedsKeepAlive && o.GroupMember == "":
 		return apierror.New(apierror.InvalidArgument, "a keep-alive is required: expected a group and a member too")
+	case o.FencedSink && !o.StoreCursors:
+		return apierror.New(apierror.InvalidArgument, "a fenced sink is set: expected a group with stored cursors too")
+	case o.FencedSink && o.ReadCopy != nil:
+		return apierror.New(apierror.InvalidArgument, "both FencedSink and ReadCopy are set: a reconciliation does not raise the version of a key that is already equal")
 	case o.StoreCursors && o.LoadCursors != nil:
 		return apierror.New(apierror.InvalidArgument, "both StoreCursors and LoadCursors are set: expected at most one")
 	}

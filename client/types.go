@@ -206,18 +206,29 @@ type FollowOptions struct {
 	Shards    []uint32
 	Partition Partition
 	// Group shares the shards with the other members that have this name and the same Prefixes, in place
-	// of Shards and Partition. A dead member's shards pass to the others within 3 s. Two members can
-	// briefly read one shard, so the handler must still swap the cursor.
+	// of Shards and Partition. All of them must agree on StoreCursors and FencedSink. Without StoreCursors, a
+	// dead member's shards pass to the others within 3 s. Two members can briefly read one shard, so the handler must
+	// still swap the cursor.
 	Group string
 	// GroupMember is a unique ID that keeps its shards across a restart of up to 2 s. Without it, Follow
-	// picks an ID and passes its shards on as soon as it returns.
+	// picks an ID and passes its shards on as soon as it returns. With StoreCursors, starting a member declares
+	// that the earlier one with its ID applies no further batch; if that still runs, it fails with ErrConditionFailed.
 	GroupMember string
 	// StoreCursors continues each shard from the cursor that the cluster has stored for Group, in place
 	// of LoadCursors. Delivery is then at least once: after a crash, the last few seconds are repeated.
 	// Until a shard's first batch with CaughtUp, keys that changed and changed back are delivered too. No
-	// handler call starts while the member cannot renew its lease, and if one returns after the shard has
-	// passed on, the next member delivers those keys again.
+	// handler call starts while the member cannot renew its lease.
+	//
+	// A shard passes on only when its member has finished or confirmed every batch. The shards of a killed member
+	// therefore wait for a member with the same GroupMember, or for "rootdiff consumer remove GROUP --member ID".
+	// Meanwhile the other members list them as stale, and OnError receives a BlockedGroupError.
 	StoreCursors bool
+	// FencedSink, with StoreCursors, passes the shards of a killed, paused or disconnected member on within 3 s. That member may
+	// still apply a batch, so FencedSink is off by default. Turn it on if the handler takes only keys that are written once, or if it:
+	//   - writes a key, or its tombstone, only if Batch.Version is not below the version stored with it, and
+	//   - at SnapshotEnd raises the shard's minimum version to Batch.Version, below which rows count as absent.
+	// Every diff then has the keys that changed and changed back. See journal/stored-cursors.md.
+	FencedSink bool
 	// NeedsKeepAlive is for a proxy: the member has shards only while somebody calls ConfirmCursors with
 	// its GroupMember about every 500 ms.
 	NeedsKeepAlive bool
@@ -291,4 +302,6 @@ type Batch struct {
 	// Position and Root name the target of the diff.
 	Position Position
 	Root     tree.Hash
+	// Version orders the batches that have a key, also across a restore to another cluster. It is below 2^53. See FencedSink.
+	Version uint64
 }

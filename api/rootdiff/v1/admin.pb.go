@@ -1319,10 +1319,12 @@ type ConsumerStatus struct {
 	MemberCount uint32 `protobuf:"varint,11,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// The limit of the consumer's hold, or 0, and the disk space that one copy of all shards spends on it.
 	// Both are those of the name, not of the instance. Holds that cover the same history share its space.
-	HoldLimitMs   uint64 `protobuf:"varint,12,opt,name=hold_limit_ms,json=holdLimitMs,proto3" json:"hold_limit_ms,omitempty"`
-	HeldBytes     uint64 `protobuf:"varint,13,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldLimitMs uint64 `protobuf:"varint,12,opt,name=hold_limit_ms,json=holdLimitMs,proto3" json:"hold_limit_ms,omitempty"`
+	HeldBytes   uint64 `protobuf:"varint,13,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
+	// The members for which shards of a group wait.
+	BlockingMembers []*BlockingMember `protobuf:"bytes,30,rep,name=blocking_members,json=blockingMembers,proto3" json:"blocking_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConsumerStatus) Reset() {
@@ -1444,6 +1446,13 @@ func (x *ConsumerStatus) GetHeldBytes() uint64 {
 		return x.HeldBytes
 	}
 	return 0
+}
+
+func (x *ConsumerStatus) GetBlockingMembers() []*BlockingMember {
+	if x != nil {
+		return x.BlockingMembers
+	}
+	return nil
 }
 
 type ListConsumersResponse struct {
@@ -1673,7 +1682,9 @@ type RemoveConsumerRequest struct {
 	// Unset means every instance.
 	Instance *string `protobuf:"bytes,2,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
 	// Keep the instances that are online.
-	OfflineOnly   bool `protobuf:"varint,3,opt,name=offline_only,json=offlineOnly,proto3" json:"offline_only,omitempty"`
+	OfflineOnly bool `protobuf:"varint,3,opt,name=offline_only,json=offlineOnly,proto3" json:"offline_only,omitempty"`
+	// Unless empty, only this stopped member of the group is removed, which keeps the cursors and passes its shards on.
+	Member        string `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1738,13 @@ func (x *RemoveConsumerRequest) GetOfflineOnly() bool {
 		return x.OfflineOnly
 	}
 	return false
+}
+
+func (x *RemoveConsumerRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
 }
 
 type RemoveConsumerResponse struct {
@@ -2155,7 +2173,7 @@ var File_api_rootdiff_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/rootdiff/v1/admin.proto\x12\vrootdiff.v1\"\xa0\x01\n" +
+	"\x1bapi/rootdiff/v1/admin.proto\x12\vrootdiff.v1\x1a\x1capi/rootdiff/v1/groups.proto\"\xa0\x01\n" +
 	"\rClusterConfig\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
@@ -2254,7 +2272,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x10SetConfigRequest\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x04R\vretentionMs\x12&\n" +
 	"\x0frepair_grace_ms\x18\x02 \x01(\x04R\rrepairGraceMs\"\x16\n" +
-	"\x14ListConsumersRequest\"\xb2\x03\n" +
+	"\x14ListConsumersRequest\"\xfa\x03\n" +
 	"\x0eConsumerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1b\n" +
@@ -2271,7 +2289,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\fmember_count\x18\v \x01(\rR\vmemberCount\x12\"\n" +
 	"\rhold_limit_ms\x18\f \x01(\x04R\vholdLimitMs\x12\x1d\n" +
 	"\n" +
-	"held_bytes\x18\r \x01(\x04R\theldBytes\"R\n" +
+	"held_bytes\x18\r \x01(\x04R\theldBytes\x12F\n" +
+	"\x10blocking_members\x18\x1e \x03(\v2\x1b.rootdiff.v1.BlockingMemberR\x0fblockingMembers\"R\n" +
 	"\x15ListConsumersResponse\x129\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"D\n" +
 	"\x13HoldConsumerRequest\x12\x12\n" +
@@ -2281,11 +2300,13 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\",\n" +
 	"\x16ReleaseConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x19\n" +
-	"\x17ReleaseConsumerResponse\"|\n" +
+	"\x17ReleaseConsumerResponse\"\x94\x01\n" +
 	"\x15RemoveConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\binstance\x18\x02 \x01(\tH\x00R\binstance\x88\x01\x01\x12!\n" +
-	"\foffline_only\x18\x03 \x01(\bR\vofflineOnlyB\v\n" +
+	"\foffline_only\x18\x03 \x01(\bR\vofflineOnly\x12\x16\n" +
+	"\x06member\x18\n" +
+	" \x01(\tR\x06memberB\v\n" +
 	"\t_instance\"S\n" +
 	"\x16RemoveConsumerResponse\x129\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"\x95\x01\n" +
@@ -2386,6 +2407,7 @@ var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(*ListTokensResponse)(nil),      // 32: rootdiff.v1.ListTokensResponse
 	(*RevokeTokenRequest)(nil),      // 33: rootdiff.v1.RevokeTokenRequest
 	(*RevokeTokenResponse)(nil),     // 34: rootdiff.v1.RevokeTokenResponse
+	(*BlockingMember)(nil),          // 35: rootdiff.v1.BlockingMember
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -2396,46 +2418,47 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	4,  // 5: rootdiff.v1.StatusResponse.nodes:type_name -> rootdiff.v1.NodeStatus
 	5,  // 6: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
 	4,  // 7: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	20, // 8: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 9: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 10: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	28, // 11: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
-	28, // 12: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
-	2,  // 13: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
-	6,  // 14: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
-	8,  // 15: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
-	10, // 16: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
-	12, // 17: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
-	14, // 18: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
-	16, // 19: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
-	18, // 20: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
-	19, // 21: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
-	26, // 22: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
-	22, // 23: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
-	24, // 24: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
-	29, // 25: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	31, // 26: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	33, // 27: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	3,  // 28: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	7,  // 29: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	9,  // 30: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	11, // 31: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	13, // 32: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	15, // 33: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	17, // 34: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	1,  // 35: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	21, // 36: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	27, // 37: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	23, // 38: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	25, // 39: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	30, // 40: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	32, // 41: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	34, // 42: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	28, // [28:43] is the sub-list for method output_type
-	13, // [13:28] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	35, // 8: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	20, // 9: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	20, // 10: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	20, // 11: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	28, // 12: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
+	28, // 13: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
+	2,  // 14: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
+	6,  // 15: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
+	8,  // 16: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
+	10, // 17: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
+	12, // 18: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
+	14, // 19: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
+	16, // 20: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
+	18, // 21: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
+	19, // 22: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
+	26, // 23: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
+	22, // 24: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
+	24, // 25: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
+	29, // 26: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	31, // 27: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	33, // 28: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	3,  // 29: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	7,  // 30: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	9,  // 31: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	11, // 32: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	13, // 33: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	15, // 34: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	17, // 35: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	1,  // 36: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	21, // 37: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	27, // 38: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	23, // 39: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	25, // 40: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	30, // 41: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	32, // 42: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	34, // 43: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	29, // [29:44] is the sub-list for method output_type
+	14, // [14:29] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_admin_proto_init() }
@@ -2443,6 +2466,7 @@ func file_api_rootdiff_v1_admin_proto_init() {
 	if File_api_rootdiff_v1_admin_proto != nil {
 		return
 	}
+	file_api_rootdiff_v1_groups_proto_init()
 	file_api_rootdiff_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

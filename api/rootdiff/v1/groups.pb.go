@@ -27,7 +27,9 @@ type ConfirmCursorsRequest struct {
 	Prefixes [][]byte               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	Cursors  []string               `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// The member that is alive, for a stream with keep_alive. cursors may then be empty.
-	Member        string `protobuf:"bytes,4,opt,name=member,proto3" json:"member,omitempty"`
+	Member string `protobuf:"bytes,4,opt,name=member,proto3" json:"member,omitempty"`
+	// The member applies no further batch of any stream, so its shards pass on although some are unconfirmed.
+	IsLeaving     bool `protobuf:"varint,5,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *ConfirmCursorsRequest) GetMember() string {
 		return x.Member
 	}
 	return ""
+}
+
+func (x *ConfirmCursorsRequest) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
 }
 
 type ConfirmCursorsResponse struct {
@@ -460,16 +469,71 @@ func (x *ShardLease) GetCursor() string {
 	return ""
 }
 
+// BlockingMember has stopped, or has not confirmed its batches, so no other member may read these shards.
+type BlockingMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockingMember) Reset() {
+	*x = BlockingMember{}
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockingMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockingMember) ProtoMessage() {}
+
+func (x *BlockingMember) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockingMember.ProtoReflect.Descriptor instead.
+func (*BlockingMember) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BlockingMember) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *BlockingMember) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 var File_api_rootdiff_v1_groups_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/rootdiff/v1/groups.proto\x12\vrootdiff.v1\"{\n" +
+	"\x1capi/rootdiff/v1/groups.proto\x12\vrootdiff.v1\"\x9a\x01\n" +
 	"\x15ConfirmCursorsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x18\n" +
 	"\acursors\x18\x03 \x03(\tR\acursors\x12\x16\n" +
-	"\x06member\x18\x04 \x01(\tR\x06member\"\x18\n" +
+	"\x06member\x18\x04 \x01(\tR\x06member\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\x05 \x01(\bR\tisLeaving\"\x18\n" +
 	"\x16ConfirmCursorsResponse\"\xcb\x04\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
@@ -505,7 +569,10 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
 	"\frewind_count\x18\x03 \x01(\x04R\vrewindCount\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor2\xb1\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"@\n" +
+	"\x0eBlockingMember\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards2\xb1\x01\n" +
 	"\x06Groups\x12Y\n" +
 	"\x0eConfirmCursors\x12\".rootdiff.v1.ConfirmCursorsRequest\x1a#.rootdiff.v1.ConfirmCursorsResponse\x12L\n" +
 	"\x0fRenewMembership\x12\x1b.rootdiff.v1.GroupHeartbeat\x1a\x1c.rootdiff.v1.GroupAssignmentBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
@@ -522,13 +589,14 @@ func file_api_rootdiff_v1_groups_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_groups_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_rootdiff_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_rootdiff_v1_groups_proto_goTypes = []any{
 	(*ConfirmCursorsRequest)(nil),  // 0: rootdiff.v1.ConfirmCursorsRequest
 	(*ConfirmCursorsResponse)(nil), // 1: rootdiff.v1.ConfirmCursorsResponse
 	(*GroupHeartbeat)(nil),         // 2: rootdiff.v1.GroupHeartbeat
 	(*GroupAssignment)(nil),        // 3: rootdiff.v1.GroupAssignment
 	(*ShardLease)(nil),             // 4: rootdiff.v1.ShardLease
+	(*BlockingMember)(nil),         // 5: rootdiff.v1.BlockingMember
 }
 var file_api_rootdiff_v1_groups_proto_depIdxs = []int32{
 	4, // 0: rootdiff.v1.GroupHeartbeat.open_leases:type_name -> rootdiff.v1.ShardLease
@@ -555,7 +623,7 @@ func file_api_rootdiff_v1_groups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_groups_proto_rawDesc), len(file_api_rootdiff_v1_groups_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -81,8 +81,12 @@ type Topology struct {
 	RelayNodeIds []uint32 `protobuf:"varint,8,rep,packed,name=relay_node_ids,json=relayNodeIds,proto3" json:"relay_node_ids,omitempty"`
 	// The highest format version that every node supports. It never falls. 0 means 1.
 	FormatVersion uint32 `protobuf:"varint,9,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The version of a batch is this plus the generation of its target root.
+	VersionBase uint64 `protobuf:"varint,30,opt,name=version_base,json=versionBase,proto3" json:"version_base,omitempty"`
+	// The shard counts of the clusters from whose backups this one descends, sorted.
+	FormerShardCounts []uint32 `protobuf:"varint,31,rep,packed,name=former_shard_counts,json=formerShardCounts,proto3" json:"former_shard_counts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -176,6 +180,20 @@ func (x *Topology) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *Topology) GetVersionBase() uint64 {
+	if x != nil {
+		return x.VersionBase
+	}
+	return 0
+}
+
+func (x *Topology) GetFormerShardCounts() []uint32 {
+	if x != nil {
+		return x.FormerShardCounts
+	}
+	return nil
 }
 
 type Node struct {
@@ -1779,7 +1797,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/rootdiff/v1/replica.proto\x12\vrootdiff.v1\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xd7\x02\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xaa\x03\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1791,7 +1809,9 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x05nodes\x18\x06 \x03(\v2\x11.rootdiff.v1.NodeR\x05nodes\x123\n" +
 	"\x06shards\x18\a \x03(\v2\x1b.rootdiff.v1.ShardPlacementR\x06shards\x12$\n" +
 	"\x0erelay_node_ids\x18\b \x03(\rR\frelayNodeIds\x12%\n" +
-	"\x0eformat_version\x18\t \x01(\rR\rformatVersion\"p\n" +
+	"\x0eformat_version\x18\t \x01(\rR\rformatVersion\x12!\n" +
+	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
+	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\"p\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12!\n" +

@@ -1564,7 +1564,9 @@ type Heartbeat struct {
 	StaleShards []uint32 `protobuf:"varint,1,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
 	// The time from the start of the stream until stale_shards was determined. A heartbeat that arrives much
 	// later was queued on the way, and says nothing about the present.
-	ElapsedMs     uint64 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs uint64 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// Usually empty. In a Follow it names a group member for which shards wait, and the command that ends the wait.
+	Warning       string `protobuf:"bytes,30,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1611,6 +1613,13 @@ func (x *Heartbeat) GetElapsedMs() uint64 {
 		return x.ElapsedMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type WatchResponse struct {
@@ -2035,15 +2044,20 @@ type FollowRequest struct {
 	ConsumerName string `protobuf:"bytes,9,opt,name=consumer_name,json=consumerName,proto3" json:"consumer_name,omitempty"`
 	// As in DiffRequest.
 	UseColumns bool `protobuf:"varint,10,opt,name=use_columns,json=useColumns,proto3" json:"use_columns,omitempty"`
-	// Shares the shards with the other members of this group that have the same prefixes. Without member, each
-	// shard starts at the cursor last given to Groups.ConfirmCursors, and cursors must be empty.
+	// Shares the shards with the other members of this group that have the same prefixes. If the cluster stores the
+	// cursors, each shard starts at the one last given to Groups.ConfirmCursors, and cursors must be empty.
 	Group string `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
-	// A unique ID for a member that stores its own cursors. Its stream ends with unavailable when it is
-	// assigned further shards. Open it again within 2 s, with the same member and all stored cursors.
+	// A unique ID, or empty for a generated one. The cluster stores the cursors of a member with a generated ID, which reopens
+	// its stream with the ID from its Assignment. Any other member stores its own, unless store_cursors or fenced_sink is set: its
+	// stream ends with unavailable when it is assigned further shards. Open it again within 2 s, with all stored cursors.
 	Member string `protobuf:"bytes,12,opt,name=member,proto3" json:"member,omitempty"`
 	// The member has shards only while it calls Groups.ConfirmCursors with its ID, which it should do every 500 ms.
-	// Without this a paused member keeps its shards until a send has blocked for 2 minutes, and so does a lost one behind a proxy.
-	KeepAlive     bool `protobuf:"varint,13,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
+	KeepAlive bool `protobuf:"varint,13,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
+	// The cluster stores the cursors, although member is set.
+	StoreCursors bool `protobuf:"varint,30,opt,name=store_cursors,json=storeCursors,proto3" json:"store_cursors,omitempty"`
+	// The cluster stores the cursors, and the consumer writes a key only if ChangeBatch.version is not below the key's stored version.
+	// Its shards then pass on although it has unconfirmed batches. Without this they wait until it confirms them or reopens its stream.
+	FencedSink    bool `protobuf:"varint,31,opt,name=fenced_sink,json=fencedSink,proto3" json:"fenced_sink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2169,6 +2183,20 @@ func (x *FollowRequest) GetKeepAlive() bool {
 	return false
 }
 
+func (x *FollowRequest) GetStoreCursors() bool {
+	if x != nil {
+		return x.StoreCursors
+	}
+	return false
+}
+
+func (x *FollowRequest) GetFencedSink() bool {
+	if x != nil {
+		return x.FencedSink
+	}
+	return false
+}
+
 type ChangeBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2185,6 +2213,8 @@ type ChangeBatch struct {
 	// The minimum write-back depth of the changes.
 	Depth         uint32         `protobuf:"varint,9,opt,name=depth,proto3" json:"depth,omitempty"`
 	ChangeColumns *ChangeColumns `protobuf:"bytes,10,opt,name=change_columns,json=changeColumns,proto3" json:"change_columns,omitempty"`
+	// Orders the states of a key, also across a restore. It is below 2^53.
+	Version       uint64 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2287,6 +2317,13 @@ func (x *ChangeBatch) GetChangeColumns() *ChangeColumns {
 		return x.ChangeColumns
 	}
 	return nil
+}
+
+func (x *ChangeBatch) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type FollowResponse struct {
@@ -2520,11 +2557,12 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"prior_root\x18\x04 \x01(\fR\tpriorRoot\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x16\n" +
 	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05depth\x18\a \x01(\rR\x05depth\"M\n" +
+	"\x05depth\x18\a \x01(\rR\x05depth\"g\n" +
 	"\tHeartbeat\x12!\n" +
 	"\fstale_shards\x18\x01 \x03(\rR\vstaleShards\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"z\n" +
+	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\x12\x18\n" +
+	"\awarning\x18\x1e \x01(\tR\awarning\"z\n" +
 	"\rWatchResponse\x123\n" +
 	"\tdoorbells\x18\x01 \x03(\v2\x15.rootdiff.v1.DoorbellR\tdoorbells\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\"\xdf\x01\n" +
@@ -2565,7 +2603,7 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12A\n" +
-	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xa9\x03\n" +
+	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xef\x03\n" +
 	"\rFollowRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
@@ -2583,7 +2621,10 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x05group\x18\v \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\f \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
-	"keep_alive\x18\r \x01(\bR\tkeepAlive\"\xe7\x02\n" +
+	"keep_alive\x18\r \x01(\bR\tkeepAlive\x12#\n" +
+	"\rstore_cursors\x18\x1e \x01(\bR\fstoreCursors\x12\x1f\n" +
+	"\vfenced_sink\x18\x1f \x01(\bR\n" +
+	"fencedSink\"\x81\x03\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.rootdiff.v1.ChangeR\achanges\x12'\n" +
@@ -2595,7 +2636,8 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x04root\x18\b \x01(\fR\x04root\x12\x14\n" +
 	"\x05depth\x18\t \x01(\rR\x05depth\x12A\n" +
 	"\x0echange_columns\x18\n" +
-	" \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xb5\x01\n" +
+	" \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\x04R\aversion\"\xb5\x01\n" +
 	"\x0eFollowResponse\x122\n" +
 	"\abatches\x18\x01 \x03(\v2\x18.rootdiff.v1.ChangeBatchR\abatches\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\x129\n" +

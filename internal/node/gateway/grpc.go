@@ -209,7 +209,7 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 	return convertError(s.gateway.followChanges(stream.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {
 		message := &rootdiffv1.ChangeBatch{
 			Shard: batch.Shard, PreviousCursor: string(batch.PreviousCursor), Cursor: string(batch.Cursor),
-			SnapshotBegin: batch.SnapshotBegin, SnapshotEnd: batch.SnapshotEnd, CaughtUp: batch.CaughtUp, Depth: uint32(batch.Depth),
+			SnapshotBegin: batch.SnapshotBegin, SnapshotEnd: batch.SnapshotEnd, CaughtUp: batch.CaughtUp, Depth: uint32(batch.Depth), Version: batch.Version,
 		}
 		if batch.Done {
 			message.Root = batch.Root[:]

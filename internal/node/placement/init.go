@@ -155,7 +155,7 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	diskID := rand.Uint64()
 	state := &draft{ClusterState: &peerpb.ClusterState{
 		ClusterId: make([]byte, len(Identity{}.ClusterID)), Version: foundingVersion, FormatVersion: wire.LatestFormatVersion,
-		Config: request.Config, InitialNodeCount: request.NodeCount, InitRequestId: request.RequestId,
+		Config: request.Config, InitialNodeCount: request.NodeCount, InitRequestId: request.RequestId, VersionBase: uint64(max(time.Now().UnixMicro(), 0)),
 		Nodes: []*peerpb.NodeRecord{{Version: foundingVersion, Node: a.describeSelf(nodeID), State: nodeActive, DiskId: diskID}},
 	}}
 	_, _ = cryptorand.Read(state.ClusterId) // It never fails.

@@ -31,6 +31,7 @@ func copyState(state *peerpb.ClusterState) *peerpb.ClusterState {
 		InitialNodeCount: state.InitialNodeCount, InitRequestId: state.InitRequestId,
 		Nodes: state.Nodes, Shards: state.Shards, Metadata: state.Metadata,
 		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens,
+		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts,
 		FormatVersion: state.FormatVersion, Holds: state.Holds,
 	}
 }
@@ -161,6 +162,7 @@ func buildTopology(state *peerpb.ClusterState) *rootdiffv1.Topology {
 	topology := &rootdiffv1.Topology{
 		ClusterId: state.ClusterId, Version: state.Version, RelayNodeIds: state.RelayNodeIds, FormatVersion: wire.LatestFormatVersion,
 		ShardCount: state.Config.ShardCount, ReplicaCount: state.Config.ReplicaCount, RetentionMs: state.Config.RetentionMs,
+		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts,
 		Nodes: make([]*rootdiffv1.Node, 0, len(state.Nodes)), Shards: make([]*rootdiffv1.ShardPlacement, len(state.Shards)),
 	}
 	for _, record := range state.Nodes {

@@ -93,7 +93,7 @@ func (o object) addBatchFields(batch *client.Batch) object {
 	o = o.addNumber("shard", uint64(batch.Shard)).
 		addString("previous_cursor", string(batch.PreviousCursor)).addString("cursor", string(batch.Cursor)).
 		addBool("snapshot_begin", batch.SnapshotBegin).addBool("snapshot_end", batch.SnapshotEnd).
-		addBool("caught_up", batch.CaughtUp).addNumber("depth", uint64(batch.Depth))
+		addBool("caught_up", batch.CaughtUp).addNumber("depth", uint64(batch.Depth)).addNumber("version", batch.Version)
 	if batch.Done {
 		o = o.addPosition(batch.Position).addHash("root", batch.Root)
 	}

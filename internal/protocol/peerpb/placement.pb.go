@@ -41,8 +41,12 @@ type ClusterState struct {
 	// The format of the replicated metadata. 0 means 1.
 	FormatVersion uint32   `protobuf:"varint,11,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Holds         *HoldSet `protobuf:"bytes,13,opt,name=holds,proto3" json:"holds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The Unix time in microseconds at which the cluster was created, or 0 if that was before format version 4.
+	VersionBase uint64 `protobuf:"varint,30,opt,name=version_base,json=versionBase,proto3" json:"version_base,omitempty"`
+	// As in rootdiff.v1.Topology.
+	FormerShardCounts []uint32 `protobuf:"varint,31,rep,packed,name=former_shard_counts,json=formerShardCounts,proto3" json:"former_shard_counts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -155,6 +159,20 @@ func (x *ClusterState) GetFormatVersion() uint32 {
 func (x *ClusterState) GetHolds() *HoldSet {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *ClusterState) GetVersionBase() uint64 {
+	if x != nil {
+		return x.VersionBase
+	}
+	return 0
+}
+
+func (x *ClusterState) GetFormerShardCounts() []uint32 {
+	if x != nil {
+		return x.FormerShardCounts
 	}
 	return nil
 }
@@ -2675,7 +2693,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\xb7\x04\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\x8a\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -2690,7 +2708,9 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06tokens\x18\n" +
 	" \x01(\v2\x1a.rootdiff.peer.v1.TokenSetR\x06tokens\x12%\n" +
 	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12/\n" +
-	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v1.HoldSetR\x05holdsJ\x04\b\f\x10\r\"\xde\x01\n" +
+	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v1.HoldSetR\x05holds\x12!\n" +
+	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
+	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCountsJ\x04\b\f\x10\r\"\xde\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
