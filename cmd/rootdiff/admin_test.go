@@ -100,7 +100,7 @@ func (m *mockAdmin) CreateToken(_ context.Context, request *rootdiffv1.CreateTok
 
 func (m *mockAdmin) RevokeToken(context.Context, *rootdiffv1.RevokeTokenRequest) (*rootdiffv1.RevokeTokenResponse, error) {
 	m.changeCount++
-	return &rootdiffv1.RevokeTokenResponse{}, nil
+	return &rootdiffv1.RevokeTokenResponse{IsCertain: true}, nil
 }
 
 func (m *mockAdmin) SafeToStop(context.Context, *rootdiffv1.SafeToStopRequest) (*rootdiffv1.SafeToStopResponse, error) {

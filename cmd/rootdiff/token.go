@@ -107,31 +107,3 @@ func quoteAll[Text string | []byte](texts []Text) (quoted []string) {
 	}
 	return quoted
 }
-
-func newTokenRevokeCommand(global *globalFlags) *cobra.Command {
-	command := &cobra.Command{
-		Use:     "revoke NAME",
-		Short:   "Revoke a token",
-		Example: "  rootdiff token revoke billing --force",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			name := arguments[0]
-			if err := confirmAction(command, "Every client that uses token %q will lose access.", name); err != nil {
-				return err
-			}
-			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.RevokeToken, &rootdiffv1.RevokeTokenRequest{Name: name})
-			if err != nil {
-				return err
-			}
-			return printResponse(command, global, response, func(output io.Writer) {
-				fmt.Fprintf(output, "Token %q is revoked.\n", name)
-				if len(response.UnconfirmedNodeIds) > 0 {
-					fmt.Fprintf(output, "Nodes %v have not confirmed it. Each applies it once it reaches a node that has.\n"+
-						"Until then they accept it for up to 10 minutes, or indefinitely if they are a majority of the nodes.\n", response.UnconfirmedNodeIds)
-				}
-			})
-		},
-	}
-	addForceFlag(command)
-	return command
-}

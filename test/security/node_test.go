@@ -186,7 +186,11 @@ func TestTokensWithoutMetadataLeader(t *testing.T) {
 		assert.NoError(collect, err)
 	})
 	missedCreation := c.createToken(t, "missed-creation", "read")
-	assert.Contains(t, c.runAsAdmin(t, "token", "revoke", "missed-revocation", "--force"), "have not confirmed")
+	for range 2 {
+		output, exitCode := runCommand(t, append(formatFlags(c.admin.files), "token", "revoke", "missed-revocation", "--force", "--endpoints", c.nodes[0].GRPCAddress, "--timeout", "30s")...)
+		assert.Equal(t, 7, exitCode)
+		assert.Contains(t, output, "have not confirmed")
+	}
 	c.nodes[0].process.Kill()
 	c.nodes[1].process.Kill()
 	isolated.start(t, c.anonymous)

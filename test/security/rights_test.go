@@ -181,6 +181,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Admin_CreateToken_FullMethodName, &v1.CreateTokenRequest{Name: "created", Rights: []string{"read"}}, administrators},
 		{v1.Admin_ListTokens_FullMethodName, &v1.ListTokensRequest{}, administrators},
 		{v1.Admin_RevokeToken_FullMethodName, &v1.RevokeTokenRequest{Name: "created"}, administrators},
+		{v1.Admin_CheckRevocation_FullMethodName, &v1.CheckRevocationRequest{}, administrators},
 	}
 	// The batches and filters start with something that the limited tokens may use.
 	ownPut, ownOperation := &v1.Operation{Kind: v1.Operation_KIND_PUT, Key: []byte("parcel/2")}, wire.Operation{Kind: wire.OperationPut, Key: []byte("parcel/2")}

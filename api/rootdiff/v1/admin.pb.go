@@ -293,8 +293,10 @@ type NodeStatus struct {
 	SupportedFormatVersion uint32 `protobuf:"varint,16,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
 	// Why the node is much slower than its peers, and has given its work away. Empty if it is healthy or down.
 	HealthProblem string `protobuf:"bytes,20,opt,name=health_problem,json=healthProblem,proto3" json:"health_problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What the node needs before it can prove that its disk is current, with the command that ends the wait. Empty if it does not wait.
+	DiskProofProblem string `protobuf:"bytes,21,opt,name=disk_proof_problem,json=diskProofProblem,proto3" json:"disk_proof_problem,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -442,6 +444,13 @@ func (x *NodeStatus) GetSupportedFormatVersion() uint32 {
 func (x *NodeStatus) GetHealthProblem() string {
 	if x != nil {
 		return x.HealthProblem
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetDiskProofProblem() string {
+	if x != nil {
+		return x.DiskProofProblem
 	}
 	return ""
 }
@@ -1131,10 +1140,12 @@ func (x *SafeToStopResponse) GetReasons() []string {
 }
 
 type ConfirmDiskRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Declares that the sync markers which a condition_failed error of this call has named no longer exist.
+	IsMarkerDeleted bool `protobuf:"varint,2,opt,name=is_marker_deleted,json=isMarkerDeleted,proto3" json:"is_marker_deleted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConfirmDiskRequest) Reset() {
@@ -1172,6 +1183,13 @@ func (x *ConfirmDiskRequest) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *ConfirmDiskRequest) GetIsMarkerDeleted() bool {
+	if x != nil {
+		return x.IsMarkerDeleted
+	}
+	return false
 }
 
 type ConfirmDiskResponse struct {
@@ -2128,8 +2146,14 @@ type RevokeTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The members that did not confirm the revocation in time. Each applies it once it reaches a node that has it.
 	UnconfirmedNodeIds []uint32 `protobuf:"varint,1,rep,packed,name=unconfirmed_node_ids,json=unconfirmedNodeIds,proto3" json:"unconfirmed_node_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// True if no member accepts the token: all have confirmed the revocation, or the token leases of the others have expired.
+	IsCertain bool `protobuf:"varint,2,opt,name=is_certain,json=isCertain,proto3" json:"is_certain,omitempty"`
+	// The time until those leases expire. 0 if is_certain, or if the unconfirmed members are enough to renew each other's leases.
+	RemainingWaitMs uint32 `protobuf:"varint,3,opt,name=remaining_wait_ms,json=remainingWaitMs,proto3" json:"remaining_wait_ms,omitempty"`
+	// Identifies the revocation in CheckRevocationRequest.
+	TokensVersion uint64 `protobuf:"varint,4,opt,name=tokens_version,json=tokensVersion,proto3" json:"tokens_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeTokenResponse) Reset() {
@@ -2169,6 +2193,72 @@ func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
 	return nil
 }
 
+func (x *RevokeTokenResponse) GetIsCertain() bool {
+	if x != nil {
+		return x.IsCertain
+	}
+	return false
+}
+
+func (x *RevokeTokenResponse) GetRemainingWaitMs() uint32 {
+	if x != nil {
+		return x.RemainingWaitMs
+	}
+	return 0
+}
+
+func (x *RevokeTokenResponse) GetTokensVersion() uint64 {
+	if x != nil {
+		return x.TokensVersion
+	}
+	return 0
+}
+
+type CheckRevocationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From RevokeTokenResponse. 0 means all revocations so far.
+	TokensVersion uint64 `protobuf:"varint,1,opt,name=tokens_version,json=tokensVersion,proto3" json:"tokens_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRevocationRequest) Reset() {
+	*x = CheckRevocationRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRevocationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRevocationRequest) ProtoMessage() {}
+
+func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRevocationRequest.ProtoReflect.Descriptor instead.
+func (*CheckRevocationRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *CheckRevocationRequest) GetTokensVersion() uint64 {
+	if x != nil {
+		return x.TokensVersion
+	}
+	return 0
+}
+
 var File_api_rootdiff_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
@@ -2191,7 +2281,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x06config\x18\x02 \x01(\v2\x1a.rootdiff.v1.ClusterConfigR\x06config\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x03 \x01(\rR\tnodeCount\"\xe3\x04\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCount\"\x91\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
@@ -2212,7 +2302,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x10subscriber_count\x18\x0e \x01(\rR\x0fsubscriberCount\x12\x18\n" +
 	"\arelease\x18\x0f \x01(\tR\arelease\x128\n" +
 	"\x18supported_format_version\x18\x10 \x01(\rR\x16supportedFormatVersion\x12%\n" +
-	"\x0ehealth_problem\x18\x14 \x01(\tR\rhealthProblem\"\xa4\x02\n" +
+	"\x0ehealth_problem\x18\x14 \x01(\tR\rhealthProblem\x12,\n" +
+	"\x12disk_proof_problem\x18\x15 \x01(\tR\x10diskProofProblem\"\xa4\x02\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x19\n" +
@@ -2265,9 +2356,10 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"G\n" +
 	"\x12SafeToStopResponse\x12\x17\n" +
 	"\ais_safe\x18\x01 \x01(\bR\x06isSafe\x12\x18\n" +
-	"\areasons\x18\x02 \x03(\tR\areasons\"-\n" +
+	"\areasons\x18\x02 \x03(\tR\areasons\"Y\n" +
 	"\x12ConfirmDiskRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x15\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12*\n" +
+	"\x11is_marker_deleted\x18\x02 \x01(\bR\x0fisMarkerDeleted\"\x15\n" +
 	"\x13ConfirmDiskResponse\"]\n" +
 	"\x10SetConfigRequest\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x04R\vretentionMs\x12&\n" +
@@ -2329,15 +2421,21 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.rootdiff.v1.TokenR\x06tokens\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"G\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb9\x01\n" +
 	"\x13RevokeTokenResponse\x120\n" +
-	"\x14unconfirmed_node_ids\x18\x01 \x03(\rR\x12unconfirmedNodeIds*\x88\x01\n" +
+	"\x14unconfirmed_node_ids\x18\x01 \x03(\rR\x12unconfirmedNodeIds\x12\x1d\n" +
+	"\n" +
+	"is_certain\x18\x02 \x01(\bR\tisCertain\x12*\n" +
+	"\x11remaining_wait_ms\x18\x03 \x01(\rR\x0fremainingWaitMs\x12%\n" +
+	"\x0etokens_version\x18\x04 \x01(\x04R\rtokensVersion\"?\n" +
+	"\x16CheckRevocationRequest\x12%\n" +
+	"\x0etokens_version\x18\x01 \x01(\x04R\rtokensVersion*\x88\x01\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x02\x12\x17\n" +
 	"\x13NODE_STATE_REMOVING\x10\x03\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x042\x98\t\n" +
+	"\x12NODE_STATE_REMOVED\x10\x042\xf2\t\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -2355,7 +2453,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\vCreateToken\x12\x1f.rootdiff.v1.CreateTokenRequest\x1a .rootdiff.v1.CreateTokenResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.rootdiff.v1.ListTokensRequest\x1a\x1f.rootdiff.v1.ListTokensResponse\x12P\n" +
-	"\vRevokeToken\x12\x1f.rootdiff.v1.RevokeTokenRequest\x1a .rootdiff.v1.RevokeTokenResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
+	"\vRevokeToken\x12\x1f.rootdiff.v1.RevokeTokenRequest\x1a .rootdiff.v1.RevokeTokenResponse\x12X\n" +
+	"\x0fCheckRevocation\x12#.rootdiff.v1.CheckRevocationRequest\x1a .rootdiff.v1.RevokeTokenResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
 var (
 	file_api_rootdiff_v1_admin_proto_rawDescOnce sync.Once
@@ -2370,7 +2469,7 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(NodeState)(0),                  // 0: rootdiff.v1.NodeState
 	(*ClusterConfig)(nil),           // 1: rootdiff.v1.ClusterConfig
@@ -2407,7 +2506,8 @@ var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(*ListTokensResponse)(nil),      // 32: rootdiff.v1.ListTokensResponse
 	(*RevokeTokenRequest)(nil),      // 33: rootdiff.v1.RevokeTokenRequest
 	(*RevokeTokenResponse)(nil),     // 34: rootdiff.v1.RevokeTokenResponse
-	(*BlockingMember)(nil),          // 35: rootdiff.v1.BlockingMember
+	(*CheckRevocationRequest)(nil),  // 35: rootdiff.v1.CheckRevocationRequest
+	(*BlockingMember)(nil),          // 36: rootdiff.v1.BlockingMember
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -2418,7 +2518,7 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	4,  // 5: rootdiff.v1.StatusResponse.nodes:type_name -> rootdiff.v1.NodeStatus
 	5,  // 6: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
 	4,  // 7: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	35, // 8: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	36, // 8: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
 	20, // 9: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
 	20, // 10: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
 	20, // 11: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
@@ -2439,23 +2539,25 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	29, // 26: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
 	31, // 27: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
 	33, // 28: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	3,  // 29: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	7,  // 30: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	9,  // 31: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	11, // 32: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	13, // 33: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	15, // 34: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	17, // 35: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	1,  // 36: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	21, // 37: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	27, // 38: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	23, // 39: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	25, // 40: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	30, // 41: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	32, // 42: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	34, // 43: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	29, // [29:44] is the sub-list for method output_type
-	14, // [14:29] is the sub-list for method input_type
+	35, // 29: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
+	3,  // 30: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	7,  // 31: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	9,  // 32: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	11, // 33: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	13, // 34: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	15, // 35: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	17, // 36: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	1,  // 37: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	21, // 38: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	27, // 39: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	23, // 40: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	25, // 41: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	30, // 42: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	32, // 43: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	34, // 44: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	34, // 45: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
+	30, // [30:46] is the sub-list for method output_type
+	14, // [14:30] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -2474,7 +2576,7 @@ func file_api_rootdiff_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,7 @@ const (
 	Admin_CreateToken_FullMethodName     = "/rootdiff.v1.Admin/CreateToken"
 	Admin_ListTokens_FullMethodName      = "/rootdiff.v1.Admin/ListTokens"
 	Admin_RevokeToken_FullMethodName     = "/rootdiff.v1.Admin/RevokeToken"
+	Admin_CheckRevocation_FullMethodName = "/rootdiff.v1.Admin/CheckRevocation"
 )
 
 // AdminClient is the client API for Admin service.
@@ -67,7 +68,10 @@ type AdminClient interface {
 	ReleaseConsumer(ctx context.Context, in *ReleaseConsumerRequest, opts ...grpc.CallOption) (*ReleaseConsumerResponse, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
+	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
+	// CheckRevocation returns the present status of a revocation, and changes nothing.
+	CheckRevocation(ctx context.Context, in *CheckRevocationRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
 }
 
 type adminClient struct {
@@ -228,6 +232,16 @@ func (c *adminClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, o
 	return out, nil
 }
 
+func (c *adminClient) CheckRevocation(ctx context.Context, in *CheckRevocationRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeTokenResponse)
+	err := c.cc.Invoke(ctx, Admin_CheckRevocation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -259,7 +273,10 @@ type AdminServer interface {
 	ReleaseConsumer(context.Context, *ReleaseConsumerRequest) (*ReleaseConsumerResponse, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
+	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
+	// CheckRevocation returns the present status of a revocation, and changes nothing.
+	CheckRevocation(context.Context, *CheckRevocationRequest) (*RevokeTokenResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -314,6 +331,9 @@ func (UnimplementedAdminServer) ListTokens(context.Context, *ListTokensRequest) 
 }
 func (UnimplementedAdminServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
+}
+func (UnimplementedAdminServer) CheckRevocation(context.Context, *CheckRevocationRequest) (*RevokeTokenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckRevocation not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -606,6 +626,24 @@ func _Admin_RevokeToken_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_CheckRevocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckRevocationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CheckRevocation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CheckRevocation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CheckRevocation(ctx, req.(*CheckRevocationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -672,6 +710,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeToken",
 			Handler:    _Admin_RevokeToken_Handler,
+		},
+		{
+			MethodName: "CheckRevocation",
+			Handler:    _Admin_CheckRevocation_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -111,6 +111,10 @@ func (s adminService) RevokeToken(ctx context.Context, request *rootdiffv1.Revok
 	return serveOnLeader(ctx, s, rootdiffv1.Admin_RevokeToken_FullMethodName, request, (*leader).revokeToken)
 }
 
+func (s adminService) CheckRevocation(ctx context.Context, request *rootdiffv1.CheckRevocationRequest) (*rootdiffv1.RevokeTokenResponse, error) {
+	return serveOnLeader(ctx, s, rootdiffv1.Admin_CheckRevocation_FullMethodName, request, (*leader).checkRevocation)
+}
+
 // setNodeState refuses to take a node out of service if the others could not hold every replica.
 func (d *draft) setNodeState(id uint32, state rootdiffv1.NodeState) error {
 	record, err := findMember(d.ClusterState, id)

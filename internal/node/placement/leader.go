@@ -75,6 +75,7 @@ type leader struct {
 	// majoritySilentAt is the last round in which half or more of the nodes that are not dead were silent.
 	majoritySilentAt time.Time
 	heartbeats       map[uint32]heartbeat
+	tokenQuorum      tokenQuorum
 	// unsavedConsumers holds the reports that are newer than the replicated ones.
 	unsavedConsumers consumerTable
 	// urgentConsumers marks those of them that the next round must replicate.
@@ -134,7 +135,7 @@ func (l *leader) awaitDistribution(ctx context.Context) (unconfirmedIDs []uint32
 	defer cancel()
 	state := l.agent.getState()
 	members := listMembers(state)
-	isUnconfirmed := func(h heartbeat) bool { return h.knownVersion < state.Version || h.report.GetHasUnsavedTokens() }
+	isUnconfirmed := func(h heartbeat) bool { return !h.hasSavedTokens(state.Version) }
 	isPending := func(record *peerpb.NodeRecord) bool {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

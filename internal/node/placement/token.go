@@ -116,13 +116,11 @@ func (l *leader) createToken(ctx context.Context, request *rootdiffv1.CreateToke
 	return response, nil
 }
 
-// listTokens reads through mutate, because a deposed leader's own state may hold a revoked token.
-func (l *leader) listTokens(ctx context.Context, _ *rootdiffv1.ListTokensRequest) (*rootdiffv1.ListTokensResponse, error) {
-	response := &rootdiffv1.ListTokensResponse{}
+// readTokens reads through mutate, because a deposed leader's own state may hold a revoked token.
+func (l *leader) readTokens(ctx context.Context) (*peerpb.TokenSet, error) {
+	var tokens *peerpb.TokenSet
 	err := l.mutate(ctx, func(d *draft) error {
-		for _, record := range d.Tokens.GetRecords() {
-			response.Tokens = append(response.Tokens, record.Token)
-		}
+		tokens = d.Tokens
 		return nil
 	})
 	if errors.Is(err, apierror.OutcomeUnknown) {
@@ -130,20 +128,17 @@ func (l *leader) listTokens(ctx context.Context, _ *rootdiffv1.ListTokensRequest
 	} else if err != nil {
 		return nil, err
 	}
-	return response, nil
+	return tokens, nil
 }
 
-func (l *leader) revokeToken(ctx context.Context, request *rootdiffv1.RevokeTokenRequest) (*rootdiffv1.RevokeTokenResponse, error) {
-	err := l.mutate(ctx, func(d *draft) error {
-		index, found := findToken(d.Tokens.GetRecords(), request.Name)
-		if !found {
-			return apierror.New(apierror.NotFound, "token %q does not exist", request.Name)
-		}
-		d.setTokens(slices.Delete(slices.Clone(d.Tokens.Records), index, index+1))
-		return nil
-	})
+func (l *leader) listTokens(ctx context.Context, _ *rootdiffv1.ListTokensRequest) (*rootdiffv1.ListTokensResponse, error) {
+	tokens, err := l.readTokens(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return &rootdiffv1.RevokeTokenResponse{UnconfirmedNodeIds: l.awaitDistribution(ctx)}, nil
+	response := &rootdiffv1.ListTokensResponse{}
+	for _, record := range tokens.GetRecords() {
+		response.Tokens = append(response.Tokens, record.Token)
+	}
+	return response, nil
 }

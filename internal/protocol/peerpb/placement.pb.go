@@ -1411,8 +1411,10 @@ type NodeTarget struct {
 	NodeId    uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// For GetReport: the members that the node must try to reach.
 	ProbedNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=probed_node_ids,json=probedNodeIds,proto3" json:"probed_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For ConfirmDisk: as in rootdiff.v1.ConfirmDiskRequest.
+	IsMarkerDeleted bool `protobuf:"varint,4,opt,name=is_marker_deleted,json=isMarkerDeleted,proto3" json:"is_marker_deleted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeTarget) Reset() {
@@ -1464,6 +1466,13 @@ func (x *NodeTarget) GetProbedNodeIds() []uint32 {
 		return x.ProbedNodeIds
 	}
 	return nil
+}
+
+func (x *NodeTarget) GetIsMarkerDeleted() bool {
+	if x != nil {
+		return x.IsMarkerDeleted
+	}
+	return false
 }
 
 type IdentifyRequest struct {
@@ -2393,6 +2402,8 @@ type NodeReport struct {
 	UnreachableNodeIds []uint32 `protobuf:"varint,25,rep,packed,name=unreachable_node_ids,json=unreachableNodeIds,proto3" json:"unreachable_node_ids,omitempty"`
 	// True while a restart would lose the node's latest change of the tokens.
 	HasUnsavedTokens bool `protobuf:"varint,40,opt,name=has_unsaved_tokens,json=hasUnsavedTokens,proto3" json:"has_unsaved_tokens,omitempty"`
+	// As in rootdiff.v1.NodeStatus.
+	DiskProofProblem string `protobuf:"bytes,41,opt,name=disk_proof_problem,json=diskProofProblem,proto3" json:"disk_proof_problem,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2516,6 +2527,13 @@ func (x *NodeReport) GetHasUnsavedTokens() bool {
 		return x.HasUnsavedTokens
 	}
 	return false
+}
+
+func (x *NodeReport) GetDiskProofProblem() string {
+	if x != nil {
+		return x.DiskProofProblem
+	}
+	return ""
 }
 
 type ReplicaReport struct {
@@ -2821,13 +2839,14 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0eMembershipFile\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x124\n" +
-	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"l\n" +
+	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\x98\x01\n" +
 	"\n" +
 	"NodeTarget\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12&\n" +
-	"\x0fprobed_node_ids\x18\x03 \x03(\rR\rprobedNodeIds\"M\n" +
+	"\x0fprobed_node_ids\x18\x03 \x03(\rR\rprobedNodeIds\x12*\n" +
+	"\x11is_marker_deleted\x18\x04 \x01(\bR\x0fisMarkerDeleted\"M\n" +
 	"\x0fIdentifyRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xe5\x01\n" +
@@ -2906,7 +2925,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xa3\x05\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xd1\x05\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -2923,7 +2942,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v1.NodeReport.HeldBytesEntryR\theldBytes\x12%\n" +
 	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x120\n" +
 	"\x14unreachable_node_ids\x18\x19 \x03(\rR\x12unreachableNodeIds\x12,\n" +
-	"\x12has_unsaved_tokens\x18( \x01(\bR\x10hasUnsavedTokens\x1a<\n" +
+	"\x12has_unsaved_tokens\x18( \x01(\bR\x10hasUnsavedTokens\x12,\n" +
+	"\x12disk_proof_problem\x18) \x01(\tR\x10diskProofProblem\x1a<\n" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +
