@@ -145,7 +145,6 @@ func (e *exchangeHandler) validateWrite(request *rootdiffv1.ShardWrite) (write s
 		}
 		write.IsWriteBack = write.IsWriteBack && reader.Depth > 0
 		hasKeyedTransaction = hasKeyedTransaction || len(reader.IdempotencyKey) > 0
-		write.NeedsVersion2 = write.NeedsVersion2 || reader.NeedsVersion2()
 	}
 	if err := reader.Err(); err != nil {
 		return write, err

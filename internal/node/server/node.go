@@ -136,9 +136,7 @@ func runNode(parent context.Context, config Config) (err error) {
 		stopStartedAt := time.Now()
 		n.isStopping.Store(true)
 		n.handOverLeaderships(context.WithoutCancel(ctx))
-		if n.agent.GetTopology().GetFormatVersion() >= wire.FormatVersion2 {
-			n.host.AnnounceStop(context.WithoutCancel(ctx), stopStartedAt)
-		}
+		n.host.AnnounceStop(context.WithoutCancel(ctx), stopStartedAt)
 		n.listeners.drain()
 	}
 	return nil
@@ -247,15 +245,14 @@ func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	historyConfig := n.config.getHistoryConfig()
 	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
 	historyConfig.ScrubPeriod, historyConfig.IsDiskLow, historyConfig.GetWritableBytes = n.config.ScrubPeriod, n.isDiskLow, n.getWritableBytes
-	historyConfig.GetFormatVersion = func() uint32 { return n.agent.GetTopology().GetFormatVersion() }
 	historyConfig.Yield, historyConfig.MaxOpenFiles = n.scheduler.Yield, getDescriptorShare(maxOpenFileCount, 2)
 	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
 	n.shards, err = shard.NewManager(shard.Config{
 		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots,
-		GetRetention:     n.agent.GetRetention,
-		GetFormatVersion: func() uint32 { return n.agent.GetTopology().GetFormatVersion() }, IdempotencyIndexBytes: n.config.getIdempotencyIndexBytes(),
-		ObserveCommit: n.metrics.observeCommit, OnFatal: n.fail,
+		GetRetention:          n.agent.GetRetention,
+		IdempotencyIndexBytes: n.config.getIdempotencyIndexBytes(),
+		ObserveCommit:         n.metrics.observeCommit, OnFatal: n.fail,
 	})
 	if err != nil {
 		return err
@@ -308,7 +305,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 func (n *node) newHostConfig(machines multiraft.MachineFactory, trustsSoleVoter bool) multiraft.Config {
 	return multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: machines, PreserveEntries: n.shards.PreserveEntries,
-		Health: n.health,
+		Health:    n.health,
 		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
 		IsDiskExhausted: n.isDiskBlocked, ListPossibleHosts: n.agent.ListPossibleHosts, OnOldDisk: n.agent.HandleOldDisk,
 	}

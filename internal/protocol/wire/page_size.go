@@ -13,7 +13,7 @@ const (
 	MaxPageBytes = 2 << 20
 )
 
-// MaxCursorPrefixBytes is the size of a filter above which a cursor has the hashes of its prefixes, from FormatVersion3 on.
+// MaxCursorPrefixBytes is the size of a filter above which a cursor has the hashes of its prefixes.
 const MaxCursorPrefixBytes = 16 << 10
 
 // GetNextPageBytes returns the size of the page that follows one of pageBytes.

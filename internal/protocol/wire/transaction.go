@@ -27,7 +27,7 @@ const (
 	ConditionAbsent
 	ConditionPresent
 	ConditionValueHash
-	// ConditionAny always holds, and asks for OutcomeReplaced. It needs FormatVersion2.
+	// ConditionAny always holds, and asks for OutcomeReplaced.
 	ConditionAny
 	// ConditionConflict stands for several different conditions on one operation. It fails validation.
 	ConditionConflict
@@ -97,7 +97,7 @@ func ValidateTransaction(depth uint8, operations []Operation, shardCount uint32)
 	return shard, CheckSize("batch size in bytes", totalBytes, MaxBatchBytes)
 }
 
-// keyedFlag is set in the depth of a packed transaction whose idempotency key follows. It needs FormatVersion2.
+// keyedFlag is set in the depth of a packed transaction whose idempotency key follows.
 const keyedFlag = 0x80
 
 // AppendTransaction appends one packed transaction: depth, operation count, and per operation a tag
@@ -173,16 +173,6 @@ func (r *TransactionReader) Next() bool {
 	}
 	r.PackedOperations = packed[:len(packed)-decoder.Len()]
 	return !decoder.hasFailed
-}
-
-// NeedsVersion2 reports whether a node without FormatVersion2 would misread the transaction.
-func (r *TransactionReader) NeedsVersion2() bool {
-	for index := range r.Operations {
-		if r.Operations[index].Condition == ConditionAny {
-			return true
-		}
-	}
-	return len(r.IdempotencyKey) > 0
 }
 
 // Err returns ErrMalformed if Next stopped before the end.

@@ -30,14 +30,26 @@ type shardFixture struct {
 	environment *history.Environment
 	stores      []*history.Store
 	roots       []wire.Root
-	// formatVersion is 1, which has no merges, until a test raises it. A merge replaces the files that openSource has listed.
-	formatVersion atomic.Uint32
+	// allowsMerges is false until a test sets it, because a merge replaces the files that openSource has listed.
+	allowsMerges atomic.Bool
+}
+
+// mergeBlockingFS reports no space for a merge unless allowsMerges is set.
+type mergeBlockingFS struct {
+	vfs.FS
+	allowsMerges *atomic.Bool
+}
+
+func (f mergeBlockingFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if f.allowsMerges.Load() {
+		return f.FS.GetDiskUsage(path)
+	}
+	return vfs.DiskUsage{}, nil
 }
 
 func newShardFixture(t *testing.T, seed uint64, rootCount int) *shardFixture {
 	f := &shardFixture{T: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem()}
-	f.formatVersion.Store(1)
-	f.environment = history.NewEnvironment(history.Config{FS: f.fs, GetFormatVersion: f.formatVersion.Load})
+	f.environment = history.NewEnvironment(history.Config{FS: mergeBlockingFS{f.fs, &f.allowsMerges}})
 	t.Cleanup(func() { require.NoError(t, f.environment.Close()) })
 	for index := range 2 {
 		store, _, err := f.environment.Open(fmt.Sprint("/replica", index))
@@ -355,7 +367,7 @@ func TestHeldGapIsReplayedInBoundedSteps(t *testing.T) {
 // A hold that widens later serves such roots again, and a copy must agree with its source on that.
 func TestCopyOfRunsKeepsTheExpiredRootsOfItsSource(t *testing.T) {
 	f := newShardFixture(t, 10, 300)
-	f.formatVersion.Store(wire.LatestFormatVersion)
+	f.allowsMerges.Store(true)
 	require.Eventually(t, func() bool { return f.stores[0].Stats().RunCount > 0 }, time.Minute, 10*time.Millisecond)
 	peer := &meteredSource{LocalSource: &LocalSource{Frozen: f.stores[0].Freeze()}, remainingQueries: math.MaxInt}
 	defer peer.LocalSource.Close()

@@ -128,10 +128,7 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 		r.termStartIndex = entry.Index - 1
 	}
 	r.term, r.appliedIndex = entry.Term, entry.Index
-	if header.version > r.version {
-		r.version = header.version
-		r.appliedVersion.Store(uint32(r.version))
-	}
+	r.version = max(r.version, header.version)
 	r.advanceClock(header.clockMs)
 	r.sessionCount.Store(int64(len(r.sessions)))
 	r.applyRetention(header)

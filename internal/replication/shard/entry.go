@@ -31,7 +31,7 @@ type Command struct {
 
 // entryHeader precedes the commands of a log entry.
 type entryHeader struct {
-	// version is the cluster's format version. From the first entry of version 2 on, a shard accepts
+	// version is the proposer's format version. From the first entry of version 2 on, a shard accepts
 	// any number of idempotency keys, also within transactions.
 	version uint8
 	publish bool

@@ -24,7 +24,6 @@ func (f *expiryFixture) setHoldTable(period time.Duration, table wire.HoldTable)
 
 // holdCurrentRoot returns once the retention period of both roots has passed.
 func holdCurrentRoot(f *expiryFixture, limit time.Duration) heldRoot {
-	f.manager.config.GetFormatVersion = func() uint32 { return wire.FormatVersion2 }
 	f.runLeader(time.Second, 0, true)
 	held := heldRoot{expiryFixture: f, root: f.replica.store.GetCurrentRoot()}
 	hold := wire.Hold{FromGeneration: held.root.Generation, ToGeneration: held.root.Generation, Limit: limit}

@@ -42,7 +42,7 @@ func TestIdempotencyKeysLastTheirLifetimeInRunsAndSnapshots(t *testing.T) {
 	index, err := source.replica.WriteSnapshot(&snapshot)
 	require.NoError(t, err)
 	require.NoError(t, target.replica.Close())
-	require.NoError(t, target.manager.Restore(t.Context(), 0, &snapshot))
+	target.restoreFrom(source, &snapshot)
 	target.index = index
 	target.openAsLeader()
 
@@ -62,7 +62,7 @@ func TestIdempotencyKeysLastTheirLifetimeInRunsAndSnapshots(t *testing.T) {
 	target.requireValue("k", "0")
 }
 
-// A node of the first release would refuse the same key, and could read neither runs nor keyed transactions.
+// Replicas replay entries of version 1 from different indexes, so each must refuse the same key.
 func TestKeyLimitEndsWithTheFirstEntryOfVersion2(t *testing.T) {
 	f := newFixtureOfVersion(t, wire.FormatVersion1)
 	newCommandWithKey := func(sequence uint64) Command {
@@ -78,16 +78,9 @@ func TestKeyLimitEndsWithTheFirstEntryOfVersion2(t *testing.T) {
 	}
 	require.ErrorIs(t, f.execute(newCommandWithKey(maxRecordCount+1)).refusal, apierror.Overloaded)
 	require.EqualValues(t, wire.FormatVersion1, f.replica.encode()[0])
-	var refusal *apierror.Error
-	f.replica.Propose(Write{Command: newKeyedCommand(2, 0, 1), NeedsVersion2: true, Done: func(_ Result, err *apierror.Error) { refusal = err }})
-	require.ErrorIs(t, refusal, apierror.Unavailable)
 
-	pending := f.propose(newCommandWithKey(maxRecordCount + 1))
-	f.formatVersion = wire.FormatVersion2
-	proposal, _ := f.replica.TakeProposal(f.now)
-	f.formatVersion = wire.FormatVersion1
-	f.applyProposal(proposal)
-	require.Equal(t, []byte{wire.OutcomeUnchanged}, pending.Outcomes)
+	f.formatVersion = wire.LatestFormatVersion
+	require.Equal(t, []byte{wire.OutcomeUnchanged}, f.execute(newCommandWithKey(maxRecordCount+1)).Outcomes)
 	require.Equal(t, []byte{wire.OutcomeIdempotencyMismatch}, f.execute(newKeyedCommand(2, 1, 1)).Outcomes)
 }
 

@@ -33,8 +33,6 @@ type Config struct {
 	Publisher Publisher
 	// GetRetention runs on the commit path and must not block.
 	GetRetention func() wire.RetentionPolicy
-	// GetFormatVersion returns the cluster's format version, or 0 while it is unknown.
-	GetFormatVersion func() uint32
 	// IdempotencyIndexBytes bounds the memory that indexes the idempotency keys of all replicas. Their memtables have an equal budget.
 	IdempotencyIndexBytes int64
 	// ObserveCommit receives the latency and transaction count of each entry that this node proposed.
@@ -119,7 +117,6 @@ func (m *Manager) newReplica(shard uint32, group raftGroup, directory string, st
 	replica.flushedIndex = replica.appliedIndex
 	replica.durableIndex.Store(replica.appliedIndex)
 	replica.proposer.replica = replica
-	replica.appliedVersion.Store(uint32(replica.version))
 	root := store.GetCurrentRoot()
 	replica.setApplied(replica.position, replica.clockMs)
 	replica.view.setPublished(root)

@@ -42,8 +42,6 @@ type Write struct {
 	TransactionCount int
 	// IsWriteBack is true if every transaction has a depth above 0. Such writes are shed first.
 	IsWriteBack bool
-	// NeedsVersion2 is wire.TransactionReader.NeedsVersion2 of any transaction.
-	NeedsVersion2 bool
 	// TokenName, unless empty, limits the sessions of the write's sender to a share of the shard's.
 	TokenName string
 	// Done is called once, with a result or a refusal. It must not block.
@@ -124,9 +122,6 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	if !p.isLeader {
 		return false, p.newNotLeaderError(false)
 	}
-	if write.NeedsVersion2 && p.replica.getEntryVersion() < wire.FormatVersion2 {
-		return false, apierror.New(apierror.Unavailable, "shard %d: idempotency keys within transactions and ReportReplacement need format version %d on every node", p.replica.shard, wire.FormatVersion2)
-	}
 	if nodeBytes := manager.pendingBytes.Load(); p.pendingBytes > shardLimit || nodeBytes > nodeLimit {
 		return false, apierror.New(apierror.Overloaded, "shard %d has %d pending bytes (limit %d) and its node %d (limit %d)",
 			p.replica.shard, p.pendingBytes, shardLimit, nodeBytes, nodeLimit)
@@ -173,17 +168,8 @@ func (r *Replica) TakeProposal(now time.Time) (multiraft.Proposal, time.Duration
 	if next == nil {
 		return multiraft.Proposal{}, wakeAfter
 	}
-	header.version = r.getEntryVersion()
+	header.version = wire.LatestFormatVersion
 	return multiraft.Proposal{Data: encodeEntry(header, next.writes), Context: next}, wakeAfter
-}
-
-// getEntryVersion returns the highest version that every node is known to support. It never falls.
-func (r *Replica) getEntryVersion() uint8 {
-	version := r.appliedVersion.Load()
-	if version < wire.LatestFormatVersion {
-		version = max(version, r.manager.config.GetFormatVersion())
-	}
-	return uint8(min(version, wire.LatestFormatVersion))
 }
 
 // takeWrites decides the next entry: queued writes, a publish point after writes stopped, or a clock

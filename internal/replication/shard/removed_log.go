@@ -177,6 +177,7 @@ func (m *Manager) fetchLastFlush(ctx context.Context, shard uint32, nodeIDs []ui
 // removedGroup is the raftGroup of a replica that only flushes its log. A failed flush shows in the durable index.
 type removedGroup struct{}
 
+func (removedGroup) GetMembers() multiraft.Members { return multiraft.Members{} }
 func (removedGroup) Wake()                         {}
 func (removedGroup) GetBatchWindow() time.Duration { return 0 }
 func (removedGroup) ReadIndex(done func(error))    { done(multiraft.ErrClosed) }

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
@@ -206,7 +205,7 @@ func (r *Replica) openSource() *historysync.LocalSource {
 	}
 }
 
-func listMemberNodes(group *multiraft.Group) []uint32 {
+func listMemberNodes(group raftGroup) []uint32 {
 	members := group.GetMembers()
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(members.Voters, members.Learners))))
 }
@@ -324,11 +323,6 @@ func (m *Manager) repairUntilDone(ctx context.Context, task *repairTask, permits
 			return
 		}
 		logger.Warn("the repair of the replica has failed, and will be repeated", "error", err)
-		// In format version 1 only a rebuild helps. It exports the leader's files, and a leader of the first release
-		// stops serving if it finds damage in them, so the replica goes on serving until a peer is known to be intact.
-		if errors.Is(err, historysync.ErrUnreadable) && m.config.GetFormatVersion() == wire.FormatVersion1 && m.verifyPeer(ctx, task.shard, 0) == nil {
-			task.group.ReportDamage(err)
-		}
 		// Repairs that fill the disk together also fail together, so each of them then runs alone.
 		if errors.Is(err, errDiskLow) {
 			task.permitCount = maxConcurrentRepairs

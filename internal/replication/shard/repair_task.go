@@ -197,10 +197,6 @@ func (t *repairTask) openBuilder(ctx context.Context, fetcher *historysync.Fetch
 	if err := errors.Join(t.closeBuilder(), t.manager.resetDirectory(t.shard, repairSuffix)); err != nil {
 		return err
 	}
-	// Such a store begins with a base run, which a node of the first release could not read in a snapshot.
-	if version := t.manager.config.GetFormatVersion(); first.Position != (wire.Position{}) && version < wire.FormatVersion2 {
-		return fmt.Errorf("%w: a history that begins at %s needs format version %d, actual %d", historysync.ErrUnreadable, first.Position, wire.FormatVersion2, version)
-	}
 	t.builder, err = historysync.OpenBuilder(t.manager.config.History, t.getPath())
 	if err != nil {
 		return err

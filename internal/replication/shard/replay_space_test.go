@@ -224,7 +224,7 @@ func newReturnTaskFromWrites(t *testing.T, writeOldKeys, writeMissedKeys func(pe
 	require.NoError(t, err)
 	m := returning.manager
 	require.NoError(t, returning.replica.Close())
-	require.NoError(t, m.Restore(t.Context(), 0, &snapshot))
+	returning.restoreFrom(peer, &snapshot)
 	returning.index = peer.index
 	t.Cleanup(returning.openAsLeader)
 	writeMissedKeys(peer)

@@ -10,6 +10,7 @@ import (
 
 // raftGroup is the part of multiraft.Group that a Replica uses.
 type raftGroup interface {
+	GetMembers() multiraft.Members
 	Wake()
 	GetBatchWindow() time.Duration
 	ReadIndex(done func(error))
@@ -38,8 +39,6 @@ type Replica struct {
 	durableIndexLimit atomic.Pointer[uint64]
 	// isDurableStateUnreadable makes RequestFlush flush without a new entry.
 	isDurableStateUnreadable atomic.Bool
-	// appliedVersion is a copy of the state's version.
-	appliedVersion atomic.Uint32
 	// sessionCount is the number of the state's sessions before its last entry.
 	sessionCount atomic.Int64
 }

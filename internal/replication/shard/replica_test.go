@@ -3,7 +3,9 @@ package shard
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
@@ -27,13 +30,14 @@ const testRetention = time.Hour
 // fixture is a single replica whose log and clock the test drives.
 type fixture struct {
 	*testing.T
-	manager       *Manager
-	replica       *Replica
-	now           time.Time
-	batchWindow   time.Duration
-	lag           time.Duration
-	index         uint64
-	formatVersion uint32
+	manager     *Manager
+	replica     *Replica
+	now         time.Time
+	batchWindow time.Duration
+	lag         time.Duration
+	index       uint64
+	// formatVersion is the version of the entries that commitAfter applies.
+	formatVersion uint8
 	published     []wire.Root
 	openedDepths  wire.DepthHistory
 }
@@ -44,8 +48,9 @@ func (f *fixture) ReadIndex(done func(error))    { done(nil) }
 func (f *fixture) GetStatus() multiraft.Status {
 	return multiraft.Status{Leader: 2, ConfirmedAt: time.Now().Add(-f.lag)}
 }
-func (f *fixture) ReportDamage(err error) { f.Error(err) }
-func (f *fixture) Clear(uint32)           {}
+func (f *fixture) GetMembers() multiraft.Members { return multiraft.Members{Voters: []uint32{2}} }
+func (f *fixture) ReportDamage(err error)        { f.Error(err) }
+func (f *fixture) Clear(uint32)                  {}
 
 func (f *fixture) Publish(_ uint32, root wire.Root, _ uint8) { f.published = append(f.published, root) }
 
@@ -55,14 +60,14 @@ func (f *fixture) PublishWithDepths(_ uint32, root wire.Root, depths wire.DepthH
 
 func newFixture(t *testing.T) *fixture { return newFixtureOfVersion(t, wire.LatestFormatVersion) }
 
-func newFixtureOfVersion(t *testing.T, version uint32) *fixture {
+func newFixtureOfVersion(t *testing.T, version uint8) *fixture {
 	f, filesystem := &fixture{T: t, formatVersion: version}, vfs.NewMem()
 	environment := history.NewEnvironment(history.Config{FS: filesystem})
 	var err error
 	f.manager, err = NewManager(Config{
 		FS: filesystem, Directory: "/shards", History: environment, Publisher: f,
 		GetRetention: newConfirmedRetention(testRetention), ObserveCommit: func(time.Duration, int) {}, OnFatal: func(err error) { t.Error(err) },
-		GetFormatVersion: func() uint32 { return f.formatVersion }, IdempotencyIndexBytes: 1 << 20,
+		IdempotencyIndexBytes: 1 << 20,
 	})
 	require.NoError(t, err)
 	f.openAsLeader()
@@ -92,6 +97,7 @@ func (f *fixture) commitAfter(delay time.Duration) (wakeAfter time.Duration) {
 	f.now = f.now.Add(delay)
 	proposal, wakeAfter := f.replica.TakeProposal(f.now)
 	if proposal.Data != nil {
+		proposal.Data[0] = f.formatVersion
 		f.applyProposal(proposal)
 	}
 	return wakeAfter
@@ -100,6 +106,15 @@ func (f *fixture) commitAfter(delay time.Duration) (wakeAfter time.Duration) {
 func (f *fixture) flush() {
 	f.replica.RequestFlush()
 	require.Eventually(f, func() bool { return f.replica.GetDurableIndex() == f.index }, time.Minute, time.Millisecond)
+}
+
+// restoreFrom installs snapshot, whose contents it fetches from source.
+func (f *fixture) restoreFrom(source *fixture, snapshot io.Reader) {
+	f.manager.repairs.config.Logger = slog.New(slog.DiscardHandler)
+	f.manager.repairs.config.NewPeerSource = func(uint32, uint32) historysync.Source {
+		return source.replica.openSource()
+	}
+	require.NoError(f, f.manager.Restore(f.Context(), 0, snapshot))
 }
 
 type completion struct {
@@ -317,7 +332,7 @@ func TestSnapshotCarriesSessionsAndHistory(t *testing.T) {
 	index, err := source.replica.WriteSnapshot(&snapshot)
 	require.NoError(t, err)
 	require.NoError(t, target.replica.Close())
-	require.NoError(t, target.manager.Restore(t.Context(), 0, &snapshot))
+	target.restoreFrom(source, &snapshot)
 	target.index = index
 	target.openAsLeader()
 	require.Equal(t, first, target.execute(newCommand(1, 1, newPut("k", "1"))))

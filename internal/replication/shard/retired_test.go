@@ -84,14 +84,17 @@ func TestPartialReplacementKeepsTheOldStoreAsASource(t *testing.T) {
 }
 
 func TestRetiredStoreIsDeletedOnceItsReplacementIsComplete(t *testing.T) {
-	f := newFixture(t)
+	f, source := newFixture(t), newFixture(t)
 	root := f.writeFlushedVersions()
+	require.Equal(t, root, source.writeFlushedVersions())
 	var snapshot bytes.Buffer
-	_, err := f.replica.WriteSnapshot(&snapshot)
+	_, err := source.replica.WriteSnapshot(&snapshot)
 	require.NoError(t, errors.Join(err, f.replica.Close(), f.manager.Retire(0)))
 	require.NoError(t, f.replayHistory(root))
 
-	require.NoError(t, f.manager.Restore(t.Context(), 0, &snapshot))
+	f.openAsLeader()
+	require.NoError(t, f.replica.Close())
+	f.restoreFrom(source, &snapshot)
 	f.openAsLeader()
 	f.manager.releaseRetiredStoresIfComplete(0, f.manager.getSlot(0))
 	require.False(t, f.manager.hasDirectory(0, retiredSuffix))
@@ -136,7 +139,7 @@ func TestRestoreDiscardsAPreloadedStore(t *testing.T) {
 	require.NoError(t, err)
 	target.manager.preloads.Store(uint32(0), &preload{store: store, state: state})
 
-	require.NoError(t, target.manager.Restore(t.Context(), 0, &snapshot))
+	target.restoreFrom(source, &snapshot)
 	target.replica, err = target.manager.openReplica(0, target)
 	require.NoError(t, err)
 	require.Equal(t, index, target.replica.GetDurableIndex())

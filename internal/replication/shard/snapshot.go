@@ -24,14 +24,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 )
 
-// From format version 2 on, a snapshot holds only the shard state and the idempotency keys, and names the root. The
+// A snapshot holds only the shard state and the idempotency keys, and names the root. The
 // receiver fetches the contents from all replicas, because only it knows what it has already:
 //
 //   - A returning replica replays the change sets that it has missed, onto links to its own files.
 //   - A new replica loads the records at the root, and votes. Its history is then partial, until a repair has copied a
 //     peer's runs. If the files that hold the state are small, it copies those at once instead.
-//
-// In version 1 the sender exports all its files. Either form ends with the idempotency keys.
 
 const (
 	referenceMagic = "RDHR"
@@ -54,14 +52,7 @@ type snapshotReference struct {
 // WriteSnapshot implements multiraft.StateMachine.
 func (r *Replica) WriteSnapshot(output io.Writer) (index uint64, err error) {
 	defer r.keys.Pin()()
-	var data []byte
-	if group := r.manager.getSlot(r.shard).getGroup(); group != nil && r.manager.config.GetFormatVersion() >= wire.FormatVersion2 {
-		data, err = r.writeReference(output, listMemberNodes(group))
-	} else if problem := r.getHistoryProblem(); problem != "" {
-		err = fmt.Errorf("cannot export the files while %s", problem)
-	} else {
-		data, err = r.store.Export(output)
-	}
+	data, err := r.writeReference(output, listMemberNodes(r.group))
 	if err != nil {
 		r.ReportReadError(err)
 		return 0, fmt.Errorf("shard %d: %w", r.shard, err)
@@ -99,34 +90,19 @@ func (m *Manager) Restore(ctx context.Context, shard multiraft.GroupID, snapshot
 	}
 	m.repairs.restoreCount.Add(1)
 	defer m.repairs.restoreCount.Add(-1)
-	input, restore := bufio.NewReader(snapshot), m.restoreExport
-	if magic, _ := input.Peek(len(referenceMagic)); string(magic) == referenceMagic {
-		restore = m.restoreReference
-	}
-	if err := errors.Join(restore(ctx, shard, input), m.config.FS.RemoveAll(m.getPath(shard, temporarySuffix))); err != nil {
+	if err := errors.Join(m.restoreReference(ctx, shard, bufio.NewReader(snapshot)), m.config.FS.RemoveAll(m.getPath(shard, temporarySuffix))); err != nil {
 		return fmt.Errorf("shard %d: restore snapshot: %w", shard, err)
 	}
 	return nil
-}
-
-func (m *Manager) restoreExport(_ context.Context, shard uint32, input io.Reader) error {
-	temporaryPath := m.getPath(shard, temporarySuffix)
-	if err := m.config.History.Import(temporaryPath, input); err != nil {
-		return err
-	}
-	if err := idempotency.Import(m.config.FS, temporaryPath, input); err != nil {
-		return err
-	}
-	if err := m.installDirectory(shard, temporarySuffix); err != nil {
-		return err
-	}
-	return m.removeDirectory(shard, repairSuffix)
 }
 
 func (m *Manager) restoreReference(ctx context.Context, shard uint32, input io.Reader) error {
 	var reference snapshotReference
 	if err := binary.Read(input, binary.LittleEndian, &reference); err != nil {
 		return err
+	}
+	if string(reference.Magic[:]) != referenceMagic {
+		return fmt.Errorf("expected magic %q, actual %q", referenceMagic, reference.Magic)
 	}
 	if reference.NodeCount > multiraft.MaxNodeID {
 		return fmt.Errorf("expected at most %d nodes, actual %d", multiraft.MaxNodeID, reference.NodeCount)

@@ -62,7 +62,7 @@ func (s *Store) hasMergeBacklog() bool {
 // It requires Environment.mutex.
 func (s *Store) measureMergeBacklog() int64 {
 	limits, current := &s.environment.policy, s.view.Load()
-	if !s.canWriteRuns(current) || s.lastLinkedNumber > 0 {
+	if s.lastLinkedNumber > 0 {
 		return 0
 	}
 	files, regularBytes := current.getRetainedFiles(), uint64(0)

@@ -6,21 +6,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func TestMergeBacklogLimitsTheWriteRateUntilItIsMerged(t *testing.T) {
-	limits, version := smallPolicy, uint32(wire.FormatVersion1)
+	limits := smallPolicy
 	limits.maxMergeBacklogBytes = 100 << 10
-	h := newHarness(t, 1, Config{FS: vfs.NewMem(), GetFormatVersion: func() uint32 { return version }}, limits)
+	h := newHarness(t, 1, Config{FS: vfs.NewMem()}, limits)
 	measureRate := func() float64 {
 		h.store.reportMergeBacklog(h.store.measureMergeBacklog())
 		return h.store.GetWriteRateLimit()
 	}
 	h.writeSegments(40)
-	require.True(t, math.IsInf(measureRate(), 1), "format 1 has no merges")
-	version = wire.FormatVersion2
 	require.True(t, math.IsInf(measureRate(), 1), "a conversion is no backlog")
 	h.writeSegments(40)
 	require.EqualValues(t, minSlowedBytesPerSecond, measureRate())

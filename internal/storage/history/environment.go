@@ -53,9 +53,6 @@ type Config struct {
 	// JitterSeed determines the random factors of the flush thresholds. Nodes use different seeds, so
 	// that the replicas of a shard do not flush together.
 	JitterSeed uint64
-	// GetFormatVersion returns the cluster's format version. A store writes its first run once that is at
-	// least 2, after which an older build cannot open it. Default: the latest.
-	GetFormatVersion func() uint32
 	// IsDiskLow makes expiry free smaller amounts of garbage. Default: false.
 	IsDiskLow func() bool
 	// GetWritableBytes returns how much of a disk's free space may be used before the node refuses writes. Default: all of it.
@@ -159,9 +156,6 @@ func newEnvironment(config Config, limits policy) *Environment {
 	config.TreeBytes = failpoint.SelectLimit(config.TreeBytes, 16<<10<<(config.JitterSeed%8))
 	config.UnflushedBytes = cmp.Or(config.UnflushedBytes, config.MemoryBytes/4)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.GetFormatVersion == nil {
-		config.GetFormatVersion = func() uint32 { return runFormatVersion }
-	}
 	if config.IsDiskLow == nil {
 		config.IsDiskLow = func() bool { return false }
 	}

@@ -27,7 +27,7 @@ func (s *Store) Freeze() *Frozen {
 	frozen := &Frozen{&Store{environment: s.environment, id: s.id, directory: s.directory}, s}
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
-	s.exportCount++
+	s.frozenCount++
 	frozen.store.view.Store(s.view.Load())
 	return frozen
 }
@@ -63,7 +63,7 @@ func (f *Frozen) Close() {
 	}
 	f.origin.viewMutex.Lock()
 	defer f.origin.viewMutex.Unlock()
-	f.origin.exportCount--
+	f.origin.frozenCount--
 }
 
 // checkError records damage in the open store. After its Close, the directory may hold the files of another store.

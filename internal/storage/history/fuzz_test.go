@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 
@@ -57,18 +56,15 @@ func FuzzChangeIndex(f *testing.F) {
 	})
 }
 
-func FuzzImport(f *testing.F) {
+func FuzzImportFile(f *testing.F) {
 	h := newHarness(f, 1, Config{FS: vfs.NewMem()}, smallPolicy)
 	h.put("key", "value")
 	h.publish()
 	h.flush()
-	var exported bytes.Buffer
-	_, err := h.store.Export(&exported)
-	require.NoError(f, err)
-	f.Add(exported.Bytes())
-	f.Fuzz(func(t *testing.T, stream []byte) {
+	f.Add(h.readFirstFile())
+	f.Fuzz(func(t *testing.T, data []byte) {
 		environment := newTestEnvironment(t, Config{FS: vfs.NewMem()}, defaultPolicy)
-		if environment.Import(testDirectory, bytes.NewReader(stream)) == nil {
+		if importFile(environment, testDirectory, data, len(data)) == nil {
 			_, _, err := environment.Open(testDirectory)
 			require.NoError(t, err)
 		}

@@ -38,11 +38,9 @@ func TestMergesAfterAnUpgradeLeaveTheWriteReserve(t *testing.T) {
 	const reserveBytes = 1 << 30 / 20
 	disk := fullDisk{vfs.NewMem(), new(atomic.Uint64)}
 	disk.availableBytes.Store(reserveBytes + 1)
-	var version atomic.Uint32
 	getWritableBytes := func(usage vfs.DiskUsage) uint64 { return usage.AvailBytes - reserveBytes }
-	h := newHarness(t, 1, Config{FS: disk, GetFormatVersion: version.Load, GetWritableBytes: getWritableBytes}, smallPolicy)
+	h := newHarness(t, 1, Config{FS: disk, GetWritableBytes: getWritableBytes}, smallPolicy)
 	h.writeSegments(6)
-	version.Store(runFormatVersion)
 	require.NoError(t, h.store.compact())
 	require.Zero(t, h.environment.Stats().MergeCount)
 

@@ -26,7 +26,7 @@ type maintenanceState struct {
 	damageRetryAt [mergeKindCount]atomic.Int64
 }
 
-// scheduleMaintenance starts background work if any is due, or if an export has delayed the deletion of files.
+// scheduleMaintenance starts background work if any is due, or if a Frozen has delayed the deletion of files.
 func (s *Store) scheduleMaintenance(now time.Time) {
 	state := &s.maintenance
 	if state.isRunning.Load() || now.Before(state.retryAt) {
@@ -190,11 +190,11 @@ func (e *Environment) reserveDiskSpace(directory string, task *merge) bool {
 	return false
 }
 
-// deleteObsoleteFiles does nothing while an export may be reading them.
+// deleteObsoleteFiles does nothing while a Frozen may be reading them.
 func (s *Store) deleteObsoleteFiles() error {
 	var files []*segment.File
 	s.viewMutex.Lock()
-	if s.exportCount == 0 {
+	if s.frozenCount == 0 {
 		files, s.obsoleteFiles = s.obsoleteFiles, nil
 	}
 	s.viewMutex.Unlock()

@@ -30,15 +30,8 @@ type mergePlanner struct {
 	batchJitter float64
 }
 
-func (s *Store) canWriteRuns(current *view) bool {
-	return len(current.runs) > 0 || s.environment.config.GetFormatVersion() >= runFormatVersion
-}
-
 // listDueMerges returns the merges that are due, the most urgent first. Only one of them may run.
 func (s *Store) listDueMerges(current *view) (due []merge) {
-	if !s.canWriteRuns(current) {
-		return nil
-	}
 	p := mergePlanner{view: current, limits: &s.environment.policy, baseIndex: current.getBaseIndex(), isDiskLow: s.environment.config.IsDiskLow()}
 	p.batchJitter = 1 + p.limits.segmentBatchSpread*(2*s.drawJitter(current.getMergedNumber())-1)
 	p.horizonMs, p.holds = s.getStoredRetention()

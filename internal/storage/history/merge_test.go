@@ -17,16 +17,16 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
-// newUnmergedHarness has a compacted base and later segments in format 1, and has just learned of format 2.
+// newUnmergedHarness has a compacted base and later segments in format 1.
 func newUnmergedHarness(t *testing.T, filesystem vfs.FS) *harness {
-	var version atomic.Uint32
-	h := newHarness(t, 3, Config{FS: filesystem, GetFormatVersion: version.Load}, smallPolicy)
+	h := newHarness(t, 3, Config{FS: filesystem}, smallPolicy)
+	h.pauseMerges(true)
 	h.keyCount = 150
 	h.writeSegments(24)
 	h.expireBefore(40)
 	h.requireCompaction()
 	require.Zero(t, h.store.Stats().RunCount)
-	version.Store(runFormatVersion)
+	h.pauseMerges(false)
 	return h
 }
 

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// formatVersion covers a segment's metadata, the sections that it names, and the export stream.
+	// formatVersion covers a segment's metadata and the sections that it names.
 	formatVersion = 1
-	// runFormatVersion is that of runs, and of the compacted segments and exports that depend on runs.
+	// runFormatVersion is that of runs, and of the compacted segments that depend on runs.
 	runFormatVersion = 2
 
 	rootRecordBytes = 3*8 + tree.HashSize

@@ -1,13 +1,11 @@
 package history
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
 	"maps"
 	"slices"
 	"sort"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,14 +33,13 @@ func TestEveryDiffEqualsModel(t *testing.T) {
 			if seed%3 == 2 {
 				limits.checkpointStepBytes = 1 << 10
 			}
-			var version atomic.Uint32
-			config.GetFormatVersion = version.Load
 			migrationStep := []int{0, 250, 500}[seed/3%3]
 			h := newHarness(t, seed, config, limits)
+			h.pauseMerges(true)
 			var compactionCount, mergeCount uint64
 			for step := range 500 {
 				if step == migrationStep {
-					version.Store(runFormatVersion)
+					h.pauseMerges(false)
 				}
 				previous, environment := h.environment.Stats(), h.environment
 				h.runRandomStep()
@@ -89,7 +86,7 @@ func (h *harness) changeHolds() {
 	if len(h.holds) > h.random.IntN(3) {
 		h.holds = h.holds[1:]
 		h.store.SetHolds(h.holds)
-	} else if h.store.environment.config.GetFormatVersion() == runFormatVersion && firstIndex < len(h.roots)-1 && h.roots[firstIndex+1].clockMs >= h.horizonMs {
+	} else if !h.areMergesPaused && firstIndex < len(h.roots)-1 && h.roots[firstIndex+1].clockMs >= h.horizonMs {
 		h.holdRoots(firstIndex, firstIndex+h.random.IntN(h.durableCount-firstIndex))
 	}
 }
@@ -119,17 +116,12 @@ func (h *harness) crashDuringBackgroundWork() {
 }
 
 func (h *harness) transfer() {
-	var exported bytes.Buffer
-	state, err := h.store.Export(&exported)
+	target := vfs.NewCrashableMem()
+	state, err := copyFiles(h.store, target)
 	require.NoError(h.t, err)
 	if h.durableCount > 1 {
 		require.Equal(h.t, fmt.Sprint(h.durableCount), string(state))
 	}
-	target := vfs.NewCrashableMem()
-	receiver := NewEnvironment(Config{FS: target})
-	require.NoError(h.t, receiver.Import(testDirectory, &exported))
-	require.NoError(h.t, receiver.Close())
-	require.Zero(h.t, exported.Len())
 	h.restart(target.CrashClone(vfs.CrashCloneCfg{}))
 }
 

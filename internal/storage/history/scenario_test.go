@@ -131,7 +131,7 @@ func TestScenarioGCRacesWrites(t *testing.T) {
 	}
 	runUntilStopped(store.compact)
 	runUntilStopped(func() error {
-		if _, err := store.Export(io.Discard); err != nil {
+		if _, err := copyFiles(store, vfs.NewMem()); err != nil {
 			return err
 		}
 		_, _, _, _, err := store.GetWithProof([]byte("parcel/30"))
@@ -208,7 +208,7 @@ func TestScenarioUnreadableNode(t *testing.T) {
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.NotEmpty(t, actual)
 	require.Equal(t, expected[:len(actual)], actual)
-	_, err = h.store.Export(io.Discard)
+	_, err = copyFiles(h.store, vfs.NewMem())
 	require.ErrorIs(t, err, ErrCorrupt)
 
 	h.flipByte(memory, file, int(file.fileBytes/4))
@@ -314,7 +314,7 @@ func TestDamageIsDetected(t *testing.T) {
 			} else {
 				require.True(t, slices.Equal(computeDiff(h.roots[2].contents, h.contents, request), actual))
 			}
-			_, err = store.Export(io.Discard)
+			_, err = copyFiles(store, vfs.NewMem())
 		}
 		require.ErrorIs(t, err, ErrCorrupt)
 	}
@@ -349,22 +349,35 @@ func TestDamageFoundByCompactionIsRecorded(t *testing.T) {
 	require.ErrorIs(t, h.store.GetDamage(), ErrCorrupt)
 }
 
-func TestImportRefusesBadStreams(t *testing.T) {
+func (h *harness) readFirstFile() []byte {
+	frozen := h.store.Freeze()
+	defer frozen.Close()
+	var data bytes.Buffer
+	require.NoError(h.t, frozen.CopyFile(&data, frozen.ListFiles()[0]))
+	return data.Bytes()
+}
+
+func importFile(environment *Environment, directory string, data []byte, fileBytes int) error {
+	return errors.Join(environment.config.FS.MkdirAll(directory, 0o700), environment.ImportFile(directory, int64(fileBytes), func(output io.Writer) error {
+		_, err := output.Write(bytes.Clone(data))
+		return err
+	}))
+}
+
+func TestImportRefusesDamagedAndTruncatedFiles(t *testing.T) {
+	const directory = "/data/import"
 	h := newHarness(t, 8, Config{FS: vfs.NewMem()}, smallPolicy)
 	h.writeSegments(3)
-	var exported bytes.Buffer
-	_, err := h.store.Export(&exported)
-	require.NoError(t, err)
-	stream := exported.Bytes()
-	for _, offset := range []int{0, 4, 8, 12, 20, len(stream) / 3, len(stream) / 2, len(stream) - 9, len(stream) - 1} {
-		flipped := bytes.Clone(stream)
+	data := h.readFirstFile()
+	for _, offset := range []int{0, 4, 8, 12, 20, len(data) / 3, len(data) / 2, len(data) - 9, len(data) - 1} {
+		flipped := bytes.Clone(data)
 		flipped[offset] ^= 0xff
-		for _, bad := range [][]byte{flipped, stream[:offset]} {
-			require.Error(t, h.environment.Import("/data/import", bytes.NewReader(bad)), "offset %d", offset)
-			_, err := h.config.FS.Stat("/data/import")
+		for _, bad := range [][]byte{flipped, data[:offset]} {
+			require.Error(t, importFile(h.environment, directory, bad, len(data)), "offset %d", offset)
+			_, err := h.config.FS.Stat(directory + "/" + h.config.FS.PathBase(h.store.view.Load().files[0].GetPath()))
 			require.Error(t, err)
 		}
 	}
-	require.ErrorContains(t, h.environment.Import(testDirectory, &exported), "expected an empty directory")
+	require.NoError(t, importFile(h.environment, directory, data, len(data)))
 	h.checkRetainedRoots()
 }

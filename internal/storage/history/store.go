@@ -56,8 +56,8 @@ type Store struct {
 	// viewMutex is never held during I/O.
 	viewMutex     sync.Mutex
 	lastDurableAt time.Time
-	exportCount   int
-	obsoleteFiles []*segment.File // replaced by a merge or compaction, and deleted when no export runs
+	frozenCount   int
+	obsoleteFiles []*segment.File // replaced by a merge or compaction, and deleted when no Frozen is open
 
 	minOverdueBytes *int64 // belongs to measureMergeBacklog; nil before its first result
 
@@ -149,7 +149,7 @@ func (s *Store) Close() error {
 	for _, file := range last.listFiles() {
 		file.Close()
 	}
-	// The directory may be replaced after Close, so an export that ends later must delete nothing.
+	// The directory may be replaced after Close, so a Frozen that closes later must delete nothing.
 	s.viewMutex.Lock()
 	obsoleteFiles := s.obsoleteFiles
 	s.obsoleteFiles = nil

@@ -2,7 +2,6 @@ package history
 
 import (
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 	"time"
@@ -427,6 +426,6 @@ func TestOverlappingFlushesCompleteInOrder(t *testing.T) {
 	require.ErrorIs(t, err, ErrClosed)
 	_, err = closed.ReadDiffPage(DiffRequest{To: h.getLatest().Root})
 	require.ErrorIs(t, err, ErrClosed)
-	_, err = closed.Export(io.Discard)
+	_, err = copyFiles(closed, vfs.NewMem())
 	require.ErrorIs(t, err, ErrClosed)
 }

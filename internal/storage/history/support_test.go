@@ -2,8 +2,11 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -59,6 +63,8 @@ type harness struct {
 	durableCount int // the roots that the last successful flush covers
 	horizonMs    uint64
 	holds        []Hold
+	// areMergesPaused keeps the store without runs, as in format 1.
+	areMergesPaused bool
 }
 
 func newHarness(t testing.TB, seed uint64, config Config, limits policy) *harness {
@@ -74,7 +80,35 @@ func (h *harness) open() (state []byte) {
 	var err error
 	h.store, state, err = h.environment.Open(testDirectory)
 	require.NoError(h.t, err)
+	h.pauseMerges(h.areMergesPaused)
 	return state
+}
+
+func (h *harness) pauseMerges(isPaused bool) {
+	h.areMergesPaused = isPaused
+	var retryAt int64
+	if isPaused {
+		retryAt = math.MaxInt64
+	}
+	for kind := 1; kind < int(mergeKindCount); kind++ {
+		h.store.maintenance.damageRetryAt[kind].Store(retryAt)
+	}
+}
+
+// copyFiles copies the last durable flush of store to testDirectory of target, and returns its state.
+func copyFiles(store *Store, target vfs.FS) (state []byte, err error) {
+	frozen, receiver := store.Freeze(), NewEnvironment(Config{FS: target})
+	defer frozen.Close()
+	defer receiver.Close()
+	err = fsync.CreateDirectory(target, testDirectory)
+	for _, file := range frozen.ListFiles() {
+		err = errors.Join(err, receiver.ImportFile(testDirectory, file.Bytes, func(output io.Writer) error { return frozen.CopyFile(output, file) }))
+	}
+	if err := errors.Join(err, fsync.SyncDirectory(target, testDirectory)); err != nil {
+		return nil, err
+	}
+	_, state, err = frozen.ReadDurableState()
+	return state, err
 }
 
 // restart continues on filesystem, which must be at a flush no older than the last successful one.
