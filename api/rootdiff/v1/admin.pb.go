@@ -1341,8 +1341,10 @@ type ConsumerStatus struct {
 	HeldBytes   uint64 `protobuf:"varint,13,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	// The members for which shards of a group wait.
 	BlockingMembers []*BlockingMember `protobuf:"bytes,30,rep,name=blocking_members,json=blockingMembers,proto3" json:"blocking_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One element for each store of cursors. The fields above describe the one with the largest lag, and is_online any of them.
+	Slots         []*SlotStatus `protobuf:"bytes,50,rep,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsumerStatus) Reset() {
@@ -1473,6 +1475,91 @@ func (x *ConsumerStatus) GetBlockingMembers() []*BlockingMember {
 	return nil
 }
 
+func (x *ConsumerStatus) GetSlots() []*SlotStatus {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+type SlotStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 hexadecimal digits, as in the cursors. Empty for the cursors of earlier releases, and for long stopped slots that were joined.
+	Id         string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsOnline   bool   `protobuf:"varint,2,opt,name=is_online,json=isOnline,proto3" json:"is_online,omitempty"`
+	ShardCount uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// As in ConsumerStatus.
+	LagMs         uint64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	ReportAgeMs   uint64 `protobuf:"varint,5,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotStatus) Reset() {
+	*x = SlotStatus{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotStatus) ProtoMessage() {}
+
+func (x *SlotStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
+func (*SlotStatus) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SlotStatus) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SlotStatus) GetIsOnline() bool {
+	if x != nil {
+		return x.IsOnline
+	}
+	return false
+}
+
+func (x *SlotStatus) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *SlotStatus) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *SlotStatus) GetReportAgeMs() uint64 {
+	if x != nil {
+		return x.ReportAgeMs
+	}
+	return 0
+}
+
 type ListConsumersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consumers     []*ConsumerStatus      `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"`
@@ -1482,7 +1569,7 @@ type ListConsumersResponse struct {
 
 func (x *ListConsumersResponse) Reset() {
 	*x = ListConsumersResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1581,7 @@ func (x *ListConsumersResponse) String() string {
 func (*ListConsumersResponse) ProtoMessage() {}
 
 func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1594,7 @@ func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConsumersResponse.ProtoReflect.Descriptor instead.
 func (*ListConsumersResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListConsumersResponse) GetConsumers() []*ConsumerStatus {
@@ -1528,7 +1615,7 @@ type HoldConsumerRequest struct {
 
 func (x *HoldConsumerRequest) Reset() {
 	*x = HoldConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1627,7 @@ func (x *HoldConsumerRequest) String() string {
 func (*HoldConsumerRequest) ProtoMessage() {}
 
 func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1640,7 @@ func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldConsumerRequest.ProtoReflect.Descriptor instead.
 func (*HoldConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HoldConsumerRequest) GetName() string {
@@ -1579,7 +1666,7 @@ type HoldConsumerResponse struct {
 
 func (x *HoldConsumerResponse) Reset() {
 	*x = HoldConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1678,7 @@ func (x *HoldConsumerResponse) String() string {
 func (*HoldConsumerResponse) ProtoMessage() {}
 
 func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1691,7 @@ func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldConsumerResponse.ProtoReflect.Descriptor instead.
 func (*HoldConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -1623,7 +1710,7 @@ type ReleaseConsumerRequest struct {
 
 func (x *ReleaseConsumerRequest) Reset() {
 	*x = ReleaseConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1722,7 @@ func (x *ReleaseConsumerRequest) String() string {
 func (*ReleaseConsumerRequest) ProtoMessage() {}
 
 func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1735,7 @@ func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReleaseConsumerRequest) GetName() string {
@@ -1666,7 +1753,7 @@ type ReleaseConsumerResponse struct {
 
 func (x *ReleaseConsumerResponse) Reset() {
 	*x = ReleaseConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1765,7 @@ func (x *ReleaseConsumerResponse) String() string {
 func (*ReleaseConsumerResponse) ProtoMessage() {}
 
 func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1778,7 @@ func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConsumerResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type RemoveConsumerRequest struct {
@@ -1709,7 +1796,7 @@ type RemoveConsumerRequest struct {
 
 func (x *RemoveConsumerRequest) Reset() {
 	*x = RemoveConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1808,7 @@ func (x *RemoveConsumerRequest) String() string {
 func (*RemoveConsumerRequest) ProtoMessage() {}
 
 func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1821,7 @@ func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveConsumerRequest) GetName() string {
@@ -1774,7 +1861,7 @@ type RemoveConsumerResponse struct {
 
 func (x *RemoveConsumerResponse) Reset() {
 	*x = RemoveConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1873,7 @@ func (x *RemoveConsumerResponse) String() string {
 func (*RemoveConsumerResponse) ProtoMessage() {}
 
 func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1886,7 @@ func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -1825,7 +1912,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1924,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1937,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Token) GetName() string {
@@ -1900,7 +1987,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1999,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2012,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -1969,7 +2056,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2068,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2081,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -2026,7 +2113,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2125,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2138,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ListTokensResponse struct {
@@ -2063,7 +2150,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2162,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2175,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2107,7 +2194,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2206,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2219,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -2158,7 +2245,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2257,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2270,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2224,7 +2311,7 @@ type CheckRevocationRequest struct {
 
 func (x *CheckRevocationRequest) Reset() {
 	*x = CheckRevocationRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2323,7 @@ func (x *CheckRevocationRequest) String() string {
 func (*CheckRevocationRequest) ProtoMessage() {}
 
 func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2336,7 @@ func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CheckRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckRevocationRequest) GetTokensVersion() uint64 {
@@ -2364,7 +2451,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x10SetConfigRequest\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x04R\vretentionMs\x12&\n" +
 	"\x0frepair_grace_ms\x18\x02 \x01(\x04R\rrepairGraceMs\"\x16\n" +
-	"\x14ListConsumersRequest\"\xfa\x03\n" +
+	"\x14ListConsumersRequest\"\xa9\x04\n" +
 	"\x0eConsumerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1b\n" +
@@ -2382,7 +2469,16 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\rhold_limit_ms\x18\f \x01(\x04R\vholdLimitMs\x12\x1d\n" +
 	"\n" +
 	"held_bytes\x18\r \x01(\x04R\theldBytes\x12F\n" +
-	"\x10blocking_members\x18\x1e \x03(\v2\x1b.rootdiff.v1.BlockingMemberR\x0fblockingMembers\"R\n" +
+	"\x10blocking_members\x18\x1e \x03(\v2\x1b.rootdiff.v1.BlockingMemberR\x0fblockingMembers\x12-\n" +
+	"\x05slots\x182 \x03(\v2\x17.rootdiff.v1.SlotStatusR\x05slots\"\x95\x01\n" +
+	"\n" +
+	"SlotStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
+	"\tis_online\x18\x02 \x01(\bR\bisOnline\x12\x1f\n" +
+	"\vshard_count\x18\x03 \x01(\rR\n" +
+	"shardCount\x12\x15\n" +
+	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\"\n" +
+	"\rreport_age_ms\x18\x05 \x01(\x04R\vreportAgeMs\"R\n" +
 	"\x15ListConsumersResponse\x129\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"D\n" +
 	"\x13HoldConsumerRequest\x12\x12\n" +
@@ -2469,7 +2565,7 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(NodeState)(0),                  // 0: rootdiff.v1.NodeState
 	(*ClusterConfig)(nil),           // 1: rootdiff.v1.ClusterConfig
@@ -2492,22 +2588,23 @@ var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(*SetConfigRequest)(nil),        // 18: rootdiff.v1.SetConfigRequest
 	(*ListConsumersRequest)(nil),    // 19: rootdiff.v1.ListConsumersRequest
 	(*ConsumerStatus)(nil),          // 20: rootdiff.v1.ConsumerStatus
-	(*ListConsumersResponse)(nil),   // 21: rootdiff.v1.ListConsumersResponse
-	(*HoldConsumerRequest)(nil),     // 22: rootdiff.v1.HoldConsumerRequest
-	(*HoldConsumerResponse)(nil),    // 23: rootdiff.v1.HoldConsumerResponse
-	(*ReleaseConsumerRequest)(nil),  // 24: rootdiff.v1.ReleaseConsumerRequest
-	(*ReleaseConsumerResponse)(nil), // 25: rootdiff.v1.ReleaseConsumerResponse
-	(*RemoveConsumerRequest)(nil),   // 26: rootdiff.v1.RemoveConsumerRequest
-	(*RemoveConsumerResponse)(nil),  // 27: rootdiff.v1.RemoveConsumerResponse
-	(*Token)(nil),                   // 28: rootdiff.v1.Token
-	(*CreateTokenRequest)(nil),      // 29: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 30: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),       // 31: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 32: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),      // 33: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),     // 34: rootdiff.v1.RevokeTokenResponse
-	(*CheckRevocationRequest)(nil),  // 35: rootdiff.v1.CheckRevocationRequest
-	(*BlockingMember)(nil),          // 36: rootdiff.v1.BlockingMember
+	(*SlotStatus)(nil),              // 21: rootdiff.v1.SlotStatus
+	(*ListConsumersResponse)(nil),   // 22: rootdiff.v1.ListConsumersResponse
+	(*HoldConsumerRequest)(nil),     // 23: rootdiff.v1.HoldConsumerRequest
+	(*HoldConsumerResponse)(nil),    // 24: rootdiff.v1.HoldConsumerResponse
+	(*ReleaseConsumerRequest)(nil),  // 25: rootdiff.v1.ReleaseConsumerRequest
+	(*ReleaseConsumerResponse)(nil), // 26: rootdiff.v1.ReleaseConsumerResponse
+	(*RemoveConsumerRequest)(nil),   // 27: rootdiff.v1.RemoveConsumerRequest
+	(*RemoveConsumerResponse)(nil),  // 28: rootdiff.v1.RemoveConsumerResponse
+	(*Token)(nil),                   // 29: rootdiff.v1.Token
+	(*CreateTokenRequest)(nil),      // 30: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 31: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),       // 32: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 33: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),      // 34: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),     // 35: rootdiff.v1.RevokeTokenResponse
+	(*CheckRevocationRequest)(nil),  // 36: rootdiff.v1.CheckRevocationRequest
+	(*BlockingMember)(nil),          // 37: rootdiff.v1.BlockingMember
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -2518,49 +2615,50 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	4,  // 5: rootdiff.v1.StatusResponse.nodes:type_name -> rootdiff.v1.NodeStatus
 	5,  // 6: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
 	4,  // 7: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	36, // 8: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
-	20, // 9: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 10: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 11: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	28, // 12: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
-	28, // 13: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
-	2,  // 14: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
-	6,  // 15: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
-	8,  // 16: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
-	10, // 17: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
-	12, // 18: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
-	14, // 19: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
-	16, // 20: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
-	18, // 21: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
-	19, // 22: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
-	26, // 23: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
-	22, // 24: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
-	24, // 25: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
-	29, // 26: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	31, // 27: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	33, // 28: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	35, // 29: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
-	3,  // 30: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	7,  // 31: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	9,  // 32: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	11, // 33: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	13, // 34: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	15, // 35: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	17, // 36: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	1,  // 37: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	21, // 38: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	27, // 39: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	23, // 40: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	25, // 41: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	30, // 42: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	32, // 43: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	34, // 44: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	34, // 45: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
-	30, // [30:46] is the sub-list for method output_type
-	14, // [14:30] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	37, // 8: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	21, // 9: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
+	20, // 10: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	20, // 11: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	20, // 12: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	29, // 13: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
+	29, // 14: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
+	2,  // 15: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
+	6,  // 16: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
+	8,  // 17: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
+	10, // 18: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
+	12, // 19: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
+	14, // 20: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
+	16, // 21: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
+	18, // 22: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
+	19, // 23: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
+	27, // 24: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
+	23, // 25: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
+	25, // 26: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
+	30, // 27: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	32, // 28: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	34, // 29: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	36, // 30: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
+	3,  // 31: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	7,  // 32: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	9,  // 33: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	11, // 34: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	13, // 35: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	15, // 36: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	17, // 37: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	1,  // 38: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	22, // 39: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	28, // 40: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	24, // 41: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	26, // 42: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	31, // 43: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	33, // 44: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	35, // 45: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	35, // 46: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
+	31, // [31:47] is the sub-list for method output_type
+	15, // [15:31] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_admin_proto_init() }
@@ -2569,14 +2667,14 @@ func file_api_rootdiff_v1_admin_proto_init() {
 		return
 	}
 	file_api_rootdiff_v1_groups_proto_init()
-	file_api_rootdiff_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -85,6 +85,8 @@ type PushSubscription struct {
 	Prefixes      [][]byte `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	KeysOnly      bool     `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	OldValues     bool     `protobuf:"varint,6,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
+	SlotNameHash  uint64   `protobuf:"fixed64,30,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
+	SlotNumber    uint64   `protobuf:"fixed64,31,opt,name=slot_number,json=slotNumber,proto3" json:"slot_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,20 @@ func (x *PushSubscription) GetOldValues() bool {
 	return false
 }
 
+func (x *PushSubscription) GetSlotNameHash() uint64 {
+	if x != nil {
+		return x.SlotNameHash
+	}
+	return 0
+}
+
+func (x *PushSubscription) GetSlotNumber() uint64 {
+	if x != nil {
+		return x.SlotNumber
+	}
+	return 0
+}
+
 type Pushes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed pushes: each is a complete diff, or the end of a subscription.
@@ -213,7 +229,7 @@ const file_api_rootdiff_v1_push_proto_rawDesc = "" +
 	"\x1aapi/rootdiff/v1/push.proto\x12\vrootdiff.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"x\n" +
 	"\fPushRequests\x12C\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1d.rootdiff.v1.PushSubscriptionR\rsubscriptions\x12#\n" +
-	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\xb7\x01\n" +
+	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\xfe\x01\n" +
 	"\x10PushSubscription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -221,7 +237,10 @@ const file_api_rootdiff_v1_push_proto_rawDesc = "" +
 	"\bprefixes\x18\x04 \x03(\fR\bprefixes\x12\x1b\n" +
 	"\tkeys_only\x18\x05 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"old_values\x18\x06 \x01(\bR\toldValues\" \n" +
+	"old_values\x18\x06 \x01(\bR\toldValues\x12$\n" +
+	"\x0eslot_name_hash\x18\x1e \x01(\x06R\fslotNameHash\x12\x1f\n" +
+	"\vslot_number\x18\x1f \x01(\x06R\n" +
+	"slotNumber\" \n" +
 	"\x06Pushes\x12\x16\n" +
 	"\x06pushes\x18\x01 \x01(\fR\x06pushes2I\n" +
 	"\x04Push\x12A\n" +

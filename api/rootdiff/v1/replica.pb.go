@@ -485,7 +485,7 @@ func (x *Responses) GetBatchWindowUs() uint32 {
 
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A public error code or one of: not_leader, sequence_gap, session_expired.
+	// A public error code or one of: not_leader, sequence_gap, session_expired, slot_closed.
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With not_leader, the node to try next; 0 if unknown.
@@ -1142,8 +1142,11 @@ type PageRead struct {
 	// Also returns the keys that are equal at from and to, but differ at a root in between: as an update, or as a
 	// delete if the key is absent. The diff then leads to to from any mixture of those roots. Needs format version 2.
 	IncludesRevertedKeys bool `protobuf:"varint,25,opt,name=includes_reverted_keys,json=includesRevertedKeys,proto3" json:"includes_reverted_keys,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The slot that the cursor of the page will name, or 0. If the name is held and the slot is not open, the answer is slot_closed.
+	SlotNameHash  uint64 `protobuf:"fixed64,30,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
+	SlotNumber    uint64 `protobuf:"fixed64,31,opt,name=slot_number,json=slotNumber,proto3" json:"slot_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageRead) Reset() {
@@ -1309,6 +1312,20 @@ func (x *PageRead) GetIncludesRevertedKeys() bool {
 	return false
 }
 
+func (x *PageRead) GetSlotNameHash() uint64 {
+	if x != nil {
+		return x.SlotNameHash
+	}
+	return 0
+}
+
+func (x *PageRead) GetSlotNumber() uint64 {
+	if x != nil {
+		return x.SlotNumber
+	}
+	return 0
+}
+
 type PageReadResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1334,9 +1351,11 @@ type PageReadResult struct {
 	// The rest of the page's latency is transit, and a client should request less while that rises.
 	BulkServiceUs uint64 `protobuf:"varint,22,opt,name=bulk_service_us,json=bulkServiceUs,proto3" json:"bulk_service_us,omitempty"`
 	// On an empty page whose request left to unset: the minimum write-back depth of the writes since from.
-	Depth         uint32 `protobuf:"varint,11,opt,name=depth,proto3" json:"depth,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Depth uint32 `protobuf:"varint,11,opt,name=depth,proto3" json:"depth,omitempty"`
+	// True if the from root was superseded before this replica started, so that from_age_ms may be far too low.
+	IsFromAgeUnknown bool `protobuf:"varint,30,opt,name=is_from_age_unknown,json=isFromAgeUnknown,proto3" json:"is_from_age_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PageReadResult) Reset() {
@@ -1465,6 +1484,13 @@ func (x *PageReadResult) GetDepth() uint32 {
 		return x.Depth
 	}
 	return 0
+}
+
+func (x *PageReadResult) GetIsFromAgeUnknown() bool {
+	if x != nil {
+		return x.IsFromAgeUnknown
+	}
+	return false
 }
 
 // WatchFramesRequest starts at the current roots. A subscriber that resumes drops those that it has.
@@ -1618,7 +1644,22 @@ type ConsumerReport struct {
 	IsFirst bool `protobuf:"varint,11,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	// True in the repetition of a run's last report. If the name has a hold, the call then succeeds only once
 	// the metadata group has committed a report of that run.
-	NeedsCommit   bool `protobuf:"varint,12,opt,name=needs_commit,json=needsCommit,proto3" json:"needs_commit,omitempty"`
+	NeedsCommit bool `protobuf:"varint,12,opt,name=needs_commit,json=needsCommit,proto3" json:"needs_commit,omitempty"`
+	// The numbers of the run's slots. If there are several, slot_indexes has an index into them for each of shards.
+	SlotNumbers []uint64 `protobuf:"fixed64,30,rep,packed,name=slot_numbers,json=slotNumbers,proto3" json:"slot_numbers,omitempty"`
+	SlotIndexes []uint32 `protobuf:"varint,31,rep,packed,name=slot_indexes,json=slotIndexes,proto3" json:"slot_indexes,omitempty"`
+	// The shards whose slot the run has loaded with a cursor, until a report with them is recorded. It takes them from any other run.
+	ClaimedShards []uint32 `protobuf:"varint,32,rep,packed,name=claimed_shards,json=claimedShards,proto3" json:"claimed_shards,omitempty"`
+	// Increases with each report of the run.
+	Sequence uint64 `protobuf:"varint,33,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// True in the report that follows the end of the run.
+	IsFinal bool `protobuf:"varint,34,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// True if the consumer may store no cursors, so that a later run with a new slot replaces this one in the list of consumers.
+	IsTransient bool `protobuf:"varint,35,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"`
+	// True if a cursor's age is unknown. The lag is then the time since the slot was last current.
+	IsAgeUnknown bool `protobuf:"varint,36,opt,name=is_age_unknown,json=isAgeUnknown,proto3" json:"is_age_unknown,omitempty"`
+	// Set by the node: the name hash of the slots, which is that of name before the node has qualified it.
+	SlotNameHash  uint64 `protobuf:"fixed64,37,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1737,12 +1778,72 @@ func (x *ConsumerReport) GetNeedsCommit() bool {
 	return false
 }
 
+func (x *ConsumerReport) GetSlotNumbers() []uint64 {
+	if x != nil {
+		return x.SlotNumbers
+	}
+	return nil
+}
+
+func (x *ConsumerReport) GetSlotIndexes() []uint32 {
+	if x != nil {
+		return x.SlotIndexes
+	}
+	return nil
+}
+
+func (x *ConsumerReport) GetClaimedShards() []uint32 {
+	if x != nil {
+		return x.ClaimedShards
+	}
+	return nil
+}
+
+func (x *ConsumerReport) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ConsumerReport) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *ConsumerReport) GetIsTransient() bool {
+	if x != nil {
+		return x.IsTransient
+	}
+	return false
+}
+
+func (x *ConsumerReport) GetIsAgeUnknown() bool {
+	if x != nil {
+		return x.IsAgeUnknown
+	}
+	return false
+}
+
+func (x *ConsumerReport) GetSlotNameHash() uint64 {
+	if x != nil {
+		return x.SlotNameHash
+	}
+	return 0
+}
+
 type ReportConsumerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's format version, or 0. From 3 on, only a node of another cluster omits it.
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// True if the name has a hold and the format version is at least 3, so that needs_commit has an effect.
-	IsHeld        bool `protobuf:"varint,2,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	IsHeld bool `protobuf:"varint,2,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	// Why the metadata leader has not recorded the report, or empty.
+	Problem string `protobuf:"bytes,30,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The shards whose slot another run has claimed. The run must continue them under a new slot.
+	FencedShards  []uint32 `protobuf:"varint,31,rep,packed,name=fenced_shards,json=fencedShards,proto3" json:"fenced_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,6 +1888,125 @@ func (x *ReportConsumerResponse) GetFormatVersion() uint32 {
 func (x *ReportConsumerResponse) GetIsHeld() bool {
 	if x != nil {
 		return x.IsHeld
+	}
+	return false
+}
+
+func (x *ReportConsumerResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *ReportConsumerResponse) GetFencedShards() []uint32 {
+	if x != nil {
+		return x.FencedShards
+	}
+	return nil
+}
+
+type ReopenSlotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SlotNameHash  uint64                 `protobuf:"fixed64,1,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
+	SlotNumber    uint64                 `protobuf:"fixed64,2,opt,name=slot_number,json=slotNumber,proto3" json:"slot_number,omitempty"`
+	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenSlotRequest) Reset() {
+	*x = ReopenSlotRequest{}
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenSlotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenSlotRequest) ProtoMessage() {}
+
+func (x *ReopenSlotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenSlotRequest.ProtoReflect.Descriptor instead.
+func (*ReopenSlotRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReopenSlotRequest) GetSlotNameHash() uint64 {
+	if x != nil {
+		return x.SlotNameHash
+	}
+	return 0
+}
+
+func (x *ReopenSlotRequest) GetSlotNumber() uint64 {
+	if x != nil {
+		return x.SlotNumber
+	}
+	return 0
+}
+
+func (x *ReopenSlotRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type ReopenSlotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the slot is unknown, or belongs to a consumer whose name the credential may not use. The reader then continues without a slot.
+	IsOpen        bool `protobuf:"varint,1,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenSlotResponse) Reset() {
+	*x = ReopenSlotResponse{}
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenSlotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenSlotResponse) ProtoMessage() {}
+
+func (x *ReopenSlotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenSlotResponse.ProtoReflect.Descriptor instead.
+func (*ReopenSlotResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ReopenSlotResponse) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
 	}
 	return false
 }
@@ -1890,7 +2110,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
 	"\x04root\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04root\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\rR\x06leader\"\xfe\x04\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\"\xc5\x05\n" +
 	"\bPageRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -1917,7 +2137,10 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\frange_bounds\x18\x17 \x03(\fR\vrangeBounds\x12\x1d\n" +
 	"\n" +
 	"hash_ratio\x18\x18 \x01(\rR\thashRatio\x124\n" +
-	"\x16includes_reverted_keys\x18\x19 \x01(\bR\x14includesRevertedKeys\"\xc6\x03\n" +
+	"\x16includes_reverted_keys\x18\x19 \x01(\bR\x14includesRevertedKeys\x12$\n" +
+	"\x0eslot_name_hash\x18\x1e \x01(\x06R\fslotNameHash\x12\x1f\n" +
+	"\vslot_number\x18\x1f \x01(\x06R\n" +
+	"slotNumber\"\xf5\x03\n" +
 	"\x0ePageReadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
@@ -1934,7 +2157,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"split_keys\x18\x14 \x03(\fR\tsplitKeys\x12#\n" +
 	"\ris_compressed\x18\x15 \x01(\bR\fisCompressed\x12&\n" +
 	"\x0fbulk_service_us\x18\x16 \x01(\x04R\rbulkServiceUs\x12\x14\n" +
-	"\x05depth\x18\v \x01(\rR\x05depth\",\n" +
+	"\x05depth\x18\v \x01(\rR\x05depth\x12-\n" +
+	"\x13is_from_age_unknown\x18\x1e \x01(\bR\x10isFromAgeUnknown\",\n" +
 	"\x12WatchFramesRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xbd\x01\n" +
 	"\x05Frame\x12\x1c\n" +
@@ -1942,7 +2166,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
 	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\x12$\n" +
 	"\x0erelay_clock_us\x18\x04 \x01(\x04R\frelayClockUs\x12'\n" +
-	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\x81\x03\n" +
+	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\x94\x05\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +
@@ -1958,10 +2182,27 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	" \x01(\x06R\n" +
 	"reporterId\x12\x19\n" +
 	"\bis_first\x18\v \x01(\bR\aisFirst\x12!\n" +
-	"\fneeds_commit\x18\f \x01(\bR\vneedsCommit\"X\n" +
+	"\fneeds_commit\x18\f \x01(\bR\vneedsCommit\x12!\n" +
+	"\fslot_numbers\x18\x1e \x03(\x06R\vslotNumbers\x12!\n" +
+	"\fslot_indexes\x18\x1f \x03(\rR\vslotIndexes\x12%\n" +
+	"\x0eclaimed_shards\x18  \x03(\rR\rclaimedShards\x12\x1a\n" +
+	"\bsequence\x18! \x01(\x04R\bsequence\x12\x19\n" +
+	"\bis_final\x18\" \x01(\bR\aisFinal\x12!\n" +
+	"\fis_transient\x18# \x01(\bR\visTransient\x12$\n" +
+	"\x0eis_age_unknown\x18$ \x01(\bR\fisAgeUnknown\x12$\n" +
+	"\x0eslot_name_hash\x18% \x01(\x06R\fslotNameHash\"\x97\x01\n" +
 	"\x16ReportConsumerResponse\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
-	"\ais_held\x18\x02 \x01(\bR\x06isHeld2\xa9\x02\n" +
+	"\ais_held\x18\x02 \x01(\bR\x06isHeld\x12\x18\n" +
+	"\aproblem\x18\x1e \x01(\tR\aproblem\x12#\n" +
+	"\rfenced_shards\x18\x1f \x03(\rR\ffencedShards\"p\n" +
+	"\x11ReopenSlotRequest\x12$\n" +
+	"\x0eslot_name_hash\x18\x01 \x01(\x06R\fslotNameHash\x12\x1f\n" +
+	"\vslot_number\x18\x02 \x01(\x06R\n" +
+	"slotNumber\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"-\n" +
+	"\x12ReopenSlotResponse\x12\x17\n" +
+	"\ais_open\x18\x01 \x01(\bR\x06isOpen2\xa9\x02\n" +
 	"\aReplica\x12E\n" +
 	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +
 	"\bExchange\x12\x15.rootdiff.v1.Requests\x1a\x16.rootdiff.v1.Responses(\x010\x01\x12D\n" +
@@ -1980,7 +2221,7 @@ func file_api_rootdiff_v1_replica_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_replica_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_rootdiff_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_rootdiff_v1_replica_proto_goTypes = []any{
 	(*GetTopologyRequest)(nil),     // 0: rootdiff.v1.GetTopologyRequest
 	(*Topology)(nil),               // 1: rootdiff.v1.Topology
@@ -2002,6 +2243,8 @@ var file_api_rootdiff_v1_replica_proto_goTypes = []any{
 	(*Frame)(nil),                  // 17: rootdiff.v1.Frame
 	(*ConsumerReport)(nil),         // 18: rootdiff.v1.ConsumerReport
 	(*ReportConsumerResponse)(nil), // 19: rootdiff.v1.ReportConsumerResponse
+	(*ReopenSlotRequest)(nil),      // 20: rootdiff.v1.ReopenSlotRequest
+	(*ReopenSlotResponse)(nil),     // 21: rootdiff.v1.ReopenSlotResponse
 }
 var file_api_rootdiff_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.Topology.nodes:type_name -> rootdiff.v1.Node
@@ -2050,7 +2293,7 @@ func file_api_rootdiff_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_replica_proto_rawDesc), len(file_api_rootdiff_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -488,7 +488,13 @@ type HoldRecord struct {
 	// Roots that were superseded before this time may have expired before the hold could keep them.
 	EffectiveUnixMs int64 `protobuf:"varint,3,opt,name=effective_unix_ms,json=effectiveUnixMs,proto3" json:"effective_unix_ms,omitempty"`
 	// Sorted by shard and generation, and disjoint.
-	Ranges        []*HeldRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges []*HeldRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Differs from that of every earlier hold with the name.
+	Id uint64 `protobuf:"varint,30,opt,name=id,proto3" json:"id,omitempty"`
+	// The name hashes of its slots, sorted. A shard serves a slot with one of them only if that is open.
+	NameHashes []uint64 `protobuf:"fixed64,31,rep,packed,name=name_hashes,json=nameHashes,proto3" json:"name_hashes,omitempty"`
+	// Sorted by name hash and number.
+	OpenSlots     []*OpenSlot `protobuf:"bytes,32,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +553,27 @@ func (x *HoldRecord) GetEffectiveUnixMs() int64 {
 func (x *HoldRecord) GetRanges() []*HeldRange {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *HoldRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HoldRecord) GetNameHashes() []uint64 {
+	if x != nil {
+		return x.NameHashes
+	}
+	return nil
+}
+
+func (x *HoldRecord) GetOpenSlots() []*OpenSlot {
+	if x != nil {
+		return x.OpenSlots
 	}
 	return nil
 }
@@ -1193,9 +1220,11 @@ type MetadataEntry struct {
 	RemovedConsumers []*v1.ConsumerReport `protobuf:"bytes,6,rep,name=removed_consumers,json=removedConsumers,proto3" json:"removed_consumers,omitempty"`
 	GroupUpdates     []*GroupUpdate       `protobuf:"bytes,7,rep,name=group_updates,json=groupUpdates,proto3" json:"group_updates,omitempty"`
 	// Set in the entry whose delta raises the format version: the time that every replica converts its metadata with.
-	MigrationUnixMs int64 `protobuf:"varint,15,opt,name=migration_unix_ms,json=migrationUnixMs,proto3" json:"migration_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MigrationUnixMs    int64            `protobuf:"varint,15,opt,name=migration_unix_ms,json=migrationUnixMs,proto3" json:"migration_unix_ms,omitempty"`
+	SlotRecords        []*SlotRecord    `protobuf:"bytes,50,rep,name=slot_records,json=slotRecords,proto3" json:"slot_records,omitempty"`
+	RemovedSlotRecords []*SlotRecordKey `protobuf:"bytes,51,rep,name=removed_slot_records,json=removedSlotRecords,proto3" json:"removed_slot_records,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MetadataEntry) Reset() {
@@ -1284,11 +1313,26 @@ func (x *MetadataEntry) GetMigrationUnixMs() int64 {
 	return 0
 }
 
+func (x *MetadataEntry) GetSlotRecords() []*SlotRecord {
+	if x != nil {
+		return x.SlotRecords
+	}
+	return nil
+}
+
+func (x *MetadataEntry) GetRemovedSlotRecords() []*SlotRecordKey {
+	if x != nil {
+		return x.RemovedSlotRecords
+	}
+	return nil
+}
+
 type MetadataSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	State         *ClusterState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Consumers     []*ConsumerRecord      `protobuf:"bytes,3,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	SlotRecords   []*SlotRecord          `protobuf:"bytes,50,rep,name=slot_records,json=slotRecords,proto3" json:"slot_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,6 +1384,13 @@ func (x *MetadataSnapshot) GetState() *ClusterState {
 func (x *MetadataSnapshot) GetConsumers() []*ConsumerRecord {
 	if x != nil {
 		return x.Consumers
+	}
+	return nil
+}
+
+func (x *MetadataSnapshot) GetSlotRecords() []*SlotRecord {
+	if x != nil {
+		return x.SlotRecords
 	}
 	return nil
 }
@@ -2561,8 +2612,12 @@ type ReplicaReport struct {
 	CommitProblem string `protobuf:"bytes,19,opt,name=commit_problem,json=commitProblem,proto3" json:"commit_problem,omitempty"`
 	// The highest write_rate, which decays over minutes.
 	PeakWriteRate float32 `protobuf:"fixed32,20,opt,name=peak_write_rate,json=peakWriteRate,proto3" json:"peak_write_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From the leader only: the HoldSet.version of the open slots that the shard has applied, and a generation that is at or
+	// after every root that the shard can serve under earlier ones.
+	SlotVersion    uint64 `protobuf:"varint,30,opt,name=slot_version,json=slotVersion,proto3" json:"slot_version,omitempty"`
+	SlotGeneration uint64 `protobuf:"varint,31,opt,name=slot_generation,json=slotGeneration,proto3" json:"slot_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2707,11 +2762,25 @@ func (x *ReplicaReport) GetPeakWriteRate() float32 {
 	return 0
 }
 
+func (x *ReplicaReport) GetSlotVersion() uint64 {
+	if x != nil {
+		return x.SlotVersion
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetSlotGeneration() uint64 {
+	if x != nil {
+		return x.SlotGeneration
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\x8a\x05\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\"\x8a\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -2750,13 +2819,18 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\aHoldSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
 	"\arecords\x18\x02 \x03(\v2\x1c.rootdiff.peer.v1.HoldRecordR\arecords\x123\n" +
-	"\x16expired_before_unix_ms\x18\x03 \x01(\x03R\x13expiredBeforeUnixMs\"\x9c\x01\n" +
+	"\x16expired_before_unix_ms\x18\x03 \x01(\x03R\x13expiredBeforeUnixMs\"\x88\x02\n" +
 	"\n" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\blimit_ms\x18\x02 \x01(\x04R\alimitMs\x12*\n" +
 	"\x11effective_unix_ms\x18\x03 \x01(\x03R\x0feffectiveUnixMs\x123\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x1b.rootdiff.peer.v1.HeldRangeR\x06ranges\"o\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x1b.rootdiff.peer.v1.HeldRangeR\x06ranges\x12\x0e\n" +
+	"\x02id\x18\x1e \x01(\x04R\x02id\x12\x1f\n" +
+	"\vname_hashes\x18\x1f \x03(\x06R\n" +
+	"nameHashes\x129\n" +
+	"\n" +
+	"open_slots\x18  \x03(\v2\x1a.rootdiff.peer.v1.OpenSlotR\topenSlots\"o\n" +
 	"\tHeldRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
@@ -2822,7 +2896,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rootdiff.v1.GroupAssignmentR\n" +
 	"assignment\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\xc2\x03\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\xd6\x04\n" +
 	"\rMetadataEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x124\n" +
@@ -2831,11 +2905,14 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x18consumer_horizon_unix_ms\x18\x05 \x01(\x03R\x15consumerHorizonUnixMs\x12H\n" +
 	"\x11removed_consumers\x18\x06 \x03(\v2\x1b.rootdiff.v1.ConsumerReportR\x10removedConsumers\x12B\n" +
 	"\rgroup_updates\x18\a \x03(\v2\x1d.rootdiff.peer.v1.GroupUpdateR\fgroupUpdates\x12*\n" +
-	"\x11migration_unix_ms\x18\x0f \x01(\x03R\x0fmigrationUnixMs\"\xad\x01\n" +
+	"\x11migration_unix_ms\x18\x0f \x01(\x03R\x0fmigrationUnixMs\x12?\n" +
+	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v1.SlotRecordR\vslotRecords\x12Q\n" +
+	"\x14removed_slot_records\x183 \x03(\v2\x1f.rootdiff.peer.v1.SlotRecordKeyR\x12removedSlotRecords\"\xee\x01\n" +
 	"\x10MetadataSnapshot\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\x12>\n" +
-	"\tconsumers\x18\x03 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\"x\n" +
+	"\tconsumers\x18\x03 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\x12?\n" +
+	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v1.SlotRecordR\vslotRecords\"x\n" +
 	"\x0eMembershipFile\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x124\n" +
@@ -2947,7 +3024,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +
-	"\x10\v\"\x98\x04\n" +
+	"\x10\v\"\xe4\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2969,7 +3046,9 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0fhistory_problem\x18\x0f \x01(\tR\x0ehistoryProblem\x12#\n" +
 	"\ris_leaderless\x18\x12 \x01(\bR\fisLeaderless\x12%\n" +
 	"\x0ecommit_problem\x18\x13 \x01(\tR\rcommitProblem\x12&\n" +
-	"\x0fpeak_write_rate\x18\x14 \x01(\x02R\rpeakWriteRate2\x9d\x06\n" +
+	"\x0fpeak_write_rate\x18\x14 \x01(\x02R\rpeakWriteRate\x12!\n" +
+	"\fslot_version\x18\x1e \x01(\x04R\vslotVersion\x12'\n" +
+	"\x0fslot_generation\x18\x1f \x01(\x04R\x0eslotGeneration2\x9d\x06\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +
@@ -3038,11 +3117,14 @@ var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(v1.NodeState)(0),                    // 39: rootdiff.v1.NodeState
 	(*v1.ShardPlacement)(nil),            // 40: rootdiff.v1.ShardPlacement
 	(*v1.Token)(nil),                     // 41: rootdiff.v1.Token
-	(*v1.ConsumerReport)(nil),            // 42: rootdiff.v1.ConsumerReport
-	(*v1.GroupHeartbeat)(nil),            // 43: rootdiff.v1.GroupHeartbeat
-	(*v1.GroupAssignment)(nil),           // 44: rootdiff.v1.GroupAssignment
-	(*v1.Error)(nil),                     // 45: rootdiff.v1.Error
-	(*v1.ConfirmDiskResponse)(nil),       // 46: rootdiff.v1.ConfirmDiskResponse
+	(*OpenSlot)(nil),                     // 42: rootdiff.peer.v1.OpenSlot
+	(*v1.ConsumerReport)(nil),            // 43: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),            // 44: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),           // 45: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                     // 46: rootdiff.v1.Error
+	(*SlotRecord)(nil),                   // 47: rootdiff.peer.v1.SlotRecord
+	(*SlotRecordKey)(nil),                // 48: rootdiff.peer.v1.SlotRecordKey
+	(*v1.ConfirmDiskResponse)(nil),       // 49: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
 	37, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
@@ -3059,61 +3141,65 @@ var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
 	41, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
 	6,  // 12: rootdiff.peer.v1.HoldSet.records:type_name -> rootdiff.peer.v1.HoldRecord
 	7,  // 13: rootdiff.peer.v1.HoldRecord.ranges:type_name -> rootdiff.peer.v1.HeldRange
-	42, // 14: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
-	9,  // 15: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
-	8,  // 16: rootdiff.peer.v1.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v1.ConsumerRecord
-	11, // 17: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
-	35, // 18: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
-	43, // 19: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
-	14, // 20: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
-	44, // 21: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	45, // 22: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
-	0,  // 23: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 24: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	42, // 25: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	10, // 26: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
-	0,  // 27: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 28: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	0,  // 29: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	38, // 30: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 31: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	38, // 32: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	33, // 33: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	24, // 34: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	42, // 35: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	24, // 36: rootdiff.peer.v1.CommitConsumerReportRequest.report:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	24, // 37: rootdiff.peer.v1.CommitConsumerReportRequest.queued_reports:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	0,  // 38: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	32, // 39: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	23, // 40: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 41: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 42: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	34, // 43: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	36, // 44: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	9,  // 45: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
-	19, // 46: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	21, // 47: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	23, // 48: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	30, // 49: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	28, // 50: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	12, // 51: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
-	25, // 52: rootdiff.peer.v1.Placement.CommitConsumerReport:input_type -> rootdiff.peer.v1.CommitConsumerReportRequest
-	18, // 53: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	18, // 54: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	20, // 55: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	22, // 56: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	27, // 57: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	31, // 58: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	29, // 59: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	13, // 60: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
-	26, // 61: rootdiff.peer.v1.Placement.CommitConsumerReport:output_type -> rootdiff.peer.v1.CommitConsumerReportResponse
-	33, // 62: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	46, // 63: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	55, // [55:64] is the sub-list for method output_type
-	46, // [46:55] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	42, // 14: rootdiff.peer.v1.HoldRecord.open_slots:type_name -> rootdiff.peer.v1.OpenSlot
+	43, // 15: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	9,  // 16: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
+	8,  // 17: rootdiff.peer.v1.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v1.ConsumerRecord
+	11, // 18: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
+	35, // 19: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
+	44, // 20: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	14, // 21: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
+	45, // 22: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	46, // 23: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 24: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 25: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	43, // 26: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	10, // 27: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
+	47, // 28: rootdiff.peer.v1.MetadataEntry.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
+	48, // 29: rootdiff.peer.v1.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v1.SlotRecordKey
+	0,  // 30: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 31: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	47, // 32: rootdiff.peer.v1.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
+	0,  // 33: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
+	38, // 34: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 35: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
+	38, // 36: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	33, // 37: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	24, // 38: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	43, // 39: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	24, // 40: rootdiff.peer.v1.CommitConsumerReportRequest.report:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	24, // 41: rootdiff.peer.v1.CommitConsumerReportRequest.queued_reports:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	0,  // 42: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	32, // 43: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	23, // 44: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 45: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 46: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	34, // 47: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	36, // 48: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	9,  // 49: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
+	19, // 50: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	21, // 51: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	23, // 52: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	30, // 53: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	28, // 54: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	12, // 55: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
+	25, // 56: rootdiff.peer.v1.Placement.CommitConsumerReport:input_type -> rootdiff.peer.v1.CommitConsumerReportRequest
+	18, // 57: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	18, // 58: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	20, // 59: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	22, // 60: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	27, // 61: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	31, // 62: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	29, // 63: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	13, // 64: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
+	26, // 65: rootdiff.peer.v1.Placement.CommitConsumerReport:output_type -> rootdiff.peer.v1.CommitConsumerReportResponse
+	33, // 66: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	49, // 67: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	59, // [59:68] is the sub-list for method output_type
+	50, // [50:59] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -3121,6 +3207,7 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	if File_internal_protocol_peerpb_placement_proto != nil {
 		return
 	}
+	file_internal_protocol_peerpb_slot_proto_init()
 	file_internal_protocol_peerpb_placement_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[11].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[27].OneofWrappers = []any{}
