@@ -12,7 +12,10 @@ func TestPageReportsTheRealAgeOfItsSource(t *testing.T) {
 	runShard(t, Config{}, func(t *testing.T, s *testShard) {
 		request := &rootdiffv1.PageRead{From: s.publishKeys(1, 1)}
 		s.publishKeys(1, 1)
+		require.True(t, s.openConsumer().readPage(request).IsFromAgeUnknown)
 		s.ageMs = 60_000
-		require.Equal(t, s.ageMs, s.openConsumer().readPage(request).FromAgeMs)
+		result := s.openConsumer().readPage(request)
+		require.Equal(t, s.ageMs, result.FromAgeMs)
+		require.False(t, result.IsFromAgeUnknown)
 	})
 }

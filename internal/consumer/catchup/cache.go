@@ -145,6 +145,10 @@ func (s *Service) runTask(t *task) int {
 	if err == nil && t.class == bulk && !t.isRetained {
 		_, err = t.readEmptyDiff()
 	}
+	if err == nil {
+		// The target is published by now, and can only become earlier. The cache is shared by all slots.
+		err = t.shard.CheckSlot(wire.SlotID{NameHash: t.request.SlotNameHash, Number: t.request.SlotNumber})
+	}
 	if err != nil {
 		t.complete(nil, err)
 		return 0

@@ -17,7 +17,10 @@ type Shard interface {
 	GetStore() *history.Store
 	GetClockMs() uint64
 	// GetAgeMs returns a lower bound of the real time since the shard clock, which stops during a slow commit, was at stampMs.
-	GetAgeMs(stampMs uint64) uint64
+	// isKnown is false if the bound may be far too low.
+	GetAgeMs(stampMs uint64) (ageMs uint64, isKnown bool)
+	// CheckSlot returns slot_closed unless slot may get the roots that were published before the call.
+	CheckSlot(slot wire.SlotID) error
 	GetRetention() wire.RetentionPolicy
 	// ReportReadError receives each failure to read the store.
 	ReportReadError(error)

@@ -241,7 +241,8 @@ func (t *task) complete(entry *cacheEntry, err error) {
 		}
 	}
 	if page.FromSupersededClockMs != 0 {
-		result.FromAgeMs = max(t.getFromAgeMs(&page.DiffPage), t.shard.GetAgeMs(page.FromSupersededClockMs))
+		ageMs, isKnown := t.shard.GetAgeMs(page.FromSupersededClockMs)
+		result.FromAgeMs, result.IsFromAgeUnknown = max(t.getFromAgeMs(&page.DiffPage), ageMs), !isKnown
 	}
 	if t.class == bulk {
 		result.BulkServiceUs = uint64(max(time.Since(t.receivedAt).Microseconds(), 1))

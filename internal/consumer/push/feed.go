@@ -47,6 +47,7 @@ type subscription struct {
 	// index is its position in feed.subscriptions.
 	index     int
 	prefixes  [][]byte // Normalized.
+	slot      wire.SlotID
 	sizeBytes int
 	isRemoved bool
 
@@ -101,7 +102,7 @@ func (r feedRead) runRead() {
 			count++
 		}
 		isRead := r.latest != nil && r.readDiff(diff, &replica, remaining[:count])
-		r.distributeDiff(diff, isRead, remaining[:count])
+		r.distributeDiff(diff, isRead, &replica, remaining[:count])
 		remaining = remaining[count:]
 	}
 	s.mutex.Lock()
@@ -135,8 +136,8 @@ func (r *feedRead) readDiff(diff *sharedDiff, replica *Replica, subscriptions []
 	return err == nil && page.Done && diff.indexChanges(page.Changes)
 }
 
-// distributeDiff queues a push for each of subscriptions, or ends them unless isRead.
-func (r *feedRead) distributeDiff(diff *sharedDiff, isRead bool, subscriptions []*subscription) {
+// distributeDiff queues a push for each of subscriptions, or ends them unless isRead. It also ends those whose slot has closed.
+func (r *feedRead) distributeDiff(diff *sharedDiff, isRead bool, replica *Replica, subscriptions []*subscription) {
 	service := r.service
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
@@ -144,7 +145,7 @@ func (r *feedRead) distributeDiff(diff *sharedDiff, isRead bool, subscriptions [
 	now := time.Now()
 	isRead = isRead && now.Sub(r.confirmedAt) <= maxConfirmationAge
 	for _, s := range subscriptions {
-		if !s.isRemoved && (!isRead || !r.queuePush(diff, s, now)) {
+		if !s.isRemoved && (!isRead || replica.Slots.CheckSlot(s.slot) != nil || !r.queuePush(diff, s, now)) {
 			service.removeSubscription(s)
 			service.stats.EndedCount++
 			s.subscriber.queueEnd(s.id, now)

@@ -17,6 +17,8 @@ type Replica struct {
 	Store interface {
 		ReadDiffPage(history.DiffRequest) (history.DiffPage, error)
 	}
+	// Slots.CheckSlot returns an error unless slot may get the roots that were published before the call.
+	Slots interface{ CheckSlot(slot wire.SlotID) error }
 	// ClockMs is the shard clock.
 	ClockMs uint64
 	// ConfirmedAt is the latest time at which the replica's published root is known to have been current.

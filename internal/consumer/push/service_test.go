@@ -40,6 +40,7 @@ type testShard struct {
 	mutex        sync.Mutex
 	versions     []map[string]string
 	supersededMs []uint64
+	closedSlots  map[wire.SlotID]bool
 	// readDelay, readError and frozenAt, the last confirmation, are faults.
 	readDelay time.Duration
 	readError error
@@ -106,7 +107,7 @@ func runNode(t *testing.T, test func(*testing.T, *testNode)) {
 			Budget: admission.NewBudget(admission.BudgetConfig{LimitBytes: 1 << 30, FindConnection: func(_, _ net.Addr) net.Conn { return nil }}),
 			GetReplica: func(index uint32) (Replica, error) {
 				shard := &n.shards[index]
-				replica := Replica{Store: shard, ClockMs: getClockMs(), ConfirmedAt: time.Now()}
+				replica := Replica{Store: shard, Slots: shard, ClockMs: getClockMs(), ConfirmedAt: time.Now()}
 				shard.update(func() {
 					if !shard.frozenAt.IsZero() {
 						replica.ConfirmedAt = shard.frozenAt
@@ -158,6 +159,7 @@ type testCopy struct {
 }
 
 type testConsumer struct {
+	slot   wire.SlotID
 	node   *testNode
 	stream grpc.BidiStreamingClient[rootdiffv1.PushRequests, rootdiffv1.Pushes]
 
@@ -193,7 +195,8 @@ func (n *testNode) copyContents(request *rootdiffv1.PushSubscription, generation
 }
 
 func (c *testConsumer) subscribe(shard uint32, generation int, oldValues bool, prefixes ...string) *testCopy {
-	request := &rootdiffv1.PushSubscription{Shard: shard, From: makeRoot(generation).ToProto(), OldValues: oldValues}
+	request := &rootdiffv1.PushSubscription{Shard: shard, From: makeRoot(generation).ToProto(), OldValues: oldValues,
+		SlotNameHash: c.slot.NameHash, SlotNumber: c.slot.Number}
 	for _, prefix := range prefixes {
 		request.Prefixes = append(request.Prefixes, []byte(prefix))
 	}

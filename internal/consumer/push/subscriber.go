@@ -164,7 +164,7 @@ func (s *Service) receiveRequests(stream grpc.ServerStream, subscriber *subscrib
 
 func (s *Service) addSubscription(subscriber *subscriber, request *rootdiffv1.PushSubscription, from wire.Root) error {
 	added := &subscription{id: request.Id, subscriber: subscriber, prefixes: keyspace.NormalizePrefixes(request.Prefixes),
-		sizeBytes: subscriptionOverheadBytes, sent: from, read: from}
+		slot: wire.SlotID{NameHash: request.SlotNameHash, Number: request.SlotNumber}, sizeBytes: subscriptionOverheadBytes, sent: from, read: from}
 	for index, prefix := range added.prefixes {
 		added.prefixes[index] = bytes.Clone(prefix) // It would keep the whole message in memory.
 		added.sizeBytes += sliceHeaderBytes + len(prefix)

@@ -36,5 +36,5 @@ func (n *node) getPushReplica(shardIndex uint32) (push.Replica, error) {
 	if err != nil {
 		return push.Replica{}, err
 	}
-	return push.Replica{Store: replica.GetStore(), ClockMs: replica.GetClockMs(), ConfirmedAt: replica.GetPublishedStatus().ConfirmedAt}, nil
+	return push.Replica{Store: replica.GetStore(), Slots: replica, ClockMs: replica.GetClockMs(), ConfirmedAt: replica.GetPublishedStatus().ConfirmedAt}, nil
 }

@@ -42,6 +42,7 @@ const (
 	NotLeader      Code = "not_leader"
 	SequenceGap    Code = "sequence_gap"
 	SessionExpired Code = "session_expired"
+	SlotClosed     Code = "slot_closed"
 )
 
 const errorInfoDomain = "rootdiff"
@@ -67,6 +68,7 @@ var statusesByCode = map[Code]struct {
 	NotLeader:        {codes.Unavailable, http.StatusServiceUnavailable},
 	SequenceGap:      {codes.Aborted, http.StatusConflict},
 	SessionExpired:   {codes.Aborted, http.StatusConflict},
+	SlotClosed:       {codes.Unavailable, http.StatusServiceUnavailable},
 }
 
 func (c Code) Error() string { return string(c) }

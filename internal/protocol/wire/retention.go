@@ -27,6 +27,9 @@ func (p *RetentionPolicy) GetMargin(confirmedAt time.Time) time.Duration {
 type HoldTable struct {
 	Version uint64
 	ByShard map[uint32][]Hold
+	// A shard serves a slot with one of NameHashes only if that is in OpenSlots for it. Both are sorted.
+	NameHashes []uint64
+	OpenSlots  []OpenSlot
 }
 
 // Hold extends the retention period to Limit for the roots with generations in a closed range.

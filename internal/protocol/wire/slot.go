@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -38,5 +39,33 @@ func NewGroupSlotID(name, instance string) SlotID {
 // IsGroup reports whether id is a result of NewGroupSlotID.
 func (id SlotID) IsGroup() bool { return id.Number&1 != 0 }
 
+// Compare orders slots by name hash and number.
+func (id SlotID) Compare(other SlotID) int {
+	return cmp.Or(cmp.Compare(id.NameHash, other.NameHash), cmp.Compare(id.Number, other.Number))
+}
+
 // String returns 32 hexadecimal digits.
 func (id SlotID) String() string { return fmt.Sprintf("%016x%016x", id.NameHash, id.Number) }
+
+// OpenSlot is a slot and the shards that serve it.
+type OpenSlot struct {
+	ID     SlotID
+	Shards ShardBitmap
+}
+
+// ShardBitmap is a set of shards, in which bit i%8 of byte i/8 stands for shard i.
+type ShardBitmap []byte
+
+// HasShard reports whether shard is in b.
+func (b ShardBitmap) HasShard(shard uint32) bool {
+	return int(shard/8) < len(b) && b[shard/8]&(1<<(shard%8)) != 0
+}
+
+// AddShard returns b with shard, as append does.
+func (b ShardBitmap) AddShard(shard uint32) ShardBitmap {
+	for len(b) <= int(shard/8) {
+		b = append(b, 0)
+	}
+	b[shard/8] |= 1 << (shard % 8)
+	return b
+}

@@ -78,7 +78,7 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 		*pooled = commands
 	}
 	data := append(make([]byte, 0, maxHeaderBytes+header.holds.getMaxSize()+len(commands)), header.version, flags)
-	return append(header.holds.appendTo(wire.AppendUvarints(data, header.clockMs, header.horizonMs)), commands...)
+	return append(header.holds.appendTo(wire.AppendUvarints(data, header.clockMs, header.horizonMs), header.version), commands...)
 }
 
 func appendCommand(buffer []byte, command *Command) []byte {
@@ -97,7 +97,7 @@ func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, 
 	}
 	header := entryHeader{version: version, publish: flags&flagPublish != 0, clockMs: decoder.ReadUvarint(), horizonMs: decoder.ReadUvarint()}
 	if flags&flagHolds != 0 {
-		header.holds = readHoldSet(&decoder)
+		header.holds = readHoldSet(&decoder, version)
 	}
 	if flags&flagCompressed != 0 && decoder.Err() == nil {
 		compressed, start := data[len(data)-decoder.Len():], len(*buffer)

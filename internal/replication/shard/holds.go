@@ -14,12 +14,15 @@ import (
 type holdSet struct {
 	version uint64
 	holds   []history.Hold
+	// slots is nil before format version 4, and in an entry that leaves the slots unchanged.
+	slots *slotSet
 }
 
-func (s *holdSet) getMaxSize() int { return (2 + 3*len(s.holds)) * binary.MaxVarintLen64 }
+// getMaxSize leaves out the content of slots, which few entries have.
+func (s *holdSet) getMaxSize() int { return (3 + 3*len(s.holds)) * binary.MaxVarintLen64 }
 
 // appendTo appends nothing for version 0, which keeps the encodings of format version 1.
-func (s *holdSet) appendTo(buffer []byte) []byte {
+func (s *holdSet) appendTo(buffer []byte, formatVersion uint8) []byte {
 	if s.version == 0 {
 		return buffer
 	}
@@ -28,14 +31,20 @@ func (s *holdSet) appendTo(buffer []byte) []byte {
 		// The end of an open range wraps to 0.
 		buffer = wire.AppendUvarints(buffer, hold.FromGeneration, hold.ToGeneration+1, hold.HorizonMs)
 	}
+	if formatVersion >= wire.FormatVersion4 {
+		buffer = s.slots.appendTo(buffer)
+	}
 	return buffer
 }
 
 // readHoldSet reads no holds for version 0, which has none.
-func readHoldSet(decoder *wire.Decoder) holdSet {
+func readHoldSet(decoder *wire.Decoder, formatVersion uint8) holdSet {
 	set := holdSet{version: decoder.ReadUvarint()}
 	for count := decoder.ReadUvarint(); count > 0 && set.version > 0 && decoder.Err() == nil; count-- {
 		set.holds = append(set.holds, history.Hold{FromGeneration: decoder.ReadUvarint(), ToGeneration: decoder.ReadUvarint() - 1, HorizonMs: decoder.ReadUvarint()})
+	}
+	if set.version > 0 && formatVersion >= wire.FormatVersion4 {
+		set.slots = readSlotSet(decoder)
 	}
 	return set
 }
@@ -62,7 +71,11 @@ func (r *Replica) applyRetention(header *entryHeader) {
 	if !slices.Equal(header.holds.holds, r.holdSet.holds) {
 		r.store.SetHolds(header.holds.holds)
 	}
-	r.holdSet = header.holds
+	r.holdSet.version, r.holdSet.holds = header.holds.version, header.holds.holds
+	if header.holds.slots.getVersion() > r.holdSet.slots.getVersion() {
+		r.holdSet.slots = header.holds.slots
+		r.publishSlots()
+	}
 	if header.horizonMs > r.horizonMs {
 		r.horizonMs = header.horizonMs
 		r.store.SetHorizon(r.horizonMs)

@@ -114,6 +114,8 @@ func (m *Manager) newReplica(shard uint32, group raftGroup, directory string, st
 	}
 	store.SetScrubTasks(replica.listScrubTasks)
 	replica.restoreRetention(store)
+	replica.publishSlots()
+	replica.view.undatedClockMs = replica.clockMs
 	replica.flushedIndex = replica.appliedIndex
 	replica.durableIndex.Store(replica.appliedIndex)
 	replica.proposer.replica = replica

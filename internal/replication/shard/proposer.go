@@ -173,7 +173,7 @@ func (r *Replica) TakeProposal(now time.Time) (multiraft.Proposal, time.Duration
 }
 
 // takeWrites decides the next entry: queued writes, a publish point after writes stopped, or a clock
-// tick while there are roots to expire. next is nil if none is due.
+// tick while there are roots to expire or slots to change. next is nil if none is due.
 func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (next *proposal, header entryHeader, wakeAfter time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -185,11 +185,16 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
 	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && hasWrites
 	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention.Period/50, 10*time.Minute)
+	isSlotSetDue := p.replica.isSlotSetDue(&retention)
+	isTickDue = isTickDue || isSlotSetDue && len(p.proposals) == 0
 	if hasWrites || header.publish && (p.hasUnpublishedWrites || isTickDue) {
 		p.clock.advanceTo(now, p.proposals)
 		next = p.dequeueProposal(now, header.publish, hasWrites)
 		header.clockMs, header.horizonMs = uint64(next.stamp.Milliseconds()), p.clock.advanceHorizon(now, retention)
 		header.holds = p.clock.buildHoldSet(p.replica.shard, now, retention)
+		if isSlotSetDue {
+			header.holds.slots = buildSlotSet(p.replica.shard, &retention.Holds)
+		}
 		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
 			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
 		}

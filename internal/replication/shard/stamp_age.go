@@ -11,13 +11,10 @@ const (
 	maxClockLossCount = 1024
 )
 
-// lossOrigin is the reference time of clockLoss.offset.
-var lossOrigin = time.Now()
-
-// clockLoss states that the shard clock had reached clockMs by lossOrigin + offset + clockMs.
+// clockLoss states that the shard clock had reached clockMs by origin + clockMs.
 type clockLoss struct {
 	clockMs uint64
-	offset  time.Duration
+	origin  time.Time
 }
 
 // clockLosses records where the shard clock fell behind real time, as it does during a slow commit and without a leader. Both
@@ -25,14 +22,18 @@ type clockLoss struct {
 type clockLosses []clockLoss
 
 func (l clockLosses) addSample(clockMs uint64, appliedAt time.Time) clockLosses {
-	offset := (appliedAt.Sub(lossOrigin) - time.Duration(clockMs)*time.Millisecond).Truncate(clockLossStep) + clockLossStep
-	for len(l) > 0 && l[len(l)-1].offset >= offset {
+	origin := appliedAt.Add(-time.Duration(clockMs) * time.Millisecond)
+	if len(l) > 0 { // The origins are rounded up, to whole steps from each other.
+		last := l[len(l)-1].origin
+		origin = last.Add((origin.Sub(last) + clockLossStep/2).Round(clockLossStep))
+	}
+	for len(l) > 0 && !l[len(l)-1].origin.Before(origin) {
 		l = l[:len(l)-1]
 	}
 	if len(l) >= maxClockLossCount {
 		l = l[1:]
 	}
-	return append(l, clockLoss{clockMs, offset})
+	return append(l, clockLoss{clockMs, origin})
 }
 
 // getAge returns a lower bound of the real time since the shard clock was at stampMs.
@@ -41,12 +42,13 @@ func (l clockLosses) getAge(stampMs uint64, now time.Time) time.Duration {
 	if index == len(l) {
 		return 0
 	}
-	return max(0, now.Sub(lossOrigin)-l[index].offset-time.Duration(stampMs)*time.Millisecond)
+	return max(0, now.Sub(l[index].origin)-time.Duration(stampMs)*time.Millisecond)
 }
 
-// GetAgeMs returns a lower bound of the real time since the shard clock was at stampMs, or 0.
-func (r *Replica) GetAgeMs(stampMs uint64) uint64 {
+// GetAgeMs returns a lower bound of the real time since the shard clock was at stampMs. isKnown is false if the stamp
+// precedes the start of this replica, which cannot tell for how long the shard clock stood still until then.
+func (r *Replica) GetAgeMs(stampMs uint64) (ageMs uint64, isKnown bool) {
 	r.view.mutex.Lock()
 	defer r.view.mutex.Unlock()
-	return uint64(r.view.losses.getAge(stampMs, time.Now()).Milliseconds())
+	return uint64(r.view.losses.getAge(stampMs, time.Now()).Milliseconds()), stampMs > r.view.undatedClockMs
 }

@@ -72,7 +72,7 @@ func (s *state) encode() []byte {
 	if s.version >= wire.FormatVersion2 {
 		buffer = s.keys.AppendRuns(buffer)
 	}
-	buffer = s.holdSet.appendTo(buffer)
+	buffer = s.holdSet.appendTo(buffer, s.version)
 	if s.writeBacks.isEmpty() {
 		return buffer
 	}
@@ -112,7 +112,7 @@ func decodeState(data []byte) (state, error) {
 		s.keys.DecodeRuns(&decoder)
 	}
 	if decoder.Len() > 0 {
-		s.holdSet = readHoldSet(&decoder)
+		s.holdSet = readHoldSet(&decoder, s.version)
 	}
 	if decoder.Len() > 0 && s.version >= wire.FormatVersion3 {
 		s.writeBacks = readWriteBacks(&decoder)

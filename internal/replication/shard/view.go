@@ -28,12 +28,16 @@ type positionWaiter struct {
 
 // readerState is what readers may know of the applier's progress.
 type readerState struct {
+	slots atomic.Pointer[appliedSlots] // nil until the cluster has had a hold.
+
 	mutex     sync.Mutex // Never held during a callback.
 	applied   wire.Position
 	clockMs   uint64
 	clockTime time.Time
 	losses    clockLosses
-	published wire.Root
+	// undatedClockMs is the latest stamp that was applied before this replica was first current.
+	undatedClockMs uint64
+	published      wire.Root
 	// publishedConfirmedAt is the last confirmation before the first change after published was applied.
 	publishedConfirmedAt time.Time
 	waiters              []*positionWaiter
@@ -45,6 +49,9 @@ func (r *Replica) setApplied(position wire.Position, clockMs uint64) {
 	defer v.mutex.Unlock()
 	if v.applied == v.published.Position {
 		v.publishedConfirmedAt = r.group.GetStatus().ConfirmedAt
+	}
+	if v.publishedConfirmedAt.IsZero() {
+		v.undatedClockMs = clockMs
 	}
 	v.applied, v.clockMs, v.clockTime = position, clockMs, now
 	v.losses = v.losses.addSample(clockMs, now)

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 const slowCommitDelay = 300 * time.Millisecond
@@ -25,7 +24,8 @@ func commitSlowly(t *testing.T) (f *fixture, stampMs uint64) {
 
 func TestCursorAgeIncludesSlowCommits(t *testing.T) {
 	f, stampMs := commitSlowly(t)
-	require.GreaterOrEqual(t, f.replica.GetAgeMs(stampMs), uint64(slowCommitDelay.Milliseconds()))
+	ageMs, _ := f.replica.GetAgeMs(stampMs)
+	require.GreaterOrEqual(t, ageMs, uint64(slowCommitDelay.Milliseconds()))
 }
 
 func TestClockLossesDateEachStamp(t *testing.T) {
@@ -44,17 +44,17 @@ func TestClockLossesDateEachStamp(t *testing.T) {
 	}
 }
 
-func TestCursorAgeIncludesSlowCommitsBeforeARestart(t *testing.T) {
+func TestAgeOfAStampFromBeforeARestartIsUnknown(t *testing.T) {
 	f, stampMs := commitSlowly(t)
 	f.flush()
 	require.NoError(t, f.replica.Close())
 	f.openAsLeader()
-	var violation error
-	if age := time.Duration(f.replica.GetAgeMs(stampMs)) * time.Millisecond; age < slowCommitDelay {
-		violation = fmt.Errorf("expected an age of at least %s, actual %s", slowCommitDelay, age)
-	}
-	// A slow restart adds to the age.
-	knownbug.ExpectRace(t, "K6", violation)
+	_, isKnown := f.replica.GetAgeMs(stampMs)
+	require.False(t, isKnown, "the replica cannot know of the slow commit")
+	f.now = f.now.Add(time.Second)
+	f.execute(newCommand(1, 3, newPut("k", "third")))
+	_, isKnown = f.replica.GetAgeMs(f.replica.clockMs)
+	require.True(t, isKnown)
 }
 
 func TestCursorAgeExcludesTheDelayOfTheCommitThatSupersedesIt(t *testing.T) {
@@ -70,5 +70,6 @@ func TestCursorAgeExcludesTheDelayOfTheCommitThatSupersedesIt(t *testing.T) {
 	stampMs := f.replica.clockMs
 	f.applyProposal(proposals[1])
 	f.applyProposal(proposals[2])
-	require.Less(t, time.Duration(f.replica.GetAgeMs(stampMs))*time.Millisecond, 10*time.Minute)
+	ageMs, _ := f.replica.GetAgeMs(stampMs)
+	require.Less(t, time.Duration(ageMs)*time.Millisecond, 10*time.Minute)
 }
