@@ -158,7 +158,8 @@ func runBufferingProxy(listener net.Listener, upstream net.Conn) {
 		}
 	}()
 	for err == nil {
-		chunk, count := make([]byte, 64<<10), 0
+		var count int
+		chunk := make([]byte, 64<<10)
 		count, err = downstream.Read(chunk)
 		chunks <- chunk[:count]
 	}

@@ -16,10 +16,10 @@ mkdir -p "$source_directory"/internal/{testing,tools}
 cp -r internal/testing/bench "$source_directory/internal/testing/"
 cp -r internal/tools/localcluster "$source_directory/internal/tools/"
 cp cmd/rootdiff/bench*.go "$source_directory/cmd/rootdiff/"
-rm "$source_directory/internal/testing/bench/"{rootdiffdriver/client_options.go,interfaces/reconciliation.go}
 
-# The packages of internal/ were not grouped in the first release.
+# The packages of internal/ were not grouped in the first release, and its client had fewer options.
 if [[ -d $source_directory/internal/wire ]]; then
+  rm "$source_directory/internal/testing/bench/"{rootdiffdriver/client_options.go,interfaces/reconciliation.go}
   cp internal/security/certificate/create.go "$source_directory/internal/certificate/" # For the local clusters.
   cd "$source_directory"
   mv internal/testing/bench internal/tools/localcluster internal/

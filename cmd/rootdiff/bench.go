@@ -73,6 +73,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	options.AddFlags(flags)
 	flags.StringArrayVar(&config.Local.ExtraArguments, "serve-flag", nil, "extra flag for the nodes, such as --serve-flag=--cache-size=2GiB")
 	flags.StringVar(&isolation, "isolation", "packets", "failover: packets (dropped by nft in a network namespace; Linux) or proxies (in this process; up to about --scale 0.1)")
+	flags.BoolVar(&config.Local.TLS, "tls", false, "give the temporary cluster and its clients certificates")
 	flags.StringVar(&config.Local.Binary, "node-binary", "", "executable of the nodes, to compare builds (default: this one)")
 	command.AddCommand(newBenchMergeCommand(global), newBenchInterfacesCommand(global), newBenchBulkCommand(global))
 	return command

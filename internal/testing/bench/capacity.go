@@ -9,9 +9,9 @@ const (
 	// capacityStep is the factor between rates until one has passed and one has failed.
 	capacityStep = 1.5
 	// capacityPrecision ends the search: the ratio of the lowest failing rate to the highest passing one.
-	capacityPrecision = 1.05
-	maxTrialCount     = 12
-	capacityTarget    = 750_000
+	capacityPrecision                       = 1.05
+	maxTrialCount                           = 12
+	capacityTarget, sustainedCapacityTarget = 1_000_000, 750_000
 )
 
 // Trial is one run of a search for the capacity.
@@ -62,6 +62,10 @@ func findCapacity(options Options, runTrial func(Options) (*Result, error)) (*Re
 	if best.Passed {
 		best.SyncCapacity = best.WritesPerSecond
 	}
-	best.Trials, best.Targets = trials, []Target{newFloor("sync capacity", best.SyncCapacity, capacityTarget, "writes/s")}
+	target := float64(capacityTarget)
+	if options.Sustained {
+		target = sustainedCapacityTarget
+	}
+	best.Trials, best.Targets = trials, []Target{newFloor("sync capacity", best.SyncCapacity, target, "writes/s")}
 	return best, nil
 }

@@ -24,12 +24,14 @@ const (
 	classBilling
 	classCustoms
 	classWriteBack
+	// classSink consumers apply changes at the rate of a database, and do not watch.
+	classSink
 	// classStalled consumers are checked like the others, but their latency is not measured.
 	classStalled
 	classCount
 )
 
-var classNames = [classCount]string{"subscriber", "display", "HTTP display", "indexer", "billing", "customs", "write-back", "stalled"}
+var classNames = [classCount]string{"subscriber", "display", "HTTP display", "indexer", "billing", "customs", "write-back", "sink", "stalled"}
 
 const (
 	// doorbellObserverBudget bounds the pairs of a consumer and a shard whose doorbell latency is
@@ -76,7 +78,7 @@ func (r *run) addConsumer(spec consumerSpec) *consumer {
 		c.gate = &stallGate{}
 	}
 	if spec.watches && r.info.HasDoorbells {
-		c.watcher = &watcher{run: r, name: c.name, arrivals: r.recorder.addArrivalQueue(), states: make([]doorbellState, r.info.ShardCount)}
+		c.watcher = &watcher{run: r, name: c.name, arrivals: r.recorder.addArrivalQueue(), states: make([]doorbellState, r.info.ShardCount), isMeasured: isMeasured}
 		sampleCount := min(max(doorbellObserverBudget/r.options.ConsumerCount, 1), len(r.ownedShards))
 		for sample := 0; sample < sampleCount && isMeasured; sample++ {
 			shard := r.ownedShards[(index*sampleCount+sample)%len(r.ownedShards)]
@@ -209,6 +211,9 @@ func (c *consumer) stopMeasuring() {
 		for shard := range c.watcher.states {
 			c.run.recorder.removeObserver(c.watcher.states[shard].observer)
 		}
+		c.watcher.mutex.Lock()
+		defer c.watcher.mutex.Unlock()
+		c.watcher.isMeasured = false
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
 
 // Driver starts or connects to the store under test.
@@ -25,6 +26,8 @@ type ClusterSpec struct {
 	ZoneCount int
 	// RepairGrace, if positive, is how long a node may be down before its replicas are rebuilt elsewhere.
 	RepairGrace time.Duration
+	// Retention, if positive, replaces the configured period for which history is kept.
+	Retention time.Duration
 	// MaxRSSBytes, if positive, is a memory limit that the workload defines for each node.
 	MaxRSSBytes int64
 	// NeedsIsolation is true if the workload calls Cluster.Isolate or Degrader.LosePackets.
@@ -34,6 +37,8 @@ type ClusterSpec struct {
 	// Endpoints, if set, is StoreInfo.Endpoints of a store that another process controls. The driver
 	// starts nothing, and only GetInfo, Connect and Close are called.
 	Endpoints []string
+	// ClientCertificate is StoreInfo.ClientCertificate of that store.
+	ClientCertificate certificate.Files
 }
 
 // Store is the system under test. A key's shard must be that of keyspace.LocateKey.
@@ -60,10 +65,13 @@ type StoreInfo struct {
 	Name                                string
 	NodeCount, ShardCount, ReplicaCount int
 	Endpoints                           []string
+	// ClientCertificate is set if the driver has started a store that needs one.
+	ClientCertificate certificate.Files
 	// CacheBytes is each node's cache budget.
 	CacheBytes int64
 	// HasDoorbells is false if Connection.Watch must not be called.
 	HasDoorbells bool
+	HasTLS       bool
 	// HasHTTP is false if ConnectOptions.UsesHTTP must not be set.
 	HasHTTP bool
 	// HasNetDiffs is true if a batch is in key order and holds only keys whose value differs, and

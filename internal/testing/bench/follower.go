@@ -38,7 +38,9 @@ type follower struct {
 	group     dataset.Group
 	shards    []uint32
 	oldValues bool
-	arrivals  *queue[arrival]
+	// sinkRate, if positive, is the number of changes that the follower applies per second.
+	sinkRate float64
+	arrivals *queue[arrival]
 
 	// isGroupMember is true if the store assigns the shards. shards are then only those that this member answers for in the checks.
 	isGroupMember bool
@@ -65,6 +67,7 @@ func (f *follower) followChanges(ctx context.Context, connection Connection, aft
 		options.Prefixes = [][]byte{f.run.data.GetPrefix(f.group)}
 	}
 	return connection.Follow(ctx, options, func(ctx context.Context, batch *client.Batch) error {
+		f.waitForSink(ctx, batch)
 		if err := f.applyBatch(batch); err != nil {
 			return err
 		}

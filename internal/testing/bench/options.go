@@ -31,7 +31,9 @@ type Options struct {
 	ValueBytes                              int
 	Incompressible, BinaryKeys              bool
 	DeleteHeavy, PartitionedWriters         bool
-	PartitionedFleets                       bool
+	PartitionedFleets, SpreadDisplays       bool
+	Sustained                               bool
+	SinkRate                                float64
 	// KeyDistribution is a key of zipfShares, or empty for the workload's.
 	KeyDistribution string
 	// HTTPShare is negative for the workload's.
@@ -42,12 +44,12 @@ type Options struct {
 	HistoryMultiple   int
 	Faults            []string
 
-	SettleTimeout time.Duration
-	Hours         int
-	Steps         []string
-	PeakRate      float64
-	CapacityRates []float64
-	HasOperator   bool
+	SettleTimeout        time.Duration
+	Hours, WritesPerRoot int
+	Steps                []string
+	PeakRate             float64
+	CapacityRates        []float64
+	HasOperator          bool
 
 	FindCapacity     bool
 	ProfileDirectory string
@@ -90,11 +92,15 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.DeleteHeavy, "delete-heavy", false, "make 40% of the writes deletes and 40% inserts")
 	flags.BoolVar(&o.PartitionedWriters, "partitioned-writers", false, "let the writers divide the shards, which makes batches larger")
 	flags.BoolVar(&o.PartitionedFleets, "partitioned-fleets", false, "peak and failover: give the fleets' members fixed shards instead of a consumer group")
+	flags.BoolVar(&o.SpreadDisplays, "spread-displays", false, "give each display a prefix that lies on every shard, instead of a tag on one")
+	flags.BoolVar(&o.Sustained, "sustained", false, "peak: run for 5 minutes, with a retention of a fifth of --duration, so that merges and expiry run")
+	flags.Float64Var(&o.SinkRate, "sink-rate", 10_000, "peak: changes per second that each sink consumer applies; 0 leaves them out")
 	flags.Float64Var(&o.HTTPShare, "http-displays", -1, "fraction of the displays that follow over HTTP; -1 is 0.1 in storm and otherwise 0")
 	flags.Float64Var(&o.OverloadRate, "overload-rate", 0, "peak: offer this many writes per second, such as twice the capacity, between two periods at --rate")
 	flags.IntVar(&o.HistoryMultiple, "history-multiple", 10, "catch-up: repeat with this many times the writes; 0 skips it")
 	flags.StringSliceVar(&o.Faults, "faults", faultNames, "failover: the faults to inject")
 	flags.IntVar(&o.Hours, "hours", 1, "real-size: hours of writes that age the shards; beyond 24, history expires")
+	flags.IntVar(&o.WritesPerRoot, "writes-per-root", realWritesPerRoot, "real-size: writes between two roots of a shard in the last hour; 0 is faster, and leaves few roots")
 	flags.DurationVar(&o.SettleTimeout, "settle-timeout", time.Minute, "real-size: longest wait for the nodes' merges, after the load and after each quarter of the last hour")
 	flags.StringSliceVar(&o.Steps, "steps", nil, "real-size: any of "+strings.Join(listRealSizeSteps(), ", ")+" (default: all that are possible)")
 	flags.Float64Var(&o.PeakRate, "peak-rate", 0, "real-size: writes per second in the steps steady, node-loss and restart (default: --rate)")
@@ -131,6 +137,8 @@ func (o *Options) validate() error {
 		{"writers", float64(o.WriterCount), 0, 4096},
 		{"http-displays", o.HTTPShare, -1, 1},
 		{"hours", float64(o.Hours), 0, 100},
+		{"writes-per-root", float64(o.WritesPerRoot), 0, 1e8},
+		{"sink-rate", o.SinkRate, 0, 1e8},
 		{"peak-rate", o.PeakRate, 0, 1e8},
 		{"overload-rate", o.OverloadRate, 0, 1e8},
 		{"nodes", float64(o.NodeCount), 0, 2000},
@@ -151,6 +159,12 @@ func (o *Options) validate() error {
 	}
 	if o.OverloadRate > 0 && (o.Workload != "peak" || o.FindCapacity) {
 		return newOptionError("--overload-rate applies to peak without --find-capacity")
+	}
+	if o.Sustained && o.Workload != "peak" {
+		return newOptionError("--sustained applies to peak, not to %s", o.Workload)
+	}
+	if spreadWorkloads := []string{"peak", "storm", "failover", "large-cluster"}; o.SpreadDisplays && !slices.Contains(spreadWorkloads, o.Workload) {
+		return newOptionError("--spread-displays applies to %v, not to %s", spreadWorkloads, o.Workload)
 	}
 	for _, step := range o.Steps {
 		if !slices.Contains(listRealSizeSteps(), step) {

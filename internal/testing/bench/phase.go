@@ -47,6 +47,7 @@ type phaseMeasurement struct {
 	ByClass             [classCount]histogram.Histogram `json:"by_class"`
 	WorstShard          int                             `json:"worst_shard"`
 	WorstShardP99Ms     float64                         `json:"worst_shard_p99_ms"`
+	SlowestDoorbellUs   int64                           `json:"slowest_doorbell_us"`
 	LongestGapUs        int64                           `json:"longest_gap_us"`
 	UnsentCount         uint64                          `json:"unsent_count"`
 	ServerCPUSeconds    float64                         `json:"server_cpu_seconds"`
@@ -59,6 +60,7 @@ type phaseMeasurement struct {
 func (p *phaseMeasurement) addLatencies(latencies *phaseLatencies) {
 	p.Write, p.ByClass, p.LongestGapUs = latencies.write, latencies.byClass, latencies.longestGapUs
 	p.Read, p.Refusal, p.UnknownCount = latencies.read, latencies.refusal, latencies.unknownCount
+	p.SlowestDoorbellUs = latencies.slowestDoorbellUs
 	p.Seconds = max(p.Seconds, float64(latencies.lastAcknowledgementUs-p.startUs)/1e6)
 	for shard := range latencies.applyByShard {
 		if p99Ms := latencies.applyByShard[shard].GetQuantileMs(0.99); p99Ms > p.WorstShardP99Ms {
@@ -81,6 +83,7 @@ func (p *phaseMeasurement) merge(other *phaseMeasurement) {
 		p.WorstShard, p.WorstShardP99Ms = other.WorstShard, other.WorstShardP99Ms
 	}
 	p.Seconds, p.LongestGapUs = max(p.Seconds, other.Seconds), max(p.LongestGapUs, other.LongestGapUs)
+	p.SlowestDoorbellUs = max(p.SlowestDoorbellUs, other.SlowestDoorbellUs)
 	p.ServerCPUSeconds = max(p.ServerCPUSeconds, other.ServerCPUSeconds)
 	p.UnsentCount += other.UnsentCount
 	p.GeneratorCPUSeconds += other.GeneratorCPUSeconds

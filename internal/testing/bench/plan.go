@@ -33,6 +33,7 @@ func newPlan(definition *workload, options Options, info StoreInfo) (plan, error
 	config := dataset.Config{
 		Seed: options.Seed, RunID: options.RunID, ShardCount: uint32(info.ShardCount), DepotCount: p.population.displayCount,
 		BinaryKeys: options.BinaryKeys, Incompressible: options.Incompressible, ValueBytes: options.ValueBytes, HasEvenDepots: definition.isRealSize,
+		HasSpreadDepots: options.SpreadDisplays,
 	}
 	if definition.usesOneShard && info.ShardCount > 1 {
 		config.Tag = "{hot}"
@@ -52,8 +53,14 @@ func newPlan(definition *workload, options Options, info StoreInfo) (plan, error
 
 // isOwnedShard reports whether this worker writes to shard. A worker owns whole partitions of the
 // consumer fleets, so that it can time and check its fleet members against its own writes.
-func (p *plan) isOwnedShard(shard uint32) bool {
-	return int(shard)%p.population.fleetSize%p.options.WorkerCount == p.options.WorkerIndex
+func (p *plan) isOwnedShard(shard uint32) bool { return p.getOwner(shard) == p.options.WorkerIndex }
+
+func (p *plan) getOwner(shard uint32) (workerIndex int) {
+	return int(shard) % p.population.fleetSize % p.options.WorkerCount
+}
+
+func (p *plan) getTimelineIndexer() timelineIndexer {
+	return timelineIndexer{p.info.ShardCount, p.data.DepotCount, p.data.HasSpreadDepots}
 }
 
 // clock gives the timestamps of a run. All of its processes on one machine have the same origin.
@@ -62,16 +69,19 @@ type clock struct{ origin time.Time }
 func (c clock) getTimeUs() int64 { return time.Since(c.origin).Microseconds() }
 
 // timelineIndexer numbers the pairs of a group and one of its shards.
-type timelineIndexer struct{ shardCount, depotCount int }
+type timelineIndexer struct {
+	shardCount, depotCount int
+	hasSpreadDepots        bool
+}
 
 // getTimelineIndex returns shard for AllKeys.
 func (t timelineIndexer) getTimelineIndex(group dataset.Group, shard uint32) int {
-	if group >= dataset.FirstDepotGroup {
+	if group >= dataset.FirstDepotGroup && !t.hasSpreadDepots {
 		return int(dataset.FirstDepotGroup)*t.shardCount + int(group-dataset.FirstDepotGroup)
 	}
 	return int(group)*t.shardCount + int(shard)
 }
 
 func (t timelineIndexer) countTimelines() int {
-	return int(dataset.FirstDepotGroup)*t.shardCount + t.depotCount
+	return t.getTimelineIndex(dataset.FirstDepotGroup+dataset.Group(t.depotCount), 0)
 }

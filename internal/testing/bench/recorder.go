@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,9 +82,6 @@ func (t *timeline) addWrite(write *outcome, startUs int64) {
 
 // dropCoveredEntries frees the entries that every observer has consumed.
 func (t *timeline) dropCoveredEntries() {
-	if len(t.entries) == 0 {
-		return
-	}
 	t.sealedIndex = t.firstIndex + len(t.entries)
 	covered := t.sealedIndex
 	for _, o := range t.observers {
@@ -118,6 +116,8 @@ type phaseLatencies struct {
 	// longestGapUs is the longest time for which a shard had a write waiting and acknowledged none.
 	longestGapUs          int64
 	lastAcknowledgementUs int64
+	// slowestDoorbellUs covers every measured consumer on every shard, and is 0 below minSlowestDoorbellUs.
+	slowestDoorbellUs int64
 }
 
 // recorder computes latencies off the writers' and consumers' goroutines, which only push to queues.
@@ -127,21 +127,24 @@ type recorder struct {
 	// fetchReport returns the writers' outcomes since its last call.
 	fetchReport       func() WriterReport
 	acknowledgedCount atomic.Uint64
+	slowestDoorbells  *slowestDoorbells
 
 	mutex         sync.Mutex // Guards the fields below.
 	arrivalQueues []*queue[arrival]
 	// applyTimelines start at the scheduled send and are indexed by getTimelineIndex.
 	applyTimelines []timeline
 	// doorbellTimelines start at the acknowledgement and are indexed by shard.
-	doorbellTimelines     []timeline
+	doorbellTimelines []timeline
+	// openTimelines are those with entries. Spread depots have millions of others.
+	openTimelines         []*timeline
 	lastAcknowledgementUs []int64
 	// firstAcknowledgementUs has, by shard, the first since watchFirstWrites, or 0.
 	firstAcknowledgementUs []int64
 	phases                 []*phaseLatencies
 }
 
-func newRecorder(shardCount, depotCount int, fetchReport func() WriterReport) *recorder {
-	indexer := timelineIndexer{shardCount, depotCount}
+func newRecorder(indexer timelineIndexer, fetchReport func() WriterReport) *recorder {
+	shardCount := indexer.shardCount
 	return &recorder{
 		clock: clock{time.Now()}, timelineIndexer: indexer, fetchReport: fetchReport,
 		applyTimelines:         make([]timeline, indexer.countTimelines()),
@@ -149,6 +152,7 @@ func newRecorder(shardCount, depotCount int, fetchReport func() WriterReport) *r
 		lastAcknowledgementUs:  make([]int64, shardCount),
 		firstAcknowledgementUs: make([]int64, shardCount),
 		phases:                 []*phaseLatencies{nil},
+		slowestDoorbells:       newSlowestDoorbells(shardCount),
 	}
 }
 
@@ -205,14 +209,17 @@ func (r *recorder) collect() {
 			r.recordCoveredWrites(next.observer, next.generation, next.timeUs)
 		}
 	}
-	r.forEachTimeline((*timeline).dropCoveredEntries)
+	r.slowestDoorbells.collect(r.phases, r.getTimeUs())
+	r.openTimelines = slices.DeleteFunc(r.openTimelines, func(line *timeline) bool {
+		line.dropCoveredEntries()
+		return len(line.entries) == 0
+	})
 }
 
-func (r *recorder) forEachTimeline(visit func(*timeline)) {
-	for _, timelines := range [][]timeline{r.applyTimelines, r.doorbellTimelines} {
-		for index := range timelines {
-			visit(&timelines[index])
-		}
+func (r *recorder) addWrite(line *timeline, write *outcome, startUs int64) {
+	wasOpen := len(line.entries) > 0
+	if line.addWrite(write, startUs); !wasOpen && len(line.entries) > 0 {
+		r.openTimelines = append(r.openTimelines, line)
 	}
 }
 
@@ -230,10 +237,11 @@ func (r *recorder) collectOutcomes() {
 				r.lastAcknowledgementUs[shard] = max(r.lastAcknowledgementUs[shard], next.endUs)
 			}
 			if next.changesState {
-				r.doorbellTimelines[shard].addWrite(&next, next.endUs)
-				r.applyTimelines[shard].addWrite(&next, next.scheduledUs)
+				r.slowestDoorbells.addWrite(shard, &next)
+				r.addWrite(&r.doorbellTimelines[shard], &next, next.endUs)
+				r.addWrite(&r.applyTimelines[shard], &next, next.scheduledUs)
 				if next.group != dataset.AllKeys {
-					r.applyTimelines[r.getTimelineIndex(next.group, uint32(shard))].addWrite(&next, next.scheduledUs)
+					r.addWrite(&r.applyTimelines[r.getTimelineIndex(next.group, uint32(shard))], &next, next.scheduledUs)
 				}
 			}
 		}
@@ -289,11 +297,11 @@ func (r *recorder) finish() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	nowUs := r.getTimeUs()
-	r.forEachTimeline(func(line *timeline) {
+	for _, line := range r.openTimelines {
 		for _, o := range line.observers {
 			r.recordCoveredWrites(o, math.MaxUint64, nowUs)
 		}
-	})
+	}
 }
 
 // getLastGenerations returns, by timeline index, the generation of the last acknowledged change.

@@ -11,7 +11,7 @@ import (
 
 func TestRecorderTimesEveryCoveredWrite(t *testing.T) {
 	var outcomes []outcome
-	r := newRecorder(2, 1, func() WriterReport {
+	r := newRecorder(timelineIndexer{shardCount: 2, depotCount: 1}, func() WriterReport {
 		defer func() { outcomes = nil }()
 		return WriterReport{Outcomes: [][]byte{1: encodeOutcomes(outcomes)}}
 	})
@@ -60,7 +60,7 @@ func TestOneSlowShardFailsTheRun(t *testing.T) {
 }
 
 func TestLateReportIsTimedByTheFirstCoveringArrival(t *testing.T) {
-	r := newRecorder(1, 0, nil)
+	r := newRecorder(timelineIndexer{shardCount: 1}, nil)
 	phase, arrivals := r.addPhase(), r.addArrivalQueue()
 	subscriber := r.addObserver(classDoorbell, dataset.AllKeys, 0)
 	// The write is acknowledged, and both doorbells arrive, while the first report is on its way.

@@ -32,6 +32,9 @@ type Setup struct {
 	ShardCount     int     `json:"shard_count"`
 	CacheBytes     int64   `json:"node_cache_bytes"`
 	WorkerCount    int     `json:"worker_count"`
+	Sustained      bool    `json:"sustained"`
+	SpreadDisplays bool    `json:"spread_displays"`
+	TLS            bool    `json:"tls"`
 }
 
 // Totals covers a whole run.
@@ -186,6 +189,7 @@ func summarizePhase(m *phaseMeasurement) PhaseResult {
 		LongestWriteGapMs: float64(m.LongestGapUs) / 1000, GeneratorLag: m.GeneratorLag.Summarize(), UnsentCount: m.UnsentCount,
 		ServerCores: divideOrZero(m.ServerCPUSeconds, m.Seconds), GeneratorCores: divideOrZero(m.GeneratorCPUSeconds, m.Seconds),
 	}
+	phase.Doorbell.MaxMs = max(phase.Doorbell.MaxMs, float64(m.SlowestDoorbellUs)/1000)
 	for class := classDoorbell + 1; class < classCount; class++ {
 		if summary := m.ByClass[class].Summarize(); summary.Count > 0 {
 			phase.ApplyByClass[classNames[class]], phase.ApplyP99Ms = summary, max(phase.ApplyP99Ms, summary.P99Ms)

@@ -70,6 +70,9 @@ func (o *Options) resolveDefaults() (*workload, error) {
 	if !definition.isRealSize {
 		o.scaleDefaults(definition, o.Scale)
 	}
+	if o.Sustained {
+		o.Duration = cmp.Or(o.Duration, sustainedDuration)
+	}
 	o.Duration = cmp.Or(o.Duration, definition.duration)
 	o.HasUniformBacklog = definition.isRealSize && o.KeyDistribution == ""
 	o.WriterCount = cmp.Or(o.WriterCount, definition.writerCount)
@@ -89,6 +92,9 @@ func (o *Options) scaleDefaults(definition *workload, factor float64) {
 func runOnce(parent context.Context, definition *workload, options Options, driver Driver) (result *Result, err error) {
 	spec := definition.getCluster(&options)
 	spec.NodeCount, spec.ShardCount = cmp.Or(options.NodeCount, spec.NodeCount), cmp.Or(options.ShardCount, spec.ShardCount)
+	if options.Sustained {
+		spec.Retention = options.Duration / sustainedRetentionCount
+	}
 	printProgress(&options, "starting the store")
 	start := time.Now()
 	store, err := driver(parent, spec)
@@ -99,6 +105,9 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	if definition.needsCluster && store.GetCluster() == nil {
 		return nil, newOptionError("%s stops and starts nodes, so it cannot run against an existing cluster", definition.name)
 	}
+	if retention := store.GetInfo().Retention; options.Sustained && retention > spec.Retention {
+		return nil, newOptionError("--sustained needs a retention of at most %s, so that history expires; the cluster's is %s", spec.Retention, retention)
+	}
 	if definition.isRealSize {
 		options.scaleDefaults(definition, options.Scale*float64(store.GetInfo().ShardCount)/fullShardCount)
 	}
@@ -107,7 +116,7 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 		return nil, err
 	}
 	r := &run{plan: runPlan, store: store, rate: options.Rate}
-	r.recorder = newRecorder(r.info.ShardCount, r.data.DepotCount, r.fetchWriterReport)
+	r.recorder = newRecorder(r.getTimelineIndexer(), r.fetchWriterReport)
 	r.writerTotals.Store(&WriterReport{})
 	r.measurement.Details = map[string]float64{}
 	if store.GetCluster() != nil {
@@ -153,6 +162,7 @@ func (r *run) completeMeasurement(definition *workload, runErr error) {
 		Workload: definition.name, Store: r.info.Name, Scale: r.options.Scale, Seed: r.options.Seed, OfferedRate: r.options.Rate,
 		RecordCount: r.options.RecordCount, NodeCount: r.info.NodeCount, ShardCount: r.info.ShardCount, CacheBytes: r.info.CacheBytes,
 		Incompressible: r.data.Incompressible, WorkerCount: r.options.WorkerCount, RunID: r.options.RunID,
+		Sustained: r.options.Sustained, SpreadDisplays: r.options.SpreadDisplays, TLS: r.info.HasTLS,
 	}
 	m.WorkerIndexes = []int{r.options.WorkerIndex}
 	m.ConsumerCount, m.PeakRSSBytes, m.DoorbellCount = len(r.consumers), r.peakRSSBytes.Load(), r.doorbellCount.Load()

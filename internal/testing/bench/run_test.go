@@ -38,7 +38,7 @@ func runOnMemoryStore(t *testing.T, store *memoryStore, options Options) *Result
 func TestCorrectStoreHasNoViolation(t *testing.T) {
 	for _, commandLine := range []string{
 		"peak", "peak --delete-heavy --binary-keys --partitioned-writers --value-size 16", "quiet", "hot-shard --rate 200",
-		"catch-up --consumers 3 --records 200", "real-size --hours 6 --writers 1", "large-cluster",
+		"catch-up --consumers 3 --records 200", "real-size --hours 6 --writers 1", "large-cluster", "peak --spread-displays --sustained",
 	} {
 		t.Run(commandLine, func(t *testing.T) {
 			t.Parallel()
@@ -200,14 +200,14 @@ func TestSaturatedGeneratorFailsTheRun(t *testing.T) {
 	require.Greater(t, result.WriteP99Ms, float64(maxGeneratorLagMs), "latency must count from the schedule")
 }
 
-func TestMergeChecksCopiesOfOtherWorkersShards(t *testing.T) {
-	t.Parallel()
+// runTwoWorkers returns a function that decodes their results anew.
+func runTwoWorkers(t *testing.T, arguments ...string) func() []*Result {
 	store := &memoryStore{}
 	encoded := make([][]byte, 2)
 	var workers errgroup.Group
 	startTime := time.Now().Add(2 * time.Second)
 	for index := range encoded {
-		options := newTestOptions(t, "peak", "--consumers=150", "--rate=500")
+		options := newTestOptions(t, "peak", append(arguments, "--consumers=150", "--rate=500", "--sink-rate=0")...)
 		options.WorkerIndex, options.WorkerCount, options.StartTime = index, len(encoded), startTime
 		workers.Go(func() error {
 			result, err := Run(t.Context(), options, store.open)
@@ -218,14 +218,35 @@ func TestMergeChecksCopiesOfOtherWorkersShards(t *testing.T) {
 		})
 	}
 	require.NoError(t, workers.Wait())
-	decodeResults := func() (results []*Result) {
+	return func() (results []*Result) {
 		for index, data := range encoded {
 			results = append(results, &Result{})
 			require.NoError(t, json.Unmarshal(data, results[index]))
 		}
 		return results
 	}
+}
 
+func TestMergeChecksSpreadDisplaysOnOtherWorkersShards(t *testing.T) {
+	t.Parallel()
+	decodeResults := runTwoWorkers(t, "--spread-displays")
+	merged, err := Merge(decodeResults())
+	require.NoError(t, err)
+	require.Empty(t, merged.Violations)
+	require.True(t, merged.Completed, merged.Failures)
+
+	results := decodeResults()
+	first := &results[1].WorkerMeasurement.ForeignCopies[0]
+	require.Contains(t, first.Consumer, "display")
+	first.Digest++
+	merged, err = Merge(results)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, merged.ViolationCount)
+}
+
+func TestMergeChecksCopiesOfOtherWorkersShards(t *testing.T) {
+	t.Parallel()
+	decodeResults := runTwoWorkers(t)
 	results := decodeResults()
 	merged, err := Merge(results)
 	require.NoError(t, err)
@@ -255,7 +276,8 @@ func TestFindCapacityConvergesFromEitherSide(t *testing.T) {
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {
-	for _, commandLine := range []string{"summit", "peak --scale NaN", "peak --value-size 3", "peak --worker-count 2", "quiet --find-capacity", "storm", "failover --faults flood", "peak --heal-time 2030-01-01T12:00:00Z"} {
+	for _, commandLine := range []string{"summit", "peak --scale NaN", "peak --value-size 3", "peak --worker-count 2", "quiet --find-capacity", "storm", "failover --faults flood", "peak --heal-time 2030-01-01T12:00:00Z",
+		"quiet --sustained", "real-size --spread-displays"} {
 		words := strings.Fields(commandLine)
 		_, err := Run(t.Context(), newTestOptions(t, words[0], words[1:]...), (&memoryStore{}).open)
 		require.ErrorIs(t, err, apierror.InvalidArgument, commandLine)

@@ -123,16 +123,33 @@ func (r *run) verifyCopies(ctx context.Context, consumers []*consumer) error {
 			r.measurement.WriterDigests = append(r.measurement.WriterDigests, CopyDigest{"", index, generations[index], expected[index]})
 		}
 	}
+	if r.options.WorkerCount > 1 && r.options.SpreadDisplays {
+		for depot := range dataset.Group(r.data.DepotCount) {
+			sum := r.newDepotSum("", dataset.FirstDepotGroup+depot, r.options.WorkerIndex)
+			for _, shard := range r.ownedShards {
+				sum.Digest += expected[r.recorder.getTimelineIndex(dataset.FirstDepotGroup+depot, shard)]
+			}
+			r.measurement.WriterDigests = append(r.measurement.WriterDigests, sum)
+		}
+	}
 	return nil
 }
 
+// newDepotSum returns the empty sum of a spread depot's digests on the shards of one worker, since a result cannot list millions.
+// It takes the timeline of that worker's first shard. It has no generation, so a copy that is merely late counts as wrong.
+func (r *run) newDepotSum(consumerName string, depot dataset.Group, workerIndex int) CopyDigest {
+	return CopyDigest{Consumer: consumerName, Timeline: r.recorder.getTimelineIndex(depot, uint32(workerIndex))}
+}
+
 func (r *run) verifyCopy(f *follower, expected []uint64) {
+	name, depotDigestsByWorker := fmt.Sprintf("%s of worker %d", f.name, r.options.WorkerIndex), map[int]uint64{}
 	for _, shard := range f.shards {
 		state, index := f.copies[shard], r.recorder.getTimelineIndex(f.group, shard)
 		state.mutex.Lock()
 		switch {
+		case !r.isOwnedShard(shard) && f.group >= dataset.FirstDepotGroup:
+			depotDigestsByWorker[r.getOwner(shard)] += state.digest
 		case !r.isOwnedShard(shard):
-			name := fmt.Sprintf("%s of worker %d", f.name, r.options.WorkerIndex)
 			r.measurement.ForeignCopies = append(r.measurement.ForeignCopies, CopyDigest{name, index, state.position.Generation, state.digest})
 		case state.digest == expected[index]:
 			r.measurement.VerifiedCopyCount++
@@ -142,5 +159,10 @@ func (r *run) verifyCopy(f *follower, expected []uint64) {
 			r.violations.count.Add(1)
 		}
 		state.mutex.Unlock()
+	}
+	for workerIndex, digest := range depotDigestsByWorker {
+		sum := r.newDepotSum(name, f.group, workerIndex)
+		sum.Digest = digest
+		r.measurement.ForeignCopies = append(r.measurement.ForeignCopies, sum)
 	}
 }

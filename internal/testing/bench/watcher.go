@@ -26,6 +26,8 @@ type watcher struct {
 	mutex       sync.Mutex // Guards the fields below.
 	states      []doorbellState
 	newArrivals []arrival
+	// isMeasured is false if the watcher's delays are not the store's.
+	isMeasured bool
 }
 
 // resetSubscription must precede each watchDoorbells, which starts with the current roots.
@@ -54,6 +56,8 @@ func (w *watcher) checkDoorbells(doorbells []client.Doorbell) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.newArrivals = w.newArrivals[:0]
+	slowest := w.run.recorder.slowestDoorbells
+	overdueGenerations := *slowest.overdueGenerations.Load()
 	for index := range doorbells {
 		doorbell := &doorbells[index]
 		state := &w.states[doorbell.Shard]
@@ -63,6 +67,9 @@ func (w *watcher) checkDoorbells(doorbells []client.Doorbell) {
 		}
 		if prior := binary.BigEndian.Uint64(doorbell.PriorRoot[:]); prior != state.rootPrefix {
 			w.run.violations.report("%s, shard %d, doorbell at %s: expected prior root %016x, actual %016x", w.name, doorbell.Shard, doorbell.Position, state.rootPrefix, prior)
+		}
+		if state.position.Generation < overdueGenerations[doorbell.Shard] && w.isMeasured && state.rootPrefix != 0 {
+			slowest.candidates.push(lateDoorbell{doorbell.Shard, state.position.Generation, doorbell.Position.Generation, nowUs})
 		}
 		state.position, state.rootPrefix = doorbell.Position, binary.BigEndian.Uint64(doorbell.Root[:])
 		if state.observer != nil {

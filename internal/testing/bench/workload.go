@@ -20,6 +20,8 @@ type workload struct {
 	httpShare float64
 	// hasGroups runs the fleets as consumer groups instead of fixed partitions.
 	hasGroups bool
+	// hasSinks adds consumers that apply changes at --sink-rate.
+	hasSinks bool
 	// isRealSize means that the rate and counts are those of fullShardCount shards, and that the consumers keep
 	// digests of their diffs instead of copies.
 	isRealSize bool
@@ -58,10 +60,13 @@ var (
 )
 
 const (
-	defaultDuration   = 30 * time.Second
-	peakRate          = 300_000
-	peakRecordCount   = 20_000_000
-	peakConsumerCount = 3000
+	defaultDuration = 30 * time.Second
+	// A sustained run lasts for sustainedRetentionCount retention periods, so that checkpoints, merges and expiry run.
+	sustainedDuration       = 5 * time.Minute
+	sustainedRetentionCount = 5
+	peakRate                = 300_000
+	peakRecordCount         = 20_000_000
+	peakConsumerCount       = 3000
 )
 
 func getPeakCluster(*Options) ClusterSpec { return ClusterSpec{NodeCount: 5, ShardCount: 512} }

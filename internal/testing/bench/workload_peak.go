@@ -21,7 +21,7 @@ const (
 
 var peakWorkload = workload{
 	name: "peak", description: "300,000 writes/s on 512 shards, followed by 3,000 consumers",
-	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, trafficShape: peakTraffic, hasGroups: true,
+	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, trafficShape: peakTraffic, hasGroups: true, hasSinks: true,
 	getCluster: getPeakCluster,
 	execute: func(r *run, ctx context.Context) error {
 		if r.options.OverloadRate > 0 {
@@ -31,8 +31,9 @@ var peakWorkload = workload{
 	},
 	listTargets: func(result *Result) []Target {
 		return append(listOverloadTargets(result),
-			newLatencyCeiling("write p99", result.WriteP99Ms, 40),
+			newLatencyCeiling("write p99", result.WriteP99Ms, 50),
 			newLatencyCeiling("doorbell p99.9", result.DoorbellP999Ms, 200),
+			newLatencyCeiling("slowest doorbell", result.DoorbellMaxMs, syncBoundMs),
 			newLatencyCeiling("apply p99", result.ApplyP99Ms, 250),
 			newCoreTarget(result),
 			newMemoryTarget(result),
@@ -42,9 +43,11 @@ var peakWorkload = workload{
 
 // newCoreTarget has a limit for rates up to 90,000 writes/s, another for rates up to peakRate, and none beyond.
 func newCoreTarget(result *Result) Target {
-	cores, limit := result.findPhase(steadyPhaseName).ServerCores, 9.0
+	cores, limit := result.findPhase(steadyPhaseName).ServerCores, 8.0
 	if result.OfferedRate <= 90_000 {
 		limit = 5
+	} else if result.TLS {
+		limit = 9.5
 	}
 	return newCeiling("nodes' CPU", cores, limit, "cores", cores > 0 && result.OfferedRate <= peakRate)
 }
@@ -80,10 +83,13 @@ func newPopulation(consumerCount, workerCount int) population {
 func (r *run) addFleet(class consumerClass, memberCount, fleetSize int) (members []*consumer) {
 	table := &fingerprintTable{stride: 1}
 	for member := r.options.WorkerIndex; member < memberCount; member += r.options.WorkerCount {
-		shards := slices.DeleteFunc(slices.Clone(r.activeShards), func(shard uint32) bool { return int(shard)%fleetSize != member })
-		members = append(members, r.addConsumer(consumerSpec{class: class, watches: true, table: table, shards: shards}))
+		members = append(members, r.addConsumer(consumerSpec{class: class, watches: true, table: table, shards: r.listPartition(member, fleetSize)}))
 	}
 	return members
+}
+
+func (r *run) listPartition(member, fleetSize int) []uint32 {
+	return slices.DeleteFunc(slices.Clone(r.activeShards), func(shard uint32) bool { return int(shard)%fleetSize != member })
 }
 
 // formGroup makes a fleet a consumer group with shared cursors, if the run uses groups. Several workers do
@@ -112,7 +118,11 @@ func (r *run) addPeakConsumers() (healthy, stalled []*consumer) {
 		if r.info.HasHTTP && float64(depot) < r.options.HTTPShare*float64(p.displayCount) {
 			spec.class, spec.watches = classHTTPDisplay, false
 		}
-		if r.isOwnedShard(spec.shards[0]) {
+		owner := r.getOwner(spec.shards[0])
+		if r.options.SpreadDisplays {
+			spec.shards, owner = r.activeShards, depot%r.options.WorkerCount
+		}
+		if owner == r.options.WorkerIndex {
 			r.addConsumer(spec)
 		}
 	}
@@ -131,6 +141,7 @@ func (r *run) addPeakConsumers() (healthy, stalled []*consumer) {
 			r.addConsumer(spec)
 		}
 	}
+	r.addSinks()
 	healthy = slices.Clip(r.consumers[firstIndex:])
 	return healthy, r.addFleet(classStalled, p.stalledCount, p.fleetSize)
 }

@@ -23,6 +23,8 @@ const (
 	settledCoresPerNode = 0.25
 	// rootCount is the number of different roots that consumers return from.
 	rootCount = 20
+	// realWritesPerRoot gives an hour 60,000 roots. A shard in production publishes one at least every 60 ms.
+	realWritesPerRoot = dataset.ShardHourWriteCount / 60_000
 	// closeRootHours separates the roots of the step different-roots, which are all nearly an hour old.
 	closeRootHours = 0.002
 )
@@ -280,7 +282,10 @@ func (s *realSizeRun) writeHour(ctx context.Context, ageHours int) (err error) {
 	advanceTo := func(hours float64) error {
 		writeCount := int((hours - writtenHours) * s.countHourWrites())
 		writtenHours = hours
-		return s.writeBacklog(writeCount)
+		if ageHours > 1 || s.options.WritesPerRoot == 0 {
+			return s.writeBacklog(writeCount)
+		}
+		return s.writeRoots(ctx, writeCount)
 	}
 	if ageHours > 1 {
 		return advanceTo(1)
@@ -308,6 +313,25 @@ func (s *realSizeRun) writeHour(ctx context.Context, ageHours int) (err error) {
 		}
 	}
 	return advanceTo(1)
+}
+
+// writeRoots sends writeCount writes in parts of --writes-per-root for each shard. Reading the roots after each part makes the shards publish them.
+func (s *realSizeRun) writeRoots(ctx context.Context, writeCount int) error {
+	var previous shardRoots
+	for partSize := s.options.WritesPerRoot * s.info.ShardCount; writeCount > 0; writeCount -= partSize {
+		if err := s.writeBacklog(min(partSize, writeCount)); err != nil {
+			return err
+		}
+		roots, err := s.listRoots(ctx)
+		if err != nil {
+			return err
+		}
+		if shard := s.ownedShards[0]; roots[shard].Position != previous[shard].Position {
+			s.measurement.Details["last_hour_root_count"]++
+		}
+		previous = roots
+	}
+	return nil
 }
 
 // recordFileCount records the most files of any node of the run's own cluster.

@@ -27,6 +27,8 @@ type writer struct {
 	key, value, previousValue []byte
 	operations                []dataset.Operation
 	batch                     []client.Operation
+	// backlogCount is the number of unscheduled writes to send. It carries the rounding error to the next backlog.
+	backlogCount float64
 	// heldKeyCount counts the keys with held writes.
 	heldKeyCount int
 

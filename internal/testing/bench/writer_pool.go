@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,7 +58,7 @@ type shardOutcomes struct {
 func newWriterPool(ctx context.Context, runPlan plan, origin time.Time, store Store) (*writerPool, error) {
 	options := &runPlan.options
 	p := &writerPool{
-		plan: runPlan, clock: clock{origin}, timelineIndexer: timelineIndexer{runPlan.info.ShardCount, runPlan.data.DepotCount},
+		plan: runPlan, clock: clock{origin}, timelineIndexer: runPlan.getTimelineIndexer(),
 		ctx: ctx, mix: runPlan.definition.mix, shards: make([]shardOutcomes, runPlan.info.ShardCount),
 		bulkWindowBytes: min(maxWriterWindowBytes, maxShardWindowBytes*len(runPlan.ownedShards)/options.WriterCount),
 	}
@@ -74,7 +73,7 @@ func newWriterPool(ctx context.Context, runPlan plan, origin time.Time, store St
 		RecordCount: options.RecordCount, ZipfShare: zipfShares[options.KeyDistribution], Shards: p.ownedShards,
 		IsPartitioned: options.PartitionedWriters || p.definition.hasPartitionedWriters,
 	}
-	for _, generator := range p.data.NewGenerators(traffic, options.WriterCount) {
+	for index, generator := range p.data.NewGenerators(traffic, options.WriterCount) {
 		if generator.Share == 0 {
 			continue
 		}
@@ -84,6 +83,8 @@ func newWriterPool(ctx context.Context, runPlan plan, origin time.Time, store St
 		}
 		p.writers = append(p.writers, &writer{
 			pool: p, generator: generator, connection: connection,
+			// Writers with equal shares would otherwise round a small backlog in the same direction.
+			backlogCount: float64(index)/float64(options.WriterCount) - 0.5,
 			reads: make(chan *pendingRead), activeKeys: map[uint32]*activeKey{}, divergedKeys: map[uint32]bool{},
 		})
 	}
@@ -197,8 +198,9 @@ func (p *writerPool) WriteBacklog(writeCount int, _ *bool) error {
 		if mix.IsUniform {
 			share = w.generator.UniformShare
 		}
+		w.backlogCount += float64(writeCount) * share
 		return w.sendBulk(p.ctx, func(yield func(dataset.Operation) bool) {
-			for range int(math.Round(float64(writeCount) * share)) {
+			for ; w.backlogCount >= 0.5; w.backlogCount-- {
 				w.operations = w.generator.DrawWrite(&mix, w.operations)
 				if !yield(w.operations[0]) {
 					return
@@ -252,21 +254,14 @@ func (p *writerPool) computeRecordFingerprint(record dataset.Operation, buffer *
 // ComputeDigests regenerates every live record, and returns the sum of the fingerprints by timeline
 // index. No load may be running.
 func (p *writerPool) ComputeDigests(_ bool, digests *[]uint64) error {
-	var mutex sync.Mutex
 	*digests = make([]uint64, p.countTimelines())
 	return p.forEachWriter(func(w *writer) error {
-		partial := make([]uint64, p.countTimelines())
 		for record := range w.generator.ListRecords() {
 			fingerprint := p.computeRecordFingerprint(record, &w.value)
-			partial[record.Shard] += fingerprint
+			atomic.AddUint64(&(*digests)[record.Shard], fingerprint)
 			if record.Group != dataset.AllKeys {
-				partial[p.getTimelineIndex(record.Group, uint32(record.Shard))] += fingerprint
+				atomic.AddUint64(&(*digests)[p.getTimelineIndex(record.Group, uint32(record.Shard))], fingerprint)
 			}
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for index, digest := range partial {
-			(*digests)[index] += digest
 		}
 		return nil
 	})

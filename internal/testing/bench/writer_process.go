@@ -25,9 +25,9 @@ const (
 )
 
 type writerSetup struct {
-	Endpoints []string
-	Options   Options
-	Origin    time.Time
+	Store   ClusterSpec
+	Options Options
+	Origin  time.Time
 }
 
 type pipePair struct {
@@ -61,7 +61,7 @@ func serveWriters(ctx context.Context, driver Driver, encodedSetup string) error
 	if err != nil {
 		return err
 	}
-	store, err := driver(ctx, ClusterSpec{Endpoints: setup.Endpoints})
+	store, err := driver(ctx, setup.Store)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (r *run) startWriters(ctx context.Context) (waitForExit func(), err error) 
 		r.writers = rpc.NewClient(clientEnd)
 		serve = func() error { return servePool(ctx, r.plan, r.recorder.origin, r.store, serverEnd) }
 	} else {
-		setup, setupErr := json.Marshal(writerSetup{r.info.Endpoints, r.options, r.recorder.origin})
+		setup, setupErr := json.Marshal(writerSetup{ClusterSpec{Endpoints: r.info.Endpoints, ClientCertificate: r.info.ClientCertificate}, r.options, r.recorder.origin})
 		command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 		command.Stderr, command.Env = os.Stderr, append(slices.Clip(os.Environ()), writerSetupVariable+"="+string(setup))
 		input, inputErr := command.StdinPipe()

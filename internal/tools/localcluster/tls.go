@@ -41,5 +41,13 @@ func (c *Cluster) formatTLSFlags(name string) []string {
 	return []string{"--cacert", files.Authority, "--cert", files.Certificate, "--key", files.Key}
 }
 
+// GetAdministratorFiles returns the files of an administrator's certificate, or the zero value without Config.TLS.
+func (c *Cluster) GetAdministratorFiles() certificate.Files {
+	if !c.config.TLS {
+		return certificate.Files{}
+	}
+	return c.getCertificateFiles(administratorName)
+}
+
 // GetAdministratorTLS returns a configuration with an administrator's certificate, or nil without Config.TLS.
 func (c *Cluster) GetAdministratorTLS() *tls.Config { return c.administratorTLS.Clone() }

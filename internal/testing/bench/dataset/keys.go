@@ -22,6 +22,8 @@ type Config struct {
 	DepotCount int
 	// HasEvenDepots names the depots so that the shards get them in turn. It excludes Tag.
 	HasEvenDepots bool
+	// HasSpreadDepots gives the depots plain prefixes instead of tags, so that each has keys on every shard.
+	HasSpreadDepots bool
 	// Tag, if set, starts every key, which puts all of them on one shard.
 	Tag            string
 	BinaryKeys     bool
@@ -92,6 +94,9 @@ func New(config Config) *Dataset {
 		prefix := fmt.Sprintf("%s{depot-%04d}/", config.Tag, depot)
 		for attempt := 0; config.HasEvenDepots && keyspace.LocateKey([]byte(prefix), config.ShardCount) != uint32(depot)%config.ShardCount; attempt++ {
 			prefix = fmt.Sprintf("{depot-%04d-%d}/", depot, attempt)
+		}
+		if config.HasSpreadDepots {
+			prefix = fmt.Sprintf("docks/depot-%04d/", depot)
 		}
 		d.prefixes = append(d.prefixes, prefix)
 	}
@@ -193,7 +198,7 @@ func (d *Dataset) LocateNumber(number uint32) uint32 {
 	return keyspace.LocateKey(d.AppendKey(buffer[:0], number), d.ShardCount)
 }
 
-// LocateDepot returns the shard of every key in a depot's group.
+// LocateDepot returns the shard of every key in a depot's group. It excludes HasSpreadDepots.
 func (d *Dataset) LocateDepot(depot Group) uint32 {
 	return keyspace.LocateKey(d.GetPrefix(depot), d.ShardCount)
 }

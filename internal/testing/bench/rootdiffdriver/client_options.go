@@ -6,7 +6,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 )
 
-// This file holds every use of client options that the previous release lacks, so that
+// This file holds every use of client options that the first release lacks, so that
 // scripts/build-release-bench.sh can build the workloads against that release by leaving it out.
 
 func (c connection) Watch(ctx context.Context, options client.WatchOptions, handler func(context.Context, []client.Doorbell) error) error {

@@ -2,6 +2,7 @@
 package rootdiffdriver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,19 +47,25 @@ type store struct {
 
 // New returns the driver for config.
 func New(config Config) bench.Driver {
-	return func(ctx context.Context, spec bench.ClusterSpec) (bench.Store, error) {
+	return func(ctx context.Context, spec bench.ClusterSpec) (_ bench.Store, err error) {
 		s := &store{clientConfig: config.Client, info: bench.StoreInfo{Name: "rootdiff", HasDoorbells: true, HasHTTP: true, HasNetDiffs: true}}
 		if len(spec.Endpoints) > 0 {
-			s.clientConfig.Endpoints = spec.Endpoints
+			s.clientConfig.Endpoints, s.info.ClientCertificate = spec.Endpoints, spec.ClientCertificate
 		} else if len(config.Client.Endpoints) == 0 {
 			if err := s.startLocalCluster(ctx, config.Local, spec); err != nil {
 				return nil, err
 			}
 		}
-		if err := s.loadTopology(ctx); err != nil {
+		if files := s.info.ClientCertificate; files.Certificate != "" {
+			s.clientConfig.TLS, err = files.Load()
+		}
+		if err == nil {
+			err = s.loadTopology(ctx)
+		}
+		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		s.info.CacheBytes = s.readCacheLimit(ctx)
+		s.info.CacheBytes, s.info.HasTLS = s.readCacheLimit(ctx), s.clientConfig.TLS != nil
 		s.clientConfig.Timeout, s.info.Endpoints = requestTimeout, s.clientConfig.Endpoints
 		return s, nil
 	}
@@ -67,6 +74,7 @@ func New(config Config) bench.Driver {
 func (s *store) startLocalCluster(ctx context.Context, config localcluster.Config, spec bench.ClusterSpec) (err error) {
 	config.Temporary, config.NodeCount, config.ShardCount, config.Proxies = true, spec.NodeCount, spec.ShardCount, spec.NeedsIsolation && !config.PacketFilter
 	config.RepairGrace, config.SlowDiskNodes = spec.RepairGrace, spec.SlowDiskNodes
+	config.Retention = cmp.Or(spec.Retention, config.Retention)
 	for zone := range spec.ZoneCount {
 		config.Zones = append(config.Zones, fmt.Sprintf("zone%d", zone))
 	}
@@ -83,6 +91,7 @@ func (s *store) startLocalCluster(ctx context.Context, config localcluster.Confi
 		return err
 	}
 	s.clientConfig = client.Config{Endpoints: s.local.Endpoints()[:min(spec.NodeCount, maxEndpointCount)]}
+	s.info.ClientCertificate = s.local.GetAdministratorFiles()
 	return nil
 }
 

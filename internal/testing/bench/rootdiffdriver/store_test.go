@@ -18,10 +18,11 @@ import (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // requireExactRun runs a small workload and checks its answers, but not its timings.
-func requireExactRun(t *testing.T, config Config, options bench.Options) {
+func requireExactRun(t *testing.T, config Config, options bench.Options, arguments ...string) {
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	options.AddFlags(flags)
 	require.NoError(t, flags.Parse(strings.Fields("--scale 0.005 --shards 16 --duration 3s --warm-up 200ms --history-multiple 2 --settle-timeout 1s --convergence-timeout 3m")))
+	require.NoError(t, flags.Parse(arguments))
 	result, err := bench.Run(t.Context(), options, New(config))
 	require.NoError(t, err)
 	require.NoError(t, result.WriteText(t.Output()))
@@ -38,6 +39,11 @@ func TestEveryWorkloadEndsWithExactCopies(t *testing.T) {
 			requireExactRun(t, Config{Local: local}, bench.Options{Workload: workload})
 		})
 	}
+}
+
+func TestSpreadDisplaysEndWithExactCopiesOverTLS(t *testing.T) {
+	local := localcluster.Config{Binary: clustertest.GetBinary(t), MaxRSSBytes: 2 << 30, TLS: true}
+	requireExactRun(t, Config{Local: local}, bench.Options{Workload: "peak"}, "--spread-displays", "--http-displays=0.2")
 }
 
 func TestRunsShareAnExistingCluster(t *testing.T) {
