@@ -12,10 +12,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/overlay"
 )
 
 func TestPatchesApply(t *testing.T) {
-	_, _, err := applyPatches(slices.Concat(hookPatches, LargeCluster))
+	_, _, err := overlay.ApplyPatches(slices.Concat(hookPatches, LargeCluster))
 	assert.NoError(t, err)
 }
 

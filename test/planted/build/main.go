@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/overlay"
 	"github.com/fourwinds-freight/rootdiff/test/planted"
 )
 
@@ -28,7 +29,7 @@ func main() {
 	if *hasSmallLimits {
 		failpoints = append(failpoints, failpoint.SmallLimits)
 	}
-	var patches []planted.Patch
+	var patches []overlay.Patch
 	if *isLargeCluster {
 		patches = planted.LargeCluster
 	}
