@@ -5,16 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 )
-
-// scrubEnvironment keeps the scrub running through every fault, so that a false finding fails the run too.
-const scrubEnvironment = "ROOTDIFF_SCRUB_PERIOD=6s"
 
 var scrubAgePattern = regexp.MustCompile(`(?m)^rootdiff_scrub_age_seconds (\S+)$`)
 
@@ -29,11 +24,14 @@ func (f *injection) injectBitRot() (err error) {
 	}
 	f.everDamagedNodes = append(f.everDamagedNodes, indexes...)
 	for _, index := range indexes {
-		paths, _ := filepath.Glob(filepath.Join(f.Nodes()[index].DataDirectory, "shards", "????", "*.*")) // The pattern is valid.
-		paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Ext(path) == ".tmp" })
+		paths, listErr := f.listFiles(index, func(path string) bool {
+			isHistory, _ := filepath.Match("shards/????/*.*", path) // The pattern is valid.
+			return isHistory && filepath.Ext(path) != ".tmp"
+		})
+		err = errors.Join(err, listErr)
 		for _, pathIndex := range f.random.Perm(len(paths))[:min(len(paths), 2*damagedFileCount)] {
 			// A merge may delete the file at any time.
-			if flipErr := f.flipBit(paths[pathIndex]); !errors.Is(flipErr, fs.ErrNotExist) {
+			if flipErr := f.flipBit(index, paths[pathIndex]); !errors.Is(flipErr, fs.ErrNotExist) {
 				err = errors.Join(err, flipErr)
 			}
 		}
@@ -50,7 +48,7 @@ func (f *injection) injectBitRot() (err error) {
 func (f *injection) waitForScrub(index int, since time.Time) error {
 	return retryUntilSuccess(f.ctx, recoveryTimeout, func(ctx context.Context) error {
 		elapsed := time.Since(since)
-		metrics, err := f.Nodes()[index].Fetch(ctx, "/metrics")
+		metrics, err := f.FetchPath(ctx, index, "/metrics")
 		match := scrubAgePattern.FindSubmatch(metrics)
 		if match == nil {
 			return errors.Join(fmt.Errorf("node%d reports no scrub", index+1), err)
@@ -61,14 +59,4 @@ func (f *injection) waitForScrub(index int, since time.Time) error {
 		}
 		return err
 	})
-}
-
-// writeByteInPlace changes a file that a node may have open, and never creates one.
-func writeByteInPlace(path string, offset int, value byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt([]byte{value}, int64(offset))
-	return errors.Join(err, file.Close())
 }

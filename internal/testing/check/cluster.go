@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -17,20 +16,16 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
-const (
-	maxNodeMemoryBytes = 2 << 30
-	// settleDuration exceeds the age of the reports that the cluster's status is made of.
-	settleDuration = 1500 * time.Millisecond
-)
+// settleDuration exceeds the age of the reports that the cluster's status is made of.
+const settleDuration = 1500 * time.Millisecond
 
 var errorLinePattern = regexp.MustCompile(`time=\S+ level=ERROR .*`)
 
-// faultyCluster is a local cluster and its fault schedule. Only one goroutine injects faults.
+// faultyCluster is a cluster and its fault schedule. Only one goroutine injects faults.
 type faultyCluster struct {
-	*localcluster.Cluster
+	Cluster
 	run    *run
 	random *rand.Rand
 	kinds  []faultKind
@@ -52,10 +47,13 @@ type faultyCluster struct {
 	exitingNodes []int
 }
 
-// selectFaults returns the kinds with the given names, or all that the binary supports.
-func selectFaults(ctx context.Context, binary string, names []string) ([]faultKind, error) {
-	hasHooks := binary != "" && exec.CommandContext(ctx, binary, "has-fault-hooks").Run() == nil
-	hasSmallLimits := hasHooks && exec.CommandContext(ctx, binary, "has-small-limits").Run() == nil
+// selectFaults returns the kinds that options name, or all that the nodes support.
+func selectFaults(ctx context.Context, options *Options) ([]faultKind, error) {
+	hasFeature := func(command string) bool {
+		return options.Cluster != nil || options.Binary != "" && exec.CommandContext(ctx, options.Binary, command).Run() == nil
+	}
+	names, hasHooks := options.Faults, hasFeature("has-fault-hooks")
+	hasSmallLimits := hasHooks && hasFeature("has-small-limits")
 	isUnsupported := func(kind faultKind) bool {
 		return kind.needsHooks && !hasHooks || kind.needsSmallLimits && !hasSmallLimits
 	}
@@ -76,36 +74,21 @@ func selectFaults(ctx context.Context, binary string, names []string) ([]faultKi
 	return kinds, nil
 }
 
-func startCluster(ctx context.Context, r *run) (_ *faultyCluster, err error) {
-	c := &faultyCluster{run: r, random: r.newRandom("faults", 0), damagedNode: -1, retired: map[int]bool{}}
-	c.kinds, err = selectFaults(ctx, r.Binary, r.Faults)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	c.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: r.Binary, Directory: r.Directory, Temporary: true, Proxies: true, TLS: true,
-		NodeCount: r.NodeCount, ShardCount: r.ShardCount, ReplicaCount: r.ReplicaCount, Retention: r.Retention,
-		// A small cache makes diffs read segment files.
-		ExtraArguments: []string{"--cache-size=16MiB", "--memory-limit=1GiB"}, Environment: []string{"GOMAXPROCS=4", scrubEnvironment, undoEnvironment}, MaxRSSBytes: maxNodeMemoryBytes,
-		OnExit: func(index int, err error) {
-			if !c.mayExit(index) {
-				r.recordFailure("node%d exited by itself: %v", index+1, err)
-			}
-		},
+func newFaultyCluster(r *run, cluster Cluster, kinds []faultKind) *faultyCluster {
+	c := &faultyCluster{Cluster: cluster, run: r, random: r.newRandom("faults", 0), kinds: kinds, damagedNode: -1, retired: map[int]bool{}}
+	c.SetExitHandler(func(index int, cause error) {
+		if !c.mayExit(index) {
+			r.recordFailure("node%d exited by itself: %v", index+1, cause)
+		}
 	})
-	return c, err
+	return c
 }
 
-// inspectLogs ends the nodes and records the first error that each logged, unless its files were damaged.
+// inspectLogs records the first error that each node logged, unless its files were damaged.
 // A replica that diverges or corrupts itself is rebuilt, which clients cannot see.
 func (c *faultyCluster) inspectLogs() error {
-	for index := range c.Nodes() {
-		c.Kill(index)
-	}
-	for index, node := range c.Nodes() {
-		text, err := os.ReadFile(node.LogPath)
+	for index := range c.ListNodes() {
+		text, err := c.ReadLog(index)
 		if err != nil {
 			return err
 		}
@@ -140,7 +123,7 @@ func (c *faultyCluster) mayExit(index int) bool {
 
 // listMembers returns the indexes of the nodes that have not been removed.
 func (c *faultyCluster) listMembers() (indexes []int) {
-	for index := range c.Nodes() {
+	for index := range c.ListNodes() {
 		if !c.isRetired(index) {
 			indexes = append(indexes, index)
 		}
@@ -150,7 +133,7 @@ func (c *faultyCluster) listMembers() (indexes []int) {
 
 func (c *faultyCluster) getEndpoints() (endpoints []string) {
 	for _, index := range c.listMembers() {
-		endpoints = append(endpoints, c.Nodes()[index].GRPCAddress)
+		endpoints = append(endpoints, c.ListNodes()[index].GRPCAddress)
 	}
 	return endpoints
 }
@@ -161,7 +144,7 @@ func (c *faultyCluster) callAdmin(ctx context.Context, call func(context.Context
 	return retryUntilSuccess(ctx, recoveryTimeout, func(ctx context.Context) error {
 		members := c.listMembers()
 		attemptCount++
-		connection, err := c.Nodes()[members[attemptCount%len(members)]].DialListener()
+		connection, err := c.DialNode(members[attemptCount%len(members)])
 		if err != nil {
 			return err
 		}
@@ -194,7 +177,7 @@ func (c *faultyCluster) awaitHealth(ctx context.Context) (status *rootdiffv1.Sta
 func (c *faultyCluster) findIndex(status *rootdiffv1.StatusResponse, id uint32) int {
 	for _, node := range status.Nodes {
 		if node.Id == id {
-			return slices.Index(c.Endpoints(), node.GrpcAddress)
+			return slices.IndexFunc(c.ListNodes(), func(candidate Node) bool { return candidate.GRPCAddress == node.GrpcAddress })
 		}
 	}
 	return -1
@@ -207,7 +190,7 @@ func (c *faultyCluster) awaitPath(ctx context.Context, path string) error {
 			if !c.IsRunning(index) { // OnExit has recorded the failure. The run goes on to find others.
 				return errors.Join(errors.New("it keeps exiting"), c.Restart(index), ctx.Err())
 			}
-			_, err := c.Nodes()[index].Fetch(ctx, path)
+			_, err := c.FetchPath(ctx, index, path)
 			return err
 		}); err != nil {
 			return fmt.Errorf("node%d: %w", index+1, err)
@@ -246,13 +229,13 @@ func (c *faultyCluster) injectFault(ctx context.Context, kind faultKind, status 
 	c.details, c.pausesWrites = nil, choice < 4
 	r.isPaused.Store(choice == 0 && !kind.needsWrites)
 	err := kind.inject(&injection{c, ctx, status})
-	c.Network.Heal()
+	c.GetNetwork().Heal()
 	if err == nil {
 		err = c.awaitPath(ctx, "/livez")
 	}
 	fault.End = r.getTime()
 	r.logProgress("%s ended: %s", kind.name, formatList(c.details))
-	if err == nil && c.pausesWrites {
+	if err == nil && c.pausesWrites && len(r.shards) > 0 {
 		r.isPaused.Store(true)
 		err = r.awaitConvergence(ctx, kind.name, fault.End)
 	}

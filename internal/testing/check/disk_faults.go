@@ -3,10 +3,9 @@ package check
 import (
 	"bytes"
 	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -29,21 +28,19 @@ func (f *injection) drawDiskTarget() int {
 
 // copyDisk takes a point-in-time copy of a node's data, and lets the node move on from it.
 func (f *injection) copyDisk(index int) error {
-	directory := f.Nodes()[index].DataDirectory
 	err := f.Pause(index)
 	wait.Sleep(f.ctx, stopDuration)
-	err = errors.Join(err, os.CopyFS(directory+".old", os.DirFS(directory)), f.Resume(index))
+	err = errors.Join(err, f.GetDisk(index).SaveCopy(), f.Resume(index))
 	f.sleepBetween(time.Second, 2*time.Second)
 	return err
 }
 
 // restoreDisk replaces the data of a stopped node with the copy. Half of the time it also reboots.
 func (f *injection) restoreDisk(index int) error {
-	node := f.Nodes()[index]
-	err := errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(node.DataDirectory+".old", node.DataDirectory))
+	err := f.GetDisk(index).RestoreCopy()
 	if f.random.IntN(2) == 0 {
 		f.addDetail("no marker")
-		err = errors.Join(err, os.RemoveAll(node.MarkerDirectory))
+		err = errors.Join(err, f.RebootHost(index))
 	}
 	return err
 }
@@ -99,7 +96,7 @@ func (f *injection) eraseDisk() error {
 	index := f.drawDiskTarget()
 	f.Kill(index)
 	f.damagedNode = -1
-	err := errors.Join(os.RemoveAll(f.Nodes()[index].DataDirectory), f.startNodes(index))
+	err := errors.Join(f.GetDisk(index).Erase(), f.startNodes(index))
 	f.holdFault()
 	return err
 }
@@ -109,16 +106,11 @@ func (f *injection) damageFiles(subdirectory string) error {
 	index := f.drawDiskTarget()
 	f.Kill(index)
 	f.damagedNode, f.everDamagedNodes = index, append(f.everDamagedNodes, index)
-	var paths []string
-	directory := filepath.Join(f.Nodes()[index].DataDirectory, subdirectory)
-	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() && filepath.Ext(path) != ".free" && entry.Name() != "LOCK" {
-			paths = append(paths, path)
-		}
-		return err
+	paths, err := f.listFiles(index, func(path string) bool {
+		return strings.HasPrefix(path, subdirectory+"/") && filepath.Ext(path) != ".free" && filepath.Base(path) != "LOCK"
 	})
 	for _, pathIndex := range f.random.Perm(len(paths))[:min(len(paths), 1+f.random.IntN(damagedFileCount))] {
-		err = errors.Join(err, f.flipBit(paths[pathIndex]))
+		err = errors.Join(err, f.flipBit(index, paths[pathIndex]))
 	}
 	err = errors.Join(err, f.startNodes(index))
 	f.holdFault()
@@ -133,16 +125,19 @@ func (f *injection) damageCatalogs() (err error) {
 		f.Kill(index)
 	}
 	for _, index := range members {
-		directory := f.Nodes()[index].DataDirectory
-		names, _ := fs.Glob(os.DirFS(directory), "shards/*/catalog") // The pattern is valid.
-		for _, name := range names {
-			switch path := filepath.Join(directory, name); f.random.IntN(4) {
+		paths, listErr := f.listFiles(index, func(path string) bool {
+			isCatalog, _ := filepath.Match("shards/*/catalog", path) // The pattern is valid.
+			return isCatalog
+		})
+		err = errors.Join(err, listErr)
+		for _, path := range paths {
+			switch f.random.IntN(4) {
 			case 0:
-				err = errors.Join(err, os.Remove(path))
+				err = errors.Join(err, f.GetDisk(index).RemoveFile(path))
 			case 1:
-				err = errors.Join(err, f.truncateFile(path))
+				err = errors.Join(err, f.truncateFile(index, path))
 			case 2:
-				err = errors.Join(err, f.flipBit(path))
+				err = errors.Join(err, f.flipBit(index, path))
 			}
 		}
 	}
@@ -154,9 +149,9 @@ func (f *injection) damageCatalogs() (err error) {
 func (f *injection) fillDisks() error {
 	indexes := f.drawNodes(1 + f.random.IntN(len(f.listMembers())))
 	f.everFullNodes = append(f.everFullNodes, indexes...)
-	space := []string{"reserve", "none"}[f.random.IntN(2)]
-	f.addDetail("free space: %s", space)
-	err := f.setDiskSpace(indexes, space)
+	fault := []DiskFault{FaultOnlyReserve, FaultNoSpace}[f.random.IntN(2)]
+	f.addDetail("reserve is free: %t", fault == FaultOnlyReserve)
+	err := f.setDiskFault(indexes, fault, true)
 	f.sleepBetween(1500*time.Millisecond, 3*time.Second)
 	f.holdFault()
 	if f.random.IntN(3) == 0 {
@@ -165,26 +160,31 @@ func (f *injection) fillDisks() error {
 		err = errors.Join(err, f.startNodes(indexes[0]))
 		f.sleepBetween(time.Second, 2*time.Second)
 	}
-	return errors.Join(err, f.setDiskSpace(indexes, ""))
+	return errors.Join(err, f.setDiskFault(indexes, fault, false))
 }
 
-func (f *injection) setDiskSpace(indexes []int, space string) (err error) {
+func (f *injection) setDiskFault(indexes []int, fault DiskFault, isActive bool) (err error) {
 	for _, index := range indexes {
-		err = errors.Join(err, f.setHookValue(index, ".disk-space", space))
+		err = errors.Join(err, f.GetDisk(index).SetFault(fault, isActive))
 	}
 	return err
 }
 
-func (f *injection) truncateFile(path string) error {
-	info, err := os.Stat(path)
+func (f *injection) listFiles(index int, isSelected func(path string) bool) ([]string, error) {
+	paths, err := f.GetDisk(index).ListFiles()
+	return slices.DeleteFunc(paths, func(path string) bool { return !isSelected(path) }), err
+}
+
+func (f *injection) truncateFile(index int, path string) error {
+	data, err := f.GetDisk(index).ReadFile(path)
 	if err != nil {
 		return err
 	}
-	return os.Truncate(path, f.random.Int64N(info.Size()+1))
+	return f.GetDisk(index).TruncateFile(path, f.random.IntN(len(data)+1))
 }
 
-func (f *injection) flipBit(path string) error {
-	data, err := os.ReadFile(path)
+func (f *injection) flipBit(index int, path string) error {
+	data, err := f.GetDisk(index).ReadFile(path)
 	usedBytes := len(bytes.TrimRight(data, "\x00"))
 	if err != nil || usedBytes == 0 {
 		return err
@@ -192,5 +192,5 @@ func (f *injection) flipBit(path string) error {
 	offset := f.random.IntN(usedBytes)
 	data[offset] ^= 1 << f.random.IntN(8)
 	f.addDetail("%s/%s at %d of %d", filepath.Base(filepath.Dir(path)), filepath.Base(path), offset, usedBytes)
-	return writeByteInPlace(path, offset, data[offset])
+	return f.GetDisk(index).SetByte(path, offset, data[offset])
 }

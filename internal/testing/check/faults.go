@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strconv"
-	"syscall"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/linkfault"
 )
 
 // faultKind is one kind of fault. When inject returns every member runs, and the caller heals the network.
@@ -55,14 +52,14 @@ var faultKinds = []faultKind{
 	{name: "damaged_log", inject: func(f *injection) error { return f.damageFiles("log") }, needsSettling: true},
 	{name: "damaged_catalog", inject: (*injection).damageCatalogs},
 	{name: "slow_sync", inject: (*injection).stallSyncs, needsHooks: true, needsWrites: true},
-	{name: "failed_sync", inject: newSyncFault("failed-sync"), needsHooks: true, needsWrites: true, needsSettling: true},
-	{name: "failed_flush", inject: newSyncFault("failed-flush"), needsHooks: true, needsSmallLimits: true, needsWrites: true, needsSettling: true},
+	{name: "failed_sync", inject: newSyncFault(FaultFailedSync), needsHooks: true, needsWrites: true, needsSettling: true},
+	{name: "failed_flush", inject: newSyncFault(FaultFailedFlush), needsHooks: true, needsSmallLimits: true, needsWrites: true, needsSettling: true},
 	{name: "stutter", inject: (*injection).stutterNode, needsWrites: true},
-	{name: "frozen_disk", inject: newDiskFault(".sync-stalled", "true", 1200*time.Millisecond, 200*time.Millisecond), needsHooks: true, needsWrites: true},
-	{name: "stalled_reads", inject: newDiskFault(".files", "stalled", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
-	{name: "stalled_flushes", inject: newDiskFault(".files", "flushes", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
+	{name: "frozen_disk", inject: newDiskFault(FaultStalledSyncs, 1200*time.Millisecond, 200*time.Millisecond), needsHooks: true, needsWrites: true},
+	{name: "stalled_reads", inject: newDiskFault(FaultStalledReads, 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
+	{name: "stalled_flushes", inject: newDiskFault(FaultStalledFlushes, 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
 	{name: "stalled_statfs", inject: (*injection).stallSpaceQuery, needsHooks: true},
-	{name: "no_descriptors", inject: newDiskFault(".files", "exhausted", 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
+	{name: "no_descriptors", inject: newDiskFault(FaultNoDescriptors, 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
 	{name: "disk_full", inject: (*injection).fillDisks, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "clock_jump", inject: (*injection).jumpClocks, needsHooks: true},
 	{name: "add_node", inject: (*injection).addNode, needsSettling: true},
@@ -135,7 +132,7 @@ func (f *injection) restartNodes(indexes []int, isReboot bool) (err error) {
 	}
 	for _, index := range indexes {
 		if isReboot {
-			err = errors.Join(err, os.RemoveAll(f.Nodes()[index].MarkerDirectory))
+			err = errors.Join(err, f.RebootHost(index))
 		}
 	}
 	f.holdFault()
@@ -182,23 +179,12 @@ func (f *injection) restartGracefully() error {
 
 // cutPower makes the nodes discard their unsynced writes, and reboots them.
 func (f *injection) cutPower(indexes []int) error {
-	for _, index := range indexes {
-		if err := syscall.Kill(f.Nodes()[index].PID, syscall.SIGUSR1); err != nil {
-			return err
-		}
+	losses, err := f.CutPower(f.ctx, indexes)
+	if err != nil {
+		return err
 	}
-	for _, index := range indexes {
-		path := f.Nodes()[index].DataDirectory + ".power-lost"
-		if err := retryUntilSuccess(f.ctx, recoveryTimeout, func(context.Context) error {
-			summary, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			f.addDetail("node%d lost %s", index+1, summary)
-			return os.Remove(path)
-		}); err != nil {
-			return err
-		}
+	for position, index := range indexes {
+		f.addDetail("node%d lost %s", index+1, losses[position])
 	}
 	return f.restartNodes(indexes, true)
 }
@@ -207,12 +193,7 @@ func (f *injection) cutPower(indexes []int) error {
 // so that shards elect leaders while those disks still count as slow.
 func (f *injection) stallSyncs() error {
 	indexes := f.drawNodes(1 + f.random.IntN(len(f.listMembers())))
-	setStalled := func(isStalled bool) (err error) {
-		for _, index := range indexes {
-			err = errors.Join(err, f.setHookValue(index, ".sync-stalled", strconv.FormatBool(isStalled)))
-		}
-		return err
-	}
+	setStalled := func(isStalled bool) error { return f.setDiskFault(indexes, FaultStalledSyncs, isStalled) }
 	if err := setStalled(true); err != nil {
 		return err
 	}
@@ -229,18 +210,12 @@ func (f *injection) stallSyncs() error {
 	return setStalled(false)
 }
 
-// setHookValue writes value to the file DATA_DIR+suffix, and makes the node's fault hooks read it.
-func (f *injection) setHookValue(index int, suffix, value string) error {
-	node := f.Nodes()[index]
-	return errors.Join(os.WriteFile(node.DataDirectory+suffix, []byte(value), 0o600), syscall.Kill(node.PID, syscall.SIGUSR2))
-}
-
 // jumpClocks sets the wall clocks of some nodes up to a month off. They stay that way.
 func (f *injection) jumpClocks() error {
 	for _, index := range f.drawNodes(1 + f.random.IntN(len(f.listMembers()))) {
 		offsetSeconds := []int{30, 3600, 30 * 86400}[f.random.IntN(3)] * (2*f.random.IntN(2) - 1)
 		f.addDetail("%+d s", offsetSeconds)
-		if err := f.setHookValue(index, ".clock-offset", strconv.Itoa(offsetSeconds)); err != nil {
+		if err := f.SetClockOffset(index, time.Duration(offsetSeconds)*time.Second); err != nil {
 			return err
 		}
 	}
@@ -249,7 +224,7 @@ func (f *injection) jumpClocks() error {
 }
 
 func (f *injection) isolateNode() error {
-	f.Network.Isolate(f.drawNodes(1)[0])
+	f.GetNetwork().Isolate(f.drawNodes(1)[0])
 	f.holdFault()
 	return nil
 }
@@ -257,7 +232,7 @@ func (f *injection) isolateNode() error {
 // partitionNodes lets clients reach both sides, so that they can read from a deposed leader.
 func (f *injection) partitionNodes() error {
 	side := f.drawNodes(1 + f.random.IntN(len(f.listMembers())/2))
-	f.Network.Partition(side, f.listOtherMembers(side))
+	f.GetNetwork().Partition(side, f.listOtherMembers(side))
 	f.sleepBetween(0, 2*time.Second)
 	f.holdFault()
 	return nil
@@ -270,7 +245,7 @@ func (f *injection) blockOneWay() error {
 		senders, receivers = receivers, senders
 		f.addDetail("inbound")
 	}
-	f.Network.Block(senders, receivers)
+	f.GetNetwork().Block(senders, receivers)
 	f.holdFault()
 	return nil
 }
@@ -278,10 +253,10 @@ func (f *injection) blockOneWay() error {
 // partitionClients withholds responses, so that clients retry writes that were applied.
 func (f *injection) partitionClients() error {
 	nodes := f.drawNodes(1 + f.random.IntN(len(f.listMembers())))
-	f.Network.Block(nodes, []int{localcluster.Clients})
+	f.GetNetwork().Block(nodes, []int{linkfault.Clients})
 	f.sleepBetween(0, time.Second)
 	if f.random.IntN(2) == 0 {
-		f.Network.Block([]int{localcluster.Clients}, nodes)
+		f.GetNetwork().Block([]int{linkfault.Clients}, nodes)
 	}
 	f.holdFault()
 	return nil
@@ -291,7 +266,7 @@ func (f *injection) delayNodes() error {
 	for _, index := range f.drawNodes(1 + f.random.IntN(2)) {
 		delay := drawDuration(f.random, 10*time.Millisecond, 600*time.Millisecond).Round(time.Millisecond)
 		f.addDetail("%s", delay)
-		f.Network.SetDelay(index, delay)
+		f.GetNetwork().SetDelay(index, delay)
 	}
 	f.holdFault()
 	return nil
@@ -301,7 +276,7 @@ func (f *injection) losePackets() error {
 	for _, index := range f.drawNodes(1 + f.random.IntN(len(f.listMembers()))) {
 		lossPercent := 1 + f.random.IntN(30)
 		f.addDetail("%d%% loss", lossPercent)
-		f.Network.SetLoss(index, lossPercent)
+		f.GetNetwork().SetLoss(index, lossPercent)
 	}
 	f.sleepBetween(time.Second, 2*time.Second)
 	f.holdFault()
@@ -370,5 +345,5 @@ func (f *injection) removeNode(isDead bool) error {
 	})
 	f.Kill(index)
 	f.damagedNode = -1
-	return errors.Join(err, os.RemoveAll(f.Nodes()[index].DataDirectory))
+	return errors.Join(err, f.GetDisk(index).Erase())
 }

@@ -45,7 +45,7 @@ func (f *injection) degradeNode(faultTime, normalTime time.Duration, setFault fu
 
 // checkHandover returns nil if the status and /readyz report the node, and it neither leads nor relays.
 func (f *injection) checkHandover(ctx context.Context, index int) error {
-	connection, err := f.Nodes()[f.listOtherMembers([]int{index})[0]].DialListener()
+	connection, err := f.DialNode(f.listOtherMembers([]int{index})[0])
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (f *injection) checkHandover(ctx context.Context, index int) error {
 	if status.IsHealthy || node.LeaderCount > 0 || node.IsRelay || status.LeaderlessShardCount > 0 {
 		return fmt.Errorf("expected an unhealthy status, and all leaders and relays on other nodes; actual healthy %t, %d leaderless shards, node %v", status.IsHealthy, status.LeaderlessShardCount, node)
 	}
-	if _, err := f.Nodes()[index].Fetch(ctx, "/readyz"); err == nil {
+	if _, err := f.FetchPath(ctx, index, "/readyz"); err == nil {
 		return errors.New("/readyz succeeds")
 	}
 	return nil
@@ -74,15 +74,10 @@ func (f *injection) stutterNode() error {
 	})
 }
 
-// newDiskFault returns a fault that writes value to the hook file with suffix.
-func newDiskFault(suffix, value string, faultTime, normalTime time.Duration) func(*injection) error {
+// newDiskFault returns a fault that makes one node half-dead through its disk.
+func newDiskFault(fault DiskFault, faultTime, normalTime time.Duration) func(*injection) error {
 	return func(f *injection) error {
-		return f.degradeNode(faultTime, normalTime, func(index int, isActive bool) error {
-			if isActive {
-				return f.setHookValue(index, suffix, value)
-			}
-			return f.setHookValue(index, suffix, "")
-		})
+		return f.degradeNode(faultTime, normalTime, func(index int, isActive bool) error { return f.GetDisk(index).SetFault(fault, isActive) })
 	}
 }
 
@@ -90,14 +85,14 @@ func newDiskFault(suffix, value string, faultTime, normalTime time.Duration) fun
 func (f *injection) stallSpaceQuery() (err error) {
 	members := f.listMembers()
 	for _, index := range members {
-		err = errors.Join(err, f.setHookValue(index, ".files", "statfs"))
+		err = errors.Join(err, f.GetDisk(index).SetFault(FaultStalledSpaceQuery, true))
 	}
 	f.holdFault()
 	for _, index := range members {
-		if _, fetchErr := f.Nodes()[index].Fetch(f.ctx, "/readyz"); fetchErr != nil && f.ctx.Err() == nil {
+		if _, fetchErr := f.FetchPath(f.ctx, index, "/readyz"); fetchErr != nil && f.ctx.Err() == nil {
 			f.run.recordFailure("node%d is not ready while statfs blocks: %v", index+1, fetchErr)
 		}
-		err = errors.Join(err, f.setHookValue(index, ".files", ""))
+		err = errors.Join(err, f.GetDisk(index).SetFault(FaultStalledSpaceQuery, false))
 	}
 	return err
 }

@@ -74,7 +74,7 @@ func (r *run) drawHTTPAddress(random *rand.Rand) string {
 		return nodes[random.IntN(len(nodes))].HttpAddress
 	}
 	members := r.cluster.listMembers()
-	return r.cluster.Nodes()[members[random.IntN(len(members))]].HTTPAddress
+	return r.cluster.ListNodes()[members[random.IntN(len(members))]].HTTPAddress
 }
 
 func (r *run) sendHTTPRequest(ctx context.Context, method string, target url.URL, header http.Header, body []byte) (*http.Response, error) {

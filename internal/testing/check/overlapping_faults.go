@@ -30,7 +30,7 @@ func (f *injection) overlapNetworkFault() error {
 		{name: "power_loss", inject: (*injection).cutPowerOfSomeNodes},
 		{name: "old_disk", inject: (*injection).restoreOldDisk},
 		{name: "damaged_segment", inject: func(f *injection) error { return f.damageFiles("shards") }},
-		{name: "failed_sync", inject: newSyncFault("failed-sync")},
+		{name: "failed_sync", inject: newSyncFault(FaultFailedSync)},
 		{name: "disk_full", inject: (*injection).fillDisks},
 	}
 	for _, kinds := range [][]faultKind{networkFaults, nodeFaults} {
@@ -75,11 +75,11 @@ func (f *injection) cutPowerDuringMove() error { return f.drainNodeDuring(f.cutP
 func (f *injection) damageFilesOnLowDisks() error {
 	members := f.listMembers()
 	f.everFullNodes = append(f.everFullNodes, members...)
-	if err := f.setDiskSpace(members, "reserve"); err != nil {
+	if err := f.setDiskFault(members, FaultOnlyReserve, true); err != nil {
 		return err
 	}
 	if err := f.cutPowerDuringRepair(); err != nil {
 		return err
 	}
-	return errors.Join(f.awaitPath(f.ctx, "/livez"), f.setDiskSpace(members, ""))
+	return errors.Join(f.awaitPath(f.ctx, "/livez"), f.setDiskFault(members, FaultOnlyReserve, false))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -53,6 +54,9 @@ type Options struct {
 	NodeCount, ReplicaCount int
 	Retention               time.Duration
 	Faults                  []string
+	// Cluster, if set, replaces the local processes. It supports all faults, has the size and retention that the
+	// fields above describe, and its clients use Client.Dial.
+	Cluster Cluster
 
 	// Client selects an external cluster if it has endpoints. Faults may be injected into it from
 	// FaultsFrom to FaultsUntil after the start.
@@ -124,40 +128,103 @@ type run struct {
 }
 
 // Run records a history and validates it. An error means that the run could not be completed.
-func Run(ctx context.Context, options Options) (_ *Report, err error) {
+func Run(ctx context.Context, options Options) (*Report, error) {
+	recording, err := Record(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return recording.Validate()
+}
+
+// Recording is a run that has ended.
+type Recording struct {
+	run *run
+	// logs is indexed by node.
+	logs [][]byte
+}
+
+// Record is the first half of Run. It leaves no node running.
+func Record(ctx context.Context, options Options) (_ *Recording, err error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	r := &run{Options: options, startTime: time.Now()}
-	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
-	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount + len(watchProtocols), IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
+	r := newRun(options)
 	r.logProgress("seed %d", r.Seed)
 	if !r.history.IsExternal {
-		r.cluster, err = startCluster(ctx, r)
-		if err != nil {
-			return nil, err
+		kinds, selectErr := selectFaults(ctx, &options)
+		if selectErr != nil {
+			return nil, selectErr
 		}
-		defer func() { err = errors.Join(err, r.cluster.Stop()) }()
+		if options.Cluster == nil {
+			processes, startErr := startProcessCluster(ctx, &options)
+			if startErr != nil {
+				return nil, startErr
+			}
+			defer func() { err = errors.Join(err, processes.Stop()) }()
+			options.Cluster = processes
+		}
+		r.cluster = newFaultyCluster(r, options.Cluster, kinds)
 		if err := r.cluster.createTokens(ctx); err != nil {
 			return nil, err
 		}
 	}
-	r.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: r.Client.TLS}}
+	transport := &http.Transport{TLSClientConfig: r.Client.TLS}
+	if r.Client.Dial != nil {
+		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return r.Client.Dial(ctx, address) }
+	}
+	r.httpClient = &http.Client{Transport: transport}
 	defer r.httpClient.CloseIdleConnections()
 	if err := r.recordHistory(ctx); err != nil {
 		return nil, err
 	}
-	if r.cluster != nil {
-		if err := r.cluster.inspectLogs(); err != nil {
+	if r.cluster == nil {
+		return &Recording{run: r}, nil
+	}
+	recording := &Recording{run: r, logs: make([][]byte, len(r.cluster.ListNodes()))}
+	for index := range recording.logs {
+		r.cluster.Kill(index)
+	}
+	for index := range recording.logs {
+		if recording.logs[index], err = r.cluster.ReadLog(index); err != nil {
 			return nil, err
 		}
 	}
-	r.logProgress("validating")
-	report := Validate(r.history)
+	return recording, r.cluster.inspectLogs()
+}
+
+// Validate is the second half of Run.
+func (recording *Recording) Validate() (*Report, error) {
+	recording.run.logProgress("validating")
+	report := Validate(recording.run.history)
 	if !report.Passed {
-		return report, r.saveFailure(report)
+		return report, recording.run.saveFailure(report, recording.logs)
 	}
 	return report, nil
+}
+
+// InjectFaults injects options.Faults into options.Cluster for options.Duration, beside a workload of the caller. It returns
+// once the cluster has recovered from the last, and fails for what the promise cluster_recovers excludes.
+func InjectFaults(ctx context.Context, options Options) error {
+	kinds, err := selectFaults(ctx, &options)
+	if err != nil {
+		return err
+	}
+	r := newRun(options)
+	r.cluster = newFaultyCluster(r, options.Cluster, kinds)
+	err = errors.Join(r.cluster.injectFaults(ctx), r.cluster.inspectLogs())
+	r.record(func(h *History) {
+		for _, failure := range h.Failures {
+			err = errors.Join(err, errors.New(failure))
+		}
+	})
+	return err
+}
+
+func newRun(options Options) *run {
+	r := &run{Options: options, startTime: time.Now()}
+	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
+	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount + len(watchProtocols), IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
+	return r
 }
 
 func (r *run) getTime() time.Duration { return time.Since(r.startTime) }
@@ -448,7 +515,7 @@ func (r *run) awaitConvergence(ctx context.Context, cause string, healedAt time.
 }
 
 // saveFailure writes the history, the report and the node logs.
-func (r *run) saveFailure(report *Report) (err error) {
+func (r *run) saveFailure(report *Report, logs [][]byte) (err error) {
 	if err := os.MkdirAll(r.Directory, 0o750); err != nil {
 		return err
 	}
@@ -463,10 +530,8 @@ func (r *run) saveFailure(report *Report) (err error) {
 	}
 	err = errors.Join(report.WriteText(&text), os.WriteFile(filepath.Join(report.FailureDirectory, "report.txt"), []byte(text.String()), 0o640),
 		r.history.Save(filepath.Join(report.FailureDirectory, "history.json.gz")))
-	if r.cluster != nil {
-		for _, node := range r.cluster.Nodes() {
-			err = errors.Join(err, os.Rename(node.LogPath, filepath.Join(report.FailureDirectory, filepath.Base(node.LogPath))))
-		}
+	for index, log := range logs {
+		err = errors.Join(err, os.WriteFile(filepath.Join(report.FailureDirectory, fmt.Sprintf("node%d.log", index+1)), log, 0o640))
 	}
 	return err
 }

@@ -35,7 +35,8 @@ func (r *run) dialNode(ctx context.Context, endpoint string) (context.Context, *
 			ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+r.Client.Token)
 		}
 	}
-	connection, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(transport), grpc.WithStaticStreamWindowSize(stalledWindowBytes))
+	options := []grpc.DialOption{grpc.WithTransportCredentials(transport), grpc.WithStaticStreamWindowSize(stalledWindowBytes), grpc.WithContextDialer(r.Client.Dial)}
+	connection, err := grpc.NewClient("passthrough:///"+endpoint, options...)
 	return ctx, connection, err
 }
 

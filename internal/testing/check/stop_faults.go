@@ -3,7 +3,6 @@ package check
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"time"
 
@@ -16,7 +15,7 @@ func (f *injection) stopBesideDeadNodes(target int, dead []int) error {
 		f.Kill(index)
 	}
 	f.sleepBetween(0, 500*time.Millisecond)
-	return errors.Join(f.Terminate(target), os.RemoveAll(f.Nodes()[target].MarkerDirectory))
+	return errors.Join(f.Terminate(target), f.RebootHost(target))
 }
 
 func (f *injection) rebootBesideDeadNode() error {
@@ -33,8 +32,7 @@ func (f *injection) rebootBesideDeadNode() error {
 func (f *injection) restoreDiskOfCleanStop() error {
 	target := f.drawDiskTarget()
 	lagging, current := f.drawShardPeers(target)
-	directory := f.Nodes()[target].DataDirectory
-	err := errors.Join(f.stopBesideDeadNodes(target, current), os.CopyFS(directory+".old", os.DirFS(directory)))
+	err := errors.Join(f.stopBesideDeadNodes(target, current), f.GetDisk(target).SaveCopy())
 	if err != nil {
 		return err
 	}
@@ -42,17 +40,17 @@ func (f *injection) restoreDiskOfCleanStop() error {
 	if !isConfirmed {
 		err = f.startNodes(majority...)
 		f.sleepBetween(time.Second, 1500*time.Millisecond)
-		f.Network.Partition(lagging, f.listOtherMembers(lagging))
+		f.GetNetwork().Partition(lagging, f.listOtherMembers(lagging))
 	} else {
 		f.addDetail("confirm-disk without witnesses")
-		f.Network.Partition(majority, f.listOtherMembers(majority))
+		f.GetNetwork().Partition(majority, f.listOtherMembers(majority))
 		err = errors.Join(f.startNodes(majority...), f.confirmDisk(target))
 	}
 	f.sleepBetween(2500*time.Millisecond, 3*time.Second)
 	for _, index := range majority {
 		f.Kill(index)
 	}
-	f.Network.Heal()
+	f.GetNetwork().Heal()
 	err = errors.Join(err, f.restoreDisk(target), f.startNodes(target))
 	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
 	f.holdFault()
@@ -61,7 +59,7 @@ func (f *injection) restoreDiskOfCleanStop() error {
 
 // confirmDisk bypasses network faults.
 func (f *injection) confirmDisk(index int) error {
-	connection, err := f.Nodes()[index].DialListener()
+	connection, err := f.DialNode(index)
 	if err != nil {
 		return err
 	}

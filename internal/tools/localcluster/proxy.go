@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/linkfault"
 )
 
 const (
@@ -73,8 +74,8 @@ func (n *Network) serveConnection(caller *net.TCPConn, index int, target string,
 	defer caller.Close()
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
-	inbound := link{identifyCaller(caller.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()), index}
-	outbound := link{inbound.to, inbound.from}
+	inbound := linkfault.Link{From: identifyCaller(caller.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()), To: index}
+	outbound := inbound.Reverse()
 	// A TCP handshake needs both directions.
 	if !n.waitUntilOpen(ctx, inbound) || !n.waitUntilOpen(ctx, outbound) {
 		return
@@ -96,12 +97,12 @@ func (n *Network) serveConnection(caller *net.TCPConn, index int, target string,
 
 // forwardBytes copies source to destination, subject to the faults on l. It returns when ctx ends
 // or the end of source has crossed the link.
-func (n *Network) forwardBytes(ctx context.Context, l link, source, destination net.Conn) {
+func (n *Network) forwardBytes(ctx context.Context, l linkfault.Link, source, destination net.Conn) {
 	chunks := make(chan chunk, maxQueuedChunks)
 	n.workers.Go(func() { n.readChunks(ctx, l, source, chunks) })
 	for next := range chunks {
 		wait.Sleep(ctx, time.Until(next.dueTime))
-		for n.current.Load().drawLoss(l) && wait.Sleep(ctx, retransmissionDelay) {
+		for n.GetFaults().DrawLoss(l) && wait.Sleep(ctx, retransmissionDelay) {
 		}
 		if !n.waitUntilOpen(ctx, l) {
 			return
@@ -112,7 +113,7 @@ func (n *Network) forwardBytes(ctx context.Context, l link, source, destination 
 	n.waitUntilOpen(ctx, l)
 }
 
-func (n *Network) readChunks(ctx context.Context, l link, source net.Conn, chunks chan<- chunk) {
+func (n *Network) readChunks(ctx context.Context, l linkfault.Link, source net.Conn, chunks chan<- chunk) {
 	defer close(chunks)
 	var buffer []byte
 	bufferSize := minChunkBytes
@@ -126,7 +127,7 @@ func (n *Network) readChunks(ctx context.Context, l link, source net.Conn, chunk
 			return
 		}
 		select {
-		case chunks <- chunk{buffer[:size], time.Now().Add(n.current.Load().delays[l.from])}:
+		case chunks <- chunk{buffer[:size], time.Now().Add(n.GetFaults().GetDelay(l))}:
 			buffer = buffer[size:]
 		case <-ctx.Done():
 			return
