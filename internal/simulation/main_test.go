@@ -1,0 +1,7 @@
+//go:build simulation
+
+package simulation
+
+import "testing"
+
+func TestMain(m *testing.M) { RunMain(m) }

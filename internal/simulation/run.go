@@ -1,0 +1,196 @@
+package simulation
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/simulation/process"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/overlay"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
+)
+
+const (
+	seedVariable      = "ROOTDIFF_SIMULATION_SEED"
+	directoryVariable = "ROOTDIFF_SIMULATION_DIRECTORY"
+	// maxVirtualDuration ends a test that waits forever while timers keep firing.
+	maxVirtualDuration = 2 * time.Hour
+	// maxInstantCPUTime ends a test in which some goroutine never blocks. It is CPU time, so a busy machine does not exceed it.
+	maxInstantCPUTime = time.Minute
+)
+
+var (
+	firstSeedFlag      = flag.Uint64("simulation.seed", 1, "the first seed of each test")
+	seedCountFlag      = flag.Int("simulation.seeds", 0, "the number of seeds of each test (default: the test's own)")
+	keepFlag           = flag.Bool("simulation.keep", false, "keep the logs of passed runs too")
+	coverDirectoryFlag = flag.String("simulation.coverdir", "", "write coverage data to this absolute directory, for go tool covdata")
+	profileFlag        = flag.String("simulation.cpuprofile", "", "write a CPU profile of a run to this absolute path")
+)
+
+// Options configures RunTest.
+type Options struct {
+	// SeedCount is the number of runs, unless -simulation.seeds is set. 0 means 1.
+	SeedCount int
+	// Failpoints are active in addition to failpoint.SmallLimits.
+	Failpoints []string
+	// AfterRun, if set, is called in real time once the processes of a run have ended.
+	AfterRun func(*testing.T)
+}
+
+// binaryDirectory is the temporary directory of buildBinary.
+var binaryDirectory string
+
+// RunMain is the body of TestMain.
+func RunMain(m *testing.M) {
+	m.Run()
+	_ = os.RemoveAll(binaryDirectory) // It is empty if nothing was built.
+}
+
+// buildBinary compiles the tests of the working directory with the patched runtime.
+var buildBinary = sync.OnceValues(func() (path string, err error) {
+	packageDirectory, err := os.Getwd()
+	if err != nil {
+		return "", err
+	}
+	binaryDirectory, err = os.MkdirTemp("", "rootdiff-simulation-binary-")
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(binaryDirectory, "simulation.test")
+	arguments := []string{"-c", "-o", path, "-vet=off", "-tags", "simulation,invariants,failpoints," + process.BuildTag}
+	if *coverDirectoryFlag != "" {
+		arguments = append(arguments, "-coverpkg", "./client/...,./internal/...,./mirror/...,./tree/...")
+	}
+	return path, overlay.RunGo(process.RuntimePatches, "test", append(arguments, packageDirectory)...)
+})
+
+// RunTest calls test in virtual time, once per seed. Each run is a parallel subtest in an operating system process of its
+// own, which executes the calling test function again. So that function must not call t.Parallel or have other effects.
+func RunTest(t *testing.T, options Options, test func(*testing.T)) {
+	if process.IsSupported {
+		runInVirtualTime(t, test)
+		if options.AfterRun != nil && !t.Failed() {
+			options.AfterRun(t)
+		}
+		return
+	}
+	t.Parallel()
+	testName := t.Name()
+	for index := range cmp.Or(*seedCountFlag, options.SeedCount, 1) {
+		seed := *firstSeedFlag + uint64(index)
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, testName, seed, options.Failpoints)
+		})
+	}
+}
+
+// runSeed executes one run, and returns its output.
+func runSeed(t *testing.T, testName string, seed uint64, failpoints []string) string {
+	binary, err := buildBinary()
+	require.NoError(t, err)
+	directory, err := os.MkdirTemp("", fmt.Sprintf("rootdiff-simulation-%s-%d-", filepath.Base(testName), seed))
+	require.NoError(t, err)
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^") + "$"
+	command := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run", pattern, "-test.gocoverdir", *coverDirectoryFlag, "-test.cpuprofile", *profileFlag)
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "TZ=UTC", fmt.Sprintf("%s=%d", seedVariable, seed), directoryVariable+"="+directory,
+		"ROOTDIFF_FAILPOINTS="+strings.Join(slices.Concat(failpoints, []string{failpoint.SmallLimits}), ","))
+	// The run ends when this pipe closes, so it does not outlive a test binary that timed out.
+	_, err = command.StdinPipe()
+	require.NoError(t, err)
+	output, runErr := command.CombinedOutput()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "output.txt"), output, 0o640))
+	const maxLoggedBytes = 12 << 10
+	t.Logf("\n%s", output[:min(len(output), maxLoggedBytes)])
+	switch {
+	case runErr != nil:
+		t.Errorf("%v. The output and the logs are in %s. To repeat the run: -run '%s' -simulation.seed %d -simulation.seeds 1", runErr, directory, pattern, seed)
+	case *keepFlag:
+		t.Logf("the output and the logs are in %s", directory)
+	default:
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	require.Contains(t, string(output), "=== RUN   "+testName, "the run did not find its test")
+	return string(output)
+}
+
+// GetSeed returns the seed of the current run. It has seeded math/rand and crypto/rand already.
+func GetSeed() uint64 {
+	seed, _ := strconv.ParseUint(os.Getenv(seedVariable), 10, 64) // runSeed has set it.
+	return seed
+}
+
+// GetOutputDirectory returns the directory of the current run's logs, which is kept if the run fails.
+func GetOutputDirectory() string { return os.Getenv(directoryVariable) }
+
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	cryptotest.SetGlobalRandom(t, GetSeed())
+	lockYieldIntervals := []uint64{0, 8, 64}
+	process.SeedScheduler(GetSeed(), lockYieldIntervals[GetSeed()%uint64(len(lockYieldIntervals))])
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		os.Exit(1)
+	}()
+	hasEnded := make(chan struct{})
+	defer close(hasEnded)
+	go detectLivelock(hasEnded)
+	defer func() {
+		// The goroutines of killed processes stay blocked.
+		if cause := recover(); cause != nil && !strings.Contains(fmt.Sprint(cause), "main bubble goroutine has exited") {
+			panic(cause)
+		}
+	}()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		startedAt := time.Now()
+		time.AfterFunc(maxVirtualDuration, func() { abortRun("the test still runs after %s of virtual time", maxVirtualDuration) })
+		test(t)
+		progress := process.GetProgress()
+		t.Logf("%s of virtual time, %d goroutine switches, random state %016x", time.Since(startedAt), progress.SwitchCount, progress.RandomState)
+	})
+}
+
+// abortRun prints the stacks of all goroutines.
+func abortRun(format string, arguments ...any) {
+	debug.SetTraceback("all")
+	panic(fmt.Sprintf(format, arguments...))
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
+	return time.Duration(usage.Utime.Nano())
+}
+
+func detectLivelock(hasEnded <-chan struct{}) {
+	var instant int64
+	var instantStart time.Duration
+	for {
+		select {
+		case <-hasEnded:
+			return
+		case <-time.After(time.Second):
+		}
+		if now := process.GetProgress().UnixNanoseconds; now != instant {
+			instant, instantStart = now, getCPUTime()
+		} else if getCPUTime()-instantStart > maxInstantCPUTime {
+			abortRun("virtual time has stayed at %s for %s of CPU time", time.Unix(0, now).Format(time.StampMicro), maxInstantCPUTime)
+		}
+	}
+}
