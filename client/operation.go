@@ -28,7 +28,7 @@ type RevertTarget struct {
 	Operation OperationID
 	// From holds roots from before the target's first change. They must be within the retention period.
 	From []Cursor
-	// To is set in place of Operation, for the same shards as From.
+	// To has the same shards as From. With Operation it is optional, and excludes the steps after its roots.
 	To []Cursor
 }
 

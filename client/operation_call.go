@@ -64,8 +64,8 @@ func (c *cluster) indexRootsByShard(cursors []Cursor) ([]*rootdiffv1.Root, error
 // splitRevertTarget returns an empty target for a shard that target.From lacks.
 func (c *cluster) splitRevertTarget(target *RevertTarget) ([]*rootdiffv1.RevertTarget, error) {
 	isRange := target.Operation == OperationID{}
-	if len(target.From) == 0 || isRange == (len(target.To) == 0) {
-		return nil, apierror.New(apierror.InvalidArgument, "RevertTarget has %d cursors in From, %d in To, and the operation %s: expected From, and either To or an operation",
+	if len(target.From) == 0 || isRange && len(target.To) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "RevertTarget has %d cursors in From, %d in To, and the operation %s: expected From, and To or an operation",
 			len(target.From), len(target.To), target.Operation)
 	}
 	from, err := c.indexRootsByShard(target.From)
@@ -78,7 +78,7 @@ func (c *cluster) splitRevertTarget(target *RevertTarget) ([]*rootdiffv1.RevertT
 	}
 	targets := make([]*rootdiffv1.RevertTarget, c.shardCount)
 	for shard := range targets {
-		if isRange && (from[shard] == nil) != (to[shard] == nil) {
+		if len(target.To) > 0 && (from[shard] == nil) != (to[shard] == nil) {
 			return nil, apierror.New(apierror.InvalidArgument, "shard %d is only among the earlier or only among the later roots, expected the same shards in both", shard)
 		}
 		targets[shard] = &rootdiffv1.RevertTarget{From: from[shard], To: to[shard]}

@@ -28,7 +28,7 @@ var nodeLayers = [][]string{
 	{"internal/consumer/group"},
 	{"internal/consumer/metadata"},
 	{"internal/replication/shard"},
-	{"internal/replication/historysync", "internal/replication/multiraft"},
+	{"internal/replication/historysync", "internal/replication/multiraft", "internal/replication/operation"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
 	{"internal/storage/segment"},
 	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},

@@ -215,7 +215,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 				grpcCase{v1.Store_Follow_FullMethodName, &v1.FollowRequest{Cursors: []string{cursor}, Prefixes: ownFilter}, s.readers})
 		}
 	}
-	return cases
+	return append(cases, listOperationCases()...)
 }
 
 // listMethods returns every method of the services that the node reports, except gRPC's own.
@@ -268,6 +268,9 @@ func (f *rightsFixture) callGRPC(t *testing.T, connection *grpc.ClientConn, meth
 	for err == nil {
 		err = stream.RecvMsg(response)
 		responses, isExchange := response.(*v1.Responses)
+		if result, isOperation := response.(*v1.OperationResponse); isOperation && err == nil {
+			return listErrors([]*v1.OperationResponse{result})[0]
+		}
 		if !isExchange {
 			break
 		}

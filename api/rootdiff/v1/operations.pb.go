@@ -27,7 +27,8 @@ type RevertTarget struct {
 	// 16 bytes, or empty.
 	OperationId []byte `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// With operation_id, a root from before the operation's first step.
-	From          *Root `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	From *Root `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// With operation_id it is optional, and excludes the later steps.
 	To            *Root `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -96,6 +96,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	reflection.Register(l.grpc)
 	registrar := n.budget.WrapRegistrar(l.grpc, rpc.MaxMessageBytes, auth.PeerMethodPrefix)
 	rootdiffv1.RegisterReplicaServer(registrar, &replicaService{node: n})
+	rootdiffv1.RegisterOperationsServer(registrar, &operationsService{node: n})
 	rootdiffv1.RegisterPushServer(registrar, pushService{node: n})
 	peerpb.RegisterTransportServer(l.grpc, &l.transport)
 	peerpb.RegisterRootFeedServer(l.grpc, &l.feed)

@@ -199,7 +199,7 @@ func (b *Builder) stageChanges(set changeSet) error {
 		if index+1 == len(set.writes) || !bytes.Equal(write.Key, set.writes[index+1].Key) {
 			b.replayedBytes += uint64(len(write.Key) + len(write.Value))
 		}
-		b.store.Stage(write, set.depths[index])
+		b.store.StageVersion(write, set.depths[index])
 	}
 	return nil
 }

@@ -132,10 +132,14 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 	r.advanceClock(header.clockMs)
 	r.sessionCount.Store(int64(len(r.sessions)))
 	r.applyRetention(header)
+	r.operations.Expire(r.horizonMs, r.appliedIndex)
 
 	own, _ := entry.Context.(*proposal)
 	if own != nil && !r.proposer.claimProposal(own) {
 		own = nil
+	}
+	if header.isOperation {
+		return r.executeOperationEntry(entry.operation, own)
 	}
 	for index := entry.firstCommand; index < entry.endCommand; index++ {
 		command, extent := &batch.commands[index], batch.extents[index]
@@ -175,10 +179,7 @@ func (r *Replica) executeTransactions(transactions, commandKey []byte, transacti
 	execute := func() (wire.Outcome, error) {
 		outcome, err := r.executeTransaction(reader.Depth, reader.Operations, writes)
 		if outcome == wire.OutcomeChanged || outcome == wire.OutcomeReplaced {
-			r.position = wire.Position{Epoch: r.term, Generation: r.appliedIndex}
-			if failpoint.IsActive("generation_reset") {
-				r.position = wire.Position{Epoch: 1, Generation: r.appliedIndex - r.termStartIndex}
-			}
+			r.advancePosition()
 		}
 		return outcome, err
 	}
@@ -216,6 +217,14 @@ func (r *Replica) executeTransactions(transactions, commandKey []byte, transacti
 		}
 	}
 	return result, reader.Err()
+}
+
+// advancePosition records that the current entry has staged a write.
+func (r *Replica) advancePosition() {
+	r.position = wire.Position{Epoch: r.term, Generation: r.appliedIndex}
+	if failpoint.IsActive("generation_reset") {
+		r.position = wire.Position{Epoch: 1, Generation: r.appliedIndex - r.termStartIndex}
+	}
 }
 
 // executeTransaction evaluates every condition against the state before the transaction. It stores
@@ -288,23 +297,29 @@ func (r *Replica) evaluateCondition(operation *wire.Operation) (holds, found boo
 	return found && (operation.Condition == wire.ConditionPresent || valueHash == operation.ValueHash), found, nil
 }
 
+// publishRoot ends an entry that is a publish point.
 func (r *Replica) publishRoot() error {
-	previous := r.store.GetCurrentRoot()
-	root, minimumDepth, err := r.store.Publish(r.position, r.clockMs)
+	root, err := r.publishStagedWrites()
 	if err != nil {
 		return err
 	}
 	r.digests.record(r.appliedIndex, root)
-	if r.view.setPublished(root) {
+	if r.isFlushRequested || r.store.ShouldFlush() {
+		r.startFlush()
+	}
+	return nil
+}
+
+func (r *Replica) publishStagedWrites() (wire.Root, error) {
+	previous := r.store.GetCurrentRoot()
+	root, minimumDepth, err := r.store.Publish(r.position, r.clockMs)
+	if err == nil && r.view.setPublished(root) {
 		r.recordDepth(previous.Generation, root.Generation, minimumDepth)
 		if !r.isRemoved {
 			r.manager.config.Publisher.Publish(r.shard, root, minimumDepth)
 		}
 	}
-	if r.isFlushRequested || r.store.ShouldFlush() {
-		r.startFlush()
-	}
-	return nil
+	return root, err
 }
 
 // RequestFlush implements multiraft.StateMachine. With unpublished writes, the flush waits for the

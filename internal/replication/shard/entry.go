@@ -14,6 +14,7 @@ import (
 const (
 	flagPublish        = 1 << 0
 	flagCompressed     = 1 << 1
+	flagOperation      = 1 << 2
 	flagHolds          = 1 << 7
 	minCompressedBytes = 1 << 10
 )
@@ -35,6 +36,8 @@ type entryHeader struct {
 	// any number of idempotency keys, also within transactions.
 	version uint8
 	publish bool
+	// isOperation marks a publish point whose only command holds, as its Transactions, those of an operationWrite.
+	isOperation bool
 	// clockMs is the shard clock. Roots superseded before horizonMs expire.
 	clockMs, horizonMs uint64
 	holds              holdSet
@@ -65,6 +68,9 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 	if header.publish {
 		flags |= flagPublish
 	}
+	if header.isOperation {
+		flags |= flagOperation
+	}
 	if header.holds.version > 0 {
 		flags |= flagHolds
 	}
@@ -92,10 +98,11 @@ func isPublishPoint(data []byte) bool { return len(data) < 2 || data[1]&flagPubl
 func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, []Command, error) {
 	decoder := wire.NewDecoder(data)
 	version, flags := decoder.ReadUint8(), decoder.ReadUint8()
-	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed|flagHolds) != 0 {
+	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed|flagOperation|flagHolds) != 0 {
 		return entryHeader{}, nil, fmt.Errorf("log entry has version %d and flags %#x, expected version 1 to %d", version, flags, wire.LatestFormatVersion)
 	}
-	header := entryHeader{version: version, publish: flags&flagPublish != 0, clockMs: decoder.ReadUvarint(), horizonMs: decoder.ReadUvarint()}
+	header := entryHeader{version: version, publish: flags&flagPublish != 0, isOperation: flags&flagOperation != 0}
+	header.clockMs, header.horizonMs = decoder.ReadUvarint(), decoder.ReadUvarint()
 	if flags&flagHolds != 0 {
 		header.holds = readHoldSet(&decoder, version)
 	}

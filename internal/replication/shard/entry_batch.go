@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -25,6 +27,8 @@ type decodedEntry struct {
 	multiraft.Entry
 	header                   entryHeader
 	firstCommand, endCommand int
+	// operation holds the Transactions of an entry with isOperation, which has no element in commands.
+	operation []byte
 }
 
 type commandExtent struct{ firstWrite, transactionCount int }
@@ -41,6 +45,13 @@ func (b *entryBatch) decodeEntries(entries []multiraft.Entry, reader *wire.Trans
 			if err != nil {
 				return err
 			}
+		}
+		if decoded.header.isOperation {
+			if count := len(b.commands) - decoded.firstCommand; count != 1 || !decoded.header.publish {
+				return fmt.Errorf("the entry of an operation has %d commands and publish %t, expected 1 and true", count, decoded.header.publish)
+			}
+			decoded.operation = b.commands[decoded.firstCommand].Transactions
+			b.commands = slices.Delete(b.commands, decoded.firstCommand, len(b.commands))
 		}
 		decoded.endCommand = len(b.commands)
 		b.entries = append(b.entries, decoded)

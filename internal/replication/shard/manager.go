@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,12 +53,15 @@ type Manager struct {
 	repairs  repairs
 	// fetchPermits is held during each attempt of a returning replica's snapshot.
 	fetchPermits *semaphore.Weighted
+	// selectionPermits leaves half of the processors to other work while steps select their keys.
+	selectionPermits *semaphore.Weighted
 }
 
 // NewManager prepares config.Directory.
 func NewManager(config Config) (*Manager, error) {
 	manager := &Manager{config: config, idempotency: idempotency.Environment{FS: config.FS, MaxIndexBytes: config.IdempotencyIndexBytes, MaxMemtableBytes: config.IdempotencyIndexBytes}}
 	manager.fetchPermits = semaphore.NewWeighted(allFetchPermits)
+	manager.selectionPermits = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)
 	return manager, manager.prepareDirectory()
 }
 
@@ -94,7 +98,7 @@ func (m *Manager) openReplica(shard uint32, group raftGroup) (*Replica, error) {
 
 // newReplica takes store, which was opened in directory with the shard state data. It closes store after an error.
 func (m *Manager) newReplica(shard uint32, group raftGroup, directory string, store *history.Store, data []byte) (_ *Replica, err error) {
-	replica := &Replica{shard: shard, manager: m, group: group, store: store}
+	replica := &Replica{shard: shard, manager: m, group: group, store: store, steps: stepScheduler{permit: make(chan struct{}, 1)}}
 	replica.state, err = decodeState(data)
 	if err == nil {
 		frozen := store.Freeze()

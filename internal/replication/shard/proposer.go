@@ -46,6 +46,9 @@ type Write struct {
 	TokenName string
 	// Done is called once, with a result or a refusal. It must not block.
 	Done func(Result, *apierror.Error)
+
+	// operation is nil for a client's transactions.
+	operation *operationWrite
 }
 
 // proposal is a log entry of this leader that is not yet applied.
@@ -69,6 +72,10 @@ type proposer struct {
 	proposals    []*proposal
 	pendingBytes int
 	sessionQuota sessionQuota
+	// queuedCommandCount counts the writes other than those of operations that have entered queue.
+	queuedCommandCount uint64
+	// barrier is set from its proposal until endBarrier. Meanwhile no write leaves queue.
+	barrier *operationWrite
 
 	clock leaderClock
 	// proposedAt is the time of the last proposal, or else of the start of the term.
@@ -143,6 +150,9 @@ func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Er
 	}
 	p.addPendingBytes(write.getSize())
 	p.queue = append(p.queue, write)
+	if write.operation == nil {
+		p.queuedCommandCount++
+	}
 	return len(p.queue) == 1, nil
 }
 
@@ -180,10 +190,11 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	if !p.isLeader {
 		return nil, header, 0
 	}
-	hasWrites := len(p.queue) > 0 && !now.Before(p.nextWriteAt)
+	hasWrites := len(p.queue) > 0 && p.barrier == nil && !now.Before(p.nextWriteAt)
+	header.isOperation = hasWrites && p.queue[0].operation != nil
 	publishInterval := getPublishInterval(p.replica.group.GetBatchWindow(), p.isPublishRequested)
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
-	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && hasWrites
+	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && hasWrites || header.isOperation
 	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention.Period/50, 10*time.Minute)
 	isSlotSetDue := p.replica.isSlotSetDue(&retention)
 	isTickDue = isTickDue || isSlotSetDue && len(p.proposals) == 0
@@ -196,7 +207,7 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 			header.holds.slots = buildSlotSet(p.replica.shard, &retention.Holds)
 		}
 		if header.publish && !p.hasUnpublishedWrites && !p.publishedAt.IsZero() {
-			p.earlyPublishCount = min(p.earlyPublishCount+elapsedIntervalCount-1, maxEarlyPublishCount)
+			p.earlyPublishCount = min(max(p.earlyPublishCount+elapsedIntervalCount-1, 0), maxEarlyPublishCount)
 		}
 		p.hasUnpublishedWrites = !header.publish
 		if hasWrites {
@@ -207,9 +218,9 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 		}
 	}
 	switch {
-	case len(p.queue) > 0 && now.Before(p.nextWriteAt):
+	case len(p.queue) > 0 && p.barrier == nil && now.Before(p.nextWriteAt):
 		wakeAfter = min(p.nextWriteAt.Sub(now), publishInterval)
-	case len(p.queue) > 0:
+	case len(p.queue) > 0 && p.barrier == nil:
 		wakeAfter = multiraft.WakeAtOnce
 	case p.hasUnpublishedWrites:
 		wakeAfter = publishInterval - now.Sub(p.publishedAt)
@@ -224,10 +235,14 @@ func (p *proposer) dequeueProposal(now time.Time, isPublishPoint, hasWrites bool
 	writeCount := 0
 	for ; hasWrites && writeCount < len(p.queue); writeCount++ {
 		size := p.queue[writeCount].getSize()
-		if writeCount > 0 && next.byteCount+size > maxEntryBytes {
+		if writeCount > 0 && (next.byteCount+size > maxEntryBytes || p.queue[0].operation != nil || p.queue[writeCount].operation != nil) {
 			break
 		}
 		next.byteCount += size
+	}
+	if hasWrites && p.queue[0].operation != nil && p.queue[0].operation.isBarrier {
+		p.barrier = p.queue[0].operation
+		p.barrier.proposedAt = now
 	}
 	next.writes = slices.Clone(p.queue[:writeCount])
 	p.queue = slices.Delete(p.queue, 0, writeCount)
@@ -260,7 +275,7 @@ func (r *Replica) SetLeader(isLeader bool) {
 	p := &r.proposer
 	p.mutex.Lock()
 	queue, proposals := p.queue, p.proposals
-	p.isLeader, p.queue, p.proposals = isLeader, nil, nil
+	p.isLeader, p.queue, p.proposals, p.barrier = isLeader, nil, nil, nil
 	p.addPendingBytes(-p.pendingBytes)
 	p.proposedAt = time.Now()
 	p.clock = leaderClock{value: time.Duration(r.clockMs) * time.Millisecond, updatedAt: p.proposedAt}

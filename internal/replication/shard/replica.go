@@ -29,6 +29,7 @@ type Replica struct {
 
 	applier
 	proposer     proposer
+	steps        stepScheduler
 	view         readerState
 	digests      digestRing
 	durableIndex atomic.Uint64

@@ -19,6 +19,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/historysync"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/operation"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
@@ -354,7 +355,7 @@ func FuzzDecode(f *testing.F) {
 	command := newCommand(1, 1, newPut("k", "v"))
 	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion1, publish: true, clockMs: 5}, []Write{{Command: command}}))
 	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion2}, slices.Repeat([]Write{{Command: command}}, 100)))
-	f.Add((&state{version: wire.FormatVersion2, keys: &idempotency.Table{}, sessions: map[SessionID]*session{{1}: {results: []Result{{}}}}}).encode())
+	f.Add((&state{version: wire.FormatVersion2, keys: &idempotency.Table{}, operations: operation.NewTable(), sessions: map[SessionID]*session{{1}: {results: []Result{{}}}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeState(data); err == nil {
 			again, err := decodeState(decoded.encode())

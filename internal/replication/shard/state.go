@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/operation"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/idempotency"
 )
@@ -18,9 +19,10 @@ type state struct {
 	appliedIndex       uint64
 	position           wire.Position
 	clockMs, horizonMs uint64
-	// holdSet and writeBacks end the encoding. Each is absent while it and what follows are empty.
+	// holdSet, writeBacks and operations end the encoding. Each is absent while it and what follows are empty.
 	holdSet    holdSet
 	writeBacks writeBacks
+	operations *operation.Table
 
 	sessions map[SessionID]*session
 	// sessionsMutex guards additions to sessions and deletions from it against hasSession.
@@ -73,18 +75,25 @@ func (s *state) encode() []byte {
 		buffer = s.keys.AppendRuns(buffer)
 	}
 	buffer = s.holdSet.appendTo(buffer, s.version)
-	if s.writeBacks.isEmpty() {
+	if s.writeBacks.isEmpty() && s.operations.IsEmpty() {
 		return buffer
 	}
 	if s.holdSet.version == 0 {
 		buffer = wire.AppendUvarints(buffer, 0, 0)
 	}
-	return s.writeBacks.appendTo(buffer)
+	if s.writeBacks.isEmpty() {
+		return s.operations.AppendTo((&writeBacks{}).appendTo(buffer))
+	}
+	if buffer = s.writeBacks.appendTo(buffer); s.operations.IsEmpty() {
+		return buffer
+	}
+	return s.operations.AppendTo(buffer)
 }
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
 func decodeState(data []byte) (state, error) {
-	s := state{version: wire.FormatVersion1, sessions: map[SessionID]*session{}, sessionsMutex: new(sync.Mutex), keys: &idempotency.Table{}}
+	s := state{version: wire.FormatVersion1, sessions: map[SessionID]*session{}, sessionsMutex: new(sync.Mutex), keys: &idempotency.Table{},
+		operations: operation.NewTable()}
 	if len(data) == 0 {
 		return s, nil
 	}
@@ -116,6 +125,9 @@ func decodeState(data []byte) (state, error) {
 	}
 	if decoder.Len() > 0 && s.version >= wire.FormatVersion3 {
 		s.writeBacks = readWriteBacks(&decoder)
+	}
+	if decoder.Len() > 0 && s.version >= wire.FormatVersion4 {
+		s.operations = operation.ReadTable(&decoder)
 	}
 	if err := decoder.Err(); err != nil {
 		return s, fmt.Errorf("%w: shard state: %w", history.ErrCorrupt, err)

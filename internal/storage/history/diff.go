@@ -37,7 +37,7 @@ type DiffRequest struct {
 	Prefixes [][]byte
 	// KeysOnly omits all values. Otherwise OldValues adds the values at From.
 	KeysOnly, OldValues bool
-	// IncludesRevertedKeys adds the keys that are equal at From and To, but differ at a root in between. Each is
+	// IncludesRevertedKeys adds the keys that are equal at From and To, but have changed in between. Each is
 	// an update, or a delete if it is absent. A snapshot ignores it.
 	IncludesRevertedKeys bool
 	// MaxBytes (default 1 MiB) bounds Changes, except for a page with a single change. MaxChanges
@@ -193,13 +193,16 @@ func (b *pageBuilder) appendBound(head []byte, last byte) []byte {
 
 var allKeysPrefixes = [][]byte{nil}
 
+func (r *DiffRequest) getPrefixes() [][]byte {
+	if len(r.Prefixes) == 0 {
+		return allKeysPrefixes
+	}
+	return r.Prefixes
+}
+
 // selectChanges fills b.changes up to the limits, and reports whether the diff is complete.
 func (b *pageBuilder) selectChanges() (done bool, err error) {
-	prefixes := b.request.Prefixes
-	if len(prefixes) == 0 {
-		prefixes = allKeysPrefixes
-	}
-	for _, prefix := range prefixes {
+	for _, prefix := range b.request.getPrefixes() {
 		keyRange, isEmpty := b.makeKeyRange(prefix)
 		if isEmpty {
 			continue

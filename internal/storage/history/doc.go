@@ -14,6 +14,7 @@
 //
 // # Invariants
 //
+//   - Every change of a key leaves a version in the next root, even if the net change is empty.
 //   - A locator is a segment number and an offset. It never changes, and is never reused while the
 //     store is open.
 //   - The segment files cover the numbers from 1 to the last durable flush without gaps.
@@ -25,7 +26,7 @@
 //
 // # Concurrency
 //
-// Lookup, Prepare, Stage, Put, Delete, Publish, AdvanceCheckpoint, ShouldFlush, Flush and Close are the writer side:
+// Lookup, Prepare, Stage, StageVersion, Put, Delete, Publish, AdvanceCheckpoint, ShouldFlush, Flush and Close are the writer side:
 // one goroutine at a time may call them. All other methods may be called from any goroutine. Diffs read an immutable
 // view and take no lock that the writer uses. Get and GetWithProof share a mutex with the writer,
 // and release it for I/O.

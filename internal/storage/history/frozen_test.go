@@ -21,10 +21,10 @@ import (
 
 // computeVersions returns the versions of the roots after the first.
 func computeVersions(roots []modelRoot) (versions []Version) {
-	for index, root := range roots[1:] {
-		for _, changed := range computeDiff(roots[index].contents, root.contents, DiffRequest{}) {
-			id := VersionID{[]byte(changed.key), root.Generation}
-			versions = append(versions, Version{VersionID: id, Value: []byte(changed.value), IsDelete: changed.kind == wire.ChangeDelete})
+	for _, root := range roots[1:] {
+		for _, key := range root.changedKeys {
+			value, exists := root.contents[key]
+			versions = append(versions, Version{VersionID: VersionID{[]byte(key), root.Generation}, Value: []byte(value), IsDelete: !exists})
 		}
 	}
 	slices.SortFunc(versions, func(a, b Version) int { return a.Compare(b.VersionID) })

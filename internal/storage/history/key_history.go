@@ -19,6 +19,19 @@ type keyHistory struct {
 	// states has the state at the start of the range, whose generation is meaningless, and then every
 	// version in it. It is empty for a placeholder.
 	states []keyVersion
+	// isSameChange is ScanRequest.IsSameChange.
+	isSameChange func(earlier, later uint64) bool
+	// versionCount counts the versions of all keys so far.
+	versionCount int
+}
+
+func (h *keyHistory) appendVersion(version keyVersion) {
+	h.versionCount++
+	if last := len(h.states) - 1; h.isSameChange != nil && last > 0 && h.isSameChange(h.states[last].generation, version.generation) {
+		h.states[last] = version
+	} else {
+		h.states = append(h.states, version)
+	}
 }
 
 // versionSource is a source that also has the versions behind its changes.
@@ -91,7 +104,7 @@ type changeSetVersions struct {
 
 func (s *changeSetVersions) appendVersions(history *keyHistory, head *change) error {
 	history.startAt(head.before)
-	history.states = append(history.states, keyVersion{head.after, s.generation, head.depth})
+	history.appendVersion(keyVersion{head.after, s.generation, head.depth})
 	return nil
 }
 
@@ -121,7 +134,7 @@ func (s *indexVersions) appendVersions(history *keyHistory, head *change) error 
 			return s.makeDecodeError()
 		}
 		if next.ordinal >= s.start && next.ordinal < s.end {
-			history.states = append(history.states, keyVersion{next.value, s.generations[next.ordinal], next.depth})
+			history.appendVersion(keyVersion{next.value, s.generations[next.ordinal], next.depth})
 		}
 	}
 	return nil

@@ -58,6 +58,7 @@ func (h *harness) runRandomStep() {
 	switch choice := h.random.IntN(100); {
 	case choice < 58:
 		h.writeRandomKeys(h.random.IntN(40))
+		h.stageEqualVersion()
 		h.checkGet(h.drawKey())
 		if h.publish(); h.store.ShouldFlush() {
 			h.flush()

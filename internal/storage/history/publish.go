@@ -73,13 +73,14 @@ func (s *Store) publishRoot(previous wire.Root, position wire.Position, clockMs 
 	return active.Root, minimumDepth, nil
 }
 
-// recordPendingWrites stores the values of the net changes, and appends them to list and the edits in key order.
+// recordPendingWrites stores the last value of each staged key, even if it equals the published one, and appends it to list and
+// the edits in key order.
 func (s *Store) recordPendingWrites(list *changeList) {
 	pending, active := s.staging, &s.active
 	pending.edits = pending.edits[:0]
 	for _, index := range pending.keys.sortIndexes() {
 		key, write := pending.keys.getKey(index), &pending.writes[index]
-		if !write.isNetChange() {
+		if !write.isStaged {
 			continue
 		}
 		if write.before.Locator != 0 {
@@ -93,7 +94,9 @@ func (s *Store) recordPendingWrites(list *changeList) {
 			active.LiveBytes += uint64(len(key)) + uint64(write.after.Size)
 		}
 		list.appendChange(key, transition{makeValueRef(write.before), makeValueRef(write.after), write.after.Depth})
-		pending.edits = append(pending.edits, tree.Edit{Key: key, Value: write.after, Delete: write.isAbsent, Path: write.path})
+		if !write.isAbsent || write.before.Locator != 0 {
+			pending.edits = append(pending.edits, tree.Edit{Key: key, Value: write.after, Delete: write.isAbsent, Path: write.path})
+		}
 		s.interval.changeCount++
 		s.interval.payloadBytes += uint64(len(key)) + uint64(write.after.Size)
 		s.interval.garbageBytes += uint64(len(key)) + uint64(write.before.Size)

@@ -152,7 +152,7 @@ func (s *runSource) appendVersions(history *keyHistory, _ *change) error {
 		if version.generation <= s.from && isFirst {
 			history.states[0] = version
 		} else if version.generation <= s.to {
-			history.states = append(history.states, version)
+			history.appendVersion(version)
 		}
 	}
 	if err := s.visitEarlierVersions(addVersion); err != nil {

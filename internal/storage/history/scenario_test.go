@@ -233,6 +233,7 @@ func TestScenarioPruneAfterReplay(t *testing.T) {
 		root, _, err := h.store.Publish(lost.Position, lost.clockMs)
 		require.NoError(t, err)
 		require.Equal(t, lost.Root, root)
+		lost.changedKeys = h.takeChangedKeys()
 		h.roots = append(h.roots, lost)
 	}
 	recurrenceIndex := len(h.roots) - 2

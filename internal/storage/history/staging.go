@@ -21,7 +21,7 @@ type stagingArea struct {
 	keys         keyTable
 	writes       []pendingWrite // by key index
 	values       []byte
-	stagedCount  int // the calls of Stage that changed a key
+	stagedCount  int // the staged writes that leave a version
 	minimumDepth uint8
 
 	edits []tree.Edit // used by Publish
@@ -42,13 +42,6 @@ type pendingWrite struct {
 
 func (a *stagingArea) getValue(write *pendingWrite) []byte {
 	return a.values[write.valueOffset:][:write.after.Size]
-}
-
-func (w *pendingWrite) isNetChange() bool {
-	if w.before.Locator == 0 {
-		return !w.isAbsent
-	}
-	return w.isAbsent || w.before.Hash != w.after.Hash
 }
 
 // getStagedCount requires s.mutex.
@@ -163,11 +156,21 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 // Stage performs a prepared write and reports whether that changed its key. It retains neither the
 // key nor the value.
 func (s *Store) Stage(write *Write, depth uint8) (changed bool) {
+	return s.stageWrite(write, depth, false)
+}
+
+// StageVersion is Stage, except that a write which changes nothing also leaves a version in the next root.
+func (s *Store) StageVersion(write *Write, depth uint8) (changed bool) {
+	return s.stageWrite(write, depth, true)
+}
+
+func (s *Store) stageWrite(write *Write, depth uint8, needsVersion bool) (changed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	area := s.staging
 	pending := &area.writes[write.keyIndex]
-	if write.IsDelete == pending.isAbsent && (write.IsDelete || write.valueHash == pending.after.Hash) {
+	changed = write.IsDelete != pending.isAbsent || !write.IsDelete && write.valueHash != pending.after.Hash
+	if !changed && !needsVersion {
 		return false
 	}
 	area.stagedCount++
@@ -176,7 +179,7 @@ func (s *Store) Stage(write *Write, depth uint8) (changed bool) {
 	}
 	pending.after, pending.isAbsent, pending.isStaged = tree.Value{Depth: depth}, write.IsDelete, true
 	if write.IsDelete {
-		return true
+		return changed
 	}
 	pending.after.Hash, pending.after.Size = write.valueHash, uint32(len(write.Value))
 	if pending.after.Size <= pending.valueSpace {
@@ -184,7 +187,7 @@ func (s *Store) Stage(write *Write, depth uint8) (changed bool) {
 	} else {
 		pending.valueOffset, pending.valueSpace, area.values = len(area.values), pending.after.Size, append(area.values, write.Value...)
 	}
-	return true
+	return changed
 }
 
 // Put sets key to value and reports whether that changed it. It retains neither argument.

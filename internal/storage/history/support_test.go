@@ -46,6 +46,8 @@ type modelRoot struct {
 	wire.Root
 	clockMs  uint64
 	contents map[string]string
+	// changedKeys holds the keys that have a version in the root.
+	changedKeys []string
 }
 
 // harness drives a Store and a brute-force model of it.
@@ -59,6 +61,7 @@ type harness struct {
 
 	keyCount     int
 	contents     map[string]string
+	changedKeys  []string // since the last publish
 	roots        []modelRoot
 	durableCount int // the roots that the last successful flush covers
 	horizonMs    uint64
@@ -124,7 +127,7 @@ func (h *harness) restart(filesystem vfs.FS) {
 	}
 	require.GreaterOrEqual(h.t, rootCount, h.durableCount)
 	h.roots, h.durableCount = h.roots[:rootCount], rootCount
-	h.contents = map[string]string{}
+	h.contents, h.changedKeys = map[string]string{}, nil
 	maps.Copy(h.contents, h.getLatest().contents)
 	require.Equal(h.t, h.getLatest().Root, h.store.GetCurrentRoot())
 	h.store.SetHolds(h.holds)
@@ -159,6 +162,7 @@ func (h *harness) put(key, value string) {
 	require.NoError(h.t, err)
 	require.Equal(h.t, !existed || previous != value, changed)
 	h.contents[key] = value
+	h.recordChange(key, changed)
 }
 
 func (h *harness) delete(key string) {
@@ -167,6 +171,19 @@ func (h *harness) delete(key string) {
 	require.NoError(h.t, err)
 	require.Equal(h.t, existed, changed)
 	delete(h.contents, key)
+	h.recordChange(key, changed)
+}
+
+func (h *harness) takeChangedKeys() []string {
+	keys := slices.Compact(slices.Sorted(slices.Values(h.changedKeys)))
+	h.changedKeys = nil
+	return keys
+}
+
+func (h *harness) recordChange(key string, isChanged bool) {
+	if isChanged {
+		h.changedKeys = append(h.changedKeys, key)
+	}
 }
 
 func (h *harness) writeRandomKeys(count int) {
@@ -187,7 +204,7 @@ func (h *harness) publish() modelRoot {
 	root, _, err := h.store.Publish(position, clockMs)
 	require.NoError(h.t, err)
 	require.Equal(h.t, position, root.Position)
-	h.roots = append(h.roots, modelRoot{root, clockMs, maps.Clone(h.contents)})
+	h.roots = append(h.roots, modelRoot{root, clockMs, maps.Clone(h.contents), h.takeChangedKeys()})
 	return h.getLatest()
 }
 
@@ -342,6 +359,9 @@ func (h *harness) checkDiff(fromIndex, toIndex int, request DiffRequest) {
 	}
 	if fromIndex >= 0 && (fromIndex+toIndex)%16 == 0 {
 		h.checkRevertedKeys(fromIndex, toIndex, request)
+	}
+	if fromIndex >= 0 && (fromIndex+toIndex)%4 == 1 {
+		h.checkScan(fromIndex, toIndex, request)
 	}
 }
 
