@@ -120,6 +120,7 @@ spec:
             - {name: certs, mountPath: /certs, readOnly: true}
       volumes:
         # The marker must end with the pod. Never use a hostPath or a persistent volume for it.
+        # A new pod beside a dead one needs "rootdiff node confirm-disk NODE --marker-deleted", once its predecessor is gone.
         - name: marker
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: certs

@@ -221,14 +221,18 @@ func newNodeSafeToStopCommand(global *globalFlags) *cobra.Command {
 }
 
 func newNodeConfirmDiskCommand(global *globalFlags) *cobra.Command {
+	request := &rootdiffv1.ConfirmDiskRequest{}
 	command := &cobra.Command{
 		Use:   "confirm-disk NODE",
 		Short: "Declare that a rebooted node's disk was not rolled back",
 		Long: "Declare that a rebooted node's disk was not rolled back.\n\n" +
 			"After a reboot, a node votes only once all other replicas have answered it. If one of them is\n" +
-			"dead, the shards that they share stall, and this command releases them. It needs no metadata\n" +
-			"leader. Never use it on a disk that was restored from a copy or a snapshot.",
-		Example: "  rootdiff node confirm-disk 2",
+			"dead, or a shard has no other replica, the shard stalls, and this command releases it. It needs no\n" +
+			"metadata leader. Never use it on a disk that was restored from a copy or a snapshot.\n\n" +
+			"The command exits with code 4 while the sync marker of an earlier run may still exist, as in another\n" +
+			"container or on another machine, and names that file. Delete it, or make sure that it has ended with\n" +
+			"its container, and then pass --marker-deleted.",
+		Example: "  rootdiff node confirm-disk 2\n  rootdiff node confirm-disk 2 --marker-deleted",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := resolveNodeID(command.Context(), global, arguments[0])
@@ -238,13 +242,15 @@ func newNodeConfirmDiskCommand(global *globalFlags) *cobra.Command {
 			if err := confirmAction(command, "If the disk of node %d was restored from a copy or a snapshot, acknowledged writes can be lost.", id); err != nil {
 				return err
 			}
-			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ConfirmDisk, &rootdiffv1.ConfirmDiskRequest{NodeId: id})
+			request.NodeId = id
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ConfirmDisk, request)
 			if err != nil {
 				return err
 			}
 			return printResponse(command, global, response, func(output io.Writer) { fmt.Fprintf(output, "The disk of node %d is confirmed.\n", id) })
 		},
 	}
+	command.Flags().BoolVar(&request.IsMarkerDeleted, "marker-deleted", false, "declare that the sync markers which a refusal has named no longer exist")
 	addForceFlag(command)
 	return command
 }

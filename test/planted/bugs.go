@@ -44,9 +44,6 @@ var Bugs = map[string]Bug{
 	"vote_from_old_disk": {
 		Faults: []string{"old_disk_election"}, Promises: []string{"writes_durable", "roots_committed"},
 	},
-	"witness_confirms_twice": {
-		Faults: []string{"restored_stop"}, Promises: []string{"writes_durable", "roots_committed"},
-	},
 	"retry_applied_twice": {
 		Faults: []string{"client_partition"}, Promises: []string{"writes_apply_once"},
 	},

@@ -42,6 +42,29 @@ func powerOffNodes(c *Cluster, indexes ...int) {
 	}
 }
 
+// confirmRebootedDisk waits until the node at target names the command that it needs, and runs that through the node at via.
+// The marker directory of target was deleted in this boot, which the node cannot tell from a run in a container.
+func confirmRebootedDisk(c *Cluster, via, target int) {
+	c.t.Helper()
+	node := c.Nodes()[target]
+	command := fmt.Sprintf("rootdiff node confirm-disk %d", node.ID)
+	WaitUntil(c.t, Timeout, func() error {
+		_, readinessError := node.Fetch(c.t.Context(), "/readyz")
+		status, _ := c.RunCommand(via, "status") // Its exit code reports the unhealthy cluster.
+		for source, text := range map[string]string{"readiness": fmt.Sprint(readinessError), "status": status, "log": node.ReadLogTail()} {
+			if !strings.Contains(text, command) {
+				return fmt.Errorf("the %s does not name %q:\n%s", source, command, text)
+			}
+		}
+		return nil
+	})
+	output, err := c.RunCommand(via, "node", "confirm-disk", "--force", fmt.Sprint(node.ID))
+	require.ErrorContains(c.t, err, "exit status 4", output)
+	require.Contains(c.t, output, node.MarkerDirectory)
+	output, err = c.RunCommand(via, "node", "confirm-disk", "--force", "--marker-deleted", fmt.Sprint(node.ID))
+	require.NoError(c.t, err, output)
+}
+
 // damageFiles flips a bit in the middle of the used part of each file below directory.
 func damageFiles(t *testing.T, directory string) {
 	damagedCount := 0
@@ -281,23 +304,29 @@ func TestRebootedAndDeadNodeStallUntilConfirmDisk(t *testing.T) {
 			return nil
 		})
 	}
-	output, err := c.RunCommand(healthy, "node", "confirm-disk", "--force", fmt.Sprint(c.Nodes()[rebooted].ID))
-	require.NoError(t, err, output)
+	confirmRebootedDisk(c, healthy, rebooted)
 	c.WriteEveryShard()
 	c.VerifyReplicas(healthy, rebooted)
 }
 
-func TestCleanRebootBesideADeadNodeNeedsNoOperator(t *testing.T) {
-	const healthy, rebooted, dead = 0, 1, 2
+func TestDiskIsConfirmedWithoutAFlagOnceItsMarkerIsErased(t *testing.T) {
+	const healthy, restarted, dead = 0, 1, 2
 	c := startParallel(t, localcluster.Config{ShardCount: 3})
 	c.PutKeys("parcel/", 100, 64)
 	c.VerifyReplicas()
 	powerOffNodes(c, dead)
-	require.NoError(t, c.Terminate(rebooted))
-	require.NoError(t, os.RemoveAll(c.Nodes()[rebooted].MarkerDirectory))
-	c.StartNodes(rebooted)
+	require.NoError(t, c.Terminate(restarted))
+	paths, err := filepath.Glob(filepath.Join(c.Nodes()[restarted].MarkerDirectory, "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	c.StartNodes(restarted)
+	verifyUnavailable(c, "parcel/0000001")
+	output, err := c.RunCommand(healthy, "node", "confirm-disk", "--force", fmt.Sprint(c.Nodes()[restarted].ID))
+	require.NoError(t, err, output)
 	c.WriteEveryShard()
-	c.VerifyReplicas(healthy, rebooted)
+	c.VerifyReplicas(healthy, restarted)
 }
 
 func TestScenarioEndlessRebuild(t *testing.T) {

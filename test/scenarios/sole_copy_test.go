@@ -63,7 +63,7 @@ func TestSoleReplicaSurvivesDamageInAnIdempotencyFile(t *testing.T) {
 	c.VerifyReplicas()
 }
 
-// The shard has lost sequence numbers of the client's session, and refuses each later one as a gap.
+// The restored disk serves only after a confirmation. The shard has then lost sequence numbers of the client's session.
 func TestSessionContinuesAfterASoleReplicaIsRolledBack(t *testing.T) {
 	c := startParallel(t, localcluster.Config{NodeCount: 1, ShardCount: 1})
 	node, image := c.Nodes()[0], filepath.Join(t.TempDir(), "image")
@@ -76,12 +76,14 @@ func TestSessionContinuesAfterASoleReplicaIsRolledBack(t *testing.T) {
 	require.NoError(t, os.RemoveAll(node.DataDirectory))
 	require.NoError(t, os.Rename(image, node.DataDirectory))
 	c.StartNodes(0)
+	verifyUnavailable(c, "parcel/0000000")
+	confirmRebootedDisk(c, 0, 0) // The operator accepts the loss.
 	_, err := c.NewClient().Put(c.newContext(), []byte("other"), []byte("value"))
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	_, err = c.Client.Put(ctx, []byte("later"), []byte("value"))
-	knownbug.ExpectFailure(t, "K2", err)
+	require.NoError(t, err)
 }
 
 // The deleted segments hold no version, but the only shard state that the truncated logs continue.

@@ -64,7 +64,7 @@ func (s adminService) ConfirmDisk(ctx context.Context, request *rootdiffv1.Confi
 		return nil, err
 	}
 	address, _ := s.agent.ResolveAddress(request.NodeId)
-	target := &peerpb.NodeTarget{ClusterId: state.ClusterId, NodeId: request.NodeId}
+	target := &peerpb.NodeTarget{ClusterId: state.ClusterId, NodeId: request.NodeId, IsMarkerDeleted: request.IsMarkerDeleted}
 	return callOnce[rootdiffv1.ConfirmDiskResponse](ctx, s.agent, address, forwardTimeout, peerpb.Placement_ConfirmDisk_FullMethodName, target)
 }
 

@@ -65,8 +65,6 @@ type Agent struct {
 	lastContactAt atomic.Pointer[time.Time]
 	tokenLease    tokenLease
 	confirmation  stateConfirmation
-	// oldDiskDetected wakes runVerifiedFileLoop.
-	oldDiskDetected chan struct{}
 
 	// ScrubFiles reports to the writers of the files through these.
 	membershipDamaged     chan struct{}
@@ -89,7 +87,6 @@ func NewAgent(config Config) (*Agent, error) {
 	a := &Agent{
 		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(), startedAt: time.Now(), leaderCalls: leaderCalls{started: make(chan struct{}, 1)},
 		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{}, membershipDamaged: make(chan struct{}, 1),
-		oldDiskDetected: make(chan struct{}, 1),
 	}
 	if err := a.directory.create(); err != nil {
 		return nil, err
@@ -137,7 +134,6 @@ func (a *Agent) Start(host *multiraft.Host) error {
 	a.startWorker(a.runApplyLoop)
 	a.startWorker(a.runSyncLoop)
 	a.startWorker(a.runGossipLoop)
-	a.startWorker(a.runVerifiedFileLoop)
 	return nil
 }
 

@@ -292,7 +292,6 @@ func (n *testNode) start() *testNode {
 			return
 		}
 		defer log.Close()
-		agent.SetDiskState(log.GetDiskState() == raftlog.PossiblyOld)
 		network := transport.NewGRPC(transport.Config{
 			NodeID: identity.NodeID, ClusterID: hex.EncodeToString(identity.ClusterID[:]), Resolve: agent.ResolveAddress,
 			DialOptions: dialOptions, Dial: dial, Logger: logger,
@@ -300,9 +299,8 @@ func (n *testNode) start() *testNode {
 		defer network.Close()
 		network.Register(registrar)
 		host, err := multiraft.NewHost(multiraft.Config{
-			TrustSoleVoter: agent.GetReplicaCount() == 1, ListPossibleHosts: agent.ListPossibleHosts,
-			OnOldDisk: agent.HandleOldDisk,
-			NodeID: identity.NodeID, Log: log, Transport: stallingTransport{network, n}, Machines: agent.WrapMachineFactory(emptyShards{}), Logger: logger, OnFatal: onFatal,
+			TrustSoleVoter: agent.GetReplicaCount() == 1,
+			NodeID:         identity.NodeID, Log: log, Transport: stallingTransport{network, n}, Machines: agent.WrapMachineFactory(emptyShards{}), Logger: logger, OnFatal: onFatal,
 		})
 		if !assert.NoError(c.t, err) {
 			return

@@ -8,12 +8,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func TestRestoredDiskDoesNotCompleteAMajorityThatMissedARevocation(t *testing.T) {
@@ -57,9 +55,6 @@ func TestRestoredDiskDoesNotCompleteAMajorityThatMissedARevocation(t *testing.T)
 			_, found := node.agent.LookupToken(created.Secret)
 			require.False(t, found)
 		}
-		restored.stop()
-		restored.start().waitUntilRunning()
-		require.True(t, restored.agent.tokenLease.hasCurrentDisk.Load())
 	})
 }
 
@@ -106,14 +101,12 @@ func checkLeftoverMarkerKeepsNoRevokedToken(t *testing.T, isRunObserved bool) er
 	for _, node := range append(absent, restored) {
 		node.start().waitUntilRunning()
 	}
-	time.Sleep(10 * gossipInterval)
-	detectedAt := time.Now()
-	time.Sleep(10 * gossipInterval)
+	time.Sleep(20 * gossipInterval)
 	restored.stop()
 	restored.start().waitUntilRunning()
 	time.Sleep(10 * gossipInterval)
 	for _, node := range c.listRunning() {
-		if confirmedAt := node.agent.tokenLease.confirmedAt.Load(); confirmedAt != nil && confirmedAt.After(detectedAt) {
+		if node.agent.CheckTokenLease() == nil {
 			return fmt.Errorf("%s renews its lease without a revocation that a majority had", node.address)
 		}
 	}
@@ -126,9 +119,7 @@ func TestLeftoverMarkerDoesNotKeepARevokedToken(t *testing.T) {
 
 // For all running nodes, this equals a plain restart of a majority that has never had the revocation.
 func TestLeftoverMarkerOfAnUnobservedRunDoesNotKeepARevokedToken(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "hist-5", checkLeftoverMarkerKeepsNoRevokedToken(t, false))
-	})
+	runInBubble(t, func(t *testing.T) { require.NoError(t, checkLeftoverMarkerKeepsNoRevokedToken(t, false)) })
 }
 
 func startSoleReplicaCluster(t *testing.T, nodeCount int) *testCluster {
@@ -174,21 +165,6 @@ func (c *testCluster) checkRestoredNodeLeadsNothing(restored *testNode, image *v
 	return nil
 }
 
-func TestStartFromAPossiblyOldDiskCreatesNoFile(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		node := startSoleReplicaCluster(t, 1).nodes[0]
-		node.stop()
-		node.agent.directory.fs = errorfs.Wrap(node.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			require.NotEqual(t, errorfs.OpCreate, operation.Kind, "on a full disk, the start would wait for %s", operation.Path)
-			return nil
-		}))
-		for _, isPossiblyOld := range []bool{true, false} {
-			node.agent.SetDiskState(isPossiblyOld)
-			require.False(t, node.agent.tokenLease.hasCurrentDisk.Load())
-		}
-	})
-}
-
 func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMoved(t *testing.T) {
 	for _, nodeCount := range []int{2, 4} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
@@ -222,13 +198,14 @@ func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMovedToALaterNode(t *testing
 	runInBubble(t, func(t *testing.T) {
 		c := startSoleReplicaCluster(t, 1)
 		image := c.nodes[0].copyDisk()
-		c.addNode().waitUntilRunning()
+		later := c.addNode().waitUntilRunning()
 		c.waitUntilSettled()
-		knownbug.ExpectFailure(t, "K2", c.checkRestoredNodeLeadsNothing(c.nodes[0], image))
+		c.nodes[0].seeds = []string{later.address} // Only --join can lead the restored node back to its cluster.
+		require.NoError(t, c.checkRestoredNodeLeadsNothing(c.nodes[0], image))
 	})
 }
 
-func TestSoleReplicasRecoverAfterAllNodesHaveRebooted(t *testing.T) {
+func TestSoleReplicasWaitForConfirmationAfterAllNodesHaveRebooted(t *testing.T) {
 	for nodeCount := 1; nodeCount <= 4; nodeCount++ {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
@@ -240,7 +217,19 @@ func TestSoleReplicasRecoverAfterAllNodesHaveRebooted(t *testing.T) {
 				for _, node := range c.nodes {
 					node.start().waitUntilRunning()
 				}
-				c.waitUntilSettled()
+				time.Sleep(10 * time.Second)
+				status, admin := c.getStatus(), c.nodes[0].getAdmin()
+				require.EqualValues(t, 4, status.LeaderlessShardCount)
+				for _, node := range status.Nodes {
+					require.Contains(t, node.DiskProofProblem, fmt.Sprintf("rootdiff node confirm-disk %d", node.Id))
+					require.Contains(t, status.Problems, node.DiskProofProblem)
+					_, err := admin.ConfirmDisk(c.newContext(testTimeout), &rootdiffv1.ConfirmDiskRequest{NodeId: node.Id})
+					require.ErrorIs(t, err, apierror.ConditionFailed)
+					require.ErrorContains(t, err, "/marker/sync")
+					_, err = admin.ConfirmDisk(c.newContext(testTimeout), &rootdiffv1.ConfirmDiskRequest{NodeId: node.Id, IsMarkerDeleted: true})
+					require.NoError(t, err)
+				}
+				require.Empty(t, c.waitUntilSettled().Problems)
 			})
 		})
 	}

@@ -82,8 +82,10 @@ func (s peerService) ConfirmDisk(_ context.Context, target *peerpb.NodeTarget) (
 	if err := s.checkTarget(target); err != nil {
 		return nil, err
 	}
-	s.agent.config.Logger.Warn("an operator confirmed that the disk is current")
-	s.agent.host.Load().ConfirmDisk()
+	if err := s.agent.host.Load().ConfirmDisk(target.IsMarkerDeleted); err != nil {
+		return nil, apierror.New(apierror.ConditionFailed, "%v", err)
+	}
+	s.agent.config.Logger.Warn("an operator confirmed that the disk is current", "is_marker_deleted", target.IsMarkerDeleted)
 	return &rootdiffv1.ConfirmDiskResponse{}, nil
 }
 

@@ -133,6 +133,10 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 			hasFailingNode, nodesByID[node.Id].HealthProblem = true, problem
 			addProblem("node %d is unhealthy: %s", node.Id, problem)
 		}
+		if problem := report.GetDiskProofProblem(); problem != "" {
+			nodesByID[node.Id].DiskProofProblem = problem
+			addProblem("%s", problem)
+		}
 		if report.GetIsDiskFull() {
 			hasFailingNode = true
 			addProblem("the disk of node %d is full", node.Id)
@@ -140,7 +144,6 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 			addProblem("node %d has only %d%% of its disk free and receives no replicas", node.Id, 100*report.FreeDiskBytes/report.TotalDiskBytes)
 		}
 	}
-	stalledShardCount := 0
 	for _, record := range state.Shards {
 		status := buildGroupStatus(record, observations[record.Group], reports)
 		for _, id := range listHosts(record) {
@@ -154,9 +157,6 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		response.DiskBytes += status.DiskBytes
 		if status.Leader == 0 {
 			response.LeaderlessShardCount++
-			if len(observations[record.Group].stalledReasons) > 0 && slices.ContainsFunc(status.NodeIds, func(id uint32) bool { return reports[id] == nil }) {
-				stalledShardCount++
-			}
 		} else if len(status.Problems) > 0 {
 			response.UnderReplicatedShardCount++
 		}
@@ -166,9 +166,6 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		if allShards || len(status.Problems)+len(status.LeavingNodeIds) > 0 {
 			response.Shards = append(response.Shards, status)
 		}
-	}
-	if stalledShardCount > 0 {
-		addProblem(`%d shards wait for a node that is down: start it or, if another node merely rebooted, see "rootdiff node confirm-disk --help"`, stalledShardCount)
 	}
 	if len(state.Shards) == 0 {
 		addProblem("%s", describeInitWait(state, reports))

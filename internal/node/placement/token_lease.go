@@ -28,9 +28,14 @@ type tokenLease struct {
 	confirmedAt atomic.Pointer[time.Time]
 	// syncedAt is when this node sent the last heartbeat that the metadata leader recorded, or nil.
 	syncedAt atomic.Pointer[time.Time]
-	// SetDiskState sets these. hasVerifiedFile then belongs to runVerifiedFileLoop.
-	hasCurrentDisk  atomic.Bool
-	hasVerifiedFile bool
+}
+
+var errUnverifiedTokens = apierror.New(apierror.Unavailable, "this node has had no token lease since its start")
+
+// isVerified reports whether the node has had a lease from other nodes since its start. Until then it is no part of a
+// majority, because its disk may be a copy from before a revocation that it has confirmed.
+func (l *tokenLease) isVerified() bool {
+	return l.syncedAt.Load() != nil || l.confirmedAt.Load() != nil
 }
 
 // recordAnswer notes that state covers what the member nodeID knew at sentAt, which never decreases.

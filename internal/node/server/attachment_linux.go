@@ -22,3 +22,12 @@ func getAttachmentID(path string) string {
 	}
 	return ""
 }
+
+// getDirectoryID returns the device and inode of path, or "" if it does not exist.
+func getDirectoryID(path string) string {
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%d:%d", status.Dev, status.Ino)
+}

@@ -3,3 +3,5 @@
 package server
 
 func getAttachmentID(string) string { return "" }
+
+func getDirectoryID(string) string { return "" }

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
 // Environment is the filesystem and the network of a node. All I/O of its data and its connections goes through it.
@@ -15,10 +16,13 @@ type Environment struct {
 	// Listen opens a TCP listener on address (host:port). Its connections implement CloseWrite and syscall.Conn.
 	Listen func(address string) (net.Listener, error)
 	Dial   rpc.Dialer
+	// Host and GetDirectoryID, which may be nil, are as in raftlog.Config.
+	Host           raftlog.HostIdentity
+	GetDirectoryID func(path string) string
 }
 
 // newSystemEnvironment returns the environment of the operating system. A nil sourceAddress dials from any local address.
 func newSystemEnvironment(sourceAddress net.IP) *Environment {
 	listen := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
-	return &Environment{FS: vfs.Default, Listen: listen, Dial: rpc.NewDialer(sourceAddress)}
+	return &Environment{FS: vfs.Default, Listen: listen, Dial: rpc.NewDialer(sourceAddress), Host: readHostIdentity(), GetDirectoryID: getDirectoryID}
 }

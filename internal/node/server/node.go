@@ -133,10 +133,8 @@ func runNode(parent context.Context, config Config) (err error) {
 	case parent.Err() == nil:
 		return context.Cause(ctx)
 	case hasEnded(n.gates.started):
-		stopStartedAt := time.Now()
 		n.isStopping.Store(true)
 		n.handOverLeaderships(context.WithoutCancel(ctx))
-		n.host.AnnounceStop(context.WithoutCancel(ctx), stopStartedAt)
 		n.listeners.drain()
 	}
 	return nil
@@ -209,7 +207,6 @@ func (n *node) start(ctx context.Context) (err error) {
 	if err := n.openLog(hadIdentity); err != nil {
 		return err
 	}
-	n.agent.SetDiskState(n.log.GetDiskState() == raftlog.PossiblyOld)
 	if err := n.startDataPath(slots); err != nil {
 		return err
 	}
@@ -224,8 +221,10 @@ func (n *node) start(ctx context.Context) (err error) {
 // openLog opens the write-ahead log. A node that may have voted before and has lost its log gets a
 // lostLogError.
 func (n *node) openLog(hadIdentity bool) (err error) {
+	environment := n.config.Environment
 	n.log, err = raftlog.Open(raftlog.Config{
-		FS: n.fs, Directory: n.getPath(logDirectory), MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity), Logger: n.logger, IsDiskLow: n.isDiskLow,
+		FS: n.fs, Directory: n.getPath(logDirectory), Logger: n.logger, IsDiskLow: n.isDiskLow,
+		MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity, environment.Host.BootID), Host: environment.Host, GetDirectoryID: environment.GetDirectoryID,
 		AttachmentID: cmp.Or(getAttachmentID(n.getPath(logDirectory)), getAttachmentID(n.config.DataDirectory)), IsSoleCopy: n.agent.GetReplicaCount() == 1,
 	})
 	if errors.Is(err, raftlog.ErrDamaged) {
@@ -307,7 +306,7 @@ func (n *node) newHostConfig(machines multiraft.MachineFactory, trustsSoleVoter 
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: machines, PreserveEntries: n.shards.PreserveEntries,
 		Health:    n.health,
 		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
-		IsDiskExhausted: n.isDiskBlocked, ListPossibleHosts: n.agent.ListPossibleHosts, OnOldDisk: n.agent.HandleOldDisk,
+		IsDiskExhausted: n.isDiskBlocked,
 	}
 }
 

@@ -18,10 +18,17 @@ func (n *node) checkReadiness() error {
 		return n.gates.getRefusal()
 	case n.isStopping.Load():
 		return apierror.New(apierror.Unavailable, "this node is stopping")
+	}
+	replicaCount, workingCount := n.countReplicas()
+	if workingCount == 0 {
+		if problem := n.host.DescribeDiskProofProblem(); problem != "" {
+			return apierror.New(apierror.Unavailable, "%s", problem)
+		}
+	}
+	switch {
 	case n.agent.GetTopology() == nil:
 		return errNotInitialized
-	}
-	if replicaCount, workingCount := n.countReplicas(); replicaCount > 0 && workingCount == 0 {
+	case replicaCount > 0 && workingCount == 0:
 		return apierror.New(apierror.Unavailable, "none of this node's %d replicas is serving and has a leader", replicaCount)
 	}
 	return n.checkHealth()
@@ -65,6 +72,9 @@ func (n *node) serveReadiness(response http.ResponseWriter, request *http.Reques
 	if request.URL.Query().Has("verbose") {
 		replicaCount, workingCount := n.countReplicas()
 		fmt.Fprintf(response, "node %d: %d of %d replicas are serving and have a leader\n", n.identity.NodeID, workingCount, replicaCount)
+		if problem := n.host.DescribeDiskProofProblem(); problem != "" {
+			fmt.Fprintln(response, problem)
+		}
 	}
 	fmt.Fprintln(response, "ok")
 }

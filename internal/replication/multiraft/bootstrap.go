@@ -75,7 +75,7 @@ func (w *worker) bootstrapGroup(id GroupID, nodes []NodeID, isUnproven bool, onO
 		record.configuration.voters = append(record.configuration.voters, ReplicaID(node))
 	}
 	if isUnproven {
-		record.proof = proofPolling
+		record.recoveryRecord.MarkUnproven(w.random)
 	}
 	r := w.addReplica(slot, record)
 	r.isBootstrapping = true

@@ -19,13 +19,6 @@ func (id entryID) isBehind(other entryID) bool {
 	return cmp.Or(cmp.Compare(id.term, other.term), cmp.Compare(id.index, other.index)) < 0
 }
 
-func getLaterEntryID(a, b entryID) entryID {
-	if a.isBehind(b) {
-		return b
-	}
-	return a
-}
-
 // configuration is a group's membership. It is immutable. Every change adds,
 // promotes or removes one replica, and its log entry carries the whole result.
 // A replica ID that has left a configuration never returns to a later one.

@@ -169,7 +169,7 @@ func (r *replica) isLeaderAlive() bool {
 // only log that can win; as the leader it replicates that log and then yields.
 func (r *replica) campaign() {
 	r.electionTicks, r.campaignTicks = 0, preVoteRetryTicks+r.worker.random.Int64N(preVoteRetryTicks)
-	if r.proof != proofComplete || !r.configuration.isVoter(r.id) {
+	if !r.recovery.IsProven() || !r.configuration.isVoter(r.id) {
 		return
 	}
 	r.hasCampaigned, r.hasConceded = true, false
@@ -207,7 +207,7 @@ func (r *replica) prepareVote(from ReplicaID, m *pb.Message) bool {
 	if m.GetType() == pb.MsgPreVote && r.leader == 0 && lastEntry.isBehind(r.lastEntry) {
 		r.mayBeOnlyElectable = true
 	}
-	return r.node != nil && r.canVoteFor(lastEntry)
+	return r.node != nil && r.recovery.CanVoteFor(lastEntry.toRecoveryEntry())
 }
 
 func (r *replica) handleUnreachableNode(node NodeID, isGone bool) {

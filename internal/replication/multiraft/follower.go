@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
 
 const (
@@ -80,23 +82,23 @@ func (r *replica) tickFollower() {
 		// Promotion requires a durable configuration that has the replica, so this one is no voter.
 		r.remove(false)
 		return
-	case r.proof != proofComplete:
-		r.tickRecovery()
+	case !r.recovery.IsProven():
+		r.stepRecovery(recovery.Tick{SilentTicks: r.silentTicks})
 	case r.silentTicks >= successorTimeoutTicks && r.canDropSuccessor():
 		r.dropSuccessor()
 		return
 	case r.silentTicks%leaderlessPollTicks == 0:
-		r.pollPeers(0)
+		r.sendPolls(r.listPossibleMembers())
 	}
 	r.tickElection()
 }
 
 func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	w := r.worker
-	if r.proof == proofPolling {
+	if !r.recovery.CanJoinRaft() {
 		// The sender may be unknown to an old configuration.
 		r.silentTicks = 0
-		r.sendPoll(from, r.recovery.nonce)
+		r.sendPolls([]ReplicaID{from})
 		return
 	}
 	// Raft's heartbeat precedes this one, and may have brought the term.
@@ -116,7 +118,7 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	r.checkDigest(m.majorityDigest)
 	r.send(from, &heartbeatReply{
 		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags(),
-		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex), recoveryNumber: r.ownRecoveryNumber,
+		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex),
 	})
 }
 
@@ -129,7 +131,7 @@ func (r *replica) getFlags() replicaFlags {
 		flags = flagDamaged
 	case r.machineState == machineRestoring:
 		flags = flagRestoring
-	case r.proof == proofComplete && r.hasOpenMachine() && r.worker.now-r.lag.reachedTime <= timestamp(maxCurrentLag):
+	case r.recovery.IsProven() && r.hasOpenMachine() && r.worker.now-r.lag.reachedTime <= timestamp(maxCurrentLag):
 		flags = flagCurrent
 	}
 	if r.worker.avoidsLeadership() {

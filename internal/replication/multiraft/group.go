@@ -20,6 +20,8 @@ type Group struct {
 
 	status        atomic.Pointer[Status]
 	configuration atomic.Pointer[configuration]
+	// recoveryWait is nil unless the replica polls its peers.
+	recoveryWait  atomic.Pointer[recoveryWait]
 	caughtUpNodes atomic.Pointer[[]NodeID]
 	confirmedAt   atomic.Int64
 	appliedIndex  atomic.Uint64
@@ -125,6 +127,7 @@ func (g *Group) ReportDamage(err error) {
 func (r *replica) publishStatus() {
 	reason := r.getStalledReason()
 	r.isServing = reason == ""
+	r.publishRecoveryWait()
 	r.group.status.Store(&Status{
 		IsLeader: r.leadership != nil && r.isServing, Leader: r.leader.GetNodeID(), Term: r.term,
 		Serving: r.isServing, StalledReason: reason, IsRepairable: r.machineState == machineDamaged && !r.isDiverged && !r.isClosed,
@@ -136,18 +139,13 @@ func (r *replica) getStalledReason() string {
 	switch {
 	case r.isClosed:
 		return ErrClosed.Error()
-	case r.worker.host.witness.isHeld.Load():
-		return r.worker.host.describeWitnessWait()
-	case r.proof == proofPolling && r.isSoleVoter():
-		return "the disk may be old, and names this replica as the only voter: waiting for later voters or for confirm-disk"
-	case r.proof == proofPolling:
-		return fmt.Sprintf("the disk may be old: waiting for the replicas on nodes %v to report their logs",
-			listNodes(r.listMissingAnswers()))
+	case !r.recovery.CanJoinRaft():
+		return r.describePolling()
 	case r.damage != nil:
 		return fmt.Sprintf("waiting for a leader to rebuild this damaged replica: %v", r.damage)
-	case r.proof == proofCatchingUp:
+	case r.recovery.IsCatchingUp():
 		return fmt.Sprintf("the disk may be old: waiting for a leader to replicate entry %d of term %d",
-			r.requiredEntry.index, r.requiredEntry.term)
+			r.recoveryRecord.RequiredEntry.Index, r.recoveryRecord.RequiredEntry.Term)
 	case r.machineState == machineRestoring:
 		return "receiving a snapshot"
 	case r.machineState != machineOpen:

@@ -46,8 +46,6 @@ type Config struct {
 	// OnFatal is called at most once, on its own goroutine, when the node can no
 	// longer acknowledge writes. Every replica has then stopped or is stopping.
 	OnFatal func(error)
-	// OnOldDisk may be nil, and must not block. It is called when a peer reveals a rollback that the sync marker has missed.
-	OnOldDisk func()
 	// MaxLogBytes is the log size up to which entries are kept for an absent or
 	// lagging follower, which needs a snapshot beyond it. The default is 4 GiB.
 	MaxLogBytes int64
@@ -56,13 +54,9 @@ type Config struct {
 	IsDiskLow func() bool
 	// IsDiskExhausted may be nil, and must not block. While it returns true, no leadership transfer relies on this node's vote.
 	IsDiskExhausted func() bool
-	// TrustSoleVoter lets a group's only voter serve from a possibly old disk after
-	// 1 s without ConfirmDisk. That forks a group that has grown since, so set it only
-	// in a cluster with one replica per shard. See journal/library-review.md.
+	// TrustSoleVoter says that writes are promised to one disk only, as in a cluster with one replica per shard. The first
+	// of two voters then continues without the second in any group; see sole_voter.go.
 	TrustSoleVoter bool
-	// ListPossibleHosts returns the nodes that may have a replica of a group, or none while that is unknown. It must not
-	// block. Unless it is nil, TrustSoleVoter applies only to a listed node, once the others have answered.
-	ListPossibleHosts func(GroupID) []NodeID
 }
 
 // timestamp is a host's wall time at its start plus the monotonic time since, in nanoseconds.
@@ -86,7 +80,8 @@ type Host struct {
 	mutex  sync.Mutex // Guards record, and serialises the writers of groups.
 	record nodeRecord
 
-	witness witnessState
+	// hasRestarted is true once groups has every replica in the log.
+	hasRestarted atomic.Bool
 
 	// stopped is done, with a cause, after Close or a fatal error.
 	stopped     context.Context
@@ -131,14 +126,18 @@ func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, o
 	if err != nil {
 		return nil, err
 	}
-
-	h.witness.initialize(rand.New(rand.NewPCG(seed, maxWorkerCount)).Uint64()|1, h.record.stopProof, records)
+	if err := h.markUnprovenReplicas(records, rand.New(rand.NewPCG(seed, maxWorkerCount))); err != nil {
+		return nil, err
+	}
 	h.stopped, h.cancel = context.WithCancelCause(context.Background())
 	h.openWorkers.Add(workerCount)
 	for index := range workerCount {
 		h.workers = append(h.workers, newWorker(h, rand.New(rand.NewPCG(seed, uint64(index)))))
 	}
-	restarting := newCountdown(onRestarted)
+	restarting := newCountdown(func() {
+		h.hasRestarted.Store(true)
+		onRestarted()
+	})
 	for _, id := range slices.Sorted(maps.Keys(records)) {
 		w, done := h.getWorker(id), restarting.add()
 		w.post(func() { w.restartGroup(id, records[id], done) })
@@ -147,7 +146,7 @@ func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, o
 	return h, nil
 }
 
-// loadRecords decodes the log's metadata, and flags it if the disk is possibly old.
+// loadRecords decodes the log's metadata.
 func (h *Host) loadRecords() (map[GroupID]replicaRecord, error) {
 	log := h.config.Log
 	var err error
@@ -166,13 +165,7 @@ func (h *Host) loadRecords() (map[GroupID]replicaRecord, error) {
 		}
 		records[id] = record
 	}
-	if log.GetDiskState() == raftlog.PossiblyOld {
-		if failpoint.IsActive("vote_from_old_disk") {
-			return records, log.EnableMarker()
-		}
-		err = h.markUnproven(records)
-	}
-	return records, err
+	return records, nil
 }
 
 func validateNodes(nodes []NodeID) error {
@@ -216,11 +209,6 @@ func (h *Host) setGroup(id GroupID, group *Group) {
 	h.groups.Store(&groups)
 }
 
-// ConfirmDisk declares that the disk was not rolled back, so unproven replicas stop
-// waiting for their peers. If that is false, acknowledged writes can be lost. It does not
-// end a wait for the witnesses of a stop.
-func (h *Host) ConfirmDisk() { h.visitAllReplicas((*replica).confirmDisk) }
-
 // Close stops every replica, and flushes and closes its machine. It returns the
 // fatal error, if there was one.
 func (h *Host) Close() error {
@@ -230,7 +218,7 @@ func (h *Host) Close() error {
 	if err := context.Cause(h.stopped); err != ErrClosed { //nolint:errorlint // A fatal error may wrap ErrClosed.
 		return err
 	}
-	return h.recordStop()
+	return nil
 }
 
 // Stats returns the current gauges and counters.
@@ -263,6 +251,8 @@ func (h *Host) getRecord() nodeRecord {
 	defer h.mutex.Unlock()
 	return h.record
 }
+
+func (h *Host) getUptime() time.Duration { return h.scheduler.getTime().Sub(h.startTime) }
 
 func (h *Host) getTimestamp() timestamp {
 	return timestamp(h.startTime.UnixNano() + int64(h.getUptime()))

@@ -319,11 +319,10 @@ func (r *replica) sendHeartbeats() {
 
 func (r *replica) handleHeartbeatReply(from ReplicaID, reply *heartbeatReply) {
 	p := r.findPeer(from)
-	if p == nil || !r.checkRecoveryNumber(from, reply.recoveryNumber) || reply.term != r.leadership.term || reply.heartbeatSentAt < p.reply.heartbeatSentAt {
+	if p == nil || reply.term != r.leadership.term || reply.heartbeatSentAt < p.reply.heartbeatSentAt {
 		return
 	}
 	p.reply, p.replyTick = *reply, r.worker.tickCount
-	r.recordPeerRecovery(recoveryNotice{from, reply.recoveryNumber})
 	r.recordDigest(p, reply.digest)
 	r.confirmLeadership()
 	if p.unconfirmedAt == 0 {

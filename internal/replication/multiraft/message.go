@@ -7,23 +7,22 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
 
 // packetVersion is the first byte of every packet. Messages follow, each as
-// kind, group, from, to and a body; integers are unsigned varints.
+// kind, group, from, to, recovery number and a body; integers are unsigned varints.
 const packetVersion = 1
 
 type messageKind uint8
 
-// The numbers 3, 5, 6, 9, 20 and 21 are reserved.
+// The numbers 3, 5, 6, 9, 10, 11, 20 and 21 are reserved.
 const (
 	kindRaft           messageKind = 1
 	kindHeartbeat      messageKind = 2
 	kindAbsent         messageKind = 4
 	kindCreate         messageKind = 7
 	kindCreateReply    messageKind = 8
-	kindTokenRequest   messageKind = 10
-	kindTokenReply     messageKind = 11
 	kindPoll           messageKind = 12
 	kindHeartbeatReply messageKind = 13
 	kindRecoveryNotice messageKind = 14
@@ -35,7 +34,9 @@ const (
 type message struct {
 	group    GroupID
 	from, to ReplicaID
-	body     messageBody
+	// recoveryNumber is that of the replica from, or 0 if its node answers without it.
+	recoveryNumber uint64
+	body           messageBody
 }
 
 type messageBody interface {
@@ -101,15 +102,17 @@ type heartbeatReply struct {
 	// configurationIndex is that of the sender's durable configuration.
 	configurationIndex uint64
 	digest             indexedDigest
-	recoveryNumber     uint64
 }
 
 // absent says that the replica named as the sender does not exist on its node.
 // That is final, because a replica ID is never created twice.
 type absent struct{}
 
-// poll asks a node what it knows about a group. Both fields are 0 unless the poll is part of a recovery.
-type poll struct{ nonce, recoveryNumber uint64 }
+// poll asks a node what it knows about a group. The nonce is 0 unless the poll is part of a recovery.
+type poll struct{ nonce uint64 }
+
+// recoveryNotice passes on the recovery number of a peer, or refuses the receiver for having a lower one.
+type recoveryNotice recovery.Notice[ReplicaID]
 
 type pollReply struct {
 	nonce uint64
@@ -120,8 +123,8 @@ type pollReply struct {
 	lastEntry             entryID
 	configuration         *configuration
 	pendingConfigurations []*configuration
-	// recoveryNumbers is set only in a replica's answer to a recovery.
-	recoveryNumbers
+	// recoveryNumbers is all that the sender knows, since an old disk lacks some. It is set only in an answer to a recovery.
+	recoveryNumbers []recovery.Notice[ReplicaID]
 }
 
 // createRequest asks a node for a fresh replica. message.to holds only a node ID.
@@ -134,6 +137,7 @@ func (raftMessage) getKind() messageKind     { return kindRaft }
 func (*heartbeat) getKind() messageKind      { return kindHeartbeat }
 func (*heartbeatReply) getKind() messageKind { return kindHeartbeatReply }
 func (absent) getKind() messageKind          { return kindAbsent }
+func (recoveryNotice) getKind() messageKind  { return kindRecoveryNotice }
 func (*poll) getKind() messageKind           { return kindPoll }
 func (*pollReply) getKind() messageKind      { return kindPollReply }
 func (*createRequest) getKind() messageKind  { return kindCreate }
@@ -240,27 +244,50 @@ func (m *heartbeat) appendTo(buffer []byte) []byte {
 
 func (m *heartbeatReply) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.heartbeatSentAt), uint64(m.sentAt), uint64(m.flags), m.configurationIndex)
-	return wire.AppendUvarints(appendDigest(buffer, m.digest), m.recoveryNumber)
+	return appendDigest(buffer, m.digest)
 }
 
 func readHeartbeatReply(d *wire.Decoder) heartbeatReply {
 	return heartbeatReply{d.ReadUvarint(), timestamp(d.ReadUvarint()), timestamp(d.ReadUvarint()), replicaFlags(d.ReadUvarint()),
-		d.ReadUvarint(), readDigest(d), d.ReadUvarint()}
+		d.ReadUvarint(), readDigest(d)}
 }
 
 func (absent) appendTo(buffer []byte) []byte { return buffer }
 
 func (m *poll) appendTo(buffer []byte) []byte {
-	return wire.AppendUvarints(buffer, m.nonce, m.recoveryNumber)
+	return wire.AppendUvarints(buffer, m.nonce)
+}
+
+func (m recoveryNotice) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, uint64(m.ID), m.Number)
+}
+
+func readRecoveryNotice(d *wire.Decoder) recoveryNotice {
+	return recoveryNotice{ID: ReplicaID(d.ReadUvarint()), Number: d.ReadUvarint()}
+}
+
+func appendRecoveryNotices(buffer []byte, notices []recovery.Notice[ReplicaID]) []byte {
+	buffer = wire.AppendUvarints(buffer, uint64(len(notices)))
+	for _, notice := range notices {
+		buffer = recoveryNotice(notice).appendTo(buffer)
+	}
+	return buffer
+}
+
+func readRecoveryNotices(d *wire.Decoder) (notices []recovery.Notice[ReplicaID]) {
+	for range readCount(d) {
+		notices = append(notices, recovery.Notice[ReplicaID](readRecoveryNotice(d)))
+	}
+	return notices
 }
 
 func (m *pollReply) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, m.nonce, encodeBool(m.isAddressee), m.term, m.lastEntry.term, m.lastEntry.index)
-	return m.appendRecoveryNumbers(appendConfigurations(appendConfiguration(buffer, m.configuration), m.pendingConfigurations))
+	return appendRecoveryNotices(appendConfigurations(appendConfiguration(buffer, m.configuration), m.pendingConfigurations), m.recoveryNumbers)
 }
 
 func readPollReply(d *wire.Decoder) pollReply {
-	return pollReply{d.ReadUvarint(), readBool(d), d.ReadUvarint(), readEntryID(d), readConfiguration(d), readConfigurations(d), readRecoveryNumbers(d)}
+	return pollReply{d.ReadUvarint(), readBool(d), d.ReadUvarint(), readEntryID(d), readConfiguration(d), readConfigurations(d), readRecoveryNotices(d)}
 }
 
 func (m *createRequest) appendTo(buffer []byte) []byte {
@@ -276,13 +303,13 @@ func appendMessage(packet []byte, m message) []byte {
 	if len(packet) == 0 {
 		packet = append(packet, packetVersion)
 	}
-	packet = wire.AppendUvarints(packet, uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to))
+	packet = wire.AppendUvarints(packet, uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to), m.recoveryNumber)
 	return m.body.appendTo(packet)
 }
 
 func readMessage(d *wire.Decoder) message {
 	kind, group := messageKind(d.ReadUint8()), d.ReadUvarint()
-	m := message{group: GroupID(group), from: ReplicaID(d.ReadUvarint()), to: ReplicaID(d.ReadUvarint())}
+	m := message{group: GroupID(group), from: ReplicaID(d.ReadUvarint()), to: ReplicaID(d.ReadUvarint()), recoveryNumber: d.ReadUvarint()}
 	if group > math.MaxUint32 || !m.from.isValid() || !m.to.isValid() {
 		d.Fail()
 	}
@@ -297,9 +324,9 @@ func readMessage(d *wire.Decoder) message {
 	case kindAbsent:
 		m.body = absent{}
 	case kindPoll:
-		m.body = &poll{d.ReadUvarint(), d.ReadUvarint()}
+		m.body = &poll{d.ReadUvarint()}
 	case kindRecoveryNotice:
-		m.body = new(readRecoveryNotice(d))
+		m.body = readRecoveryNotice(d)
 	case kindPollReply:
 		m.body = new(readPollReply(d))
 	case kindCreate:
@@ -308,10 +335,6 @@ func readMessage(d *wire.Decoder) message {
 		m.body = &createReply{d.ReadUvarint()}
 	case kindHealth:
 		m.body = readHealthReport(d)
-	case kindTokenRequest:
-		m.body = &tokenRequest{d.ReadUvarint(), d.ReadUvarint(), readBool(d)}
-	case kindTokenReply:
-		m.body = &tokenReply{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
 	default:
 		d.Fail()
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
 
 func encodePacket(messages []message) (packet []byte) {
@@ -32,11 +34,11 @@ func newSampleMessages() (messages []message) {
 		Entries: []*pb.Entry{newEntry(3, 9, pb.EntryNormal, []byte("data")), newEntry(3, 10, pb.EntryConfChange, nil)},
 	}
 	for _, body := range []messageBody{
-		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest, 8},
-		absent{}, &poll{9, 8}, &recoveryNotice{2, 8}, &createRequest{sample}, &createReply{9},
-		&pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}, recoveryNumbers{8, []recoveryNotice{{3, 9}}}},
+		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest},
+		absent{}, &poll{9}, recoveryNotice{ID: 2, Number: 8}, &createRequest{sample}, &createReply{9},
+		&pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}, []recovery.Notice[ReplicaID]{{ID: 3, Number: 9}}},
 	} {
-		messages = append(messages, message{MetadataGroup, 1, 2, body})
+		messages = append(messages, message{MetadataGroup, 1, 2, 8, body})
 	}
 	return messages
 }
@@ -63,7 +65,7 @@ func TestMalformedPacketsAreRefused(t *testing.T) {
 	_, err := decodePacket([]byte{packetVersion + 1})
 	require.EqualError(t, err, "expected packet version 1, actual 2")
 	for _, kind := range []pb.MessageType{pb.MsgHup, pb.MsgProp, pb.MsgSnap, pb.MsgStorageApplyResp, pb.MsgReadIndex} {
-		_, err := decodePacket(appendMessage(nil, message{0, 1, 2, raftMessage{&pb.Message{Type: &kind, Term: new(uint64(1))}}}))
+		_, err := decodePacket(appendMessage(nil, message{0, 1, 2, 0, raftMessage{&pb.Message{Type: &kind, Term: new(uint64(1))}}}))
 		require.Error(t, err, kind)
 	}
 }
@@ -88,7 +90,10 @@ func FuzzDecodePacket(f *testing.F) {
 
 func TestReplicaRecordRoundTrip(t *testing.T) {
 	sample := newSampleConfiguration()
-	expected := replicaRecord{5, true, true, true, proofCatchingUp, entryID{1, 2}, sample, []*configuration{sample}, recoveryNumbers{8, []recoveryNotice{{2, 9}}}}
+	recoveryRecord := recovery.Record[ReplicaID]{
+		State: recovery.CatchingUp, RequiredEntry: recovery.EntryID{Term: 1, Index: 2}, Number: 8, PeerNumbers: []recovery.Notice[ReplicaID]{{ID: 2, Number: 9}},
+	}
+	expected := replicaRecord{5, true, true, true, recoveryRecord, sample, []*configuration{sample}}
 	encoded := expected.encode()
 	actual, err := decodeReplicaRecord(encoded)
 	require.NoError(t, err)

@@ -155,7 +155,7 @@ func (r *replica) retryReads() {
 	if !r.hasUnconfirmedReads() {
 		return
 	}
-	if r.proof != proofComplete || !r.hasOpenMachine() {
+	if !r.recovery.IsProven() || !r.hasOpenMachine() {
 		r.failReads(ErrNoLeader)
 		return
 	}

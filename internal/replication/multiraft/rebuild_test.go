@@ -143,7 +143,7 @@ func TestUnprovenReplicaReleasesFlushedEntriesOnALowDisk(t *testing.T) {
 	node := s.getNode(2)
 	node.logSpaceBytes = node.process.log.Stats().RetainedBytes
 	s.write(1, 1500)
-	require.Equal(t, proofPolling, s.findReplica(2, 0).proof)
+	require.False(t, s.findReplica(2, 0).recovery.CanJoinRaft())
 	require.Less(t, node.process.log.Stats().RetainedBytes, node.logSpaceBytes)
 	s.start(3)
 	s.verifyConvergence()

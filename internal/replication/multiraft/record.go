@@ -4,21 +4,14 @@ import (
 	"fmt"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
 
-// recordVersion is the format of the metadata that this package keeps in the log.
-const recordVersion = 1
-
-// proofState says how far a replica has proven that its disk is current.
-type proofState uint8
-
+// The formats of the metadata that this package keeps in the log. A node record of version 1 is from before format
+// version 4, and may end with fields that are ignored.
 const (
-	proofComplete proofState = iota
-	// proofPolling: the replica asks its peers and exchanges no Raft messages.
-	proofPolling
-	// proofCatchingUp: the replica follows, but neither campaigns nor votes for a
-	// log behind replicaRecord.requiredEntry.
-	proofCatchingUp
+	recordVersion     = 1
+	nodeRecordVersion = 2
 )
 
 // replicaRecord is the durable state of a replica apart from its entries and hard state.
@@ -33,23 +26,23 @@ type replicaRecord struct {
 	// hasBegunRestore is durable before the first snapshot replaces the machine. From
 	// then on a crash can leave the machine ahead of the log.
 	hasBegunRestore bool
-	proof           proofState
-	requiredEntry   entryID
+	// recoveryRecord follows the replica's recovery.Machine. Its numbers come last, and are absent while all are 0.
+	recoveryRecord recovery.Record[ReplicaID]
 	// configuration is the latest that is known to be committed. It may be ahead of the log.
 	configuration *configuration
 	// pendingConfigurations are the later ones in the log, in order. They are
 	// written atomically with their entries, so a restart need not scan the log.
 	pendingConfigurations []*configuration
-	recoveryNumbers
 }
 
 // nodeRecord is the durable state of a host.
 type nodeRecord struct {
+	// version is that of the record which the host has started from, or 0 if there was none.
+	version                                        uint64
 	hasBootstrappedMetadata, hasBootstrappedShards bool
 	// wasPossiblyOld is set permanently once the disk could have been rolled back. A
 	// later bootstrap may then repeat an earlier one, so its replicas start unproven.
 	wasPossiblyOld bool
-	stopProof      stopProof
 }
 
 func encodeBool(value bool) uint64 {
@@ -63,44 +56,37 @@ func readBool(decoder *wire.Decoder) bool { return decoder.ReadUvarint() != 0 }
 
 func (r *replicaRecord) encode() []byte {
 	buffer := wire.AppendUvarints(nil, recordVersion, uint64(r.id), encodeBool(r.isRemoved), encodeBool(r.isDiverged),
-		encodeBool(r.hasBegunRestore), uint64(r.proof), r.requiredEntry.term, r.requiredEntry.index)
+		encodeBool(r.hasBegunRestore), uint64(r.recoveryRecord.State), r.recoveryRecord.RequiredEntry.Term, r.recoveryRecord.RequiredEntry.Index)
 	buffer = appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations)
-	if r.ownRecoveryNumber == 0 && len(r.peerRecoveries) == 0 {
+	if r.recoveryRecord.Number == 0 && len(r.recoveryRecord.PeerNumbers) == 0 {
 		return buffer
 	}
-	return r.appendRecoveryNumbers(buffer)
+	return appendRecoveryNotices(wire.AppendUvarints(buffer, r.recoveryRecord.Number), r.recoveryRecord.PeerNumbers)
 }
 
 func (r nodeRecord) encode() []byte {
-	return r.stopProof.appendTo(wire.AppendUvarints(nil, recordVersion,
-		encodeBool(r.hasBootstrappedMetadata), encodeBool(r.hasBootstrappedShards), encodeBool(r.wasPossiblyOld)))
-}
-
-func newRecordDecoder(data []byte) (*wire.Decoder, error) {
-	decoder := wire.NewDecoder(data)
-	if version := decoder.ReadUvarint(); version != recordVersion {
-		return nil, fmt.Errorf("expected record version %d, actual %d", recordVersion, version)
-	}
-	return &decoder, nil
+	return wire.AppendUvarints(nil, nodeRecordVersion, encodeBool(r.hasBootstrappedMetadata), encodeBool(r.hasBootstrappedShards), encodeBool(r.wasPossiblyOld))
 }
 
 func decodeReplicaRecord(data []byte) (replicaRecord, error) {
-	decoder, err := newRecordDecoder(data)
-	if err != nil {
-		return replicaRecord{}, err
+	decoder := new(wire.NewDecoder(data))
+	if version := decoder.ReadUvarint(); version != recordVersion {
+		return replicaRecord{}, fmt.Errorf("expected record version %d, actual %d", recordVersion, version)
 	}
 	record := replicaRecord{
 		id:                    ReplicaID(decoder.ReadUvarint()),
 		isRemoved:             readBool(decoder),
 		isDiverged:            readBool(decoder),
 		hasBegunRestore:       readBool(decoder),
-		proof:                 proofState(decoder.ReadUvarint()),
-		requiredEntry:         readEntryID(decoder),
+		recoveryRecord:        recovery.Record[ReplicaID]{State: recovery.State(decoder.ReadUint8()), RequiredEntry: readEntryID(decoder).toRecoveryEntry()},
 		configuration:         readConfiguration(decoder),
 		pendingConfigurations: readConfigurations(decoder),
 	}
 	if decoder.Len() > 0 {
-		record.recoveryNumbers = readRecoveryNumbers(decoder)
+		record.recoveryRecord.Number, record.recoveryRecord.PeerNumbers = decoder.ReadUvarint(), readRecoveryNotices(decoder)
+	}
+	if record.recoveryRecord.State > recovery.CatchingUp {
+		decoder.Fail()
 	}
 	return record, decoder.Err()
 }
@@ -110,11 +96,11 @@ func decodeNodeRecord(data []byte) (nodeRecord, error) {
 	if len(data) == 0 {
 		return nodeRecord{}, nil
 	}
-	decoder, err := newRecordDecoder(data)
-	if err != nil {
-		return nodeRecord{}, err
+	decoder := new(wire.NewDecoder(data))
+	record := nodeRecord{decoder.ReadUvarint(), readBool(decoder), readBool(decoder), readBool(decoder)}
+	if record.version == 0 || record.version > nodeRecordVersion {
+		return nodeRecord{}, fmt.Errorf("expected a record version from 1 to %d, actual %d", nodeRecordVersion, record.version)
 	}
-	record := nodeRecord{readBool(decoder), readBool(decoder), readBool(decoder), readStopProof(decoder)}
 	return record, decoder.Err()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
@@ -18,7 +19,7 @@ func (s *simulator) runWithoutMarker() (restore func()) {
 	s.kill(2)
 	node := s.getNode(2)
 	disk, markerFS := s.copyDisk(2), node.markerFS
-	s.reboot(2)
+	s.startInContainer(2)
 	s.waitUntilHealthy()
 	return func() { s.restoreWithMarker(disk, markerFS) }
 }
@@ -76,32 +77,19 @@ func TestLeftoverMarkerDoesNotProveARestoredDiskToARestoredPeer(t *testing.T) {
 	require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, restore))
 }
 
-// Node 3 is down during the recovery of node 2, and so gets no poll.
+// Node 3 is down during the recovery of node 2, and so gets no poll. The operator has not deleted the marker as declared.
 func TestLeftoverMarkerDoesNotProveARestoredDiskToAVoterThatMissedTheRecovery(t *testing.T) {
-	for name, hasWitness := range map[string]bool{"witness": true, "confirm-disk": false} {
-		t.Run(name, func(t *testing.T) {
-			s := newThreeReplicaSimulator(t, 3)
-			s.kill(2)
-			disk, markerFS := s.copyDisk(2), vfs.NewMem()
-			_, err := vfs.Clone(s.getNode(2).markerFS, markerFS, "marker", "marker")
-			require.NoError(t, err)
-			s.kill(3)
-			if hasWitness {
-				s.start(2)
-				s.write(0, 1)
-				s.stopCleanly(2)
-			}
-			s.reboot(2)
-			s.runFor(time.Second)
-			if !hasWitness {
-				s.getNode(2).process.host.visitAllReplicas((*replica).confirmDisk)
-			}
-			s.write(0, 1)
-			s.start(3)
-			s.verifyConvergence()
-			require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, func() { s.restoreWithMarker(disk, markerFS) }))
-		})
-	}
+	s := newThreeReplicaSimulator(t, 3)
+	s.kill(2)
+	disk, markerFS := s.copyDisk(2), s.getNode(2).markerFS
+	s.kill(3)
+	s.startInContainer(2)
+	s.runFor(time.Second)
+	require.NoError(t, s.getHost(2).ConfirmDisk(true))
+	s.write(0, 1)
+	s.start(3)
+	s.verifyConvergence()
+	require.NoError(t, s.checkRestoredDiskElectsNoLeader(3, func() { s.restoreWithMarker(disk, markerFS) }))
 }
 
 func TestLeaderStopsSendingRecoveryNumbersThatItsVotersHave(t *testing.T) {
@@ -123,10 +111,10 @@ func TestRestoredDiskAcknowledgesNothingToADeposedLeader(t *testing.T) {
 	s.dropMessage = func(m message) bool {
 		return m.body.getKind() == kindRaft && m.to.GetNodeID() == 1 && m.from.GetNodeID() == 2
 	}
-	s.reboot(2)
+	s.startInContainer(2)
 	s.runUntil(time.Second, "the answers", func() bool {
 		r := s.findReplica(2, 0)
-		return r != nil && r.proof != proofPolling
+		return r != nil && r.recovery.CanJoinRaft()
 	})
 	s.isolate(1)
 	s.getNode(1).pausedUntil = s.now + 5*time.Second
@@ -142,30 +130,55 @@ func TestRestoredDiskAcknowledgesNothingToADeposedLeader(t *testing.T) {
 	s.verifyConvergence()
 }
 
-func TestRecoveryContinuesAfterTheWallClockIsSetBack(t *testing.T) {
+func TestRecoveryOutranksTheNumbersThatItsPeersKnow(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	for _, node := range []NodeID{1, 3} {
-		s.findReplica(node, 0).peerRecoveries = []recoveryNotice{{2, uint64(node) << 50}}
+		s.findReplica(node, 0).handleRecoveryNotice(recovery.Notice[ReplicaID]{ID: 2, Number: uint64(node) << 50})
 	}
 	s.cutPower(2)
 	s.start(2)
 	s.verifyConvergence()
-	require.Greater(t, s.findReplica(2, 0).ownRecoveryNumber, uint64(3<<50))
+	require.Greater(t, s.findReplica(2, 0).recovery.GetNumber(2), uint64(3<<50))
 }
 
-func TestSimulationWithLeftoverMarkers(t *testing.T) { simulateLeftoverMarkers(t, false) }
+func TestSimulationWithLeftoverMarkers(t *testing.T) { simulateLeftoverMarkers(t, false, false) }
 
 func TestSimulationWithLeftoverMarkersAndRestoredPeers(t *testing.T) {
-	simulateLeftoverMarkers(t, true)
+	simulateLeftoverMarkers(t, true, false)
 }
 
-// Node 2 alternates between two marker directories, and returns from copies of its disk. With restoresPeers, the
-// node that will lag first recovers from its initial disk.
-func simulateLeftoverMarkers(t *testing.T, restoresPeers bool) {
+func TestSimulationWithLeftoverMarkersAndConfirmations(t *testing.T) {
+	simulateLeftoverMarkers(t, false, true)
+}
+
+// restartAndConfirm restarts node 2 from its current disk, once or twice, with one of markers. The operator confirms it,
+// and after a refusal may delete the other markers.
+func (s *simulator) restartAndConfirm(markers []*vfs.MemFS) {
+	node := s.getNode(2)
+	for range 1 + s.random.IntN(2) {
+		s.kill(2)
+		node.markerFS = markers[s.random.IntN(len(markers))]
+		s.start(2)
+		s.runFor(s.drawDuration(1500 * time.Millisecond))
+	}
+	if s.getHost(2).ConfirmDisk(false) != nil && s.random.IntN(2) == 0 {
+		for _, markerFS := range markers {
+			if markerFS != node.markerFS {
+				require.NoError(s.t, markerFS.RemoveAll("marker"))
+			}
+		}
+		require.NoError(s.t, s.getHost(2).ConfirmDisk(true))
+	}
+}
+
+// Node 2 alternates between two marker directories, and returns from copies of its disk. All wall clocks stand still. With
+// restoresPeers, the node that will lag first recovers from its initial disk. With confirmsDisks, node 2 restarts beside it.
+func simulateLeftoverMarkers(t *testing.T, restoresPeers, confirmsDisks bool) {
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulator(t, seed, 3)
+			s.freezeWallClocks()
 			s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
 			s.lossRate = 0.02
 			stopLoad := s.startLoad(40 * time.Millisecond)
@@ -182,6 +195,11 @@ func simulateLeftoverMarkers(t *testing.T, restoresPeers bool) {
 					s.waitUntilHealthy()
 				}
 				s.kill(lagging)
+				if confirmsDisks {
+					s.kill(2)
+					disks = append(disks, s.copyDisk(2))
+					s.restartAndConfirm(markers)
+				}
 				s.runFor(s.drawDuration(2 * time.Second))
 				s.kill(2)
 				disks = append(disks, s.copyDisk(2))

@@ -100,7 +100,7 @@ func TestRecoveryStep4RefusesVotesForShorterLogs(t *testing.T) {
 	s.dropMessage = func(m message) bool { return isRaftMessage(m, pb.MsgApp) && m.from.GetNodeID() == 1 }
 	s.start(2)
 	s.start(3)
-	s.runUntil(time.Second, "the end of polling", func() bool { return s.findReplica(2, 0) != nil && s.findReplica(2, 0).proof == proofCatchingUp })
+	s.runUntil(time.Second, "the end of polling", func() bool { return s.findReplica(2, 0) != nil && s.findReplica(2, 0).recovery.IsCatchingUp() })
 	s.kill(1)
 	s.dropMessage = nil
 	s.kill(2)
@@ -160,7 +160,7 @@ func TestWipedPeerCannotVouchUntilDiskIsConfirmed(t *testing.T) {
 
 	s.requireNoWrites()
 	require.Contains(t, s.getStatus(2).StalledReason, "nodes [1]")
-	s.getNode(2).process.host.ConfirmDisk()
+	s.confirmDisk(2)
 	s.verifyConvergence()
 }
 
@@ -186,20 +186,30 @@ func TestRequiredEntryIsLoweredWhenItsHolderLosesIt(t *testing.T) {
 		s.start(node)
 	}
 	s.runFor(time.Second)
-	require.Equal(t, proofCatchingUp, s.findReplica(2, 0).proof)
+	require.True(t, s.findReplica(2, 0).recovery.IsCatchingUp())
 	s.replaceDisk(1, backup)
 	s.start(1)
 	s.dropMessage = nil
 	s.verifyConvergence()
 }
 
-func TestSoleVoterRecoversAlone(t *testing.T) {
+func TestSoleVoterWithoutAMarkerWaitsForConfirmation(t *testing.T) {
 	s := newSimulator(t, 1, 1)
-	s.bootstrap(map[GroupID][]NodeID{MetadataGroup: {1}})
-	s.write(MetadataGroup, 3)
-	s.cutPower(1)
+	s.bootstrap(map[GroupID][]NodeID{0: {1}})
+	s.kill(1)
 	s.start(1)
+	s.write(0, 3)
+	s.cutPower(1)
+	for range 2 {
+		s.kill(1)
+		s.start(1)
+		require.False(t, s.tryWrite(0, time.Minute))
+		require.Contains(t, s.getStatus(1).StalledReason, "rootdiff node confirm-disk 1")
+		require.Contains(t, s.getHost(1).DescribeDiskProofProblem(), "rootdiff node confirm-disk 1")
+	}
+	s.confirmDisk(1)
 	s.verifyConvergence()
+	require.Empty(t, s.getHost(1).DescribeDiskProofProblem())
 }
 
 func TestFormerSoleVoterFindsItsGrownGroup(t *testing.T) {
@@ -277,6 +287,6 @@ func TestSoleVoterOfReplicatedClusterWaitsForConfirmation(t *testing.T) {
 	s.cutPower(1)
 	s.start(1)
 	s.requireNoWrites()
-	s.getNode(1).process.host.ConfirmDisk()
+	s.confirmDisk(1)
 	s.verifyConvergence()
 }

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -27,8 +29,7 @@ var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 // replica is one member of a group. Only its worker uses it.
 //
-// Its state has three parts. The proof says how far the disk is trusted: proofPolling exchanges no Raft
-// messages, proofCatchingUp follows but does not campaign, and proofComplete has no restriction. The
+// Its state has three parts. recovery says how far the disk is trusted. The
 // machineState says whether entries are applied, which only machineOpen does. Raft's role exists only
 // while node is set, and leadership only while that role is leader.
 type replica struct {
@@ -67,13 +68,13 @@ type replica struct {
 	electionState
 	followerState
 	readState
-	recovery *recovery
+	recovery *recovery.Machine[ReplicaID]
 }
 
 func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
 	r := &replica{
 		worker: w, slot: slot, replicaRecord: record, log: w.host.config.Log.GetGroup(slot.id),
-		logger: w.host.config.Logger.With("group", slot.id, "replica", uint64(record.id)),
+		logger: w.host.config.Logger.With("group", slot.id, "replica", uint64(record.id)), recovery: recovery.NewMachine(record.id, record.recoveryRecord, w.random),
 	}
 	r.group = &Group{id: slot.id, worker: w, replica: r}
 	r.group.configuration.Store(record.configuration)
@@ -82,9 +83,6 @@ func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
 	if record.isDiverged {
 		r.damage = errors.New("its digest differed from a majority's")
 	}
-	if record.proof == proofPolling {
-		r.startPolling()
-	}
 	r.publishStatus()
 	return r
 }
@@ -92,8 +90,7 @@ func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
 // startNodeIfPossible joins Raft. It waits for all writes, because a new RawNode
 // treats everything in the log as durable.
 func (r *replica) startNodeIfPossible() {
-	if r.node != nil || r.isClosed || r.lastWrite != nil || r.proof == proofPolling || r.machineState == machineOpening ||
-		r.worker.host.witness.isHeld.Load() {
+	if r.node != nil || r.isClosed || r.lastWrite != nil || !r.recovery.CanJoinRaft() || r.machineState == machineOpening {
 		return
 	}
 	// The machine may be ahead of the durable commit index. That does not make the
@@ -147,7 +144,7 @@ func (r *replica) step(m *pb.Message) {
 }
 
 func (r *replica) send(to ReplicaID, body messageBody) {
-	r.worker.send(transport.Control, message{group: r.slot.id, from: r.id, to: to, body: body})
+	r.worker.send(transport.Control, message{group: r.slot.id, from: r.id, to: to, recoveryNumber: r.recoveryRecord.Number, body: body})
 }
 
 func (r *replica) sendRaftMessage(m *pb.Message) {
@@ -155,16 +152,19 @@ func (r *replica) sendRaftMessage(m *pb.Message) {
 	if m.GetType() == pb.MsgApp {
 		class = transport.Bulk
 	}
-	if hasRecoveryNumber(m) {
-		m.RejectHint = &r.ownRecoveryNumber
+	if invariants.Enabled {
+		r.assertDiskProof(m)
 	}
-	r.worker.send(class, message{group: r.slot.id, from: r.id, to: ReplicaID(m.GetTo()), body: raftMessage{m}})
+	r.worker.send(class, message{group: r.slot.id, from: r.id, to: ReplicaID(m.GetTo()), recoveryNumber: r.recoveryRecord.Number, body: raftMessage{m}})
 }
 
 func (r *replica) handleMessage(m message) {
+	if !r.checkRecoveryNumber(m) {
+		return
+	}
 	switch body := m.body.(type) {
 	case raftMessage:
-		if r.node != nil && (!hasRecoveryNumber(body.Message) || r.checkRecoveryNumber(m.from, body.GetRejectHint())) {
+		if r.node != nil {
 			r.handleRaftMessage(m.from, body.Message)
 		}
 	case *heartbeat:
@@ -177,8 +177,8 @@ func (r *replica) handleMessage(m message) {
 		}
 	case *poll:
 		r.handlePoll(m.from, body)
-	case *recoveryNotice:
-		r.handleRecoveryNotice(body)
+	case recoveryNotice:
+		r.handleRecoveryNotice(recovery.Notice[ReplicaID](body))
 	case *pollReply:
 		r.handlePollReply(m.from, body)
 	case *createReply:
@@ -215,7 +215,7 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 		r.respondWhenDurable([]*pb.Message{m})
 		return
 	case pb.MsgTimeoutNow:
-		if r.proof != proofComplete {
+		if !r.recovery.IsProven() {
 			return
 		}
 		if m.GetIndex() > r.lastEntry.index {

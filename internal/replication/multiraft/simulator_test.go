@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -72,8 +73,8 @@ type simulator struct {
 	// isBusy makes the hosts that start propose in rounds, and their followers defer entries.
 	isBusy bool
 
-	// listPossibleHosts, if set, also has every sole voter trusted.
-	listPossibleHosts func(GroupID) []NodeID
+	trustsSoleVoter   bool
+	markerDirectories []*vfs.MemFS
 	// wrapMachines, if set, decorates the factory of each process that starts.
 	wrapMachines func(*simulatedNode) MachineFactory
 	// preserveEntries is Config.PreserveEntries of each process that starts.
@@ -92,7 +93,9 @@ type simulatedDisk struct {
 type simulatedNode struct {
 	id NodeID
 	simulatedDisk
-	markerFS *vfs.MemFS
+	// markerFS is the marker directory of the next run. Only cutPower and reboot also start a new boot.
+	markerFS  *vfs.MemFS
+	bootCount int
 	// process is nil while the node is down.
 	process                       *simulatedProcess
 	pausedUntil, diskStalledUntil time.Duration
@@ -103,6 +106,8 @@ type simulatedNode struct {
 	// logSpaceBytes, unless 0, is the log size beyond which the disk is low on space.
 	logSpaceBytes   int64
 	isDiskExhausted bool
+	// wallTime, unless zero, is the time at which the wall clock stands still.
+	wallTime time.Time
 	// clockOffset differs between nodes and between restarts.
 	clockOffset time.Duration
 }
@@ -194,8 +199,10 @@ func (s *simulator) newLogger(node *simulatedNode) *slog.Logger {
 func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupID][]NodeID) {
 	logger := s.newLogger(node)
 	log, err := raftlog.Open(raftlog.Config{
-		FS: node.fs, Directory: "log", MarkerFS: node.markerFS, MarkerPath: "marker/node", Logger: logger,
-		ManualSync: true, CacheBytes: 4 << 10, MaxFileBytes: 16 << 10, RetentionBytes: s.retentionBytes,
+		FS: node.fs, Directory: "log", MarkerFS: node.markerFS, MarkerPath: fmt.Sprint("marker/", node.bootCount), Logger: logger,
+		Host:           raftlog.HostIdentity{MachineID: "machine", HostName: "host", BootID: fmt.Sprint(node.bootCount)},
+		GetDirectoryID: func(string) string { return s.getDirectoryID(node.markerFS) },
+		ManualSync:     true, CacheBytes: 4 << 10, MaxFileBytes: 16 << 10, RetentionBytes: s.retentionBytes,
 	})
 	require.NoError(s.t, err)
 	logger.Debug("starting", "disk", log.GetDiskState())
@@ -205,9 +212,9 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes, PreserveEntries: s.preserveEntries,
 		IsDiskLow:       func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
 		IsDiskExhausted: func() bool { return node.isDiskExhausted },
-		TrustSoleVoter:  len(s.nodes) == 1 || s.listPossibleHosts != nil, ListPossibleHosts: s.listPossibleHosts,
-		Health:  health.NewMonitor(p.getTime()),
-		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
+		TrustSoleVoter:  len(s.nodes) == 1 || s.trustsSoleVoter,
+		Health:          health.NewMonitor(p.getTime()),
+		OnFatal:         func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
 	}
 	if s.wrapMachines != nil {
 		config.Machines = s.wrapMachines(node)
@@ -258,6 +265,7 @@ func (s *simulator) cutPower(id NodeID) {
 	s.newLogger(node).Debug("lost power")
 	node.fs = cloneAfterPowerLoss(s.t, node.fs, s.random.IntN(100), s.random)
 	node.process, node.machines, node.markerFS = nil, node.machines.cloneDisk(), vfs.NewMem()
+	node.bootCount++
 }
 
 // replaceDisk kills a node and gives it a copy of an earlier disk. The marker stays.

@@ -166,15 +166,8 @@ func (w *worker) discardMachine(slot *groupSlot, isRetired bool, onDestroyed fun
 // routeMessage passes a message to its replica, or answers for a replica that does not exist.
 func (w *worker) routeMessage(m message) {
 	slot := w.slots[m.group]
-	switch body := m.body.(type) {
-	case *createRequest:
-		w.handleCreateRequest(m, body)
-		return
-	case *tokenRequest:
-		w.handleTokenRequest(m.from.GetNodeID(), body)
-		return
-	case *tokenReply:
-		w.handleTokenReply(m.from.GetNodeID(), body)
+	if request, isRequest := m.body.(*createRequest); isRequest {
+		w.handleCreateRequest(m, request)
 		return
 	}
 	if slot != nil && slot.replica != nil && slot.replica.id == m.to {
@@ -203,8 +196,6 @@ func (s *groupSlot) answerPoll(nonce uint64) messageBody {
 		return &pollReply{nonce: nonce, term: s.replica.term, configuration: s.replica.configuration}
 	case s != nil && s.tombstone != nil:
 		return &pollReply{nonce: nonce, term: s.tombstone.term, configuration: s.tombstone.configuration}
-	case nonce != 0:
-		return &pollReply{nonce: nonce, configuration: &configuration{}}
 	}
 	return nil
 }

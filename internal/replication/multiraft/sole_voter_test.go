@@ -55,7 +55,7 @@ func TestSoleReplicaSurvivesTheLossOfItsSuccessorAfterStoringItsOwnRemoval(t *te
 // The test supplies the answer to a poll, since only a leader with a live first voter shrinks a group to two.
 func TestFirstOfTwoVotersCommitsNoStaleTail(t *testing.T) {
 	s := newSimulator(t, 1, 3)
-	s.listPossibleHosts = func(GroupID) []NodeID { return nil }
+	s.trustsSoleVoter = true
 	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
 	s.isolate(1)
 	for range 20 {
@@ -136,6 +136,7 @@ func TestSoleVoterRepeatsNoTermAfterARollback(t *testing.T) {
 		lastTerm := s.getStatus(1).Term
 		s.replaceDisk(1, image)
 		s.reboot(1)
+		s.confirmDisk(1)
 		// The checker would report the entries that the rollback has lost.
 		s.getHistory(0).digests, s.getHistory(0).times, s.divergedNode = nil, nil, 1
 		s.runUntil(5*time.Second, "a leader", func() bool { return s.findLeader(0) == 1 })
@@ -143,24 +144,23 @@ func TestSoleVoterRepeatsNoTermAfterARollback(t *testing.T) {
 	}
 }
 
-// newSoleReplicaSimulator starts group 0 on node 1. The cluster's metadata lists *hosts for it.
-func newSoleReplicaSimulator(t *testing.T, seed uint64) (s *simulator, hosts *[]NodeID) {
-	s, hosts = newSimulator(t, seed, 3), &[]NodeID{1}
-	s.listPossibleHosts = func(GroupID) []NodeID { return *hosts }
+// newSoleReplicaSimulator starts group 0 on node 1.
+func newSoleReplicaSimulator(t *testing.T, seed uint64) *simulator {
+	s := newSimulator(t, seed, 3)
+	s.trustsSoleVoter = true
 	s.bootstrap(map[GroupID][]NodeID{0: {1}})
-	return s, hosts
+	return s
 }
 
 func TestFormerSoleReplicaDoesNotForkAShardThatHasMoved(t *testing.T) {
 	for name, laterHosts := range map[string][]NodeID{"unconfirmed": nil, "moved": {2}, "moving": {2, 1}, "moving back": {1, 2}} {
 		t.Run(name, func(t *testing.T) {
-			s, hosts := newSoleReplicaSimulator(t, 1)
+			s := newSoleReplicaSimulator(t, 1)
 			image := s.copyDisk(1)
 			s.setDesiredNodes(0, 2)
 			s.verifyConvergence()
 			s.write(0, 3)
 			s.kill(2)
-			*hosts = laterHosts
 			if len(laterHosts) > 0 {
 				s.setDesiredNodes(0, laterHosts[0])
 			}
@@ -174,11 +174,11 @@ func TestFormerSoleReplicaDoesNotForkAShardThatHasMoved(t *testing.T) {
 }
 
 func TestSoleReplicaRebootsBeforeItsSuccessorHasAReplica(t *testing.T) {
-	s, hosts := newSoleReplicaSimulator(t, 1)
+	s := newSoleReplicaSimulator(t, 1)
 	s.cutPower(1)
-	*hosts = []NodeID{2, 1}
 	s.setDesiredNodes(0, 2)
 	s.start(1)
+	s.confirmDisk(1)
 	s.verifyConvergence()
 }
 
@@ -187,13 +187,12 @@ func TestSimulationWithRestoredFormerSoleReplicas(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, hosts := newSoleReplicaSimulator(t, seed)
+			s := newSoleReplicaSimulator(t, seed)
 			s.lossRate = 0.02
 			stopLoad := s.startLoad(40 * time.Millisecond)
 			for range 4 {
 				source := s.desired[0][0]
 				target := (source+NodeID(s.random.IntN(2)))%3 + 1
-				*hosts = []NodeID{target, source}
 				s.setDesiredNodes(0, target)
 				s.runFor(s.drawDuration(200 * time.Millisecond))
 				image := s.copyDisk(source)
@@ -201,7 +200,6 @@ func TestSimulationWithRestoredFormerSoleReplicas(t *testing.T) {
 				s.runFor(s.drawDuration(time.Second))
 				s.kill(target)
 				next := NodeID(1 + s.random.IntN(3))
-				*hosts = []NodeID{next, target}
 				s.setDesiredNodes(0, next)
 				s.replaceDisk(source, image)
 				s.reboot(source)

@@ -28,7 +28,7 @@ func (w *worker) findTickDeferral() timestamp {
 	until := w.nextTickAt + timestamp(heartbeatInterval)
 	for _, r := range w.replicas {
 		switch l := r.leadership; {
-		case len(r.reads) > 0 || r.proof != proofComplete || r.leader == 0:
+		case len(r.reads) > 0 || !r.recovery.IsProven() || r.leader == 0:
 			return 0
 		case l == nil && (r.silentTicks > heartbeatIntervalTicks || r.isLeaderGone()), l != nil && l.hasUnsentCommit():
 			return 0
@@ -74,7 +74,9 @@ func (w *worker) tick(at timestamp) {
 	w.updateExhaustedAt()
 	w.updateSyncOverdue()
 	w.visitReplicas((*replica).tick)
-	w.sendTokenRequests()
+	if w == w.host.workers[0] {
+		w.host.tickDiskProof(w.tickCount)
+	}
 	if w.tickCount%truncationIntervalTicks == 0 {
 		w.truncateLogs()
 	}

@@ -54,6 +54,10 @@ type Config struct {
 	// AttachmentID changes whenever the volume of Directory is attached to this machine, and is empty if unknown.
 	// A marker of another attachment proves nothing, since the volume may have run elsewhere meanwhile.
 	AttachmentID string
+	// Host and GetDirectoryID tell whether the marker of an earlier run is gone; see ListLeftoverMarkers. GetDirectoryID
+	// returns a value that no two directories of MarkerFS share at one time, or "" if it is unknown, which is the default.
+	Host           HostIdentity
+	GetDirectoryID func(path string) string
 	// IsSoleCopy means that no other node can replace lost entries. Open then fails with ErrRolledBack, and keeps the
 	// marker, if that names a frame which the log lacks. Frames also get a structure checksum.
 	IsSoleCopy bool
@@ -85,6 +89,9 @@ func (config Config) applyDefaults() Config {
 	config.CacheBytes = cmp.Or(config.CacheBytes, failpoint.SelectLimit[int64](32<<20, 256<<10))
 	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, failpoint.SelectLimit[int64](64<<20, 512<<10))
 	config.RetentionBytes = cmp.Or(config.RetentionBytes, failpoint.SelectLimit[int64](512<<20, 2<<20))
+	if config.GetDirectoryID == nil {
+		config.GetDirectoryID = func(string) string { return "" }
+	}
 	return config
 }
 

@@ -43,6 +43,9 @@ type Log struct {
 	markerBuffer      [markerBytes]byte
 	idleFrame         pendingFrame // storage for the next pending frame
 
+	// markerRecordMutex serialises the writes of markerRecord.
+	markerRecordMutex sync.Mutex
+
 	// readMutex is read-locked during entry reads, and locked to close a file.
 	readMutex sync.RWMutex
 
@@ -51,6 +54,7 @@ type Log struct {
 	closed       bool
 	groups       []*Group // sorted by id
 	nodeMetadata []byte
+	markerRecord markerRecord
 	// files is never empty while the log is open. The last is the active file.
 	files    []*logFile
 	nextFile *logFile // durable and empty; nil until prepared

@@ -13,15 +13,15 @@ import (
 )
 
 // A marker proves a disk current only if no run has written to the log without advancing or erasing it. A run with
-// another marker directory erases the former marker. One on another machine cannot, but needs the volume detached.
+// another marker directory erases the former marker. One that cannot reach it lists it as a leftover.
 
 const (
-	// markerPathFileName is a file in the log's directory that holds the MarkerPath of the last run.
-	markerPathFileName = "MARKER"
+	// markerRecordFileName is a file in the log's directory that holds a markerRecord.
+	markerRecordFileName = "MARKER"
 	// attachmentSuffix names a file beside the marker that holds the AttachmentID of the last run.
 	attachmentSuffix = ".attachment"
-	// markerPathTimeout is how long Open waits for markerPathFileName, so that a run normally has a marker from its first frame.
-	markerPathTimeout = time.Second
+	// markerRecordTimeout is how long Open waits for markerRecordFileName, so that a run normally has a marker from its first frame.
+	markerRecordTimeout = time.Second
 )
 
 // readOptionalFile returns nil if path does not exist.
@@ -44,39 +44,27 @@ func writeSmallFile(filesystem vfs.FS, path, contents string) error {
 	return errors.Join(writeDurably(handle, []byte(contents), 0), handle.Close())
 }
 
-// eraseFormerMarker must precede the first frame of a run. A crash in recordMarkerPath may leave a torn path, but only
-// once the former marker is gone.
-func (log *Log) eraseFormerMarker() (isRecordDue bool, _ error) {
-	config := &log.config
-	record, err := readOptionalFile(config.FS, config.FS.PathJoin(config.Directory, markerPathFileName))
-	formerPath := string(record)
-	if err != nil || formerPath == config.MarkerPath {
-		return false, classifyReadError(err)
-	}
-	// A marker with another name belongs to another boot or disk, and is never read again.
-	if config.MarkerFS.PathBase(formerPath) == config.MarkerFS.PathBase(config.MarkerPath) {
-		if err := config.MarkerFS.Remove(formerPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return false, fmt.Errorf("delete the sync marker of the last run: %w", err)
-		}
-	}
-	if config.ManualSync {
-		return false, log.recordMarkerPath()
-	}
-	return true, nil
-}
-
-// suspendMarkerUntilRecorded records the marker's path in the background, because that changes with each boot, and a node
-// must start on a full disk. Until then the run has no marker, since a later run could not erase one.
+// suspendMarkerUntilRecorded records the marker's location in the background, because that changes with each boot, and a
+// node must start on a full disk. Until then the run has no marker, since a later run could not erase one.
 func (log *Log) suspendMarkerUntilRecorded() error {
 	log.isMarkerSuspended = true
 	if _, err := log.marker.WriteAt(make([]byte, markerBytes), 0); err != nil {
 		return fmt.Errorf("erase sync marker %s: %w", log.config.MarkerPath, err)
 	}
+	select {
+	case <-log.startMarkerRecordWrite():
+	case <-time.After(markerRecordTimeout):
+	}
+	return nil
+}
+
+// startMarkerRecordWrite stores the current markerRecord, and then ends a suspension of the marker.
+func (log *Log) startMarkerRecordWrite() <-chan struct{} {
 	finished := make(chan struct{})
-	log.workers.Go(func() {
+	write := func() {
 		defer close(finished)
-		if err := log.recordMarkerPath(); err != nil {
-			log.config.Logger.Warn("could not record the path of the sync marker; the next start counts as a reboot", "error", err)
+		if err := log.writeMarkerRecord(); err != nil {
+			log.config.Logger.Warn("could not record the location of the sync marker; the next start may count as a reboot", "error", err)
 			return
 		}
 		log.syncMutex.Lock()
@@ -85,17 +73,25 @@ func (log *Log) suspendMarkerUntilRecorded() error {
 		if err := log.writeMarker(); err != nil {
 			_ = log.recordFailure(err) // The next write reports it.
 		}
-	})
-	select {
-	case <-finished:
-	case <-time.After(markerPathTimeout):
 	}
-	return nil
+	if log.config.ManualSync {
+		write()
+	} else {
+		log.workers.Go(write)
+	}
+	return finished
 }
 
-func (log *Log) recordMarkerPath() error {
+// writeMarkerRecord is atomic, since a torn record would lose the leftover markers.
+func (log *Log) writeMarkerRecord() error {
+	log.markerRecordMutex.Lock()
+	defer log.markerRecordMutex.Unlock()
 	config := &log.config
-	if err := writeSmallFile(config.FS, config.FS.PathJoin(config.Directory, markerPathFileName), config.MarkerPath); err != nil {
+	path := config.FS.PathJoin(config.Directory, markerRecordFileName)
+	if err := writeSmallFile(config.FS, path+".tmp", string(log.getMarkerRecord().encode())); err != nil {
+		return err
+	}
+	if err := config.FS.Rename(path+".tmp", path); err != nil {
 		return err
 	}
 	return fsync.SyncDirectory(config.FS, config.Directory)

@@ -31,7 +31,7 @@ func TestLogOpensWhileTheMarkerPathWaitsForSpace(t *testing.T) {
 		fs, spaceFreed := vfs.NewMem(), make(chan struct{})
 		config := newTestConfig(fs, vfs.NewMem())
 		config.ManualSync, config.FS = false, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && fs.PathBase(operation.Path) == markerPathFileName {
+			if operation.Kind == errorfs.OpCreate && fs.PathBase(operation.Path) == markerRecordFileName+".tmp" {
 				<-spaceFreed
 			}
 			return nil
@@ -46,9 +46,9 @@ func TestLogOpensWhileTheMarkerPathWaitsForSpace(t *testing.T) {
 		marker, err = log.readMarker()
 		require.NoError(t, err)
 		require.Equal(t, log.lastFrame, marker)
-		record, err := readOptionalFile(fs, fs.PathJoin(config.Directory, markerPathFileName))
+		record, err := readOptionalFile(fs, fs.PathJoin(config.Directory, markerRecordFileName))
 		require.NoError(t, err)
-		require.Equal(t, config.MarkerPath, string(record))
+		require.Equal(t, config.MarkerPath, decodeMarkerRecord(record).Marker.Path)
 	})
 }
 

@@ -32,14 +32,10 @@ func Open(config Config) (*Log, error) {
 	if err == nil {
 		log.directoryLock, err = log.config.FS.Lock(log.config.FS.PathJoin(config.Directory, "LOCK"))
 	}
-	var isRecordDue bool
 	if err == nil {
-		isRecordDue, err = log.eraseFormerMarker()
+		err = log.recoverState()
 		if err == nil {
-			err = log.recoverState()
-		}
-		if err == nil && isRecordDue {
-			err = log.suspendMarkerUntilRecorded()
+			err = log.supersedeFormerMarkers()
 		}
 		if err == nil {
 			err = log.releaseFilesWithDamagedFrames()

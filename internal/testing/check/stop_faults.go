@@ -9,7 +9,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
 
-// stopBesideDeadNodes kills dead and then stops target by a signal, so that its live peers witness the stop.
+// stopBesideDeadNodes kills dead and then stops target by a signal.
 func (f *injection) stopBesideDeadNodes(target int, dead []int) error {
 	for _, index := range dead {
 		f.Kill(index)
@@ -21,14 +21,14 @@ func (f *injection) stopBesideDeadNodes(target int, dead []int) error {
 func (f *injection) rebootBesideDeadNode() error {
 	target := f.drawNodes(1)[0]
 	_, dead := f.drawShardPeers(target)
-	err := errors.Join(f.stopBesideDeadNodes(target, dead), f.startNodes(target))
+	err := errors.Join(f.stopBesideDeadNodes(target, dead), f.startNodes(target), f.confirmDisk(target))
 	f.holdFault()
 	return errors.Join(err, f.startNodes(dead...))
 }
 
 // restoreDiskOfCleanStop reboots a node beside a dead one, and lets the two commit while the other replicas of a shard are cut
-// off. It then leaves only those running, together with the disk of the stop, which they have witnessed. One time in three no
-// witness hears of the first start, and an operator confirms it.
+// off. It then leaves only those running, together with the disk of the stop. One time in three they
+// do not hear of the first start, and an operator confirms it.
 func (f *injection) restoreDiskOfCleanStop() error {
 	target := f.drawDiskTarget()
 	lagging, current := f.drawShardPeers(target)
@@ -42,7 +42,7 @@ func (f *injection) restoreDiskOfCleanStop() error {
 		f.sleepBetween(time.Second, 1500*time.Millisecond)
 		f.GetNetwork().Partition(lagging, f.listOtherMembers(lagging))
 	} else {
-		f.addDetail("confirm-disk without witnesses")
+		f.addDetail("confirm-disk")
 		f.GetNetwork().Partition(majority, f.listOtherMembers(majority))
 		err = errors.Join(f.startNodes(majority...), f.confirmDisk(target))
 	}
@@ -65,7 +65,7 @@ func (f *injection) confirmDisk(index int) error {
 	}
 	defer connection.Close()
 	return retryUntilSuccess(f.ctx, recoveryTimeout, func(ctx context.Context) error {
-		_, err := rootdiffv1.NewAdminClient(connection).ConfirmDisk(ctx, &rootdiffv1.ConfirmDiskRequest{NodeId: f.getNodeID(index)})
+		_, err := rootdiffv1.NewAdminClient(connection).ConfirmDisk(ctx, &rootdiffv1.ConfirmDiskRequest{NodeId: f.getNodeID(index), IsMarkerDeleted: true})
 		return err
 	})
 }

@@ -109,6 +109,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	mayHaveSoleVoter := len(c.layout.Nodes) > 0 && (c.layout.ReplicaCount == 1 || !c.layout.Initialized)
 	firstOrderedIndex := nodeCount
 	if c.config.JoinInOrder {
 		firstOrderedIndex = min(len(c.layout.Nodes), nodeCount)
@@ -154,6 +155,13 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	if err := c.saveLayout(); err != nil {
 		return err
+	}
+	if mayHaveSoleVoter {
+		confirmationContext, cancel := context.WithCancel(ctx)
+		var confirmations sync.WaitGroup
+		confirmations.Go(func() { c.runDiskConfirmations(confirmationContext) })
+		defer confirmations.Wait()
+		defer cancel()
 	}
 	if err := c.startNodes(ctx, firstOrderedIndex); err != nil {
 		return err
