@@ -11,6 +11,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/linefile"
 )
 
 func init() {
@@ -69,12 +70,8 @@ func newWatchCommand(global *globalFlags) *cobra.Command {
 			for _, cursor := range cursors {
 				options.Cursors = append(options.Cursors, client.Cursor(cursor))
 			}
-			// Watch retries indefinitely, which would hide a wrong --endpoints.
-			if _, err := command.client.GetShardCount(ctx); err != nil {
+			if _, err := command.prepareLineOutput(ctx, false, func(uint32) (linefile.Resumption, error) { return linefile.Resumption{}, nil }); err != nil {
 				return ignoreInterrupt(ctx, err)
-			}
-			if err := command.prepareLineOutput(); err != nil {
-				return err
 			}
 			return ignoreInterrupt(ctx, command.client.Watch(ctx, options, func(_ context.Context, doorbells []client.Doorbell) error {
 				for index := range doorbells {
@@ -128,7 +125,8 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 					return append(command.appendChange(buffer, change, filter.Fields), '\n')
 				})
 			}
-			if err := command.prepareLineOutput(); err != nil {
+			resumption := linefile.Resumption{Cursors: map[uint32]client.Cursor{options.Shard: options.From}}
+			if _, err := command.prepareLineOutput(ctx, true, func(uint32) (linefile.Resumption, error) { return resumption, nil }); err != nil {
 				return err
 			}
 			return command.client.Diff(ctx, options, command.printPage)

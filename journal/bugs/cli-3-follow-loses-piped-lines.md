@@ -7,3 +7,4 @@
 - **Why no fix exists:** A reader that has processed its lines and one that dies with them in its buffer make the same `read` and `close` calls, and either may take any time in between. So every rule that ever stores a cursor for the first stores it for the second, and never storing one removes what `--group` is for. Only the reader can acknowledge, by storing the cursor lines.
 - **Test:** `TestFollowGroupRepeatsLinesThatWereNotRead`; `TestFollowGroupRepeatsLinesInItsReadersBuffer` is an expected failure.
 - **Cost:** At most 8 batches are unread at a time; not measured.
+- **Resolution:** closed by [one writer per file, and a reader that confirms](../follow-output.md).

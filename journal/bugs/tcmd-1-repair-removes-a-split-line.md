@@ -6,3 +6,4 @@
 - **Tried and rejected:** Removing only a batch that [its writer has marked](usr-1-unfinished-batch-stays-in-the-file.md) was built, and met the test below. Unmarked partial lines then stayed, as after a kill of an earlier release, and the next batch continued them. `TestFollowAppendsAfterTheLastCompleteLine` and `TestRunningFollowRemovesTheUnfinishedBatchOfAnotherProcess` failed. Waiting is no fix either, since a paused writer and a dead one leave the same file.
 - **Test:** `TestLineFileKeepsALineThatAnotherWriterSplitsAcrossWrites`, an expected failure.
 - **Cost:** None.
+- **Resolution:** closed by [one writer per file, and a reader that confirms](../follow-output.md).

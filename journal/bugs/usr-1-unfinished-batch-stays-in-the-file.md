@@ -8,3 +8,4 @@
 - **What remains:** Without the attribute, as in a copy, on a file system that has none or after a kill of an earlier release, the two files are equal byte for byte. A mark within the change lines survives the filter, and a line before each batch changes what released readers get. A kill exactly before the cursor line also stays: a kill just after the write, followed by filtering in place, leaves the same file and attribute.
 - **Test:** `TestFollowAppendsAfterTheLastCompleteLine`, `TestFollowRemovesItsOwnFailedWrite`, `TestLineFileRemovesOnlyTheUnfinishedPartOfAMarkedBatch`; expected failure: `TestFollowRemovesAFirstBatchThatAKillCutShort`.
 - **Cost:** Two system calls per batch with changes; not measured.
+- **Resolution:** closed by [one writer per file, and a reader that confirms](../follow-output.md).

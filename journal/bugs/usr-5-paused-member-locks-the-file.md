@@ -7,3 +7,4 @@
 - **Why the lock stays:** A batch may be confirmed only if it starts a line ([usr-2](usr-2-survivor-appends-to-partial-line.md)). Checking the end and appending are two system calls, between which another member can be killed in a write, and no append is conditional on a file's size. So even a repair that never truncates needs mutual exclusion, and nothing can keep a paused holder from making its next call. A line break before every batch would avoid the check, but blank and partial lines are not the JSON Lines that released readers expect.
 - **Test:** `TestMemberAppendsWhileAPausedMemberLocksTheFile`, an expected failure.
 - **Cost:** None.
+- **Resolution:** closed by [one writer per file, and a reader that confirms](../follow-output.md).

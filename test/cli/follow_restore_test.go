@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -40,7 +41,7 @@ func TestRunningFollowClearsTheShardsThatARestoreRemoves(t *testing.T) {
 		replacement.runCommand("put", "restored", "1")
 		var target atomic.Value
 		target.Store(original.cluster.Endpoints()[0])
-		process := original.startStream("follow", argument, "--allow-resnapshot", "--endpoints", s.startForwarder(&target)+","+s.startForwarder(&target))
+		process := original.startStream("follow", argument, fmt.Sprint("--defer-confirmation=", argument == "--group=archive"), "--allow-resnapshot", "--endpoints", s.startForwarder(&target)+","+s.startForwarder(&target))
 		for range 2 {
 			process.readUntil(func(line map[string]any) bool { return line["snapshot_end"] == true })
 		}

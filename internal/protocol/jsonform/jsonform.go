@@ -38,9 +38,9 @@ func AppendChange(buffer []byte, change *client.Change, fields Fields) []byte {
 	return beginObject(buffer).addChange(change, fields).end()
 }
 
-// AppendShardChange is AppendChange with a leading "shard".
-func AppendShardChange(buffer []byte, shard uint32, change *client.Change, fields Fields) []byte {
-	return beginObject(buffer).addNumber("shard", uint64(shard)).addChange(change, fields).end()
+// AppendBatchChange is AppendChange with the "shard" and the "version" of batch.
+func AppendBatchChange(buffer []byte, batch *client.Batch, change *client.Change, fields Fields) []byte {
+	return beginObject(buffer).addNumber("shard", uint64(batch.Shard)).addChange(change, fields).addNumber("version", batch.Version).end()
 }
 
 func (o object) addChange(change *client.Change, fields Fields) object {

@@ -35,7 +35,7 @@ func TestChangesHaveOnlyTheRequestedValues(t *testing.T) {
 	for expected, actual := range map[string][]byte{
 		`{"kind":"update","key":"k","value":"","depth":2}`:                           AppendChange(nil, &update, Fields{}),
 		`{"kind":"update","key":"k","value":"","old_value_base64":"/w==","depth":2}`: AppendChange(nil, &update, Fields{OldValues: true}),
-		`{"shard":3,"kind":"update","key":"k","depth":2}`:                            AppendShardChange(nil, 3, &update, Fields{KeysOnly: true}),
+		`{"shard":3,"kind":"update","key":"k","depth":2,"version":9}`:                AppendBatchChange(nil, &client.Batch{Shard: 3, Version: 9}, &update, Fields{KeysOnly: true}),
 		`{"kind":"delete","key":"k"}`:                                                AppendChange(nil, &client.Change{Kind: client.ChangeDelete, Key: []byte("k")}, Fields{}),
 		`{"kind":"add","key":"k","value":""}`:                                        AppendChange(nil, &client.Change{Kind: client.ChangeAdd, Key: []byte("k")}, Fields{OldValues: true}),
 	} {

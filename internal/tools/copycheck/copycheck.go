@@ -4,6 +4,7 @@ package copycheck
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,20 +26,39 @@ type edit struct {
 	key       []byte
 	valueHash tree.Hash
 	isDelete  bool
-	// batch counts the cursor lines before the edit. streamShard is its "shard" field, or nil.
-	batch       int
+	sequence
+	// streamShard is the edit's "shard" field, or nil.
 	streamShard *uint32
+}
+
+// sequence orders edits and snapshots. Lines with a version may come in any order, as from the files of a group's members.
+// A line without one follows every line that was loaded before it.
+type sequence struct {
+	// version is the line's own, or else the highest so far of its shard.
+	version    uint64
+	hasVersion bool
+	// batch counts the cursor lines before the line.
+	batch int
+}
+
+// precedes is false for two lines of one version, which describe the same state.
+func (s sequence) precedes(other sequence) bool {
+	if s.hasVersion && other.hasVersion {
+		return s.version < other.version
+	}
+	return s.batch < other.batch
 }
 
 // Copy is the state that a sequence of records and changes leads to. It holds the key and value hash
 // of each one in a selected shard.
 type Copy struct {
-	shardCount uint32
-	edits      map[uint32][]edit
-	batch      int
-	// snapshotBatches holds the batch that began the last snapshot, by "shard" field.
-	snapshotBatches   map[uint32]int
-	lastSnapshotBatch int
+	shardCount      uint32
+	edits           map[uint32][]edit
+	batch           int
+	highestVersions map[uint32]uint64
+	// snapshots holds the start of the last snapshot, by "shard" field.
+	snapshots    map[uint32]sequence
+	lastSnapshot sequence
 }
 
 // ShardState is what a Copy holds of one shard.
@@ -49,29 +69,35 @@ type ShardState struct {
 
 // New returns an empty copy of some of the shardCount shards. It ignores the keys of the others.
 func New(shardCount uint32, shards []uint32) *Copy {
-	c := &Copy{shardCount: shardCount, edits: map[uint32][]edit{}, snapshotBatches: map[uint32]int{}}
+	c := &Copy{shardCount: shardCount, edits: map[uint32][]edit{}, highestVersions: map[uint32]uint64{}, snapshots: map[uint32]sequence{}}
 	for _, shard := range shards {
 		c.edits[shard] = nil
 	}
 	return c
 }
 
-// Load applies an export, or the JSON output of diff or follow. Later lines win.
+// Load applies an export, or the JSON output of diff or follow. Higher versions win, and then later lines.
 func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Options) error {
 	options.AllowChanges = true
 	c.batch++
 	return recordfile.Read(ctx, input, options, func(entries []recordfile.Entry) error {
 		for _, entry := range entries {
-			if entry.Kind == recordfile.SnapshotBatchEnd && entry.Shard != nil {
-				c.snapshotBatches[*entry.Shard], c.lastSnapshotBatch = c.batch, c.batch
+			current := sequence{entry.Version, entry.Version > 0, c.batch}
+			if entry.Kind == recordfile.SnapshotBatchEnd && entry.Shard != nil && !current.precedes(c.snapshots[*entry.Shard]) {
+				c.snapshots[*entry.Shard], c.lastSnapshot = current, current
 			}
 			if entry.Kind == recordfile.BatchEnd || entry.Kind == recordfile.SnapshotBatchEnd {
 				c.batch++
 				continue
 			}
 			shard := keyspace.LocateKey(entry.Key, c.shardCount)
+			if current.hasVersion {
+				c.highestVersions[shard] = max(c.highestVersions[shard], current.version)
+			} else {
+				current.version = c.highestVersions[shard]
+			}
 			if edits, isSelected := c.edits[shard]; isSelected {
-				c.edits[shard] = append(edits, edit{bytes.Clone(entry.Key), tree.HashValue(entry.Value), entry.Kind == recordfile.Delete, c.batch, entry.Shard})
+				c.edits[shard] = append(edits, edit{bytes.Clone(entry.Key), tree.HashValue(entry.Value), entry.Kind == recordfile.Delete, current, entry.Shard})
 			}
 		}
 		return nil
@@ -95,20 +121,22 @@ func (c *Copy) ComputeStates(shards []uint32, prefixes [][]byte) ([]ShardState, 
 // isInEffect reports whether the copy holds the record of an edit. The shard's edits must be sorted.
 func (c *Copy) isInEffect(shard uint32, index int) bool {
 	edits := c.edits[shard]
-	current, snapshotBatch := &edits[index], c.snapshotBatches[shard]
+	current, snapshot := &edits[index], c.snapshots[shard]
 	if current.streamShard != nil {
-		snapshotBatch = c.snapshotBatches[*current.streamShard]
+		snapshot = c.snapshots[*current.streamShard]
 	} else if c.shardCount == 1 {
 		// The copy is checked as one shard, whatever number that shard has in the stream.
-		snapshotBatch = c.lastSnapshotBatch
+		snapshot = c.lastSnapshot
 	}
 	isReplaced := index+1 < len(edits) && bytes.Equal(current.key, edits[index+1].key)
-	return !isReplaced && !current.isDelete && current.batch >= snapshotBatch
+	return !isReplaced && !current.isDelete && !current.precedes(snapshot)
 }
 
 func (c *Copy) computeState(shard uint32, prefixes [][]byte) (state ShardState, err error) {
 	edits := c.edits[shard]
-	slices.SortStableFunc(edits, func(first, second edit) int { return bytes.Compare(first.key, second.key) })
+	slices.SortStableFunc(edits, func(first, second edit) int {
+		return cmp.Or(bytes.Compare(first.key, second.key), cmp.Compare(first.version, second.version))
+	})
 	var builder tree.Builder
 	for index, current := range edits {
 		if !c.isInEffect(shard, index) || !keyspace.MatchesKey(prefixes, current.key) {

@@ -38,6 +38,7 @@ type changeLine struct {
 	Kind          string  `json:"kind"`
 	Shard         *uint32 `json:"shard"`
 	Cursor        string  `json:"cursor"`
+	Version       uint64  `json:"version"`
 	SnapshotBegin bool    `json:"snapshot_begin"`
 }
 
@@ -73,7 +74,7 @@ func (d *lineDecoder) decodeLine(text []byte, entry *Entry) error {
 	if err := jsonform.CheckUniqueFields(text); err != nil {
 		return err
 	}
-	entry.Shard = d.decoded.Shard
+	entry.Shard, entry.Version = d.decoded.Shard, d.decoded.Version
 	return d.decoded.fillEntry(entry)
 }
 

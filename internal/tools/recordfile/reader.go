@@ -92,6 +92,8 @@ type Entry struct {
 	Kind       Kind
 	// Shard is the "shard" field of follow's output, or nil.
 	Shard *uint32
+	// Version is the "version" field of follow's output, or 0.
+	Version uint64
 }
 
 // syntax splits and parses the records of one format.
