@@ -30,7 +30,7 @@ var nodeLayers = [][]string{
 	{"internal/replication/shard"},
 	{"internal/replication/historysync", "internal/replication/multiraft", "internal/replication/operation"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
-	{"internal/storage/segment", "internal/replication/multiraft/recovery"},
+	{"internal/storage/segment", "internal/replication/multiraft/recovery", "internal/replication/multiraft/membership"},
 	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
 	{"internal/protocol/bulkencode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"math"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
 )
 
 // GroupID names a Raft group: a shard index, or MetadataGroup.
@@ -14,25 +16,15 @@ type GroupID = uint32
 // MetadataGroup is the group that replicates cluster metadata.
 const MetadataGroup GroupID = math.MaxUint32
 
-// NodeID names a node. Valid values are 1 to MaxNodeID.
-type NodeID = uint32
-
-const nodeIDBits = 20
+type (
+	// NodeID names a node. Valid values are 1 to MaxNodeID.
+	NodeID = membership.NodeID
+	// ReplicaID is the Raft ID of one incarnation of a group's replica.
+	ReplicaID = membership.ReplicaID
+)
 
 // MaxNodeID is the highest valid NodeID.
-const MaxNodeID NodeID = 1<<nodeIDBits - 1
-
-// ReplicaID is the Raft ID of one incarnation of a group's replica. The low 20
-// bits are the node ID. The high bits are zero for a bootstrap replica and
-// random otherwise, so a rebuilt replica never inherits the votes or
-// acknowledgements of its predecessor.
-type ReplicaID uint64
-
-// GetNodeID returns the node that hosts the replica.
-func (id ReplicaID) GetNodeID() NodeID { return NodeID(id) & MaxNodeID }
-
-// isValid excludes the IDs that Raft reserves: zero, and those with the top bit set.
-func (id ReplicaID) isValid() bool { return id.GetNodeID() != 0 && id <= math.MaxInt64 }
+const MaxNodeID = membership.MaxNodeID
 
 var (
 	// ErrNoLeader means that no leader confirmed a read in time. Retry on another replica.
@@ -147,10 +139,11 @@ type Status struct {
 	IsDamaged, IsDiverged bool
 }
 
-// Members is a group's configuration as one replica knows it. A node appears in
-// both Voters and Learners while its replica is being replaced.
+// Members is a group's configuration as one replica knows it. Every member is in either Voters or Learners.
 type Members struct {
 	Voters, Learners []NodeID
+	// OutgoingVoters is empty except during the change of voters in a move. A quorum then needs a majority of them too.
+	OutgoingVoters []NodeID
 	// CaughtUp lists the nodes whose replica is a serving, reachable and nearly
 	// current voter. It is set on the leader only, and includes the leader.
 	CaughtUp []NodeID

@@ -72,8 +72,9 @@ func (w *worker) bootstrapGroup(id GroupID, nodes []NodeID, isUnproven bool, onO
 	}
 	record := replicaRecord{id: ReplicaID(w.host.config.NodeID), configuration: &configuration{desired: placement{nodes: nodes}}}
 	for _, node := range nodes {
-		record.configuration.voters = append(record.configuration.voters, ReplicaID(node))
+		record.configuration.Voters = append(record.configuration.Voters, ReplicaID(node))
 	}
+	record.configuration.Members = record.configuration.Voters
 	if isUnproven {
 		record.recoveryRecord.MarkUnproven(w.random)
 	}

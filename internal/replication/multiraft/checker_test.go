@@ -190,7 +190,7 @@ func (s *simulator) isHealthy() bool {
 		}
 		configuration := s.findReplica(leader, group).configuration
 		for _, r := range replicas {
-			if status := r.group.GetStatus(); !status.Serving || status.Leader != leader || !configuration.isVoter(r.id) {
+			if status := r.group.GetStatus(); !status.Serving || status.Leader != leader || !configuration.IsVoter(r.id) {
 				return false
 			}
 		}

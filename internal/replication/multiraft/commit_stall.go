@@ -71,7 +71,7 @@ func (r *replica) campaignAfterYield(request *pb.Message) {
 // isNextEntryInTransit reports whether the network is delivering bytes to a voter that lacks the first uncommitted entry.
 func (r *replica) isNextEntryInTransit() bool {
 	return slices.ContainsFunc(r.leadership.peers, func(p *peer) bool {
-		return r.configuration.isVoter(p.id) && p.matchIndex <= r.commitIndex && r.worker.host.config.Transport.GetBulkStatus(p.id.GetNodeID()).IsDelivering
+		return r.configuration.IsVoter(p.id) && p.matchIndex <= r.commitIndex && r.worker.host.config.Transport.GetBulkStatus(p.id.GetNodeID()).IsDelivering
 	})
 }
 
@@ -80,7 +80,7 @@ func (r *replica) isNextEntryInTransit() bool {
 func (r *replica) findIndependentSuccessor() (successor *peer) {
 	// A peer that has stalled as the leader has a longer log than its match index shows, until it has an entry of this term.
 	canVote := func(p *peer) bool {
-		return r.configuration.isVoter(p.id) && r.isPeerLive(p) && !p.isReceivingSnapshot && p.reply.flags&(flagCannotAppend|flagRestoring) == 0 &&
+		return r.configuration.IsVoter(p.id) && r.isPeerLive(p) && !p.isReceivingSnapshot && p.reply.flags&(flagCannotAppend|flagRestoring) == 0 &&
 			(!p.hasYielded() || p.matchIndex >= r.leadership.firstIndex)
 	}
 	// Such a peer is the successor only if its log is the longest. It replicates that log, and then hands over if it avoids leadership.
@@ -101,16 +101,8 @@ func (r *replica) findIndependentSuccessor() (successor *peer) {
 	if !hasUntriedCandidate {
 		return nil
 	}
-	voteCount, holderCount := 0, 1
-	for _, p := range r.leadership.peers {
-		if canVote(p) && p.matchIndex <= successor.matchIndex {
-			voteCount++
-		}
-		if r.configuration.isVoter(p.id) && p.matchIndex > r.commitIndex {
-			holderCount++
-		}
-	}
-	if quorumSize := getQuorumSize(len(r.configuration.voters)); voteCount < quorumSize || holderCount >= quorumSize {
+	canWin := r.hasQuorum(false, func(p *peer) bool { return canVote(p) && p.matchIndex <= successor.matchIndex })
+	if !canWin || r.hasQuorum(true, func(p *peer) bool { return p.matchIndex > r.commitIndex }) {
 		return nil
 	}
 	return successor

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
 )
 
 // entryID identifies a log entry.
@@ -19,13 +20,11 @@ func (id entryID) isBehind(other entryID) bool {
 	return cmp.Or(cmp.Compare(id.term, other.term), cmp.Compare(id.index, other.index)) < 0
 }
 
-// configuration is a group's membership. It is immutable. Every change adds,
-// promotes or removes one replica, and its log entry carries the whole result.
-// A replica ID that has left a configuration never returns to a later one.
+// configuration is a group's membership with its origin. It is immutable. The log entry of a change carries the whole result.
 type configuration struct {
 	// entry is the log entry that made the change; zero for the bootstrap configuration.
-	entry            entryID
-	voters, learners []ReplicaID
+	entry entryID
+	membership.Configuration
 	// desired is the target when the change was proposed. It lets a leader finish a
 	// repair without the metadata group, and keeps one with an older target from undoing it.
 	desired placement
@@ -37,79 +36,28 @@ type placement struct {
 	nodes   []NodeID
 }
 
-func (c *configuration) isVoter(id ReplicaID) bool   { return slices.Contains(c.voters, id) }
-func (c *configuration) isLearner(id ReplicaID) bool { return slices.Contains(c.learners, id) }
-func (c *configuration) isMember(id ReplicaID) bool  { return c.isVoter(id) || c.isLearner(id) }
-func (c *configuration) listMembers() []ReplicaID    { return slices.Concat(c.voters, c.learners) }
-
-// findReplica returns the member on node, or 0.
-func (c *configuration) findReplica(node NodeID) ReplicaID {
-	for _, members := range [][]ReplicaID{c.voters, c.learners} {
-		for _, id := range members {
-			if id.GetNodeID() == node {
-				return id
-			}
-		}
-	}
-	return 0
+// newChange returns the proposal that changes c to next, which must be one Raft change away.
+func (c *configuration) newChange(next membership.Configuration, desired placement) *pb.ConfChangeV2 {
+	change := c.ListChangesTo(&next)[0]
+	change.Context = appendConfiguration(nil, &configuration{Configuration: next, desired: desired})
+	return change
 }
 
-func getQuorumSize(voterCount int) int { return voterCount/2 + 1 }
-
-func (c *configuration) toConfState() *pb.ConfState {
-	state := &pb.ConfState{}
-	for _, id := range c.voters {
-		state.Voters = append(state.Voters, uint64(id))
-	}
-	for _, id := range c.learners {
-		state.Learners = append(state.Learners, uint64(id))
-	}
-	return pb.EnsureConfState(state)
-}
-
-// listChangesTo returns single changes that turn c into next. Additions come
-// first, because Raft refuses a configuration without voters.
-func (c *configuration) listChangesTo(next *configuration) []*pb.ConfChange {
-	var changes []*pb.ConfChange
-	appendChanges := func(kind pb.ConfChangeType, ids []ReplicaID, isUnchanged func(ReplicaID) bool) {
-		for _, id := range ids {
-			if !isUnchanged(id) {
-				changes = append(changes, &pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))})
-			}
-		}
-	}
-	appendChanges(pb.ConfChangeAddNode, next.voters, c.isVoter)
-	appendChanges(pb.ConfChangeAddLearnerNode, next.learners, c.isLearner)
-	appendChanges(pb.ConfChangeRemoveNode, c.listMembers(), next.isMember)
-	return changes
-}
-
-// newChange returns the proposal that applies one change of the given kind to c.
-func (c *configuration) newChange(kind pb.ConfChangeType, id ReplicaID, desired placement) *pb.ConfChange {
-	isSubject := func(other ReplicaID) bool { return other == id }
-	next := configuration{
-		voters:   slices.DeleteFunc(slices.Clone(c.voters), isSubject),
-		learners: slices.DeleteFunc(slices.Clone(c.learners), isSubject),
-		desired:  desired,
-	}
-	switch kind {
-	case pb.ConfChangeAddNode:
-		next.voters = append(next.voters, id)
-	case pb.ConfChangeAddLearnerNode:
-		next.learners = append(next.learners, id)
-	}
-	return &pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id)), Context: appendConfiguration(nil, &next)}
-}
-
-// parseChangeEntry returns the configuration that a configuration entry establishes.
+// parseChangeEntry returns the configuration that a configuration entry establishes. Formats 1 to 3 have EntryConfChange.
 func parseChangeEntry(entry *pb.Entry) (*configuration, error) {
-	var change pb.ConfChange
-	if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
+	var change interface {
+		proto.Message
+		GetContext() []byte
+	} = new(pb.ConfChangeV2)
+	if entry.GetType() == pb.EntryConfChange {
+		change = new(pb.ConfChange)
+	}
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		return nil, fmt.Errorf("configuration entry %d: %w", entry.GetIndex(), err)
 	}
 	decoder := wire.NewDecoder(change.GetContext())
 	next := readConfiguration(&decoder)
-	if err := decoder.Err(); err != nil {
+	if err := cmp.Or(decoder.Err(), next.Validate()); err != nil {
 		return nil, fmt.Errorf("configuration entry %d: %w", entry.GetIndex(), err)
 	}
 	next.entry = entryID{term: entry.GetTerm(), index: entry.GetIndex()}
@@ -146,19 +94,22 @@ func readEntryID(decoder *wire.Decoder) entryID {
 	return entryID{term: decoder.ReadUvarint(), index: decoder.ReadUvarint()}
 }
 
+// appendConfiguration starts the members with an empty list, where formats 1 to 3 have one or more voters and then the learners.
 func appendConfiguration(buffer []byte, c *configuration) []byte {
-	buffer = wire.AppendUvarints(buffer, c.entry.term, c.entry.index)
-	buffer = appendIDs(appendIDs(buffer, c.voters), c.learners)
+	buffer = wire.AppendUvarints(buffer, c.entry.term, c.entry.index, 0)
+	buffer = appendIDs(appendIDs(appendIDs(buffer, c.Members), c.Voters), c.OutgoingVoters)
 	return appendIDs(wire.AppendUvarints(buffer, c.desired.version), c.desired.nodes)
 }
 
 func readConfiguration(decoder *wire.Decoder) *configuration {
-	return &configuration{
-		entry:    readEntryID(decoder),
-		voters:   readIDs[ReplicaID](decoder),
-		learners: readIDs[ReplicaID](decoder),
-		desired:  placement{decoder.ReadUvarint(), readIDs[NodeID](decoder)},
+	c := &configuration{entry: readEntryID(decoder)}
+	if c.Voters = readIDs[ReplicaID](decoder); len(c.Voters) > 0 {
+		c.Members = slices.Concat(c.Voters, readIDs[ReplicaID](decoder))
+	} else {
+		c.Members, c.Voters, c.OutgoingVoters = readIDs[ReplicaID](decoder), readIDs[ReplicaID](decoder), readIDs[ReplicaID](decoder)
 	}
+	c.desired = placement{decoder.ReadUvarint(), readIDs[NodeID](decoder)}
+	return c
 }
 
 func appendConfigurations(buffer []byte, list []*configuration) []byte {

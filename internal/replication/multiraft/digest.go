@@ -78,15 +78,13 @@ func (r *replica) auditDigests() {
 }
 
 func (r *replica) findMajorityDigest() (indexedDigest, bool) {
-	own, quorumSize := r.leadership.audit.own, getQuorumSize(len(r.configuration.voters))
-	counts := map[indexedDigest]int{own: 1}
+	own := r.leadership.audit.own
+	candidates := []indexedDigest{own}
 	for _, p := range r.leadership.peers {
-		if p.auditedDigest.index == own.index && r.configuration.isVoter(p.id) {
-			counts[p.auditedDigest]++
-		}
+		candidates = append(candidates, p.auditedDigest)
 	}
-	for digest, count := range counts {
-		if count >= quorumSize {
+	for _, digest := range candidates {
+		if digest.index == own.index && r.hasQuorum(digest == own, func(p *peer) bool { return p.auditedDigest == digest }) {
 			return digest, true
 		}
 	}

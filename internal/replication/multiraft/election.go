@@ -62,7 +62,7 @@ func (r *replica) listVotersByPreference() []ReplicaID {
 		}
 		return len(desired)
 	}
-	return slices.SortedStableFunc(slices.Values(r.configuration.voters), func(a, b ReplicaID) int { return getRank(a) - getRank(b) })
+	return slices.SortedStableFunc(slices.Values(r.configuration.ListAllVoters()), func(a, b ReplicaID) int { return getRank(a) - getRank(b) })
 }
 
 func (r *replica) isPreferredToSelf(other ReplicaID) bool {
@@ -84,7 +84,7 @@ func (r *replica) startElectionTimer() {
 	r.isBootstrapping = false
 	switch {
 	case r.node == nil:
-	case len(r.configuration.voters) == 1, isBootstrapping && r.configuration.voters[0] == r.id:
+	case r.configuration.IsSoleVoter(r.id), isBootstrapping && r.configuration.Voters[0] == r.id:
 		r.campaign()
 	case isBootstrapping:
 		r.setElectionTimer(bootstrapTimeoutTicks)
@@ -134,7 +134,7 @@ func (r *replica) tickElection() {
 		return
 	}
 	r.electionTicks++
-	timeout, lastRankTicks := r.campaignTicks, int64(len(r.configuration.voters)-1)*rankDelayTicks
+	timeout, lastRankTicks := r.campaignTicks, int64(len(r.configuration.Voters)-1)*rankDelayTicks
 	if r.electionTicks >= timeout && (!r.hasOpenMachine() && r.machineState != machineRestarting || w.isWithdrawing()) {
 		if r.mayBeOnlyElectable {
 			timeout += min(lastRankTicks, extraCampaignDelayTicks)
@@ -169,7 +169,7 @@ func (r *replica) isLeaderAlive() bool {
 // only log that can win; as the leader it replicates that log and then yields.
 func (r *replica) campaign() {
 	r.electionTicks, r.campaignTicks = 0, preVoteRetryTicks+r.worker.random.Int64N(preVoteRetryTicks)
-	if !r.recovery.IsProven() || !r.configuration.isVoter(r.id) {
+	if !r.recovery.IsProven() || !r.configuration.IsVoter(r.id) {
 		return
 	}
 	r.hasCampaigned, r.hasConceded = true, false
@@ -212,7 +212,7 @@ func (r *replica) prepareVote(from ReplicaID, m *pb.Message) bool {
 
 func (r *replica) handleUnreachableNode(node NodeID, isGone bool) {
 	if r.leadership != nil {
-		if id := r.configuration.findReplica(node); id != 0 && id != r.id {
+		if id := r.configuration.FindReplica(node); id != 0 && id != r.id {
 			r.node.ReportUnreachable(uint64(id))
 		}
 	} else if isGone && r.node != nil && r.leader.GetNodeID() == node {

@@ -78,7 +78,7 @@ func (r *replica) updateConfirmation() {
 func (r *replica) tickFollower() {
 	r.silentTicks++
 	switch {
-	case r.silentTicks >= unclaimedTimeoutTicks && !r.configuration.isMember(r.id):
+	case r.silentTicks >= unclaimedTimeoutTicks && !r.configuration.IsMember(r.id):
 		// Promotion requires a durable configuration that has the replica, so this one is no voter.
 		r.remove(false)
 		return

@@ -22,8 +22,8 @@ func (f destroyRecorder) Destroy(id GroupID) error {
 	return f.testFactory.Destroy(id)
 }
 
-// startMoveToPartialVoter returns once node 4, which is to replace node 3, votes with partial history.
-func startMoveToPartialVoter(t *testing.T) (s *simulator, destroyedNodes *[]NodeID) {
+// startMoveToPartialTarget returns once node 4, which is to replace node 3, is current with partial history.
+func startMoveToPartialTarget(t *testing.T) (s *simulator, destroyedNodes *[]NodeID) {
 	s, destroyedNodes = newSimulator(t, 1, 4), new([]NodeID)
 	s.wrapMachines = func(node *simulatedNode) MachineFactory {
 		return destroyRecorder{node.machines, node.id, destroyedNodes}
@@ -33,25 +33,58 @@ func startMoveToPartialVoter(t *testing.T) (s *simulator, destroyedNodes *[]Node
 	s.setDesiredNodes(0, 1, 2, 4)
 	s.runUntil(5*time.Second, "a replica on node 4", func() bool { return s.findReplica(4, 0) != nil })
 	s.findReplica(4, 0).group.SetHistoryProblem("partial")
-	s.runUntil(5*time.Second, "a promotion", func() bool { return s.getStatus(4).Serving })
+	s.waitUntilCurrent(4)
 	return s, destroyedNodes
 }
 
+// waitUntilCurrent waits until the leader of group 0 regards the replica on node as caught up, with or without a vote.
+func (s *simulator) waitUntilCurrent(node NodeID) {
+	s.t.Helper()
+	s.runUntil(5*time.Second, "a current replica", func() bool {
+		p := s.findReplica(s.findLeader(0), 0).findPeer(s.findReplica(node, 0).id)
+		return p != nil && p.isCaughtUp
+	})
+}
+
 func TestCompletedMoveDeletesItsSource(t *testing.T) {
-	s, destroyedNodes := startMoveToPartialVoter(t)
+	s, destroyedNodes := startMoveToPartialTarget(t)
 	s.findReplica(4, 0).group.SetHistoryProblem("")
 	s.verifyConvergence()
 	require.Equal(t, []NodeID{3}, *destroyedNodes)
 }
 
 func TestCancelledMoveRetiresItsTarget(t *testing.T) {
-	s, destroyedNodes := startMoveToPartialVoter(t)
+	s, destroyedNodes := startMoveToPartialTarget(t)
 	s.setDesiredNodes(0, 1, 2, 3)
 	s.verifyConvergence()
 	s.kill(4)
 	s.start(4)
 	s.runFor(time.Second)
 	require.Empty(t, *destroyedNodes)
+}
+
+// The source has kept its old files, so nothing has verified them.
+func TestMoveThatIsCancelledAfterThePromotionRetiresItsTarget(t *testing.T) {
+	s, destroyedNodes := startMoveToPartialTarget(t)
+	s.kill(3)
+	s.runUntil(5*time.Second, "a promotion", func() bool { return s.getStatus(4).Serving })
+	s.start(3)
+	s.setDesiredNodes(0, 1, 2, 3)
+	s.verifyConvergence()
+	require.Empty(t, *destroyedNodes)
+	require.EqualValues(t, 3, s.findReplica(3, 0).id)
+}
+
+func TestSourceThatWasDownStaysUntilItsSuccessorHasAllHistory(t *testing.T) {
+	s, destroyedNodes := startMoveToPartialTarget(t)
+	s.kill(3)
+	s.runUntil(5*time.Second, "a promotion", func() bool { return s.getStatus(4).Serving })
+	s.start(3)
+	s.runFor(30 * time.Second)
+	require.Equal(t, "former replica: waiting for its successor to have all history", s.getStatus(3).StalledReason)
+	s.findReplica(4, 0).group.SetHistoryProblem("")
+	s.verifyConvergence()
+	require.Equal(t, []NodeID{3}, *destroyedNodes)
 }
 
 // unverifiedRestoreFactory fails as Restore does if no peer can read the versions of the unflushed entries.

@@ -110,7 +110,7 @@ func (g *Group) GetFirstLogIndex() uint64 {
 // GetMembers returns the latest configuration that this replica knows to be committed.
 func (g *Group) GetMembers() Members {
 	configuration := g.configuration.Load()
-	members := Members{Voters: listNodes(configuration.voters), Learners: listNodes(configuration.learners)}
+	members := Members{Voters: listNodes(configuration.Voters), Learners: listNodes(configuration.ListLearners()), OutgoingVoters: listNodes(configuration.OutgoingVoters)}
 	if caughtUp := g.caughtUpNodes.Load(); caughtUp != nil {
 		members.CaughtUp = slices.Clone(*caughtUp)
 	}
@@ -150,7 +150,9 @@ func (r *replica) getStalledReason() string {
 		return "receiving a snapshot"
 	case r.machineState != machineOpen:
 		return "opening the state machine"
-	case !r.configuration.isVoter(r.id):
+	case !r.configuration.IsVoter(r.id) && !slices.Contains(r.configuration.desired.nodes, r.id.GetNodeID()):
+		return "former replica: waiting for its successor to have all history"
+	case !r.configuration.IsVoter(r.id):
 		return "new replica: waiting to catch up and be promoted by the leader"
 	}
 	return ""

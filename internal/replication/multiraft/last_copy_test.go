@@ -73,7 +73,7 @@ func newCopyModel(t *testing.T, seed uint64) (m *copyModel, holder NodeID) {
 func (m *copyModel) repairCopies() {
 	for _, r := range m.listReplicas(0) {
 		own := &m.copies[r.id.GetNodeID()]
-		if own.isIncomplete && r.hasOpenMachine() && slices.ContainsFunc(listNodes(r.configuration.listMembers()), func(node NodeID) bool {
+		if own.isIncomplete && r.hasOpenMachine() && slices.ContainsFunc(listNodes(r.configuration.Members), func(node NodeID) bool {
 			return m.copies[node].isReadable && m.getNode(node).process != nil
 		}) {
 			*own = versionCopy{isReadable: true}

@@ -52,11 +52,9 @@ type leadership struct {
 
 	transferTarget                         ReplicaID
 	transferTimeoutTick, transferRetryTick int64
-	nextCreateTick, heartbeatTick          int64
-	createCursor                           int
+	heartbeatTick                          int64
+	membership                             membershipState
 	audit                                  audit
-	// addedLearners were added in this term and never promoted, so they hold only what the voters have sent them.
-	addedLearners []ReplicaID
 	// A voter gets the recovery numbers until it answers a heartbeat that was sent after recoveryNumbersChangedAt.
 	recoveryNumbersChangedAt timestamp
 }
@@ -170,13 +168,13 @@ func (r *replica) deactivateLeader() {
 func (r *replica) updatePeers() {
 	l := r.leadership
 	l.peers = slices.DeleteFunc(l.peers, func(p *peer) bool {
-		if r.configuration.isMember(p.id) {
+		if r.configuration.IsMember(p.id) {
 			return false
 		}
 		r.send(p.id, &pollReply{configuration: r.configuration})
 		return true
 	})
-	for _, id := range r.configuration.listMembers() {
+	for _, id := range r.configuration.Members {
 		if id != r.id && r.findPeer(id) == nil {
 			l.peers = append(l.peers, &peer{id: id, replyTick: r.worker.tickCount})
 		}
@@ -187,7 +185,7 @@ func (r *replica) updatePeers() {
 func (r *replica) publishCaughtUpNodes() {
 	nodes := []NodeID{r.id.GetNodeID()}
 	for _, p := range r.leadership.peers {
-		if p.isCaughtUp && r.configuration.isVoter(p.id) {
+		if p.isCaughtUp && r.configuration.IsVoter(p.id) {
 			nodes = append(nodes, p.id.GetNodeID())
 		}
 	}
@@ -306,7 +304,7 @@ func (r *replica) sendHeartbeats() {
 	l := r.leadership
 	r.confirmLeadership()
 	for _, p := range l.peers {
-		if r.configuration.isLearner(p.id) || p.reply.heartbeatSentAt <= l.recoveryNumbersChangedAt {
+		if r.configuration.IsLearner(p.id) || p.reply.heartbeatSentAt <= l.recoveryNumbersChangedAt {
 			r.sendRecoveryNumbers(p.id)
 		}
 		r.send(p.id, &heartbeat{
@@ -339,14 +337,12 @@ func (r *replica) confirmLeadership() {
 	if r.commitIndex < l.firstIndex {
 		return
 	}
-	times := append(make([]timestamp, 0, 8), r.worker.now)
-	for _, p := range l.peers {
-		if r.configuration.isVoter(p.id) {
-			times = append(times, p.reply.heartbeatSentAt)
+	quorumTime := timestamp(r.configuration.GetQuorumValue(func(id ReplicaID) int64 {
+		if id == r.id {
+			return int64(r.worker.now)
 		}
-	}
-	slices.Sort(times)
-	quorumTime := times[len(times)-getQuorumSize(len(times))]
+		return int64(r.findPeer(id).reply.heartbeatSentAt)
+	}))
 	for _, p := range l.peers {
 		if p.unconfirmedAt != 0 && p.unconfirmedSince <= quorumTime {
 			p.confirmedAt, p.unconfirmedAt = p.unconfirmedAt, 0

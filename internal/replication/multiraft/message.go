@@ -196,7 +196,7 @@ func readRaftMessage(decoder *wire.Decoder, from, to ReplicaID) raftMessage {
 	m.Context = readOptionalBytes(decoder)
 	for i := range uint64(readCount(decoder)) {
 		term, kind := decoder.ReadUvarint(), pb.EntryType(decoder.ReadUint8())
-		if kind != pb.EntryNormal && kind != pb.EntryConfChange {
+		if kind != pb.EntryNormal && kind != pb.EntryConfChange && kind != pb.EntryConfChangeV2 {
 			decoder.Fail()
 		}
 		m.Entries = append(m.Entries, newEntry(term, f.index+1+i, kind, readOptionalBytes(decoder)))
@@ -310,7 +310,7 @@ func appendMessage(packet []byte, m message) []byte {
 func readMessage(d *wire.Decoder) message {
 	kind, group := messageKind(d.ReadUint8()), d.ReadUvarint()
 	m := message{group: GroupID(group), from: ReplicaID(d.ReadUvarint()), to: ReplicaID(d.ReadUvarint()), recoveryNumber: d.ReadUvarint()}
-	if group > math.MaxUint32 || !m.from.isValid() || !m.to.isValid() {
+	if group > math.MaxUint32 || !m.from.IsValid() || !m.to.IsValid() {
 		d.Fail()
 	}
 	switch kind {

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
 
@@ -23,7 +24,8 @@ func encodePacket(messages []message) (packet []byte) {
 }
 
 func newSampleConfiguration() *configuration {
-	return &configuration{entryID{3, 9}, []ReplicaID{1, 5<<nodeIDBits | 2}, []ReplicaID{3}, placement{7, []NodeID{1, 2, 3}}}
+	members := membership.Configuration{Members: []ReplicaID{1, 5<<membership.NodeIDBits | 2, 3}, Voters: []ReplicaID{1, 3}, OutgoingVoters: []ReplicaID{1, 5<<membership.NodeIDBits | 2}}
+	return &configuration{entryID{3, 9}, members, placement{7, []NodeID{1, 2, 3}}}
 }
 
 func newSampleMessages() (messages []message) {

@@ -51,8 +51,7 @@ func (r *replica) hasUnconfirmedReads() bool {
 // canConfirmReads works around Raft's shortcut for a single voter, which returns
 // its commit index even before the term's first entry is committed.
 func (r *replica) canConfirmReads() bool {
-	voters := r.configuration.voters
-	return len(voters) > 1 || voters[0] != r.id || r.leadership != nil && r.commitIndex >= r.leadership.firstIndex
+	return !r.configuration.IsSoleVoter(r.id) || r.leadership != nil && r.commitIndex >= r.leadership.firstIndex
 }
 
 // expectsProposal reports whether a batch window ends with a proposal of this group. Waiting reads are left

@@ -77,7 +77,7 @@ func (r *replica) saveReady(ready *raft.Ready) {
 	}
 	isChanged := r.dropPendingConfigurations(func(index uint64) bool { return index >= ready.Entries[0].GetIndex() })
 	for _, entry := range ready.Entries {
-		if entry.GetType() != pb.EntryConfChange || entry.GetIndex() <= r.configuration.entry.index {
+		if entry.GetType() == pb.EntryNormal || entry.GetIndex() <= r.configuration.entry.index {
 			continue
 		}
 		next, err := parseChangeEntry(entry)
@@ -120,12 +120,12 @@ func (r *replica) adoptConfiguration(next *configuration) {
 	if r.leadership != nil {
 		r.updatePeers()
 	}
-	if !next.isMember(r.id) {
-		r.remove(r.hasVerifiedSuccessor(previous))
+	if !next.IsMember(r.id) {
+		r.remove(next.HasVerifiedSuccessor(r.id, &previous.Configuration, next.desired.nodes))
 		return
 	}
 	if r.node != nil {
-		for _, change := range previous.listChangesTo(next) {
+		for _, change := range previous.ListChangesTo(&next.Configuration) {
 			r.node.ApplyConfChange(change)
 		}
 		r.markDirty()

@@ -41,6 +41,6 @@ func (r *replica) rebuildDamagedPeers(desired []NodeID) {
 // skip that wait, since an old disk may hide its promotion, but the leader can replace it.
 func (r *replica) isRecoveryBlocked(p *peer) bool {
 	return p.recoveryPollTick-p.replyTick > stableTicks && slices.ContainsFunc(r.leadership.peers, func(other *peer) bool {
-		return r.configuration.isVoter(other.id) && p.recoveryPollTick-max(other.replyTick, other.recoveryPollTick) > stableTicks
+		return r.configuration.IsVoter(other.id) && p.recoveryPollTick-max(other.replyTick, other.recoveryPollTick) > stableTicks
 	})
 }

@@ -19,7 +19,7 @@ func (id entryID) toRecoveryEntry() recovery.EntryID {
 
 func toRecoveryConfigurations(configurations ...*configuration) (converted []recovery.Configuration[ReplicaID]) {
 	for _, c := range configurations {
-		converted = append(converted, recovery.Configuration[ReplicaID]{Entry: c.entry.toRecoveryEntry(), Voters: c.voters})
+		converted = append(converted, recovery.Configuration[ReplicaID]{Entry: c.entry.toRecoveryEntry(), Voters: c.ListAllVoters()})
 	}
 	return converted
 }
@@ -60,9 +60,9 @@ func (r *replica) stepRecovery(event recovery.Event) {
 
 // listPossibleMembers returns an addressee on every node that may know a newer configuration.
 func (r *replica) listPossibleMembers() []ReplicaID {
-	ids := r.configuration.listMembers()
+	ids := slices.Clone(r.configuration.Members)
 	for _, node := range r.getDesiredNodes() {
-		if r.configuration.findReplica(node) == 0 {
+		if r.configuration.FindReplica(node) == 0 {
 			ids = append(ids, ReplicaID(node))
 		}
 	}
@@ -155,7 +155,7 @@ func (r *replica) checkRecoveryNumber(m message) bool {
 		r.send(m.from, recoveryNotice{ID: m.from, Number: known})
 		return false
 	}
-	if isRecoveryPoll || r.configuration.isMember(m.from) {
+	if isRecoveryPoll || r.configuration.IsMember(m.from) {
 		r.handleRecoveryNotice(recovery.Notice[ReplicaID]{ID: m.from, Number: m.recoveryNumber})
 	}
 	return true
@@ -178,7 +178,7 @@ func (r *replica) handleRecoveryNotice(notice recovery.Notice[ReplicaID]) {
 // sendRecoveryNumbers precedes each heartbeat to a learner, or to a voter that may lack a number.
 func (r *replica) sendRecoveryNumbers(to ReplicaID) {
 	for _, notice := range r.recoveryRecord.PeerNumbers {
-		if notice.ID != to && r.configuration.isMember(notice.ID) {
+		if notice.ID != to && r.configuration.IsMember(notice.ID) {
 			r.send(to, recoveryNotice(notice))
 		}
 	}
@@ -187,15 +187,13 @@ func (r *replica) sendRecoveryNumbers(to ReplicaID) {
 // forgetRemovedPeers keeps a replica that neither configuration has, since both may precede its addition.
 func (r *replica) forgetRemovedPeers(previous, next *configuration) {
 	for _, notice := range r.recoveryRecord.PeerNumbers {
-		if next.isMember(r.id) && previous.isMember(notice.ID) && !next.isMember(notice.ID) {
+		if next.IsMember(r.id) && previous.IsMember(notice.ID) && !next.IsMember(notice.ID) {
 			r.stepRecovery(recovery.Removal[ReplicaID]{ID: notice.ID})
 		}
 	}
 }
 
-func (r *replicaRecord) isSoleVoter() bool {
-	return slices.Equal(r.configuration.voters, []ReplicaID{r.id})
-}
+func (r *replicaRecord) isSoleVoter() bool { return r.configuration.IsSoleVoter(r.id) }
 
 // assertDiskProof checks that the replica has proven enough of its disk to send m.
 func (r *replica) assertDiskProof(m *pb.Message) {

@@ -21,7 +21,7 @@ func (r *replica) canPreserveEntries() bool {
 // retireAfterPreservingEntries needs the log to show the removed replica's entries and commit index. record is its tombstone.
 func (w *worker) retireAfterPreservingEntries(slot *groupSlot, record replicaRecord) {
 	host, log := w.host, w.host.config.Log.GetGroup(slot.id)
-	removed := RemovedLog{Group: slot.id, Voters: listNodes(record.configuration.voters), LastIndex: log.GetHardState().GetCommit()}
+	removed := RemovedLog{Group: slot.id, Voters: listNodes(record.configuration.Voters), LastIndex: log.GetHardState().GetCommit()}
 	removed.FirstIndex, _ = log.FirstIndex()
 	removed.ReadEntries = func(firstIndex, lastIndex uint64) ([]Entry, error) {
 		stored, err := log.Entries(firstIndex, lastIndex+1, maxApplyingBytes)

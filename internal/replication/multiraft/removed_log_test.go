@@ -30,7 +30,7 @@ func TestCancelledMoveKeepsItsTargetsEntriesUntilTheyArePreserved(t *testing.T) 
 			s.setDesiredNodes(0, 1, 2, 4)
 			s.runUntil(5*time.Second, "a replica on node 4", func() bool { return s.findReplica(4, 0) != nil })
 			s.findReplica(4, 0).group.SetHistoryProblem("partial")
-			s.runUntil(5*time.Second, "a promotion", func() bool { return s.getStatus(4).Serving })
+			s.waitUntilCurrent(4)
 			s.getNode(4).machines.flushInterval = 1 << 40
 			s.write(0, 5)
 			s.runFor(time.Second)

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"errors"
-	"slices"
 )
 
 // A machine can serve the current state while some of its older history is unreadable or absent. It then
@@ -74,13 +73,6 @@ func (r *replica) hasCompleteHistory() bool {
 
 func (p *peer) hasCompleteHistory() bool {
 	return p.reply.flags&(flagDamaged|flagIncompleteHistory) == 0
-}
-
-// hasCompleteVoterWithout reports whether a voter other than removed is known to have all history.
-func (r *replica) hasCompleteVoterWithout(removed *peer) bool {
-	return r.hasCompleteHistory() || slices.ContainsFunc(r.leadership.peers, func(p *peer) bool {
-		return p != removed && r.configuration.isVoter(p.id) && p.isCaughtUp && p.hasCompleteHistory()
-	})
 }
 
 // yieldToCompleteVoter starts a transfer if the leader's history is incomplete and another voter's is not.

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 )
 
@@ -71,7 +72,7 @@ func (w *worker) restartGroup(id GroupID, record replicaRecord, onRestarted func
 // add it only as the next change after the configuration in the request.
 func (w *worker) handleCreateRequest(m message, request *createRequest) {
 	slot, index := w.getSlot(m.group), request.configuration.entry.index
-	if request.configuration.findReplica(w.host.config.NodeID) != 0 || len(request.configuration.voters) == 0 {
+	if request.configuration.FindReplica(w.host.config.NodeID) != 0 || request.configuration.Validate() != nil {
 		return
 	}
 	if r := slot.replica; r != nil {
@@ -89,8 +90,8 @@ func (w *worker) handleCreateRequest(m message, request *createRequest) {
 	slot.isCreating = true
 	w.discardMachine(slot, true, func() {
 		slot.isCreating = false
-		incarnation := 1 + w.random.Uint64N(1<<(63-nodeIDBits)-1)
-		id := ReplicaID(incarnation<<nodeIDBits) | ReplicaID(w.host.config.NodeID)
+		incarnation := 1 + w.random.Uint64N(1<<(63-membership.NodeIDBits)-1)
+		id := ReplicaID(incarnation<<membership.NodeIDBits) | ReplicaID(w.host.config.NodeID)
 		w.batch.Remove(slot.id)
 		r := w.addReplica(slot, replicaRecord{id: id, configuration: request.configuration})
 		r.saveRecord()
@@ -136,17 +137,6 @@ func (w *worker) replaceLogWithTombstone(slot *groupSlot, record replicaRecord) 
 	w.batch.Remove(slot.id)
 	w.batch.SetMetadata(slot.id, record.encode())
 	w.batch.SetHardState(slot.id, &pb.HardState{Term: new(slot.tombstone.term)})
-}
-
-// hasVerifiedSuccessor reports whether the removal of the replica, whose last configuration as a member was previous, has
-// completed a move. A later voter has then copied all history, and verified it while doing so.
-func (r *replica) hasVerifiedSuccessor(previous *configuration) bool {
-	desired := r.configuration.desired.nodes
-	// Voters are in the order of their promotion.
-	earlierVoters := previous.voters[:min(len(previous.voters), len(desired))]
-	return !slices.Contains(desired, r.id.GetNodeID()) && slices.ContainsFunc(r.configuration.voters, func(id ReplicaID) bool {
-		return !slices.Contains(earlierVoters, id) && slices.Contains(desired, id.GetNodeID())
-	})
 }
 
 func (w *worker) discardMachine(slot *groupSlot, isRetired bool, onDestroyed func()) {

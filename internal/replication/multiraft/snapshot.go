@@ -78,7 +78,7 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 	if p == nil || p.isReceivingSnapshot {
 		return
 	}
-	if p.reply.flags&flagDamaged != 0 && r.configuration.isLearner(to) && !slices.Contains(r.getDesiredNodes(), to.GetNodeID()) {
+	if p.reply.flags&flagDamaged != 0 && r.configuration.IsLearner(to) && !slices.Contains(r.getDesiredNodes(), to.GetNodeID()) {
 		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A group with one voter has two while it moves or grows, and Raft then tolerates the loss of neither. The first of
+// A group with one voter has two while it moves, and Raft then tolerates the loss of neither. The first of
 // the two may therefore drop the second without a quorum. Every quorum includes the first, so its log has every
 // committed entry, and no configuration can take effect without being in that log. The second never does the same.
 
@@ -17,14 +17,14 @@ const successorTimeoutTicks = 5 * ticksPerSecond
 
 // canDropSuccessor is false if the group's writes are promised to more than one disk.
 func (r *replica) canDropSuccessor() bool {
-	voters := r.configuration.voters
-	if len(voters) != 2 || voters[0] != r.id || r.node == nil || !r.hasOpenMachine() ||
+	voters := r.configuration.Voters
+	if len(voters) != 2 || voters[0] != r.id || r.configuration.IsJoint() || r.node == nil || !r.hasOpenMachine() ||
 		len(r.getDesiredNodes()) != 1 && !r.worker.host.config.TrustSoleVoter {
 		return false
 	}
 	// Any configuration in the log may have been committed, so each must need this replica for a quorum too.
 	return r.hasConfigurationEntry() && !slices.ContainsFunc(r.pendingConfigurations, func(pending *configuration) bool {
-		return len(pending.voters) > 2 || pending.voters[0] != r.id
+		return pending.IsJoint() || len(pending.Voters) > 2 || pending.Voters[0] != r.id
 	})
 }
 
@@ -48,9 +48,9 @@ func (r *replica) dropSuccessor() {
 	if count := len(r.pendingConfigurations); count > 0 {
 		latest = r.pendingConfigurations[count-1]
 	}
-	successor := r.configuration.voters[1]
-	data, err := proto.Marshal(latest.newChange(pb.ConfChangeRemoveNode, successor, r.getPlacement()))
-	entry := &pb.Entry{Type: pb.EntryConfChange.Enum(), Term: new(r.term + 1), Index: new(r.lastEntry.index + 1), Data: data}
+	successor := r.configuration.Voters[1]
+	data, err := proto.Marshal(latest.newChange(latest.RemoveMember(successor), r.getPlacement()))
+	entry := &pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Term: new(r.term + 1), Index: new(r.lastEntry.index + 1), Data: data}
 	var next *configuration
 	if err == nil {
 		next, err = parseChangeEntry(entry)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
@@ -26,8 +27,8 @@ func startSoleReplicaMove(t *testing.T, condition func(source *replica) bool) *s
 
 func TestSoleReplicaSurvivesTheLossOfItsSuccessorDuringTheHandover(t *testing.T) {
 	for name, condition := range map[string]func(*replica) bool{
-		"after the promotion": func(r *replica) bool { return len(r.configuration.voters) == 2 },
-		"after the transfer":  func(r *replica) bool { return r.leader == r.configuration.findReplica(2) && r.leader != 0 },
+		"after the promotion": func(r *replica) bool { return len(r.configuration.Voters) == 2 },
+		"after the transfer":  func(r *replica) bool { return r.leader == r.configuration.FindReplica(2) && r.leader != 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSoleReplicaMove(t, condition)
@@ -42,7 +43,7 @@ func TestSoleReplicaSurvivesTheLossOfItsSuccessorDuringTheHandover(t *testing.T)
 // The source cannot tell whether its removal was committed, after which the successor acknowledges writes alone.
 func TestSoleReplicaSurvivesTheLossOfItsSuccessorAfterStoringItsOwnRemoval(t *testing.T) {
 	s := startSoleReplicaMove(t, func(r *replica) bool {
-		return slices.ContainsFunc(r.pendingConfigurations, func(pending *configuration) bool { return !pending.isMember(r.id) })
+		return slices.ContainsFunc(r.pendingConfigurations, func(pending *configuration) bool { return !pending.IsVoter(r.id) })
 	})
 	s.wipeDisk(2)
 	var violation error
@@ -63,19 +64,19 @@ func TestFirstOfTwoVotersCommitsNoStaleTail(t *testing.T) {
 		s.runFor(20 * time.Millisecond)
 	}
 	s.write(0, 3)
-	stale, shrunk := s.findReplica(1, 0), &configuration{entry: s.findReplica(2, 0).lastEntry, voters: []ReplicaID{1, 2}}
+	stale, shrunk := s.findReplica(1, 0), &configuration{entry: s.findReplica(2, 0).lastEntry, Configuration: membership.Configuration{Members: []ReplicaID{1, 2}, Voters: []ReplicaID{1, 2}}}
 	s.runFor(3 * time.Second)
 	require.GreaterOrEqual(t, stale.lastEntry.index, shrunk.entry.index)
 	stale.handlePollReply(2, &pollReply{configuration: shrunk})
 	s.runFor(10 * time.Second)
-	require.Equal(t, shrunk.voters, stale.configuration.voters)
+	require.Equal(t, shrunk.Voters, stale.configuration.Voters)
 }
 
 func TestLastOfThreeReplicasAcknowledgesNoWrite(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	s.wipeDisk(3)
 	s.start(3)
-	s.runUntil(5*time.Second, "two voters", func() bool { return len(s.findReplica(1, 0).configuration.voters) == 2 })
+	s.runUntil(5*time.Second, "two voters", func() bool { return len(s.findReplica(1, 0).configuration.Voters) == 2 })
 	s.kill(2)
 	s.kill(3)
 	require.False(t, s.tryWrite(0, 20*time.Second))
@@ -92,7 +93,7 @@ func TestSimulationOfASoleReplicaThatMoves(t *testing.T) {
 			for range 6 {
 				s.setDesiredNodes(0, NodeID(1+s.random.IntN(3)))
 				for deadline := s.now + 3*time.Second; s.now < deadline; s.runFor(time.Millisecond) {
-					if slices.ContainsFunc(s.listReplicas(0), func(r *replica) bool { return len(r.configuration.voters) == 2 }) {
+					if slices.ContainsFunc(s.listReplicas(0), func(r *replica) bool { return len(r.configuration.Voters) == 2 }) {
 						break
 					}
 				}

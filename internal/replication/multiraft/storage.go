@@ -20,7 +20,7 @@ type raftStorage struct {
 type logReadFailure struct{ err error }
 
 func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return s.replica.getHardState(), s.replica.configuration.toConfState(), nil
+	return s.replica.getHardState(), s.replica.configuration.ToConfState(), nil
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {

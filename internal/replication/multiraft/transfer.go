@@ -41,7 +41,7 @@ func (h *Host) AvoidLeadership(ctx context.Context, duration time.Duration) erro
 			done := counting.add()
 			w.post(func() {
 				w.visitReplicas(func(r *replica) {
-					if r.leadership != nil && len(r.configuration.voters) > 1 {
+					if r.leadership != nil && !r.configuration.IsSoleVoter(r.id) {
 						remainingCount.Add(1)
 						if r.continueDrain() {
 							transferringCount.Add(1)
@@ -70,7 +70,7 @@ func (r *replica) continueDrain() bool {
 		return true
 	}
 	for _, p := range r.leadership.peers {
-		if r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.reply.flags&(flagCannotAppend|flagSyncOverdue) == flagSyncOverdue {
+		if r.configuration.IsVoter(p.id) && r.isPeerLive(p) && p.reply.flags&(flagCannotAppend|flagSyncOverdue) == flagSyncOverdue {
 			return !r.canElectSuccessor()
 		}
 	}
@@ -79,7 +79,7 @@ func (r *replica) continueDrain() bool {
 
 func (r *replica) canTakeOver(p *peer) bool {
 	return p != nil && p.isCaughtUp && (p.reply.flags&flagAvoidsLeadership == 0 || r.mustOverrideAvoidance(p)) &&
-		r.configuration.isVoter(p.id) && p.reply.configurationIndex >= r.configuration.entry.index && r.canElectSuccessor()
+		r.configuration.KeepsVote(p.id) && p.reply.configurationIndex >= r.configuration.entry.index && r.canElectSuccessor()
 }
 
 // mustOverrideAvoidance reports whether p can write its log and this leader cannot, or serves nothing because it is damaged.
@@ -94,17 +94,11 @@ func (r *replica) mustOverrideAvoidance(p *peer) bool {
 // canElectSuccessor reports whether a quorum can store its votes. Otherwise a transfer would leave the group
 // without a leader, whereas this one still confirms reads. Disks fill together, so a reply from before this node's did so proves nothing.
 func (r *replica) canElectSuccessor() bool {
-	w, voteCount := r.worker, 0
+	w := r.worker
 	w.updateExhaustedAt()
-	if w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks && !w.isSyncOverdue {
-		voteCount++
-	}
-	for _, p := range r.leadership.peers {
-		if r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.reply.flags&(flagCannotAppend|flagSyncOverdue) == 0 && p.reply.heartbeatSentAt >= w.exhaustedAt {
-			voteCount++
-		}
-	}
-	return voteCount >= getQuorumSize(len(r.configuration.voters))
+	return r.hasQuorum(w.exhaustedAt == 0 && w.getOldestWriteTicks() < stallTicks && !w.isSyncOverdue, func(p *peer) bool {
+		return r.isPeerLive(p) && p.reply.flags&(flagCannotAppend|flagSyncOverdue) == 0 && p.reply.heartbeatSentAt >= w.exhaustedAt
+	})
 }
 
 func (w *worker) updateExhaustedAt() {
@@ -118,7 +112,7 @@ func (w *worker) updateExhaustedAt() {
 
 func (r *replica) transferToPreferred(desired []NodeID) {
 	l, tick := r.leadership, r.worker.tickCount
-	p := r.findPeer(r.configuration.findReplica(desired[0]))
+	p := r.findPeer(r.configuration.FindReplica(desired[0]))
 	if r.canTakeOver(p) && p.hasCompleteHistory() && !p.hasStalled() && tick-p.caughtUpTick >= stableTicks && tick >= l.transferRetryTick && r.pinnedIndex == 0 {
 		r.transferLeadership(p.id)
 	}
@@ -147,13 +141,7 @@ func (r *replica) canReplaceSlowLeader(target *peer) bool {
 		return true
 	}
 	const slowDiskFlags = flagHasStalled | flagAvoidsLeadership
-	fastVoterCount := 0
-	for _, p := range r.leadership.peers {
-		if r.configuration.isVoter(p.id) && r.isPeerLive(p) && p.reply.flags&slowDiskFlags != slowDiskFlags {
-			fastVoterCount++
-		}
-	}
-	return fastVoterCount >= getQuorumSize(len(r.configuration.voters))
+	return r.hasQuorum(false, func(p *peer) bool { return r.isPeerLive(p) && p.reply.flags&slowDiskFlags != slowDiskFlags })
 }
 
 // transferToFirst starts a transfer to the most preferred voter that can take over and is eligible.
