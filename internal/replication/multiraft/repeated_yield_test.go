@@ -21,7 +21,11 @@ func checkSlowSuccessorKeepsLeadership(t *testing.T, syncDuration time.Duration)
 func (s *simulator) checkSuccessorKeepsLeadership() error {
 	s.runFor(8 * time.Second)
 	s.dropLargeEntriesFrom(1)
-	s.runUntil(20*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
+	for deadline := s.now + 20*time.Second; s.findLeader(0) <= 1; s.runFor(10 * time.Millisecond) {
+		if s.now > deadline {
+			return fmt.Errorf("no other node leads within 20 s with syncDuration %s", s.getNode(3).syncDuration)
+		}
+	}
 	terms := map[uint64]bool{}
 	for range 400 {
 		s.runFor(100 * time.Millisecond)
