@@ -1,14 +1,11 @@
 package main
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -53,8 +50,6 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 				fmt.Fprintf(command.stdout, "%d records are valid; nothing was written\n", result.RecordCount)
 			case options.IfAbsent:
 				fmt.Fprintf(command.stdout, "imported %d records and skipped %d existing keys in %s\n", result.RecordCount-result.SkippedCount, result.SkippedCount, formatElapsed(startedAt))
-			case result.ReplacedCount < 0:
-				fmt.Fprintf(command.stdout, "imported %d records in %s\n", result.RecordCount, formatElapsed(startedAt))
 			default:
 				fmt.Fprintf(command.stdout, "imported %d records in %s; %d replaced an existing value\n", result.RecordCount, formatElapsed(startedAt), result.ReplacedCount)
 			}
@@ -96,28 +91,26 @@ func (r unmodifiedFileReader) Read(buffer []byte) (int, error) {
 
 var errInputModified = errors.New("the file was modified during the import")
 
-// startImportUndo sets options.Undo and options.undoPath, unless the import has no undo file.
-func startImportUndo(ctx context.Context, command *dataCommand, path string, checksum uint64, lastKey []byte, options *importFlags) error {
-	if options.undoPath == os.DevNull {
-		return nil
+// beginImport sets options.undoPath, unless the credential cannot create an undo file.
+func beginImport(ctx context.Context, command *dataCommand, path string, checksum uint64, options *importFlags) (run operationRun, err error) {
+	plan := operationPlan{content: transfer.NewUndoFile("", nil)}
+	if options.undoPath != os.DevNull {
+		plan, err = command.planOperation(ctx, fmt.Sprintf("import %q %s (checksum %016x)", path, options.FormatFlags(), checksum))
 	}
-	roots, err := command.listCurrentRoots(ctx)
 	if errors.Is(err, client.ErrPermissionDenied) && options.undoPath == "" {
 		fmt.Fprintln(command.ErrOrStderr(), "rootdiff: the credential lacks the read right, so the starting roots are unknown and this import cannot be undone")
-		return nil
+		return command.beginOperation(ctx, plan, os.DevNull)
 	} else if err != nil {
-		return err
+		return run, err
 	}
-	run := transfer.UndoRun{Command: fmt.Sprintf("import %q %s (checksum %016x)", path, options.FormatFlags(), checksum),
-		IfAbsent: options.IfAbsent, IsStream: options.IsStream, ReadablePrefixes: [][]byte{lastKey}, Shards: roots}
-	if options.resume {
-		run.ResumedPath, err = filepath.Abs(path)
-		if err != nil {
-			return err
-		}
+	plan.content.IsStream = options.IsStream
+	plan.prepareContinuation = func(continued *transfer.UndoFile, options *client.OperationOptions) error {
+		options.Start = continued.ListCursors()
+		return nil
 	}
-	options.undoPath, options.Undo, err = command.createUndoFile(ctx, options.undoPath, run)
-	return err
+	run, err = command.beginOperation(ctx, plan, options.undoPath)
+	options.undoPath = run.getUndoPath()
+	return run, err
 }
 
 func runImport(ctx context.Context, command *dataCommand, path string, options *importFlags) (result transfer.ImportResult, err error) {
@@ -146,7 +139,6 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	progress := newProgressBar(command.ErrOrStderr())
 	defer progress.clear()
 	var lastLine int64
-	var lastKey []byte
 	var input io.Reader = file
 	if isSeekable {
 		input = unmodifiedFileReader{file, info}
@@ -157,7 +149,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		err := recordfile.Read(ctx, io.TeeReader(input, checksum), options.Options, func(entries []recordfile.Entry) error {
 			result.RecordCount += int64(len(entries))
 			if len(entries) > 0 {
-				lastLine, lastKey = entries[len(entries)-1].Line, bytes.Clone(entries[len(entries)-1].Key)
+				lastLine = entries[len(entries)-1].Line
 			}
 			offset, _ := file.Seek(0, io.SeekCurrent)
 			progress.addRecords("checking", int64(len(entries)), computeFraction(offset, info.Size()))
@@ -175,8 +167,9 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		}
 	}
 	progress.clear()
-	if err := startImportUndo(ctx, command, path, checksum.Sum64(), lastKey, options); err != nil {
-		return result, err
+	run, err := beginImport(ctx, command, path, checksum.Sum64(), options)
+	if err != nil {
+		return transfer.ImportResult{}, err
 	}
 	var reportedCount int64
 	options.OnProgress = func(result transfer.ImportResult) error {
@@ -185,26 +178,29 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		return nil
 	}
 	if options.resume {
-		result, err = transfer.ResumeImport(ctx, command.client, input, path, checksum.Sum64(), options.ImportOptions)
+		resumed := transfer.ResumedFile{Reader: input, Path: path, Checksum: checksum.Sum64()}
+		result, err = transfer.ResumeImport(ctx, command.client, run.OperationRun, run.id, resumed, options.ImportOptions)
 	} else {
-		result, err = transfer.Import(ctx, command.client, input, options.ImportOptions)
+		result, err = transfer.Import(ctx, command.client, run.OperationRun, input, options.ImportOptions)
 	}
 	if err == nil && isSeekable && path != "-" {
 		err = transfer.RemoveImportState(path)
 	}
-	err = cmp.Or(err, options.Undo.Close(err == nil))
+	err = run.finish(err)
 	switch {
 	case err == nil || result.NextLine == 0:
 		return result, err
 	case isClusterReplaced(ctx, command.client):
 		return result, fmt.Errorf("%w; the imported records are in the earlier cluster, so import the whole input again", err)
+	case errors.Is(err, client.ErrConditionFailed):
+		return result, fmt.Errorf("%w; another command has reverted or continued this import", err)
 	case errors.Is(err, errInputModified):
 		return result, fmt.Errorf("%w; %d records of its earlier content are imported", err, result.RecordCount)
 	case options.resume:
 		return result, fmt.Errorf("%w; the lines before %d are imported, run the command again to continue", err, result.NextLine)
 	}
 	advice := fmt.Sprintf("continue with --start-line %d", result.NextLine)
-	if options.IsStream && options.Undo != nil && command.Flags().Changed("undo-file") {
+	if options.IsStream && run.undoOutput != nil && command.Flags().Changed("undo-file") {
 		advice = "pass another --undo-file and " + advice
 	}
 	return result, fmt.Errorf("%w; %d records are imported, but if the cluster is replaced or restored, import the whole input again; otherwise %s", err, result.RecordCount, advice)

@@ -8,3 +8,4 @@
 - **What remains:** A shard forgets those keys after 10 minutes, and format version 1 has none. Then an applied write, and an unsent one beside another writer's equal one, leave the same file and the same cluster state. Leaving such keys alone would make every late undo of a killed command partial. A token with prefixes cannot test the older key, and the fence of an undo with another `--prefix` looks like a received write unless the log has its outcomes. `--dry-run` and the count before the confirmation do not ask the shards.
 - **Test:** `TestUndoKeepsKeysThatTheImportSkipped`, `TestDeletePrefixAndItsUndoKeepConcurrentChanges`, `TestUndoKeepsForeignWriteThatEqualsAnUnsentOne`, `TestUndoDeletesKeyThatAKilledImportCreatedAfterAnUnsavedDeletion`, `test/cli/undo_outcomes_test.go`; `TestLateUndoKeepsForeignWriteThatEqualsAnUnsentOne` is an expected failure.
 - **Cost:** 34 bytes per write instead of 16. One more write, without an effect, per run and shard. After a kill, one more diff per shard, up to one more write for each in flight, and about 80 bytes of undo log per outcome.
+- **Resolution:** Closed by [operations](../bulk-commands.md), which replace the mechanism above. The shard's history has the author of every change, so no outcome depends on the client's file or on idempotency keys. `TestUndoKeepsForeignWritesThatEqualAnUnsentStep`, `TestUndoDeletesKeyThatAKilledImportCreatedAfterAnUnsavedDeletion`.

@@ -9,3 +9,4 @@
 - **Format version 1:** It has no range reads, so the import reads snapshots with its keys as prefixes (`TestUpgradeFromRelease/new_commands`). Against nodes of 0.1.0, 200,000 records took 2.1-2.3 s instead of 1.9-2.0 s.
 - **Test:** `TestUndoRestoresConcurrentWritesThatTheImportOverwrote`, `TestUndoRestoresWriteAfterTheLastSavedRoot`, `TestImportWithUndoFileReplacesAdjacentKeys`; `TestUndoRestoresKeyThatChangesContinuously` is an expected failure.
 - **Cost:** An import of 2,000,000 records into 512 shards took 8.5-16.7 s, against 2.6-5.5 s in the last release (three alternating runs). `--undo-file /dev/null` avoids the reads. One `ListShards` per second of import needs every shard, and `undo` reads a longer import's changes twice.
+- **Resolution:** Closed by [operations](../bulk-commands.md), which replace the mechanism above. A step follows a root of its own, so history has the state that it replaced, and an import needs no condition. `TestUndoRestoresKeyThatChangesContinuously`.

@@ -6,3 +6,4 @@
 - **Tried and rejected:** Also excluding each key that has changed to an acknowledged write of the command since an earlier undo was built, and met the test below. It failed `TestRepeatedUndoRevertsKeysThatTheFirstDidNotSelect`, where a user undoes two commands in the wrong order and then repeats the first undo: that restored 1 key instead of 2, and exited with 0.
 - **Why no fix exists:** Both cases give the repetition the same file, log and history, and their right results are opposite. A change has no author, and the other command's undo does not know `FILE`.
 - **Test:** `TestRepeatedUndoKeepsTheDeletionOfAKeyThatTheFirstSkipped` expects the failure.
+- **Resolution:** Closed by [operations](../bulk-commands.md), which replace the mechanism above. History tells an undo's write from another writer's equal one. `TestRepeatedUndoKeepsTheDeletionOfAKeyThatTheFirstSkipped`.

@@ -5,3 +5,4 @@
 - **Cause:** The continuation does not change the keys that the interrupted undo did not reach, so that undo's log entry stays valid for them. This is [tredo-2](tredo-2-interrupted-undo-excludes-unreached-keys.md) with a wider trigger.
 - **Why it stays open:** No fix was built, for the reason given for tredo-2.
 - **Test:** It shares `TestUndoRevertsTheKeysThatAnInterruptedOneDidNotReach` with tredo-2. That test has no continuation.
+- **Resolution:** Closed by [operations](../bulk-commands.md), which replace the mechanism above. As for tredo-2. `TestUndoAfterAFinishedContinuationRevertsTheKeysThatAnInterruptedUndoDidNotReach`.

@@ -8,3 +8,4 @@
 - **Why no fix exists:** In both cases `undo FILE` gets the same file and the same history, since the later command does not know `FILE`, and the right results are opposite. Only [an earlier undo of the same file](undo-1-repeated-undo-reverts-later-changes.md) can leave a record. A node of 0.1.0 lists no key that changed back at all.
 - **Test:** The test of `--until` in `test/cli/undo_test.go`; expected failure: `TestUndoFileKeepsKeyThatChangedBackBeforeTheUndo`.
 - **Cost:** Two periods that changed the same keys must be reverted with one `--until`.
+- **Resolution:** Closed by [operations](../bulk-commands.md), which replace the mechanism above. History tells an undo's write from another writer's equal one. `TestUndoFileKeepsKeyThatChangedBackBeforeTheUndo`.

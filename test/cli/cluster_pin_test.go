@@ -1,19 +1,16 @@
 package cli_test
 
 import (
-	"context"
 	"io"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/backup"
-	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
 // newReplaceableClient returns a client of original, and a function after which its endpoints lead to replacement.
@@ -38,14 +35,10 @@ func TestQueuedWritesOfAPrefixDeletionStayOutOfAReplacingCluster(t *testing.T) {
 	roots, err := store.ListShards(t.Context())
 	require.NoError(t, err)
 
-	err = transfer.NewPrefixDeletion(store, transfer.NewShardCursors(roots), []byte("parcels/")).Visit(t.Context(), func(ctx context.Context, operations []client.Operation) error {
-		if len(operations) == 0 {
-			return nil
-		}
-		replaceCluster()
-		assert.NoError(t, store.BatchAsync(ctx, operations, nil))
-		return store.Flush(ctx)
-	})
+	run, err := store.BeginOperation(t.Context(), client.OperationOptions{ID: client.NewOperationID(), Start: []client.Cursor{roots[0].Cursor}})
+	require.NoError(t, err)
+	replaceCluster()
+	_, err = run.DeletePrefixStep(t.Context(), client.StepOptions{Prefixes: [][]byte{[]byte("parcels/")}})
 	require.ErrorContains(t, err, "cluster ID changed")
 	replacement.runCommand("get", "parcels/1")
 }

@@ -3,7 +3,6 @@ package cli_test
 import (
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -12,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
@@ -82,14 +81,13 @@ func TestDeletePrefixAndItsUndoKeepConcurrentChanges(t *testing.T) {
 func TestDeletePrefixKeepsKeyRecreatedBetweenTwoRoots(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("put", "dock", "reserved")
-	roots := transfer.NewShardCursors(s.listShards())
+	run := s.beginRun("undo", client.OperationOptions{})
 	require.NoError(t, s.client.DeleteAsync(t.Context(), []byte("dock"), nil))
 	require.NoError(t, s.client.PutAsync(t.Context(), []byte("dock"), []byte("reserved"), nil))
 	require.NoError(t, s.client.Flush(t.Context()))
-	_, err := transfer.NewPrefixDeletion(s.client, roots, []byte("dock")).Apply(t.Context(), transfer.RewriteOptions{StartRoots: roots, OnProgress: func(int) {}})
+	_, err := run.DeletePrefixStep(t.Context(), client.StepOptions{Prefixes: [][]byte{[]byte("dock")}})
 	require.NoError(t, err)
-	_, violation := s.client.Get(t.Context(), []byte("dock"))
-	knownbug.ExpectRace(t, "cli-23", violation)
+	require.Equal(t, "reserved\n", s.runCommand("get", "dock"))
 }
 
 func TestUndoRestoresConcurrentWritesThatTheImportOverwrote(t *testing.T) {
@@ -118,15 +116,15 @@ func TestUndoIgnoresChangesThatFollowedTheImportsWriteAndWereReverted(t *testing
 	process := s.startBulkWrite("import", "bulk.csv", "--undo-file=undo")
 	s.waitUntil(func() bool { return s.countKeys("bulk/") > 3 })
 	require.Zero(t, process.finishAfter(func() {
-		s.runCommand("del", "bulk/000")
-		s.runCommand("put", "bulk/001", "held")
-		s.runCommand("put", "bulk/002", "held")
+		s.runCommand("del", "--prefix=bulk/000", "--force", "--undo-file=del.undo")
+		s.withStdin("key,value\nbulk/001,held\nbulk/002,held\n").runCommand("import", "--undo-file=held.undo")
+		s.runCommand("put", "bulk/003", "held")
 	}))
-	for _, key := range []string{"bulk/000", "bulk/001", "bulk/002"} {
-		s.runCommand("put", key, "imported")
-	}
+	require.Equal(t, 1, s.runUndo("del.undo"))
+	require.Equal(t, 2, s.runUndo("held.undo"))
+	s.runCommand("put", "bulk/003", "imported") // This is a write of its own, and no undo.
 	s.runCommand("undo", "undo", "--force")
-	require.Equal(t, "bulk/000\tearlier\nbulk/001\tearlier\n", s.runCommand("scan"))
+	require.Equal(t, "bulk/000\tearlier\nbulk/001\tearlier\nbulk/003\timported\n", s.runCommand("scan"))
 }
 
 func TestUndoRestoresOverwrittenUpdateOfAKeyThatWasDeletedAndRecreated(t *testing.T) {
@@ -138,8 +136,8 @@ func TestUndoRestoresOverwrittenUpdateOfAKeyThatWasDeletedAndRecreated(t *testin
 	s.runCommand("put", key, "updated")
 	require.NoError(t, process.command.Process.Signal(syscall.SIGCONT))
 	s.waitUntil(func() bool { return s.countKeys("bulk/") > 62 })
-	require.Zero(t, process.finishAfter(func() { s.runCommand("del", key) }))
-	s.runCommand("put", key, "imported")
+	require.Zero(t, process.finishAfter(func() { s.runCommand("del", "--prefix", key, "--force", "--undo-file=del.undo") }))
+	require.Equal(t, 1, s.runUndo("del.undo"))
 	s.runCommand("undo", "undo", "--force")
 	require.Equal(t, key+"\tupdated\n", s.runCommand("scan"))
 }
@@ -147,27 +145,30 @@ func TestUndoRestoresOverwrittenUpdateOfAKeyThatWasDeletedAndRecreated(t *testin
 func TestUndoRestoresWriteAfterTheLastSavedRoot(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("put", "bulk/000", "earlier")
-	file, err := os.Create(s.getPath("undo"))
-	require.NoError(t, err)
-	writer, err := transfer.NewUndoWriter(t.Context(), s.client, file, transfer.UndoRun{Shards: transfer.NewShardCursors(s.listShards())})
-	require.NoError(t, err)
+	run := s.beginRun("undo", client.OperationOptions{})
 	s.runCommand("put", "bulk/000", "updated")
 	s.runCommand("put", "bulk/001", "created")
-	_, err = transfer.Import(t.Context(), s.client, strings.NewReader(s.readFile("bulk.csv")), transfer.ImportOptions{Undo: writer})
-	require.NoError(t, errors.Join(err, writer.Close(true)))
+	_, err := transfer.Import(t.Context(), s.client, run, strings.NewReader(s.readFile("bulk.csv")), transfer.ImportOptions{})
+	require.NoError(t, err)
 	s.runCommand("undo", "undo", "--force")
 	require.Equal(t, "bulk/000\tupdated\nbulk/001\tcreated\n", s.runCommand("scan"))
 }
 
-func TestUndoReadsFileOfVersion1(t *testing.T) {
+func TestUndoFileOfAnEarlierVersionIsAListOfRoots(t *testing.T) {
 	s := newBulkShell(t)
-	header, err := json.Marshal(map[string]any{"undo_version": 1, "shards": transfer.NewShardCursors(s.listShards())})
-	require.NoError(t, err)
-	s.runCommand("put", "a", "imported")
-	s.runCommand("put", "b", "foreign")
-	digest := sha256.Sum256([]byte("\x02aimported"))
-	s.runCommand("undo", s.writeFile("undo", string(header)+"\n"+string(digest[:16])), "--force")
-	require.Equal(t, "b\tforeign\n", s.runCommand("scan"))
+	for _, version := range []int{1, 2} {
+		header, err := json.Marshal(map[string]any{"undo_version": version, "shards": transfer.NewShardCursors(s.listShards())})
+		require.NoError(t, err)
+		s.runCommand("put", "a", "imported")
+		s.runCommand("put", "b", fmt.Sprint(version))
+		digest := sha256.Sum256([]byte("\x02aimported"))
+		s.writeFile("undo", string(header)+"\n"+string(digest[:16]))
+		s.writeFile("after.json", s.runCommand("export", "after.jsonl", "--force", "-o", "json"))
+		s.expectError(exitUsage, "needs --until and --prefix", "undo", "undo", "--force")
+		s.expectError(exitUsage, "the file exists", "import", "bulk.csv", "--undo-file=undo")
+		require.Equal(t, 1, s.runUndo("undo", "--until=after.json", "--prefix=a"))
+		require.Equal(t, fmt.Sprintf("b\t%d\n", version), s.runCommand("scan"))
+	}
 }
 
 func TestInterruptedCommandsContinueTheirUndoFile(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -42,14 +40,8 @@ func TestUndoRestoresKeyThatChangesContinuously(t *testing.T) {
 	}()
 	s.runCommand("import", "bulk.csv", "--undo-file=undo")
 	require.NoError(t, <-writerErr)
-	output, violation := s.newCommand("undo", "undo", "--force").CombinedOutput()
-	expectedValue := replacedValue
-	if violation != nil {
-		require.Contains(t, string(output), "not reverted: "+lastBulkKey)
-		expectedValue = "imported"
-	}
-	require.Equal(t, lastBulkKey+"\t"+expectedValue+"\n", s.runCommand("scan"))
-	knownbug.ExpectRace(t, "cli-21", violation)
+	s.runCommand("undo", "undo", "--force")
+	require.Equal(t, lastBulkKey+"\t"+replacedValue+"\n", s.runCommand("scan"))
 }
 
 func TestImportWithUndoFileReplacesAdjacentKeys(t *testing.T) {
@@ -73,21 +65,4 @@ func TestImportWithUndoFileReplacesAdjacentKeys(t *testing.T) {
 	require.Equal(t, len(keys), strings.Count(s.runCommand("scan"), "\tlast\n"))
 	s.runCommand("undo", "undo", "--force")
 	require.Equal(t, startRoots, s.listRoots())
-}
-
-// The undo file of a killed import ends with intents that have no outcome.
-func TestUndoKeepsForeignWriteThatEqualsAnUnsentOne(t *testing.T) {
-	const recordBytes = 17
-	s := newBulkShell(t)
-	s.runCommand("import", s.writeFile("one.csv", "key,value\ndock,reserved\n"), "--undo-file=undo")
-	s.runCommand("del", "dock")
-	header, records, _ := strings.Cut(s.readFile("undo"), "\n")
-	fields := s.parseObject(header)
-	delete(fields, "synced_bytes")
-	killedHeader, err := json.Marshal(fields)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(s.getPath("undo"), []byte(string(killedHeader)+"\n"+records[:recordBytes]), 0o600))
-	s.runCommand("put", "dock", "reserved")
-	s.runCommand("undo", "undo", "--force")
-	require.Equal(t, "dock\treserved\n", s.runCommand("scan"))
 }

@@ -1,9 +1,6 @@
 package cli_test
 
 import (
-	"crypto/sha256"
-	"encoding/json"
-	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -12,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
 func TestImportOfOtherInputRefusesUndoFile(t *testing.T) {
@@ -84,27 +80,16 @@ func TestUndoOfOtherWriteRefusesUndoFile(t *testing.T) {
 	require.Equal(t, "other\t1\n", s.runCommand("scan"))
 }
 
-func TestUndoUsesCheckpointForWritesWithoutOutcome(t *testing.T) {
+func TestUndoRestoresForeignWritesBeforeWritesWithoutOutcome(t *testing.T) {
 	s := newBulkShell(t)
-	formatRoots := func() string {
-		line, err := json.Marshal(map[string]any{"undo_version": 2, "shards": transfer.NewShardCursors(s.listShards())})
-		require.NoError(t, err)
-		return string(line) + "\n"
-	}
 	s.runCommand("put", "a", "earlier")
 	s.runCommand("put", "b", "imported")
-	content, keys := formatRoots(), []string{"a", "b", "c"}
-	for _, key := range keys {
+	run := s.beginRun("undo", client.OperationOptions{})
+	for _, key := range []string{"a", "b", "c"} {
 		s.runCommand("put", key, "foreign")
+		require.NoError(t, s.sendWriteStep(run, key, "imported", false))
 	}
-	content += formatRoots()
-	// The file of a killed import ends with intents.
-	for _, key := range keys {
-		digest := sha256.Sum256(fmt.Appendf(nil, "\x02%simported", key))
-		content += "i" + string(digest[:16])
-		s.runCommand("put", key, "imported")
-	}
-	s.runCommand("undo", s.writeFile("undo", content), "--force")
+	s.runCommand("undo", "undo", "--force")
 	require.Equal(t, "a\tforeign\nb\tforeign\nc\tforeign\n", s.runCommand("scan"))
 }
 
@@ -113,12 +98,11 @@ func TestImportRefusesUndoFileWithUnretainedRoots(t *testing.T) {
 	arguments := []string{"import", "bulk.csv", "--undo-file=undo"}
 	require.NotZero(t, s.startBulkWrite(arguments...).stopProcess(syscall.SIGTERM))
 	content := s.readFile("undo")
-	file, err := transfer.ReadUndoFile(strings.NewReader(content))
-	require.NoError(t, err)
-	cursor := file.Runs[0].Shards[0].Cursor
+	cursor := s.readUndoFile("undo").Shards[0].Cursor
 	info, err := client.ParseCursor(cursor)
 	require.NoError(t, err)
 	info.Root[0]++ // The history lacks this root, as it lacks an expired one.
 	s.writeFile("undo", strings.Replace(content, string(cursor), string(info.GetCursor()), 1))
 	s.expectError(exitUsage, "no longer retained", arguments...)
+	s.expectExitCode(exitResnapshot, "undo", "undo", "--force")
 }

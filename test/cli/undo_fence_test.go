@@ -1,54 +1,94 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
-	"regexp"
-	"syscall"
+	"io"
+	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
 
-func TestBulkWritesUseTheIdempotencyKeysOfTheirUndoFile(t *testing.T) {
-	s := newBulkShell(t)
-	for index, arguments := range [][]string{{"import", "bulk.csv"}, {"del", "--prefix=bulk/", "--force"}, {"import", "bulk.csv", "--if-absent"}} {
-		undoPath := fmt.Sprint(index, ".undo")
-		s.runCommand(append(arguments, "--undo-file", undoPath)...)
-		match := regexp.MustCompile(`"round_id":"(\w+)"`).FindStringSubmatch(s.readFile(undoPath))
-		require.NotNil(t, match)
-		_, err := s.client.Put(t.Context(), []byte("other"), nil, client.WithIdempotencyKey(match[1]+"0"))
-		require.ErrorIs(t, err, client.ErrInvalidArgument)
+func TestUndoFencesAnInterruptedRunInEveryShard(t *testing.T) {
+	for name, flags := range map[string][]string{"forced": {"--force"}, "without a key to confirm": nil} {
+		t.Run(name, func(t *testing.T) {
+			s := newBulkShell(t).withEmptyCluster(shardCount)
+			s.writeFile("token", s.runCommand("token", "create", "loader", "--rights=read,write", "--prefix=bulk/"))
+			run := s.beginRun("undo", client.OperationOptions{})
+			s.runCommand(append([]string{"undo", "undo", "--prefix=bulk/", "--token-file=token"}, flags...)...)
+			for index := bulkKeyCount - 1; index >= 0; index -= 7 {
+				require.ErrorIs(t, s.sendWriteStep(run, fmt.Sprintf("bulk/%03d", index), "imported", false), client.ErrConditionFailed)
+			}
+			require.Zero(t, s.countKeys(""))
+		})
 	}
-}
-
-func TestUndoFencesTheLastRoundOfAnInterruptedRunInEveryShard(t *testing.T) {
-	s := newBulkShell(t).withEmptyCluster(shardCount)
-	s.writeFile("token", s.runCommand("token", "create", "loader", "--rights=read,write", "--prefix=bulk/"))
-	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--undo-file=undo").stopProcess(syscall.SIGTERM))
-	// No write of this round has arrived.
-	s.writeFile("undo", s.readFile("undo")+`{"round_id":"LATE","write_counts":{"0":200,"1":200,"2":200,"3":200}}`+"\n")
-	s.runCommand("import", "bulk.csv", "--undo-file=undo")
-	s.runCommand("undo", "undo", "--force", "--prefix=bulk/", "--token-file=token")
-	for index := bulkKeyCount - 1; index >= 0; index -= 7 {
-		_, err := s.client.Put(t.Context(), fmt.Appendf(nil, "bulk/%03d", index), []byte("imported"), client.WithIdempotencyKey(fmt.Sprint("LATE", index)))
-		require.ErrorIs(t, err, client.ErrInvalidArgument)
-	}
-	s.runCommand("undo", "undo", "--force")
-	require.Zero(t, s.countKeys(""))
 }
 
 func TestRefusedUndoFencesNoWrite(t *testing.T) {
 	s := newBulkShell(t)
-	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--undo-file=undo").stopProcess(syscall.SIGTERM))
-	s.writeFile("undo", s.readFile("undo")+`{"round_id":"LATE","write_counts":{"0":1}}`+"\n")
+	run := s.beginRun("undo", client.OperationOptions{})
+	require.NoError(t, s.sendWriteStep(run, "first", "imported", false))
 	s.expectError(exitUsage, "pass --force", "undo", "undo")
 	s.expectError(exitUsage, "the file exists", "undo", "undo", "--force", "--undo-file=bulk.csv")
-	other := s.withEmptyCluster(1)
-	other.expectExitCode(exitResnapshot, "undo", "undo", "--force")
-	for _, store := range []*client.Client{s.client, other.client} {
-		_, err := store.Put(t.Context(), []byte(lastBulkKey), []byte("imported"), client.WithIdempotencyKey("LATE0"))
-		require.NoError(t, err)
+	s.runReadOnlyUndo("undo")
+	s.withEmptyCluster(1).expectExitCode(exitResnapshot, "undo", "undo", "--force")
+	require.NoError(t, s.sendWriteStep(run, lastBulkKey, "imported", false))
+}
+
+func TestUndoOfACopiedFileEndsTheRunningCommand(t *testing.T) {
+	s := newBulkShell(t)
+	require.Equal(t, exitConditionFailed, s.startBulkWrite("import", "bulk.csv", "--undo-file=undo").finishAfter(func() {
+		require.Positive(t, s.runUndo(s.writeFile("copy", s.readFile("undo"))))
+	}))
+	require.Zero(t, s.countKeys(""))
+}
+
+func TestRunningCommandOutlivesTheStartOfAnother(t *testing.T) {
+	s := newBulkShell(t)
+	command := s.newCommand("import")
+	command.Stdin = nil
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, err = io.WriteString(input, singleRecordCSV)
+	require.NoError(t, err)
+	s.waitUntil(func() bool { return s.countKeys("") == 1 })
+	s.importAndRevert("other", "imported")
+	_, err = io.WriteString(input, "gate,open\n")
+	require.NoError(t, errors.Join(err, input.Close(), command.Wait()))
+	require.Equal(t, "dock\treserved\ngate\topen\n", s.runCommand("scan"))
+}
+
+func TestLaterCommandExcludesStepsThatAProxyDeliversLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		arguments     []string
+		expectedValue string
+	}{
+		"undo":   {[]string{"undo", "undo", "--force"}, ""},
+		"del":    {[]string{"del", "--prefix=bulk/", "--force"}, ""},
+		"import": {[]string{"import", "later.csv"}, "later"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBulkShell(t).withCluster(clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1, Proxies: true}))
+			s.writeFile("later.csv", strings.ReplaceAll(s.readFile("bulk.csv"), "imported", "later"))
+			process := s.startBulkWrite("import", "bulk.csv", "--undo-file=undo")
+			const proxyDelay = 2 * time.Second
+			s.cluster.Network.SetDelay(localcluster.Clients, proxyDelay)
+			time.Sleep(500 * time.Millisecond) // The import sends its next step every 50 ms.
+			process.stopProcess(os.Kill)
+			s.cluster.Network.Heal() // The bytes in the proxy keep their delay.
+			s.runCommand(test.arguments...)
+			expected := s.runCommand("scan")
+			time.Sleep(proxyDelay)
+			require.Equal(t, expected, s.runCommand("scan"))
+			require.Equal(t, strings.Count(expected, "\n"), strings.Count(expected, "\t"+test.expectedValue+"\n"))
+		})
 	}
 }

@@ -1,34 +1,10 @@
 package cli_test
 
 import (
-	"errors"
-	"fmt"
-	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
-	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
-
-// importRun appends a run to the file "undo". It calls afterStart, unless that is nil, after the run has saved its roots.
-// Then it imports each of values for the key k in a round of its own, and ends like an interrupted command.
-func (s shell) importRun(ifAbsent bool, afterStart func(), values ...string) {
-	file, err := os.OpenFile(s.getPath("undo"), os.O_RDWR|os.O_CREATE, 0o600)
-	require.NoError(s, err)
-	writer, err := transfer.NewUndoWriter(s.Context(), s.client, file, transfer.UndoRun{Command: "import", IfAbsent: ifAbsent, Shards: transfer.NewShardCursors(s.listShards())})
-	require.NoError(s, err)
-	if afterStart != nil {
-		afterStart()
-	}
-	for _, value := range values {
-		_, importErr := transfer.Import(s.Context(), s.client, strings.NewReader(fmt.Sprintf(`{"key":"k","value":%q}`, value)), transfer.ImportOptions{IfAbsent: ifAbsent, Undo: writer})
-		err = errors.Join(err, importErr)
-	}
-	require.NoError(s, errors.Join(err, writer.Close(false)))
-}
 
 func TestUndoRestoresForeignWriteThatEqualsARevertedOne(t *testing.T) {
 	for name, valuesByRun := range map[string][][]string{
@@ -76,18 +52,12 @@ func TestUndoRestoresForeignWriteAgainAfterItWasReverted(t *testing.T) {
 func TestUndoOfAContinuationRevertsAKeyThatAnInterruptedUndoDidNotReach(t *testing.T) {
 	s := newBulkShell(t)
 	s.importRun(false, nil, "first")
-	require.Zero(t, s.runUndo("undo", "--prefix=other"))
-	// An undo without --prefix that is interrupted before k leaves this content.
-	s.writeFile("undo.undo-log", strings.ReplaceAll(s.readFile("undo.undo-log"), `"prefixes_base64"`, `"unused"`))
+	s.beginUndoRun("undo", "redo") // It is interrupted before its first step.
 	s.runCommand("import", s.writeFile("b.csv", "key,value\nk,later\n"), "--undo-file=b.undo")
 	require.Equal(t, 1, s.runUndo("b.undo"))
 	s.importRun(false, nil, "second")
 	require.Equal(t, 1, s.runUndo("undo"))
-	var violation error
-	if records := s.runCommand("scan"); records != "" {
-		violation = fmt.Errorf("the undo left %q, expected no record", records)
-	}
-	knownbug.ExpectFailure(t, "tredo-2", violation)
+	require.Empty(t, s.runCommand("scan"))
 }
 
 func TestUndoOfAContinuationRevertsARestoredWrite(t *testing.T) {
@@ -116,11 +86,11 @@ func TestUndoKeepsForeignWriteThatAKilledContinuationSkipped(t *testing.T) {
 			s := newBulkShell(t)
 			arguments := []string{"import", s.writeFile("one.csv", singleRecordCSV), "--undo-file=undo", flag}
 			s.runCommand(arguments...)
-			s.truncateAfterLastRound()
+			s.markInterrupted()
 			require.Equal(t, 1, s.runUndo("undo"))
 			s.runCommand("put", "dock", "reserved")
 			s.runCommand(arguments...)
-			s.truncateAfterLastRound()
+			s.markInterrupted()
 			require.Empty(t, s.runCommand("undo", "undo", "--dry-run"))
 			stdout, _ := s.expectExitCode(0, "undo", "undo", "--force")
 			require.Equal(t, "reverted 0 keys, and skipped 1 that others had changed\n", stdout)
@@ -134,7 +104,6 @@ func TestUndoKeepsForeignWriteDuringAKilledContinuationThatSkippedIt(t *testing.
 	s.importRun(false, nil, "first")
 	require.Equal(t, 1, s.runUndo("undo"))
 	s.importRun(false, func() { s.runCommand("put", "k", "first") }, "first")
-	s.truncateAfterLastRound()
 	require.Zero(t, s.runUndo("undo"))
 	require.Equal(t, "k\tfirst\n", s.runCommand("scan"))
 }
@@ -167,4 +136,16 @@ func TestRepeatedUndoCountsNoKeyThatTheFirstRestored(t *testing.T) {
 	require.Equal(t, 1, s.runUndo("undo"))
 	require.Equal(t, "reverted 0 keys\n", s.runCommand("undo", "undo", "--force"))
 	require.Equal(t, "k\tloaded\n", s.runCommand("scan"))
+}
+
+func TestUndoAfterAFinishedContinuationRevertsTheKeysThatAnInterruptedUndoDidNotReach(t *testing.T) {
+	s := newBulkShell(t)
+	arguments := []string{"import", "bulk.csv", "--undo-file=undo"}
+	s.runCommand(arguments...)
+	s.markInterrupted()
+	s.sendRevertStep(s.beginUndoRun("undo", "redo"), 10)
+	s.importAndRevert(lastBulkKey, "later")
+	s.runCommand(arguments...)
+	require.Equal(t, bulkKeyCount, s.runUndo("undo"))
+	require.Zero(t, s.countKeys(""))
 }

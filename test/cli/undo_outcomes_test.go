@@ -1,142 +1,87 @@
 package cli_test
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
-	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
-	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-const singleRecordCSV = "key,value\ndock,reserved\n"
+// These tests revert a command that was killed with a step in flight, whose outcome only the shard knows.
 
-var roundLinePattern = regexp.MustCompile(`\{"round_id":"(\w+)".*\n`)
-
-// truncateAfterLastRound makes the file "undo" that of a command that was killed before any outcome of its last round, whose ID it returns.
-func (s shell) truncateAfterLastRound() string {
-	content := regexp.MustCompile(`"synced_bytes": *\d+`).ReplaceAllString(s.readFile("undo"), fmt.Sprintf(`"synced_bytes":%20d`, 0))
-	matches := roundLinePattern.FindAllStringSubmatchIndex(content, -1)
-	last := matches[len(matches)-1]
-	s.writeFile("undo", content[:last[1]])
-	return content[last[2]:last[3]]
+func TestUndoKeepsForeignWritesThatEqualAnUnsentStep(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("put", lastBulkKey, "earlier")
+	s.beginRun("undo", client.OperationOptions{})
+	s.runCommand("put", "dock", "reserved")
+	s.runCommand("del", lastBulkKey)
+	require.Zero(t, s.runUndo("undo"))
+	s.writeFile("token", s.runCommand("token", "create", "loader", "--rights=read,write", "--prefix=dock", "--prefix=bulk/"))
+	require.Zero(t, s.runUndo("undo", "--token-file=token", "--prefix=dock", "--prefix=bulk/"))
+	require.Equal(t, "dock\treserved\n", s.runCommand("scan"))
 }
 
-// markLastRoundUnsent also gives that round an unused ID, which it returns. The round's applied writes become another writer's.
-func (s shell) markLastRoundUnsent() string {
-	roundID := s.truncateAfterLastRound()
-	s.writeFile("undo", strings.Replace(s.readFile("undo"), roundID, "UNSENT", 1))
-	return "UNSENT"
-}
-
-// expireStartKey gives the run in the file "undo" a start key that no shard has, as after its expiry.
-func (s shell) expireStartKey() {
-	s.writeFile("undo", strings.Replace(s.readFile("undo"), `"start_key":"`, `"start_key":"EXPIRED`, 1))
-}
-
-func TestUndoKeepsForeignWritesThatEqualAnUnsentRound(t *testing.T) {
-	for _, arguments := range [][]string{{"import", "one.csv"}, {"import", "one.csv", "--if-absent"}, {"del", "--prefix=bulk/", "--force"}} {
-		t.Run(strings.Join(arguments, " "), func(t *testing.T) {
-			s := newBulkShell(t)
-			s.writeFile("one.csv", singleRecordCSV)
-			s.runCommand("put", lastBulkKey, "earlier")
-			s.runCommand(append(arguments, "--undo-file=undo")...)
-			s.markLastRoundUnsent()
-			require.Zero(t, s.runUndo("undo"))
-			s.expireStartKey()
-			require.Zero(t, s.runUndo("undo"))
-		})
-	}
+func TestUndoOfACommandThatWasKilledBeforeItsBeginChangesNothing(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("import", s.writeFile("one.csv", singleRecordCSV), "--undo-file=undo")
+	s.writeFile("undo", strings.Replace(s.readFile("undo"), s.readUndoFile("undo").OperationID.String(), client.NewOperationID().String(), 1))
+	require.Zero(t, s.runUndo("undo"))
+	require.Equal(t, "dock\treserved\n", s.runCommand("scan"))
 }
 
 func TestUndoRevertsOnlyTheReceivedWritesOfEachShard(t *testing.T) {
 	s := newBulkShell(t).withEmptyCluster(shardCount)
-	s.runCommand("import", "bulk.csv", "--undo-file=undo")
-	roundID := s.markLastRoundUnsent()
-	var receivedKeys []string
-	lines, unsentCount := roundLinePattern.FindAllString(s.readFile("undo"), -1), 0
-	writeCounts := s.parseObject(lines[len(lines)-1])["write_counts"].(map[string]any)
-	for index := bulkKeyCount - 1; index >= 0; index-- {
+	run := s.beginRun("undo", client.OperationOptions{})
+	var expected strings.Builder
+	for index := range 10 * shardCount {
 		key := fmt.Sprintf("bulk/%03d", index)
-		shard := fmt.Sprint(s.locateKey(key))
-		if writeCount, isLastOfShard := writeCounts[shard].(float64); isLastOfShard {
-			_, err := s.client.Put(t.Context(), []byte(key), []byte("imported"), client.WithIdempotencyKey(fmt.Sprint(roundID, writeCount-1)))
-			require.NoError(t, err)
-			receivedKeys, unsentCount = append(receivedKeys, key), unsentCount+int(writeCount)-1
-			delete(writeCounts, shard)
+		if index%2 == 0 {
+			require.NoError(t, s.sendWriteStep(run, key, "imported", false))
+			continue
 		}
+		_, err := s.client.Put(t.Context(), []byte(key), []byte("imported"))
+		require.NoError(t, err)
+		expected.WriteString(key + "\timported\n")
 	}
-	s.runUndo("undo")
-	require.Equal(t, unsentCount, s.countKeys(""))
-	for _, key := range receivedKeys {
-		s.expectExitCode(exitNotFound, "get", key)
-	}
+	require.Equal(t, 5*shardCount, s.runUndo("undo"))
+	require.Equal(t, expected.String(), s.runCommand("scan"))
 }
 
-func TestUndoKeepsForeignWriteThatFailedTheConditionOfAWriteInFlight(t *testing.T) {
-	s := newBulkShell(t)
-	file, err := os.Create(s.getPath("undo"))
-	require.NoError(t, err)
-	writer, err := transfer.NewUndoWriter(t.Context(), s.client, file, transfer.UndoRun{Command: "import", IfAbsent: true, Shards: transfer.NewShardCursors(s.listShards())})
-	require.NoError(t, err)
-	s.runCommand("put", lastBulkKey, "imported")
-	_, err = transfer.Import(t.Context(), s.client, strings.NewReader(s.readFile("bulk.csv")), transfer.ImportOptions{IfAbsent: true, RecordsPerSecond: 1000, Undo: writer})
-	require.NoError(t, errors.Join(err, writer.Close(false)))
-	s.truncateAfterLastRound()
-	s.expireStartKey() // The rate has caused several rounds, and only the first needs the start key.
-	s.runUndo("undo")
-	require.Equal(t, lastBulkKey+"\timported\n", s.runCommand("scan"))
-}
-
-func TestUndoKeepsForeignWriteThatFailedAValueConditionInFlight(t *testing.T) {
-	for kind, arguments := range map[client.OperationKind][]string{client.OperationPut: {"import", "one.csv"}, client.OperationDelete: {"del", "--prefix=dock", "--force"}} {
-		t.Run(arguments[0], func(t *testing.T) {
+func TestUndoKeepsForeignWriteThatAWriteInFlightFound(t *testing.T) {
+	for _, ifAbsent := range []bool{false, true} {
+		t.Run(fmt.Sprint("ifAbsent=", ifAbsent), func(t *testing.T) {
 			s := newBulkShell(t)
-			s.writeFile("one.csv", singleRecordCSV)
-			s.runCommand("put", "dock", "earlier")
-			s.runCommand(append(arguments, "--undo-file=undo")...)
-			operation := client.Operation{Kind: kind, Key: []byte("dock"), Condition: client.ConditionValueHash, ValueHash: tree.HashValue([]byte("earlier"))}
-			if kind == client.OperationPut {
-				operation.Value = []byte("reserved")
-			}
-			_, err := s.client.Batch(t.Context(), []client.Operation{operation}, client.WithIdempotencyKey(s.markLastRoundUnsent()+"0"))
-			require.ErrorIs(t, err, client.ErrConditionFailed)
+			s.importRun(ifAbsent, func() { s.runCommand("put", "k", "imported") }, "imported")
 			require.Zero(t, s.runUndo("undo"))
+			require.Equal(t, "k\timported\n", s.runCommand("scan"))
 		})
 	}
 }
 
+func TestUndoKeepsForeignDeletionThatADeletionInFlightFound(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("put", "dock", "earlier")
+	run := s.beginRun("undo", client.OperationOptions{})
+	s.runCommand("del", "dock")
+	_, err := run.DeletePrefixStep(t.Context(), client.StepOptions{Prefixes: [][]byte{[]byte("dock")}})
+	require.NoError(t, err)
+	require.Zero(t, s.runUndo("undo"))
+}
+
 func TestUndoRevertsAContinuedRunThatRepeatsUnsentWrites(t *testing.T) {
 	s := newBulkShell(t)
-	arguments := []string{"import", s.writeFile("one.csv", singleRecordCSV), "--undo-file=undo"}
-	s.runCommand(arguments...)
-	s.markLastRoundUnsent()
-	s.runCommand("del", "dock")
-	s.runCommand(arguments...)
+	s.importRun(false, nil)
+	s.createAndDeleteKey("k")
+	s.importRun(false, nil, "later")
 	require.Equal(t, 1, s.runUndo("undo"))
 }
 
-func TestUndoRevertsWritesInFlightWhoseIdempotencyKeysHaveExpired(t *testing.T) {
+func TestUndoRevertsWritesInFlightByPrefix(t *testing.T) {
 	s := newDeletedQueueShell(t)
-	s.markLastRoundUnsent()
-	s.expireStartKey()
+	s.markInterrupted()
 	require.Equal(t, 1, s.runUndo("undo", "--prefix=queue/a"))
 	require.Equal(t, 1, s.runUndo("undo", "--prefix=queue/a", "--prefix=queue/b"))
-}
-
-func TestLateUndoKeepsForeignWriteThatEqualsAnUnsentOne(t *testing.T) {
-	s := newBulkShell(t)
-	s.runCommand("import", s.writeFile("one.csv", singleRecordCSV), "--undo-file=undo")
-	s.markLastRoundUnsent()
-	s.expireStartKey()
-	s.runUndo("undo")
-	_, violation := s.client.Get(t.Context(), []byte("dock"))
-	knownbug.ExpectFailure(t, "cli-1", violation)
 }

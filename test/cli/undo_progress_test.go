@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/fourwinds-freight/rootdiff/client"
 )
 
 // runReadOnlyUndo runs an undo whose writes are all refused.
@@ -21,7 +20,7 @@ func (s shell) runReadOnlyCommand(arguments ...string) {
 	s.expectError(8, "permission_denied", append(arguments, "--token-file=token")...)
 }
 
-func TestRefusedUndoOfAnUndoKeepsTheUndoLog(t *testing.T) {
+func TestRefusedUndoOfAnUndoRestoresNoKeyToTheCommand(t *testing.T) {
 	s := newDeletedQueueShell(t)
 	s.runUndo("undo", "--undo-file=redo")
 	s.runReadOnlyUndo("redo")
@@ -29,7 +28,7 @@ func TestRefusedUndoOfAnUndoKeepsTheUndoLog(t *testing.T) {
 	require.Zero(t, s.runUndo("undo"))
 }
 
-func TestUndoOfAnUndoInvalidatesTheUndoLogOnlyForItsKeys(t *testing.T) {
+func TestUndoOfAnUndoRestoresOnlyItsKeysToTheCommand(t *testing.T) {
 	for _, prefix := range []string{"queue/a", "queue/"} {
 		t.Run(prefix, func(t *testing.T) {
 			s := newDeletedQueueShell(t)
@@ -46,8 +45,7 @@ func TestUndoOfAnUndoInvalidatesTheUndoLogOnlyForItsKeys(t *testing.T) {
 
 func TestUndoOfAnUndoKeepsRecoveredOutcomes(t *testing.T) {
 	s := newBulkShell(t)
-	s.runCommand("import", "bulk.csv", "--rate=1000", "--undo-file=undo") // The rate causes several rounds.
-	s.markLastRoundUnsent()
+	s.startBulkWrite("import", "bulk.csv", "--undo-file=undo").stopProcess(os.Kill)
 	revertedCount := s.runUndo("undo", "--prefix=bulk/", "--undo-file=redo")
 	require.Positive(t, revertedCount)
 	require.Less(t, revertedCount, bulkKeyCount)
@@ -72,64 +70,78 @@ func TestRefusedUndoKeepsTheEntryOfAnEarlierOne(t *testing.T) {
 	require.Equal(t, "queue/b\tearlier\n", s.runCommand("scan"))
 }
 
-func TestUndoRemovesTheImportProgressOnlyIfItRevertsAKey(t *testing.T) {
+// interruptResumableImport leaves the undo file "undo" and bulk.csv.resume, and returns the line in the latter.
+func (s shell) interruptResumableImport() int {
+	process := s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=undo")
+	s.waitUntil(func() bool { return s.readProgress("bulk.csv.resume").(float64) > 2 })
+	require.NotZero(s, process.stopProcess(syscall.SIGTERM))
+	return int(s.readProgress("bulk.csv.resume").(float64))
+}
+
+// resumeImport returns the line at which the import has continued.
+func (s shell) resumeImport(flags ...string) int {
+	recordCount := s.runJSON(append([]string{"import", "bulk.csv", "--resume"}, flags...)...)["record_count"].(float64)
+	require.Equal(s, bulkKeyCount, s.countKeys(""))
+	return bulkKeyCount + 2 - int(recordCount)
+}
+
+func TestImportStartsOverAfterAnUndoRevertsAKey(t *testing.T) {
+	for _, flag := range []string{"--undo-file=undo", "--undo-file=other", "--key-template=${key}"} {
+		t.Run(flag, func(t *testing.T) {
+			s := newBulkShell(t)
+			s.interruptResumableImport()
+			require.Equal(t, 1, s.runUndo("undo", "--prefix=bulk/000"))
+			require.Equal(t, 2, s.resumeImport(flag))
+		})
+	}
+}
+
+func TestImportContinuesAfterAnUndoThatRevertsNoKey(t *testing.T) {
 	s := newBulkShell(t)
-	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=undo").stopProcess(syscall.SIGTERM))
-	progress := s.readFile("bulk.csv.resume")
+	nextLine := s.interruptResumableImport()
 	require.Zero(t, s.runUndo("undo", "--prefix=other/"))
-	require.Equal(t, progress, s.readFile("bulk.csv.resume"))
-	require.NotZero(t, s.runUndo("undo"))
+	require.Equal(t, nextLine, s.resumeImport())
+}
+
+func TestImportStartsOverAfterAnUndoOfARunWithoutProgress(t *testing.T) {
+	s := newBulkShell(t)
+	s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=first").stopProcess(os.Kill)
+	s.interruptResumableImport()
+	require.Positive(t, s.runUndo("first"))
+	require.Equal(t, 2, s.resumeImport())
+}
+
+func TestImportDoesNotResumeAnExpiredOperation(t *testing.T) {
+	s := newBulkShell(t)
+	nextLine := s.interruptResumableImport()
+	// The shards lack this operation, as they lack an expired one.
+	s.writeFile("bulk.csv.resume", strings.Replace(s.readFile("bulk.csv.resume"), s.readUndoFile("undo").OperationID.String(), client.NewOperationID().String(), 1))
+	s.expectError(exitResnapshot, fmt.Sprint("--start-line ", nextLine), "import", "bulk.csv", "--resume")
+	s.runCommand("import", "bulk.csv", fmt.Sprint("--start-line=", nextLine))
+	require.Equal(t, bulkKeyCount, s.countKeys(""))
 	require.NoFileExists(t, s.getPath("bulk.csv.resume"))
 }
 
 func TestRefusedUndoKeepsTheImportProgress(t *testing.T) {
 	s := newBulkShell(t)
-	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=undo").stopProcess(syscall.SIGTERM))
-	require.FileExists(t, s.getPath("bulk.csv.resume"))
-	// Without rounds, as in format version 1, no fence precedes the refused writes.
-	s.truncateAfterLastRound()
-	s.writeFile("undo", strings.Replace(roundLinePattern.ReplaceAllString(s.readFile("undo"), ""), `"start_key"`, `"unused"`, 1))
+	nextLine := s.interruptResumableImport()
 	s.runReadOnlyUndo("undo")
-	_, violation := os.Stat(s.getPath("bulk.csv.resume"))
-	knownbug.ExpectFailure(t, "tundo-2", violation)
+	require.Equal(t, nextLine, s.resumeImport())
 }
 
-func TestOverlappingUndosRemoveTheImportProgress(t *testing.T) {
+func TestImportStartsOverAfterOverlappingUndos(t *testing.T) {
 	s := newBulkShell(t)
-	require.NotZero(t, s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=undo").stopProcess(syscall.SIGTERM))
-	statePath, progress := s.getPath("bulk.csv.resume"), s.readFile("bulk.csv.resume")
-	// A FIFO blocks the first undo in its read of statePath until the second has exited.
-	require.NoError(t, os.Remove(statePath))
-	require.NoError(t, syscall.Mkfifo(statePath, 0o600))
-	first := s.startStream("undo", "undo", "--force")
-	var fifo *os.File
-	s.waitUntil(func() bool {
-		var err error
-		fifo, err = os.OpenFile(statePath, os.O_WRONLY|syscall.O_NONBLOCK, 0) // It fails until the FIFO has a reader.
-		return err == nil
-	})
-	require.NoError(t, os.Remove(statePath))
-	s.writeFile("bulk.csv.resume", progress)
-	require.NotZero(t, s.runUndo("undo"))
-	_, err := fifo.WriteString(progress)
-	require.NoError(t, errors.Join(err, fifo.Close()))
-	exitCode := first.stopProcess(syscall.Signal(0)) // Signal 0 has no effect, so this only waits.
-	s.runCommand("import", "bulk.csv", "--resume")
-	require.Equal(t, bulkKeyCount, s.countKeys(""))
-	require.Zero(t, exitCode)
+	s.interruptResumableImport()
+	require.Zero(t, s.startBulkWrite("undo", "undo", "--force").finishAfter(func() { s.runUndo("undo") }))
+	require.Zero(t, s.countKeys(""))
+	require.Equal(t, 2, s.resumeImport())
 }
 
 func TestUndoRevertsTheWritesInFlightOfAKilledUndoOfAnUndo(t *testing.T) {
 	s := newDeletedQueueShell(t)
 	s.runUndo("undo", "--undo-file=redo")
-	undoLog := s.readFile("undo.undo-log")
-	require.Equal(t, 2, s.runUndo("redo"))
-	s.writeFile("undo.undo-log", undoLog) // A kill before the acknowledgements leaves this content.
-	var violation error
-	if keyCount := s.runUndo("undo"); keyCount != 2 {
-		violation = fmt.Errorf("the last undo restored %d keys, expected 2", keyCount)
-	}
-	knownbug.ExpectFailure(t, "tundo-2", violation)
+	s.sendRevertStep(s.beginUndoRun("redo", "killed"), 2)
+	require.Equal(t, 2, s.runUndo("undo"))
 }
 
 func TestRepeatedUndoKeepsAWriteThatDirectlyFollowsTheFirst(t *testing.T) {
@@ -137,14 +149,14 @@ func TestRepeatedUndoKeepsAWriteThatDirectlyFollowsTheFirst(t *testing.T) {
 	for index := range 5 {
 		key := fmt.Sprint("key", index)
 		s.withStdin("key,value\n"+key+",imported\n").runCommand("import", "--undo-file", key+".undo")
-		s.runCommand("undo", key+".undo", "--force") // Unlike runUndo, this publishes no root itself.
+		s.runCommand("undo", key+".undo", "--force")
 		_, err := s.client.Put(t.Context(), []byte(key), []byte("imported"))
 		require.NoError(t, err)
 		require.Zero(t, s.runUndo(key+".undo"))
 	}
 }
 
-func TestContinuationInvalidatesTheUndoLogOnlyForItsWrites(t *testing.T) {
+func TestContinuationOwnsOnlyItsWrites(t *testing.T) {
 	for _, testCase := range []struct{ ifAbsent, isRefused bool }{{false, false}, {true, false}, {false, true}} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			s := newBulkShell(t)
@@ -169,15 +181,9 @@ func TestContinuationInvalidatesTheUndoLogOnlyForItsWrites(t *testing.T) {
 
 func TestUndoRevertsTheKeysThatAnInterruptedOneDidNotReach(t *testing.T) {
 	s := newDeletedQueueShell(t)
-	require.Equal(t, 1, s.runUndo("undo", "--prefix=queue/a", "--undo-file=redo"))
-	// An undo without --prefix that is interrupted after queue/a leaves this content.
-	s.writeFile("undo.undo-log", strings.ReplaceAll(s.readFile("undo.undo-log"), `"prefixes_base64"`, `"unused"`))
+	s.sendRevertStep(s.beginUndoRun("undo", "redo"), 1)
 	require.Equal(t, 1, s.runUndo("redo"))
 	s.runCommand("import", s.writeFile("b.csv", "key,value\nqueue/b,later\n"), "--undo-file=b.undo")
 	require.Equal(t, 1, s.runUndo("b.undo"))
-	var violation error
-	if keyCount := s.runUndo("undo"); keyCount != 2 {
-		violation = fmt.Errorf("the last undo restored %d keys, expected 2", keyCount)
-	}
-	knownbug.ExpectFailure(t, "tredo-2", violation)
+	require.Equal(t, 2, s.runUndo("undo"))
 }

@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"bufio"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/fourwinds-freight/rootdiff/client"
 )
 
 // confirmCommandAfter runs a command on a pseudoterminal, and calls action while it waits for the confirmation.
@@ -39,11 +40,16 @@ func (s shell) confirmCommandAfter(action func(), arguments ...string) {
 	require.NoError(s, command.Wait(), string(diagnostics))
 }
 
-// addDeletionInFlight replaces the final record of the file "undo" with the intent to delete the key "late".
-func (s shell) addDeletionInFlight() {
-	content, digest := s.readFile("undo"), sha256.Sum256([]byte("\x09late"))
-	intent := "i" + string(digest[:16])
-	s.writeFile("undo", content[:len(content)-len(intent)]+intent+`{"round_id":"LATE","write_counts":{"0":1}}`+"\n")
+// beginDeletion creates the file "undo" of an interrupted deletion that has removed the keys under queue/.
+func (s shell) beginDeletion() *client.OperationRun {
+	run := s.beginRun("undo", client.OperationOptions{})
+	s.sendDeletionStep(run, "queue/")
+	return run
+}
+
+func (s shell) sendDeletionStep(run *client.OperationRun, prefix string) {
+	_, err := run.DeletePrefixStep(s.Context(), client.StepOptions{Prefixes: [][]byte{[]byte(prefix)}})
+	require.NoError(s, err)
 }
 
 func TestUndoRevertsOnlyLateWritesAmongTheChangesDuringItsPrompt(t *testing.T) {
@@ -51,15 +57,14 @@ func TestUndoRevertsOnlyLateWritesAmongTheChangesDuringItsPrompt(t *testing.T) {
 	for _, key := range []string{"queue/a", "queue/b", "queue/c", "late"} {
 		s.runCommand("put", key, "earlier")
 	}
-	s.runCommand("del", "--prefix=queue/", "--force", "--undo-file=undo")
-	s.addDeletionInFlight()
+	run := s.beginDeletion()
 	s.runCommand("put", "queue/a", "later")
 	s.confirmCommandAfter(func() {
 		s.runCommand("put", "queue/b", "later")
 		s.listShards()
 		s.runCommand("del", "queue/a")
 		s.runCommand("del", "queue/b")
-		s.runCommand("del", "late", "--idempotency-key=LATE0")
+		s.sendDeletionStep(run, "late")
 	}, "undo", "undo", "--undo-file=redo")
 	require.Equal(t, "late\tearlier\nqueue/c\tearlier\n", s.runCommand("scan"))
 	require.Equal(t, 2, s.runUndo("redo"))
@@ -67,7 +72,7 @@ func TestUndoRevertsOnlyLateWritesAmongTheChangesDuringItsPrompt(t *testing.T) {
 
 func TestRepeatedUndoKeepsAKeyThatChangedBackDuringTheFirstPrompt(t *testing.T) {
 	s := newDeletedQueueShell(t)
-	s.addDeletionInFlight()
+	s.markInterrupted()
 	s.confirmCommandAfter(func() {
 		s.runCommand("put", "queue/b", "later")
 		s.listShards()
@@ -83,4 +88,15 @@ func TestCommandDoesNotContinueItsFileDuringAnUndo(t *testing.T) {
 	s.startBulkWrite(arguments...).stopProcess(os.Kill)
 	s.confirmCommandAfter(func() { s.expectError(exitUsage, "cannot be locked", arguments...) }, "undo", "undo")
 	require.Zero(t, s.countKeys(""))
+}
+
+func TestDeletePrefixKeepsChangesDuringItsPrompt(t *testing.T) {
+	s := newBulkShell(t)
+	s.runCommand("put", "queue/a", "earlier")
+	s.runCommand("put", "queue/b", "earlier")
+	s.confirmCommandAfter(func() {
+		s.runCommand("put", "queue/b", "later")
+		s.runCommand("put", "queue/c", "later")
+	}, "del", "--prefix=queue/")
+	require.Equal(t, "queue/b\tlater\nqueue/c\tlater\n", s.runCommand("scan"))
 }

@@ -1,14 +1,11 @@
 package cli_test
 
 import (
-	"fmt"
 	"os"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // newDeletedQueueShell has the undo file "undo" of the deletion of queue/a and queue/b.
@@ -20,17 +17,8 @@ func newDeletedQueueShell(t *testing.T) shell {
 	return s
 }
 
-// runUndo publishes a root with the writes of the undo, and returns their number.
-func (s shell) runUndo(arguments ...string) int {
-	s.Helper()
-	result := s.runJSON(append([]string{"undo", "--force"}, arguments...)...)
-	s.listShards()
-	return int(result["changed_count"].(float64))
-}
-
 func TestRepeatedUndoKeepsALaterDeletion(t *testing.T) {
 	s := newDeletedQueueShell(t)
-	s.writeFile("undo.undo-log", `{"checksum":"torn`)
 	require.Equal(t, 2, s.runUndo("undo"))
 	s.runCommand("del", "queue/a")
 	require.Empty(t, s.runCommand("undo", "undo", "--dry-run"))
@@ -101,35 +89,29 @@ func TestUndoAppliesAgainAfterItWasRevertedInAMovedDirectory(t *testing.T) {
 	s := newDeletedQueueShell(t)
 	require.Equal(t, 2, s.runUndo("undo", "--undo-file=redo"))
 	require.NoError(t, os.Mkdir(s.getPath("moved"), 0o700))
-	for _, name := range []string{"undo", "undo.undo-log", "redo"} {
+	for _, name := range []string{"undo", "redo"} {
 		require.NoError(t, os.Rename(s.getPath(name), s.getPath("moved/"+name)))
 	}
 	require.Equal(t, 2, s.runUndo("moved/redo"))
 	require.Equal(t, 2, s.runUndo("moved/undo"))
 }
 
-func TestRefusedUndoDoesNotChangeTheUndoLog(t *testing.T) {
+func TestUndoNeedsOnlyACopyOfItsFile(t *testing.T) {
 	s := newDeletedQueueShell(t)
 	s.expectExitCode(exitUsage, "undo", "undo", "--force", "--undo-file=missing/file")
-	require.NoFileExists(t, s.getPath("undo.undo-log"))
-	s.runUndo("undo", "--undo-file=redo")
-	s.expectExitCode(exitUsage, "undo", "redo", "--force", "--undo-file=missing/file")
-	require.FileExists(t, s.getPath("undo.undo-log"))
+	require.Equal(t, 2, s.withStdin(s.readFile("undo")).runUndo("-"))
+	s.runCommand("del", "queue/a")
+	require.Zero(t, s.runUndo("undo"))
+	entries, err := os.ReadDir(s.directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 2, "expected only bulk.csv and undo")
 }
 
-func TestUndoRevertsIfTheUndoLogIsUnwritable(t *testing.T) {
-	s := newDeletedQueueShell(t)
-	require.NoError(t, os.Symlink("missing", s.getPath("undo.undo-log")))
-	require.Equal(t, 2, s.runUndo("undo"))
-}
-
-func TestRepeatedUndoReportsTheKeysThatTheUndoLogExcludes(t *testing.T) {
+func TestRepeatedUndoCountsAKeyThatChangedBack(t *testing.T) {
 	s := newDeletedQueueShell(t)
 	s.runUndo("undo")
 	s.runCommand("del", "queue/a")
-	stdout, stderr := s.expectExitCode(0, "undo", "undo")
-	require.Equal(t, "reverted 0 keys, and skipped 1 that others had changed\n", stdout)
-	require.Contains(t, stderr, "undo.undo-log")
+	require.Equal(t, "reverted 0 keys, and skipped 1 that others had changed\n", s.runCommand("undo", "undo"))
 }
 
 func TestRepeatedUndoKeepsTheDeletionOfAKeyThatTheFirstSkipped(t *testing.T) {
@@ -137,9 +119,5 @@ func TestRepeatedUndoKeepsTheDeletionOfAKeyThatTheFirstSkipped(t *testing.T) {
 	s.runCommand("put", "queue/a", "later")
 	require.Equal(t, 1, s.runUndo("undo"))
 	s.runCommand("del", "queue/a")
-	var violation error
-	if keyCount := s.runUndo("undo"); keyCount != 0 {
-		violation = fmt.Errorf("the second undo restored %d keys, expected 0", keyCount)
-	}
-	knownbug.ExpectFailure(t, "tcmd-7", violation)
+	require.Zero(t, s.runUndo("undo"))
 }

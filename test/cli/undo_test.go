@@ -2,12 +2,11 @@ package cli_test
 
 import (
 	"encoding/json"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
@@ -87,9 +86,16 @@ func TestUndoFileKeepsKeyThatChangedBackBeforeTheUndo(t *testing.T) {
 	s.runCommand("del", "--prefix=queue/", "--force", "--undo-file=undo")
 	s.createAndDeleteKey("queue/a")
 	s.runCommand("undo", "undo", "--force")
-	var violation error
-	if s.countKeys("queue/") > 0 {
-		violation = errors.New("undo restored a key that another writer had created and deleted")
-	}
-	knownbug.ExpectFailure(t, "usr-4", violation)
+	require.Zero(t, s.countKeys("queue/"), "undo restored a key that another writer had created and deleted")
+}
+
+func TestUndoFileWithUntilRevertsOnlyTheEarlierSteps(t *testing.T) {
+	s := newBulkShell(t)
+	run := s.beginRun("undo", client.OperationOptions{})
+	require.NoError(t, s.sendWriteStep(run, "earlier", "imported", false))
+	s.runCommand("put", "foreign", "kept")
+	s.writeFile("after.json", s.runCommand("export", "after.jsonl", "-o", "json"))
+	require.NoError(t, s.sendWriteStep(run, "later", "imported", false))
+	require.Equal(t, 1, s.runUndo("undo", "--until=after.json"))
+	require.Equal(t, "foreign\tkept\nlater\timported\n", s.runCommand("scan"))
 }

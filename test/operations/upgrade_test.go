@@ -208,12 +208,10 @@ func testNewCommandsBeforeUpgrade(t *testing.T, built programs) {
 	inputPath, undoPath := filepath.Join(t.TempDir(), "parcels.csv"), filepath.Join(t.TempDir(), "undo")
 	require.NoError(t, os.WriteFile(inputPath, []byte("key,value\nparcels/1,loaded\n"), 0o600))
 	f.requireExitCode(0, "import", inputPath, "--undo-file", undoPath)
-	f.requireExitCode(5, "del", "--prefix", "parcels/", "--force", "--undo-file", os.DevNull)
 	f.requireExitCode(0, "get", "parcels/1")
 	f.requireExitCode(0, "undo", undoPath, "--force", "--undo-file", os.DevNull)
 	f.requireExitCode(3, "get", "parcels/1")
 	f.requireExitCode(5, "token", "create", "billing-2", "--consumer", "billing")
-	verifyUndoRestoresWritesAfterTheLastSavedRoot(t, f)
 }
 
 func testRollingUpgrade(t *testing.T, built programs, isLeaderFirst bool) {

@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -14,12 +13,11 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 )
 
-// Records are written in groups, shard by shard, because a large batch per shard costs the cluster far
-// less than records in file order: a third less CPU time. A group ends at the first of these limits.
+// Records are written in groups, shard by shard, because a cluster's cost is mostly per step. A group ends at the first
+// of these limits, or with one second of ImportOptions.RecordsPerSecond.
 const (
 	maxGroupBytes   = 16 << 20
 	maxGroupRecords = 1 << 16
@@ -29,11 +27,6 @@ const (
 // maxQueuedGroups bounds the issued groups behind the oldest unacknowledged one.
 const maxQueuedGroups = 2
 
-// checkpointInterval bounds the age of the last saved root of a shard at the first attempt of a write to it.
-const checkpointInterval = time.Second
-
-const issuerCount = 4
-
 // ImportOptions configures Import.
 type ImportOptions struct {
 	recordfile.Options
@@ -42,7 +35,6 @@ type ImportOptions struct {
 	RecordsPerSecond uint
 	// StartLine skips the records that start before it.
 	StartLine int64
-	Undo      *UndoWriter
 	// OnProgress, if set, is called whenever NextLine advances. An error ends the import.
 	OnProgress func(ImportResult) error
 }
@@ -53,7 +45,6 @@ type ImportResult struct {
 	// SkippedCount is how many of them IfAbsent left out.
 	SkippedCount int64 `json:"skipped_count"`
 	// ReplacedCount is how many of them overwrote a different value, which may be that of an earlier line.
-	// It is -1 if the cluster cannot tell, before format version 2.
 	ReplacedCount int64 `json:"replaced_count"`
 	// NextLine is the StartLine with which to resume.
 	NextLine int64 `json:"next_line"`
@@ -72,44 +63,30 @@ type writeGroup struct {
 
 // importer collects records into groups and issues them.
 type importer struct {
-	store      *client.Client
-	option     client.WriteOption
-	ifAbsent   bool
-	undo       *UndoWriter
-	limiter    *rate.Limiter
-	fail       func(error)
-	issued     chan<- *writeGroup
-	hasWritten atomic.Bool
-	// isConditional is true if each write requires its key's state at the last saved root.
-	isConditional bool
-	// isFormatVersion1 is true if the cluster has no range reads and reports no replacements.
-	isFormatVersion1 bool
+	run              *client.OperationRun
+	ifAbsent         bool
+	groupRecordLimit int64
+	limiter          *rate.Limiter
+	// fail cancels the context of every write.
+	fail           func(error)
+	issued         chan<- *writeGroup
+	mayHaveWritten atomic.Bool
 
 	mutex sync.Mutex // Guards the fields below.
-	// group is not issued yet. entriesByShard holds its records, in file order.
+	// group is not issued yet. recordsByShard holds its records, in file order.
 	group          *writeGroup
-	entriesByShard [][]*recordfile.Entry
-	// unsavedRoots holds the roots at listedAt of the shards that have not been written since.
-	unsavedRoots []client.ShardRoot
-	listedAt     time.Time
+	recordsByShard [][]client.Record
+	// lastWritesByShard has a channel that is closed when the shard's issued records are written or have failed, or nil.
+	lastWritesByShard []chan struct{}
 }
 
-// Import writes the records of input. Those with the same key apply in file order. After an error,
+// Import writes the records of input as steps of run. Those of one shard apply in file order. After an error,
 // records from NextLine on may or may not have been written.
-func Import(ctx context.Context, store *client.Client, input io.Reader, options ImportOptions) (ImportResult, error) {
+func Import(ctx context.Context, store *client.Client, run *client.OperationRun, input io.Reader, options ImportOptions) (ImportResult, error) {
 	result := ImportResult{NextLine: max(options.StartLine, 1)}
-	topology, err := store.GetTopology(ctx)
+	shardCount, err := store.GetShardCount(ctx)
 	if err != nil {
 		return result, err
-	}
-	var option client.WriteOption
-	switch {
-	case options.IfAbsent:
-		option = client.IfAbsent()
-	case topology.FormatVersion >= wire.FormatVersion2:
-		option = client.ReportReplacement()
-	default:
-		result.ReplacedCount = -1
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -119,17 +96,14 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 		isComplete := true
 		for group := range issued {
 			group.pending.Wait()
-			if err := options.Undo.syncRecords(); err != nil {
-				cancel(err)
-			}
 			isComplete = isComplete && !group.isIncomplete.Load()
 			if !isComplete {
 				continue
 			}
-			result = ImportResult{result.RecordCount + group.recordCount, result.SkippedCount + group.skippedCount.Load(), result.ReplacedCount, group.lastLine + 1}
-			if result.ReplacedCount >= 0 {
-				result.ReplacedCount += group.replacedCount.Load()
-			}
+			result.RecordCount += group.recordCount
+			result.SkippedCount += group.skippedCount.Load()
+			result.ReplacedCount += group.replacedCount.Load()
+			result.NextLine = group.lastLine + 1
 			if options.OnProgress != nil {
 				if err := options.OnProgress(result); err != nil {
 					cancel(err)
@@ -138,9 +112,9 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 		}
 	})
 
-	writer := importer{store: store, option: option, ifAbsent: options.IfAbsent, undo: options.Undo, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
-		entriesByShard: make([][]*recordfile.Entry, topology.ShardCount), listedAt: time.Now(),
-		isConditional: options.Undo != nil && !options.IfAbsent, isFormatVersion1: topology.FormatVersion < wire.FormatVersion2}
+	writer := importer{run: run, ifAbsent: options.IfAbsent, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
+		groupRecordLimit: int64(min(maxGroupRecords, cmp.Or(options.RecordsPerSecond, maxGroupRecords))),
+		recordsByShard:   make([][]client.Record, shardCount), lastWritesByShard: make([]chan struct{}, shardCount)}
 	readDone := make(chan struct{})
 	go func() {
 		defer close(issued)
@@ -158,7 +132,7 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, options 
 	})
 	close(readDone)
 	collector.Wait()
-	return result, markPartialFailure(cmp.Or(context.Cause(ctx), err), writer.hasWritten.Load())
+	return result, markPartialFailure(cmp.Or(context.Cause(ctx), err), writer.mayHaveWritten.Load())
 }
 
 // issueAgedGroups enforces maxGroupAge, also while the input is idle. It issues the last group when readDone is closed.
@@ -183,142 +157,52 @@ func (i *importer) addEntry(ctx context.Context, entry *recordfile.Entry) {
 	if i.group == nil {
 		i.group = &writeGroup{startedAt: time.Now()}
 	}
-	group, shard := i.group, keyspace.LocateKey(entry.Key, uint32(len(i.entriesByShard)))
-	i.entriesByShard[shard] = append(i.entriesByShard[shard], entry)
+	group, shard := i.group, keyspace.LocateKey(entry.Key, uint32(len(i.recordsByShard)))
+	i.recordsByShard[shard] = append(i.recordsByShard[shard], client.Record{Key: entry.Key, Value: entry.Value})
 	group.recordCount, group.lastLine, group.byteCount = group.recordCount+1, entry.Line, group.byteCount+len(entry.Key)+len(entry.Value)
-	if group.byteCount >= maxGroupBytes || group.recordCount >= int64(min(maxGroupRecords, i.limiter.Burst())) {
+	if group.byteCount >= maxGroupBytes || group.recordCount >= i.groupRecordLimit {
 		i.issueGroup(ctx)
 	}
 }
 
-// issueGroup starts the writes of the current group. Any failure goes to i.fail, which cancels ctx.
+// issueGroup starts the writes of the current group. Each shard's follow its earlier ones, and none follows a failure.
 func (i *importer) issueGroup(ctx context.Context) {
 	group := i.group
-	err := i.limiter.WaitN(ctx, int(group.recordCount))
-	if err == nil {
-		err = i.issueShards(ctx, group)
-	}
-	for shard, entries := range i.entriesByShard {
-		clear(entries)
-		i.entriesByShard[shard] = entries[:0]
-	}
-	if err != nil {
-		group.isIncomplete.Store(true)
-		i.fail(err)
+	for shard, records := range i.recordsByShard {
+		if len(records) == 0 {
+			continue
+		}
+		previous, done := i.lastWritesByShard[shard], make(chan struct{})
+		i.recordsByShard[shard], i.lastWritesByShard[shard] = nil, done
+		group.pending.Go(func() {
+			defer close(done)
+			if previous != nil {
+				<-previous
+			}
+			if err := i.writeRecords(ctx, group, uint32(shard), records); err != nil {
+				group.isIncomplete.Store(true)
+				i.fail(err)
+			}
+		})
 	}
 	i.group = nil
 	i.issued <- group
-	// If a write failed and a later one to its key applied, a resumed import could not make the first line win.
-	// So at most one write per key is in flight: a group has distinct keys, and ends before the next one starts.
-	if i.ifAbsent {
-		group.pending.Wait()
-	}
 }
 
-func (i *importer) issueShards(ctx context.Context, group *writeGroup) error {
-	if i.ifAbsent {
-		i.skipRepeatedKeys(group)
-	}
-	if err := i.saveCheckpoint(ctx); err != nil {
-		return err
-	}
-	if i.isConditional {
-		return i.writeConditionally(ctx, group)
-	}
-	round, err := i.undo.startRound(ctx, i.store, countItemsByShard(i.entriesByShard), func(shard uint32, index int) client.Operation {
-		return newPutOperation(i.entriesByShard[shard][index])
-	})
-	if err != nil {
-		return err
-	}
-	visitShardItems(i.entriesByShard, func(_ int, entries []*recordfile.Entry) {
-		for index, entry := range entries {
-			onWritten := func(result client.WriteResult, err error) { i.finishWrite(group, entry, result, err) }
-			group.pending.Add(1)
-			if err := i.store.PutAsync(ctx, entry.Key, entry.Value, onWritten, i.option, round.getOption(index)); err != nil {
-				onWritten(client.WriteResult{}, err)
-			}
+func (i *importer) writeRecords(ctx context.Context, group *writeGroup, shard uint32, records []client.Record) error {
+	for chunk := range slices.Chunk(records, i.limiter.Burst()) {
+		if err := i.limiter.WaitN(ctx, len(chunk)); err != nil {
+			return err
 		}
-	})
-	return nil
-}
-
-// saveCheckpoint enforces checkpointInterval for the shards of the current group.
-func (i *importer) saveCheckpoint(ctx context.Context) (err error) {
-	if i.undo != nil && time.Since(i.listedAt) >= checkpointInterval {
-		i.listedAt = time.Now()
-		i.unsavedRoots, err = i.store.ListShards(ctx)
+		result, err := i.run.WriteRecords(ctx, shard, chunk, i.ifAbsent)
+		if mayHaveChanged(result, err) {
+			i.mayHaveWritten.Store(true)
+		}
 		if err != nil {
 			return err
 		}
+		group.skippedCount.Add(result.SkippedCount)
+		group.replacedCount.Add(result.ReplacedCount)
 	}
-	var shards []ShardCursor
-	i.unsavedRoots = slices.DeleteFunc(i.unsavedRoots, func(root client.ShardRoot) bool {
-		isWritten := int(root.Shard) < len(i.entriesByShard) && len(i.entriesByShard[root.Shard]) > 0
-		if isWritten {
-			shards = append(shards, ShardCursor{Shard: root.Shard, Cursor: root.Cursor})
-		}
-		return isWritten
-	})
-	if len(shards) == 0 {
-		return nil
-	}
-	return i.undo.addCheckpoint(shards)
-}
-
-// skipRepeatedKeys keeps only the first record of each key in the current group.
-func (i *importer) skipRepeatedKeys(group *writeGroup) {
-	isSeen := make(map[string]bool, group.recordCount)
-	for shard, entries := range i.entriesByShard {
-		i.entriesByShard[shard] = slices.DeleteFunc(entries, func(entry *recordfile.Entry) bool {
-			isRepeated := isSeen[string(entry.Key)]
-			isSeen[string(entry.Key)] = true
-			return isRepeated
-		})
-	}
-	group.skippedCount.Add(group.recordCount - int64(len(isSeen)))
-}
-
-func newPutOperation(entry *recordfile.Entry) client.Operation {
-	return client.Operation{Kind: client.OperationPut, Key: entry.Key, Value: entry.Value}
-}
-
-// visitShardItems works in parallel, because one goroutine that hashes and issues every record limits the import.
-func visitShardItems[Item any](itemsByShard [][]Item, visit func(shard int, items []Item)) {
-	var issuers sync.WaitGroup
-	for firstShard := range issuerCount {
-		issuers.Go(func() {
-			for shard := firstShard; shard < len(itemsByShard); shard += issuerCount {
-				visit(shard, itemsByShard[shard])
-			}
-		})
-	}
-	issuers.Wait()
-}
-
-func (i *importer) finishWrite(group *writeGroup, entry *recordfile.Entry, result client.WriteResult, err error) {
-	defer group.pending.Done()
-	outcome := recordUnknown
-	switch {
-	case errors.Is(err, client.ErrConditionFailed):
-		group.skippedCount.Add(1)
-	case err != nil:
-		group.isIncomplete.Store(true)
-		i.fail(err)
-	case result.Replaced:
-		group.replacedCount.Add(1)
-		outcome = recordReplaced
-	case i.option != client.WriteOption{}: // Without an option, a replacement is not reported.
-		outcome = recordCreated
-	}
-	i.recordOutcome(entry, outcome, result, err)
-}
-
-func (i *importer) recordOutcome(entry *recordfile.Entry, outcome recordKind, result client.WriteResult, err error) {
-	if mayHaveChanged(result, err) {
-		i.hasWritten.Store(true)
-		i.undo.addRecord(outcome, entry.Key, nil, false)
-	} else {
-		i.undo.addRecord(recordNotApplied, entry.Key, entry.Value, false)
-	}
+	return nil
 }

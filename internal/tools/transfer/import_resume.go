@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -33,32 +35,88 @@ func (o *ImportOptions) FormatFlags() string {
 	return flags
 }
 
-// ResumeImport is Import for input that comes from the file at path, whose content has checksum. It records its
-// progress next to that file, and continues where an earlier call stopped until RemoveImportState is called.
-func ResumeImport(ctx context.Context, store *client.Client, input io.Reader, path string, checksum uint64, options ImportOptions) (ImportResult, error) {
+// importState's Progress is the next line.
+type importState struct {
+	state[importJob, int64]
+	// RevertedCounts has the operation of every run, with its OperationStatus.RevertedCount from before the earlier lines were written.
+	// That includes a run without progress: a later one may have found its values, and written nothing.
+	RevertedCounts map[client.OperationID]int64 `json:"reverted_counts_by_operation"`
+}
+
+// loadImportState returns the state in path, or else the initial one, with the operation id. It must follow the
+// BeginOperation of id, which excludes the delayed steps of an undo.
+func loadImportState(ctx context.Context, store *client.Client, path string, job importJob, id client.OperationID, options *ImportOptions) (importState, error) {
+	var saved importState
+	isFound, err := readState(path, &saved)
+	if err != nil {
+		return saved, err
+	}
+	current := importState{state[importJob, int64]{stateVersion, job, options.StartLine}, map[client.OperationID]int64{}}
+	var isReverted bool
+	var expiryError error
+	for _, operationID := range append(slices.Collect(maps.Keys(saved.RevertedCounts)), id) {
+		status, err := store.GetOperationStatus(ctx, operationID)
+		if errors.Is(err, client.ErrResnapshotRequired) {
+			expiryError = err
+			continue
+		} else if err != nil {
+			return saved, err
+		}
+		savedCount, isSaved := saved.RevertedCounts[operationID]
+		isReverted = isReverted || isSaved && savedCount != status.RevertedCount
+		current.RevertedCounts[operationID] = status.RevertedCount
+	}
+	switch {
+	case !isFound:
+	case isReverted:
+		options.OnNotice(fmt.Sprintf("starting over, because an undo has reverted the import that %s describes", path))
+	case saved.Job != job:
+		return saved, saved.checkJob(path, job)
+	case expiryError != nil && saved.Progress > options.StartLine:
+		return saved, fmt.Errorf("%w; the cluster cannot tell whether the earlier lines were undone: "+
+			"delete %s to start over, or replace --resume with --start-line %d", expiryError, path, saved.Progress)
+	default:
+		current.Progress = saved.Progress
+		options.OnNotice(fmt.Sprintf("continuing at line %d, as saved in %s", saved.Progress, path))
+	}
+	return current, nil
+}
+
+// ResumedFile is the input of ResumeImport.
+type ResumedFile struct {
+	io.Reader
+	Path     string
+	Checksum uint64
+}
+
+// ResumeImport is Import for a run of the operation id, and needs options.OnNotice. It records its progress next to input.
+// It continues where an earlier call stopped, unless RemoveImportState was called or an undo has reverted a key of an earlier call.
+func ResumeImport(ctx context.Context, store *client.Client, run *client.OperationRun, id client.OperationID, input ResumedFile,
+	options ImportOptions) (ImportResult, error) {
 	topology, err := store.GetTopology(ctx)
 	if err != nil {
 		return ImportResult{}, err
 	}
-	job := importJob{client.ClusterID(topology.ClusterId).String(), fmt.Sprintf("%016x", checksum),
+	job := importJob{client.ClusterID(topology.ClusterId).String(), fmt.Sprintf("%016x", input.Checksum),
 		fmt.Sprintf("%s --start-line=%d", options.FormatFlags(), options.StartLine)}
-	statePath, saved := path+stateSuffix, state[importJob, int64]{stateVersion, job, options.StartLine}
-	isResumed, err := saved.load(statePath)
+	statePath := input.Path + stateSuffix
+	saved, err := loadImportState(ctx, store, statePath, job, id, &options)
 	if err != nil {
 		return ImportResult{}, err
 	}
-	if isResumed && options.OnNotice != nil {
-		options.OnNotice(fmt.Sprintf("continuing at line %d, as saved in %s", saved.Progress, statePath))
+	var savedAt time.Time
+	saveProgress := func(nextLine int64) error {
+		savedAt, saved.Progress = time.Now(), nextLine
+		return atomicfile.WriteJSON(statePath, saved)
 	}
-	if err := atomicfile.WriteJSON(statePath, saved); err != nil {
+	if err := saveProgress(saved.Progress); err != nil {
 		return ImportResult{}, err
 	}
-	savedAt, onProgress := time.Now(), options.OnProgress
+	onProgress := options.OnProgress
 	options.StartLine = saved.Progress
 	options.OnProgress = func(result ImportResult) error {
 		if time.Since(savedAt) >= saveInterval {
-			savedAt, saved.Progress = time.Now(), result.NextLine
-			if err := atomicfile.WriteJSON(statePath, saved); err != nil {
+			if err := saveProgress(result.NextLine); err != nil {
 				return err
 			}
 		}
@@ -67,10 +125,9 @@ func ResumeImport(ctx context.Context, store *client.Client, input io.Reader, pa
 		}
 		return onProgress(result)
 	}
-	result, err := Import(ctx, store, input, options)
+	result, err := Import(ctx, store, run, input, options)
 	if err != nil {
-		saved.Progress = result.NextLine
-		return result, errors.Join(err, atomicfile.WriteJSON(statePath, saved))
+		return result, errors.Join(err, saveProgress(result.NextLine))
 	}
 	return result, nil
 }

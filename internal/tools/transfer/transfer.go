@@ -1,5 +1,5 @@
-// Package transfer imports record files into a cluster and exports them from it. Both directions
-// stream in bounded memory and can resume after an interruption.
+// Package transfer imports record files into a cluster, exports them from it, and sends the steps of prefix deletions
+// and undos. All of them stream in bounded memory and can resume after an interruption.
 package transfer
 
 import (
@@ -46,20 +46,39 @@ type state[Job comparable, Progress any] struct {
 	Progress Progress `json:"progress"`
 }
 
-// load replaces s with the content of path, if that exists and describes the same job.
-func (s *state[Job, Progress]) load(path string) (found bool, err error) {
+// readState decodes the state file at path into target, which is or embeds a state. It returns false if there is no file.
+func readState(path string, target interface{ getVersion() int }) (isFound bool, _ error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	var saved state[Job, Progress]
-	if err := json.Unmarshal(data, &saved); err != nil || saved.Version != stateVersion {
+	if err := json.Unmarshal(data, target); err != nil || target.getVersion() != stateVersion {
 		return false, apierror.New(apierror.InvalidArgument, "%s is not a state file of version %d; delete it to start over", path, stateVersion)
 	}
-	if saved.Job != s.Job {
-		return false, apierror.New(apierror.InvalidArgument, "%s belongs to another transfer: expected %+v, actual %+v; delete it to start over", path, s.Job, saved.Job)
+	return true, nil
+}
+
+func (s *state[Job, Progress]) getVersion() int { return s.Version }
+
+// checkJob refuses the content of path unless it describes expected.
+func (s *state[Job, Progress]) checkJob(path string, expected Job) error {
+	if s.Job != expected {
+		return apierror.New(apierror.InvalidArgument, "%s belongs to another transfer: expected %+v, actual %+v; delete it to start over", path, expected, s.Job)
+	}
+	return nil
+}
+
+// load replaces s with the content of path, if that exists and describes the same job.
+func (s *state[Job, Progress]) load(path string) (isFound bool, err error) {
+	var saved state[Job, Progress]
+	isFound, err = readState(path, &saved)
+	if !isFound {
+		return false, err
+	}
+	if err := saved.checkJob(path, s.Job); err != nil {
+		return false, err
 	}
 	*s = saved
 	return true, nil

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
+)
+
+func addUndoFileFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "undo-file", "", `new file for the starting roots, which "rootdiff undo" takes (default: in the temporary directory)`)
+}
+
+// operationPlan describes a bulk write that has not begun.
+type operationPlan struct {
+	// content is what a new undo file gets.
+	content *transfer.UndoFile
+	// options has no ID, which comes from the undo file.
+	options client.OperationOptions
+	// prepareContinuation, if set, gets the undo file of an interrupted run. It may refuse that, or adapt options.
+	prepareContinuation func(continued *transfer.UndoFile, options *client.OperationOptions) error
+}
+
+// planOperation starts at the current roots. description identifies the command and its input.
+func (c *dataCommand) planOperation(ctx context.Context, description string) (operationPlan, error) {
+	roots, err := c.client.ListShards(ctx)
+	return operationPlan{content: transfer.NewUndoFile(description, transfer.NewShardCursors(roots))}, err
+}
+
+// operationRun is a bulk write that has begun on every shard.
+type operationRun struct {
+	*client.OperationRun
+	id client.OperationID
+	// undoOutput is locked. It is nil if the run has no undo file.
+	undoOutput *os.File
+}
+
+// beginOperation makes the undo file at undoPath durable, or continues the operation that it names, and then begins the run.
+func (c *dataCommand) beginOperation(ctx context.Context, plan operationPlan, undoPath string) (run operationRun, err error) {
+	run.undoOutput, err = openUndoOutput(undoPath)
+	if err != nil {
+		return run, err
+	}
+	defer func() {
+		if err != nil {
+			err = run.finish(err)
+		}
+	}()
+	var continued *transfer.UndoFile
+	if run.undoOutput != nil {
+		continued, err = transfer.StartUndoFile(run.undoOutput, plan.content)
+		if continued != nil && plan.prepareContinuation != nil {
+			err = plan.prepareContinuation(continued, &plan.options)
+		}
+		if err != nil {
+			return run, fmt.Errorf("--undo-file %s: %w", run.getUndoPath(), err)
+		}
+	}
+	run.id = cmp.Or(continued, plan.content).OperationID
+	plan.options.ID = run.id
+	run.OperationRun, err = c.client.BeginOperation(ctx, plan.options)
+	if err != nil && continued != nil && plan.options.Reverts == nil {
+		return run, fmt.Errorf("--undo-file %s: %w", run.getUndoPath(), transfer.ExplainExpiredStart(err))
+	} else if err != nil || run.undoOutput == nil {
+		return run, err
+	}
+	if continued != nil {
+		fmt.Fprintf(c.ErrOrStderr(), "rootdiff: continuing %s, so an undo also reverts the interrupted runs\n", run.getUndoPath())
+	}
+	fmt.Fprintf(c.ErrOrStderr(), "rootdiff: the starting roots are in %[1]s; to revert, run: rootdiff undo %[1]s\n", run.getUndoPath())
+	return run, nil
+}
+
+// openUndoOutput returns nil for os.DevNull.
+func openUndoOutput(path string) (file *os.File, err error) {
+	switch path {
+	case "":
+		file, err = os.CreateTemp("", "rootdiff-*.undo")
+	case os.DevNull:
+	default:
+		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND|syscall.O_NOFOLLOW, 0o600)
+	}
+	if err != nil {
+		return nil, newUsageError("--undo-file: %v", err)
+	}
+	return file, nil
+}
+
+func (r operationRun) getUndoPath() string {
+	if r.undoOutput == nil {
+		return os.DevNull
+	}
+	return r.undoOutput.Name()
+}
+
+// finish closes the undo file, which a later run can continue unless runError is nil. It returns runError, or else its own error.
+func (r operationRun) finish(runError error) error {
+	if r.undoOutput == nil {
+		return runError
+	}
+	if runError != nil {
+		_ = r.undoOutput.Close() // Its content is synced.
+		return runError
+	}
+	return errors.Join(transfer.FinishUndoFile(r.undoOutput), r.undoOutput.Close())
+}

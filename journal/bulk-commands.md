@@ -1,0 +1,1 @@
+# Bulk commands as operations
