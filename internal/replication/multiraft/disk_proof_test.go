@@ -296,6 +296,10 @@ func (f *faultSchedule) injectRestoredStop() {
 	}
 	f.heal()
 	f.reboot(target)
+	if f.random.IntN(3) == 0 {
+		f.kill(target)
+		f.start(target)
+	}
 	f.runFor(f.drawDuration(3 * time.Second))
 	for _, id := range holders {
 		f.start(id)

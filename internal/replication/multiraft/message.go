@@ -11,7 +11,7 @@ import (
 )
 
 // packetVersion is the first byte of every packet. Messages follow, each as
-// kind, group, from, to, recovery number and a body; integers are unsigned varints.
+// kind, group, from, to, two recovery numbers and a body; integers are unsigned varints.
 const packetVersion = 1
 
 type messageKind uint8
@@ -36,7 +36,9 @@ type message struct {
 	from, to ReplicaID
 	// recoveryNumber is that of the replica from, or 0 if its node answers without it.
 	recoveryNumber uint64
-	body           messageBody
+	// receiverRecoveryNumber, unless 0, is the latest run of the replica to, on whose log the message relies.
+	receiverRecoveryNumber uint64
+	body                   messageBody
 }
 
 type messageBody interface {
@@ -303,13 +305,14 @@ func appendMessage(packet []byte, m message) []byte {
 	if len(packet) == 0 {
 		packet = append(packet, packetVersion)
 	}
-	packet = wire.AppendUvarints(packet, uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to), m.recoveryNumber)
+	packet = wire.AppendUvarints(packet, uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to), m.recoveryNumber, m.receiverRecoveryNumber)
 	return m.body.appendTo(packet)
 }
 
 func readMessage(d *wire.Decoder) message {
 	kind, group := messageKind(d.ReadUint8()), d.ReadUvarint()
-	m := message{group: GroupID(group), from: ReplicaID(d.ReadUvarint()), to: ReplicaID(d.ReadUvarint()), recoveryNumber: d.ReadUvarint()}
+	m := message{group: GroupID(group), from: ReplicaID(d.ReadUvarint()), to: ReplicaID(d.ReadUvarint())}
+	m.recoveryNumber, m.receiverRecoveryNumber = d.ReadUvarint(), d.ReadUvarint()
 	if group > math.MaxUint32 || !m.from.IsValid() || !m.to.IsValid() {
 		d.Fail()
 	}

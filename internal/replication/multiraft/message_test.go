@@ -40,7 +40,7 @@ func newSampleMessages() (messages []message) {
 		absent{}, &poll{9}, recoveryNotice{ID: 2, Number: 8}, &createRequest{sample}, &createReply{9},
 		&pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}, []recovery.Notice[ReplicaID]{{ID: 3, Number: 9}}},
 	} {
-		messages = append(messages, message{MetadataGroup, 1, 2, 8, body})
+		messages = append(messages, message{MetadataGroup, 1, 2, 8, 9, body})
 	}
 	return messages
 }
@@ -67,7 +67,7 @@ func TestMalformedPacketsAreRefused(t *testing.T) {
 	_, err := decodePacket([]byte{packetVersion + 1})
 	require.EqualError(t, err, "expected packet version 1, actual 2")
 	for _, kind := range []pb.MessageType{pb.MsgHup, pb.MsgProp, pb.MsgSnap, pb.MsgStorageApplyResp, pb.MsgReadIndex} {
-		_, err := decodePacket(appendMessage(nil, message{0, 1, 2, 0, raftMessage{&pb.Message{Type: &kind, Term: new(uint64(1))}}}))
+		_, err := decodePacket(appendMessage(nil, message{0, 1, 2, 0, 0, raftMessage{&pb.Message{Type: &kind, Term: new(uint64(1))}}}))
 		require.Error(t, err, kind)
 	}
 }

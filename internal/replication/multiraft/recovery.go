@@ -133,10 +133,16 @@ func (r *replica) finishRecoveryIfCaughtUp() {
 	}
 }
 
-// checkRecoveryNumber reports whether m may be handled. It refuses a sender that has since run on a later copy of its disk.
+// checkRecoveryNumber reports whether m may be handled. It is false if either replica has run on a later copy of its disk.
 func (r *replica) checkRecoveryNumber(m message) bool {
 	known := r.recovery.GetNumber(m.from)
-	if m.recoveryNumber == known || failpoint.IsActive("leftover_marker_trusted") {
+	switch {
+	case failpoint.IsActive("leftover_marker_trusted"):
+		return true
+	case m.receiverRecoveryNumber > r.recoveryRecord.Number:
+		r.handleRecoveryNotice(recovery.Notice[ReplicaID]{ID: r.id, Number: m.receiverRecoveryNumber})
+		return false
+	case m.recoveryNumber == known:
 		return true
 	}
 	isRecoveryPoll := false

@@ -130,6 +130,29 @@ func TestRestoredDiskAcknowledgesNothingToADeposedLeader(t *testing.T) {
 	s.verifyConvergence()
 }
 
+// The leader's commit index counts on entries that the later run has stored. The restored log has others at those indexes.
+func TestRestoredDiskCommitsNoStaleTail(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.bootstrap(map[GroupID][]NodeID{0: {2, 1, 3}})
+	s.isolate(2)
+	for range 20 {
+		s.submitWrite(0, func() {})
+		s.runFor(20 * time.Millisecond)
+	}
+	s.kill(2)
+	s.heal()
+	s.setDesiredNodes(0, 1, 2, 3)
+	s.write(0, 3)
+	restore := s.runWithoutMarker()
+	s.write(0, 1)
+	s.runFor(time.Second)
+	s.blockedLinks[[2]NodeID{2, 1}], s.blockedLinks[[2]NodeID{2, 3}] = true, true
+	restore()
+	s.runFor(time.Second)
+	s.heal()
+	s.verifyConvergence()
+}
+
 func TestRecoveryOutranksTheNumbersThatItsPeersKnow(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	for _, node := range []NodeID{1, 3} {

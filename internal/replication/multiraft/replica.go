@@ -155,7 +155,12 @@ func (r *replica) sendRaftMessage(m *pb.Message) {
 	if invariants.Enabled {
 		r.assertDiskProof(m)
 	}
-	r.worker.send(class, message{group: r.slot.id, from: r.id, to: ReplicaID(m.GetTo()), recoveryNumber: r.recoveryRecord.Number, body: raftMessage{m}})
+	envelope := message{group: r.slot.id, from: r.id, to: ReplicaID(m.GetTo()), recoveryNumber: r.recoveryRecord.Number, body: raftMessage{m}}
+	// Only a heartbeat commits entries without comparing their terms.
+	if m.GetType() == pb.MsgHeartbeat {
+		envelope.receiverRecoveryNumber = r.recovery.GetNumber(envelope.to)
+	}
+	r.worker.send(class, envelope)
 }
 
 func (r *replica) handleMessage(m message) {

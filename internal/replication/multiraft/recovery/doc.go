@@ -23,5 +23,6 @@
 //
 // Every message carries its sender's number. A peer logs a higher number before it answers a poll, and refuses a lower
 // one with a Notice, which starts a recovery on the sender. Leaders and answers pass the numbers on to the members that
-// have missed the polls. Any quorum with the restored replica includes another, which therefore refuses it.
+// have missed the polls. Any quorum with the restored replica includes another, which therefore refuses it. A Raft
+// heartbeat also carries the receiver's number, since its commit index relies on what that run has acknowledged.
 package recovery
