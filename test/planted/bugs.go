@@ -44,6 +44,9 @@ var Bugs = map[string]Bug{
 	"vote_from_old_disk": {
 		Faults: []string{"old_disk_election"}, Promises: []string{"writes_durable", "roots_committed"},
 	},
+	"leftover_marker_trusted": {
+		Faults: []string{"leftover_marker"}, Promises: []string{"writes_durable", "roots_committed"},
+	},
 	"retry_applied_twice": {
 		Faults: []string{"client_partition"}, Promises: []string{"writes_apply_once"},
 	},

@@ -46,6 +46,7 @@ var faultKinds = []faultKind{
 	{name: "old_disk", inject: (*injection).restoreOldDisk, needsWrites: true, needsSettling: true},
 	{name: "old_disk_election", inject: (*injection).electFromOldDisk, needsWrites: true, needsSettling: true},
 	{name: "restored_stop", inject: (*injection).restoreDiskOfCleanStop, needsWrites: true, needsSettling: true},
+	{name: "leftover_marker", inject: (*injection).restoreDiskWithLeftoverMarker, needsWrites: true, needsSettling: true},
 	{name: "empty_disk", inject: (*injection).eraseDisk, needsSettling: true},
 	{name: "damaged_segment", inject: func(f *injection) error { return f.damageFiles("shards") }, needsSettling: true},
 	{name: "bit_rot", inject: (*injection).injectBitRot, needsSettling: true},

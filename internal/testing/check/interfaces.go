@@ -34,6 +34,9 @@ type Cluster interface {
 	CutPower(ctx context.Context, indexes []int) (losses []string, err error)
 	// RebootHost gives a node that does not run the host of a new boot, which has no sync marker.
 	RebootHost(index int) error
+	// SwapMarkerDirectory exchanges the marker directory of a node that does not run with a second one, which is empty at
+	// first. A run can reach only one of them, as in a container.
+	SwapMarkerDirectory(index int) error
 	// SetClockOffset moves the wall clock of the node, also for its later runs.
 	SetClockOffset(index int, offset time.Duration) error
 	// SetExitHandler sets the function that is called when a node exits by itself.

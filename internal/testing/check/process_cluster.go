@@ -80,7 +80,13 @@ func (c *processCluster) CutPower(ctx context.Context, indexes []int) (losses []
 }
 
 func (c *processCluster) RebootHost(index int) error {
-	return os.RemoveAll(c.Nodes()[index].MarkerDirectory)
+	path := c.Nodes()[index].MarkerDirectory
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+".other"))
+}
+
+func (c *processCluster) SwapMarkerDirectory(index int) error {
+	path := c.Nodes()[index].MarkerDirectory
+	return errors.Join(os.MkdirAll(path+".other", 0o700), os.Rename(path, path+".moving"), os.Rename(path+".other", path), os.Rename(path+".moving", path+".other"))
 }
 
 func (c *processCluster) SetClockOffset(index int, offset time.Duration) error {

@@ -27,8 +27,8 @@ func (f *injection) rebootBesideDeadNode() error {
 }
 
 // restoreDiskOfCleanStop reboots a node beside a dead one, and lets the two commit while the other replicas of a shard are cut
-// off. It then leaves only those running, together with the disk of the stop. One time in three they
-// do not hear of the first start, and an operator confirms it.
+// off. It then leaves only those running, together with the disk of the stop. One time in three they do not hear of the first
+// start, and an operator confirms it.
 func (f *injection) restoreDiskOfCleanStop() error {
 	target := f.drawDiskTarget()
 	lagging, current := f.drawShardPeers(target)
@@ -52,6 +52,29 @@ func (f *injection) restoreDiskOfCleanStop() error {
 	}
 	f.GetNetwork().Heal()
 	err = errors.Join(err, f.restoreDisk(target), f.startNodes(target))
+	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
+	f.holdFault()
+	return errors.Join(err, f.startNodes(current...))
+}
+
+// restoreDiskWithLeftoverMarker runs a node where it cannot reach its marker, and lets it commit while some replicas of a
+// shard are dead. It then leaves only those running, together with the earlier disk and the marker that matches it.
+func (f *injection) restoreDiskWithLeftoverMarker() error {
+	target := f.drawDiskTarget()
+	lagging, current := f.drawShardPeers(target)
+	f.Kill(target)
+	if err := errors.Join(f.GetDisk(target).SaveCopy(), f.SwapMarkerDirectory(target), f.startNodes(target)); err != nil {
+		return err
+	}
+	f.sleepBetween(settleDuration, 2*time.Second)
+	for _, index := range lagging {
+		f.Kill(index)
+	}
+	f.sleepBetween(time.Second, 2*time.Second)
+	for _, index := range slices.Concat(current, []int{target}) {
+		f.Kill(index)
+	}
+	err := errors.Join(f.GetDisk(target).RestoreCopy(), f.SwapMarkerDirectory(target), f.startNodes(target), f.startNodes(lagging...))
 	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
 	f.holdFault()
 	return errors.Join(err, f.startNodes(current...))

@@ -131,6 +131,22 @@ func TestDevNodeIDsMatchDirectories(t *testing.T) {
 	}
 }
 
+func TestClusterWithOneReplicaStartsAfterAReboot(t *testing.T) {
+	directory := t.TempDir()
+	for run, nodeCount := range []int{1, 1, 3, 3} {
+		cluster := clustertest.Start(t, localcluster.Config{
+			Directory: directory, NodeCount: nodeCount, ShardCount: 4, ReplicaCount: 1, JoinInOrder: true, ExtraArguments: []string{"--marker-dir", t.TempDir()},
+		})
+		store := newClient(t, cluster.Endpoints()...)
+		_, err := store.Put(t.Context(), fmt.Append(nil, "run/", run), []byte("started"))
+		require.NoError(t, err)
+		record, err := store.Get(t.Context(), []byte("run/0"))
+		require.NoError(t, err)
+		require.Equal(t, "started", string(record.Value))
+		require.NoError(t, cluster.Stop())
+	}
+}
+
 func TestNewNodeGetsTheAddressOfARunningNode(t *testing.T) {
 	const stoppedCount = 5
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: stoppedCount + 1})
