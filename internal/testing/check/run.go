@@ -202,24 +202,6 @@ func (recording *Recording) Validate() (*Report, error) {
 	return report, nil
 }
 
-// InjectFaults injects options.Faults into options.Cluster for options.Duration, beside a workload of the caller. It returns
-// once the cluster has recovered from the last, and fails for what the promise cluster_recovers excludes.
-func InjectFaults(ctx context.Context, options Options) error {
-	kinds, err := selectFaults(ctx, &options)
-	if err != nil {
-		return err
-	}
-	r := newRun(options)
-	r.cluster = newFaultyCluster(r, options.Cluster, kinds)
-	err = errors.Join(r.cluster.injectFaults(ctx), r.cluster.inspectLogs())
-	r.record(func(h *History) {
-		for _, failure := range h.Failures {
-			err = errors.Join(err, errors.New(failure))
-		}
-	})
-	return err
-}
-
 func newRun(options Options) *run {
 	r := &run{Options: options, startTime: time.Now()}
 	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))

@@ -29,11 +29,16 @@ func (n Node) Fetch(ctx context.Context, path string) ([]byte, error) {
 	if n.administratorTLS != nil {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+n.HTTPAddress+path, nil)
+	return FetchURL(ctx, &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.administratorTLS}, scheme+n.HTTPAddress+path)
+}
+
+// FetchURL returns the body of a successful GET request.
+func FetchURL(ctx context.Context, transport http.RoundTripper, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	probeClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.administratorTLS}}
+	probeClient := http.Client{Transport: transport}
 	response, err := probeClient.Do(request)
 	if err != nil {
 		return nil, err
