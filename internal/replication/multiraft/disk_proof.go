@@ -22,15 +22,15 @@ const diskProofWarningTicks = int64(time.Minute / tickInterval)
 
 // recoveryWait is the published part of a recovery that is polling.
 type recoveryWait struct {
-	state recovery.State
-	// awaitedNodes is empty for a sole voter.
-	awaitedNodes []NodeID
+	state         recovery.State
+	needsOperator bool
+	awaitedNodes  []NodeID
 }
 
 // markUnprovenReplicas starts the recoveries that the disk needs. The marker may be written again only after it.
 //
 // Before format version 4 a run may have left a marker without a recovery number, or with a voter skipped. The marker
-// of such a log therefore proves only a sole voter, which has no peer that could know better.
+// of such a log therefore proves only a replica that can continue alone, for which no number would help.
 func (h *Host) markUnprovenReplicas(records map[GroupID]replicaRecord, random *rand.Rand) error {
 	log := h.config.Log
 	isPossiblyOld := log.GetDiskState() == raftlog.PossiblyOld
@@ -43,7 +43,7 @@ func (h *Host) markUnprovenReplicas(records map[GroupID]replicaRecord, random *r
 	batch.SetNodeMetadata(h.record.encode())
 	unprovenCount := 0
 	for _, id := range slices.Sorted(maps.Keys(records)) {
-		if record := records[id]; !record.isRemoved && (isPossiblyOld || !record.isSoleVoter()) {
+		if record := records[id]; !record.isRemoved && (isPossiblyOld || !record.canContinueAlone(&h.config)) {
 			record.recoveryRecord.MarkUnproven(random)
 			records[id] = record
 			batch.SetMetadata(id, record.encode())
@@ -108,7 +108,7 @@ func (h *Host) tickDiskProof(tickCount int64) {
 func (r *replica) publishRecoveryWait() {
 	var wait *recoveryWait
 	if r.recovery.GetNonce() != 0 && !r.isClosed {
-		wait = &recoveryWait{r.recovery.GetState(), r.listAwaitedNodes()}
+		wait = &recoveryWait{r.recovery.GetState(), r.canContinueAlone(&r.worker.host.config), r.listAwaitedNodes()}
 	}
 	r.group.recoveryWait.Store(wait)
 }
@@ -121,7 +121,7 @@ func (h *Host) DescribeDiskProofProblem() string {
 	for _, group := range *h.groups.Load() {
 		if wait := group.recoveryWait.Load(); wait != nil && wait.state != recovery.Confirmed {
 			replicaCount, awaitedNodes = replicaCount+1, append(awaitedNodes, wait.awaitedNodes...)
-			if len(wait.awaitedNodes) == 0 {
+			if wait.needsOperator {
 				soleVoterCount++
 			}
 		}

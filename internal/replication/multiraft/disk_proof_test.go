@@ -324,3 +324,16 @@ func TestSimulationWithCleanStops(t *testing.T) {
 		})
 	}
 }
+
+// The successor's recovery number would not defeat the leftover marker, since the first voter can continue without it.
+func TestFirstOfTwoVotersWaitsForConfirmation(t *testing.T) {
+	s := startSoleReplicaMove(t, func(r *replica) bool { return len(r.configuration.Voters) == 2 && r.lastWrite == nil })
+	s.trustsSoleVoter = true
+	s.kill(1)
+	s.startInContainer(1)
+	require.False(t, s.tryWrite(0, 20*time.Second))
+	require.Contains(t, s.getHost(1).DescribeDiskProofProblem(), "wait for an operator")
+	require.Error(t, s.getHost(1).ConfirmDisk(false))
+	require.NoError(t, s.getHost(1).ConfirmDisk(true))
+	s.verifyConvergence()
+}

@@ -26,7 +26,7 @@ func toRecoveryConfigurations(configurations ...*configuration) (converted []rec
 
 func (r *replica) getRecoveryView() recovery.View[ReplicaID] {
 	return recovery.View[ReplicaID]{
-		Term: r.term, LastEntry: r.lastEntry.toRecoveryEntry(),
+		Term: r.term, LastEntry: r.lastEntry.toRecoveryEntry(), CanContinueAlone: r.canContinueAlone(&r.worker.host.config),
 		Configuration: toRecoveryConfigurations(r.configuration)[0], PendingConfigurations: toRecoveryConfigurations(r.pendingConfigurations...),
 	}
 }
@@ -199,7 +199,11 @@ func (r *replica) forgetRemovedPeers(previous, next *configuration) {
 	}
 }
 
-func (r *replicaRecord) isSoleVoter() bool { return r.configuration.IsSoleVoter(r.id) }
+// canContinueAlone reports whether the replica can commit without any peer: as the sole voter, or after dropSuccessor.
+func (r *replicaRecord) canContinueAlone(config *Config) bool {
+	c := r.configuration
+	return c.IsSoleVoter(r.id) || config.TrustSoleVoter && len(c.Voters) == 2 && c.Voters[0] == r.id && !c.IsJoint()
+}
 
 // assertDiskProof checks that the replica has proven enough of its disk to send m.
 func (r *replica) assertDiskProof(m *pb.Message) {
@@ -219,7 +223,7 @@ func (r *replica) listAwaitedNodes() []NodeID {
 // describePolling is the stalled reason of a replica that cannot join Raft.
 func (r *replica) describePolling() string {
 	switch {
-	case r.isSoleVoter():
+	case r.canContinueAlone(&r.worker.host.config):
 		return "the disk may be old, and this replica is the only voter: " + r.worker.host.describeConfirmation()
 	case r.recovery.GetState() == recovery.Confirmed:
 		return fmt.Sprintf("the disk is confirmed: waiting for a replica on one of nodes %v to report its log", r.listAwaitedNodes())

@@ -62,6 +62,8 @@ type Configuration[ID ~uint64] struct {
 type View[ID ~uint64] struct {
 	Term      uint64
 	LastEntry EntryID
+	// CanContinueAlone is true if the replica can commit without any peer, so that none could refuse an earlier copy of its disk.
+	CanContinueAlone bool
 	// Configuration is the latest that is known to be committed, and PendingConfigurations are the later ones in the log.
 	Configuration         Configuration[ID]
 	PendingConfigurations []Configuration[ID]

@@ -121,7 +121,7 @@ func (m *Machine[ID]) handleConfirmation(confirmation Confirmation, view View[ID
 	case Polling, Confirmed:
 		m.record.State = Confirmed
 		// No peer knows the terms that a sole voter has forgotten. Terms rise more slowly than the wall clock.
-		if m.isSoleVoter(view) {
+		if view.CanContinueAlone {
 			m.round.highestTerm = max(m.round.highestTerm, uint64(max(confirmation.WallTime.UnixMilli(), 0))/wallClockTermMs)
 		}
 		m.finishRoundIfAnswered(view, output)
@@ -132,13 +132,15 @@ func (m *Machine[ID]) handleConfirmation(confirmation Confirmation, view View[ID
 }
 
 // hasEnoughAnswers lets a confirmed replica wait for one voter, which it needs for a quorum anyway. That voter logs its
-// number, so a later recovery from an older copy of the disk gets a higher one. Of two voters, the first may continue alone.
+// number, so a later recovery from an older copy of the disk gets a higher one.
 func (m *Machine[ID]) hasEnoughAnswers(view View[ID]) bool {
-	voters := view.Configuration.Voters
-	if m.record.State == Confirmed {
-		return len(voters) <= 2 || slices.ContainsFunc(voters, m.round.hasAnswer)
+	switch {
+	case view.CanContinueAlone:
+		return m.record.State == Confirmed
+	case m.record.State == Confirmed:
+		return slices.ContainsFunc(view.Configuration.Voters, m.round.hasAnswer)
 	}
-	return len(m.ListMissingAnswers(view)) == 0 && !m.isSoleVoter(view)
+	return len(m.ListMissingAnswers(view)) == 0
 }
 
 // finishRoundIfAnswered is step 3. Only voters' logs count: every committed entry is in one of them, and the tail
@@ -177,7 +179,7 @@ func (m *Machine[ID]) checkTransition(previous Record[ID], event Event, view Vie
 	assert(wasPolling || m.CanJoinRaft() || output.MustLeaveRaft && next.Number > previous.Number, "a new recovery to stop Raft and raise the number")
 	assert((wasPolling && m.CanJoinRaft()) == (output.Term > view.Term), "a new term exactly at the end of the polling")
 	if previous.State == Polling && m.CanJoinRaft() {
-		assert(isConfirmation || !m.isSoleVoter(view), "a confirmation for a sole voter")
+		assert(isConfirmation || !view.CanContinueAlone, "a confirmation for a replica that can continue alone")
 	}
 	if !wasPolling && m.IsProven() {
 		assert(isConfirmation || previous.State == Repolling || !view.LastEntry.IsBehind(previous.RequiredEntry), "the required entry in the log")
@@ -187,10 +189,6 @@ func (m *Machine[ID]) checkTransition(previous Record[ID], event Event, view Vie
 func (r *round[ID]) hasAnswer(id ID) bool {
 	_, found := r.answers[id]
 	return found
-}
-
-func (m *Machine[ID]) isSoleVoter(view View[ID]) bool {
-	return len(view.Configuration.Voters) == 1 && view.Configuration.Voters[0] == m.id
 }
 
 // ListMissingAnswers returns the replicas that have not answered the current polls: the voters of the newest committed

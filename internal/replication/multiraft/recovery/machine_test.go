@@ -11,7 +11,7 @@ import (
 // newPollingMachine returns replica 1 after a rollback, in term 5 with entries up to index 10.
 func newPollingMachine(t *testing.T, voters ...uint64) (*Machine[uint64], View[uint64]) {
 	m := NewMachine(1, Record[uint64]{}, rand.New(rand.NewPCG(1, 2)))
-	view := View[uint64]{Term: 5, LastEntry: EntryID{5, 10}, Configuration: Configuration[uint64]{EntryID{1, 1}, voters}}
+	view := View[uint64]{Term: 5, LastEntry: EntryID{5, 10}, Configuration: Configuration[uint64]{EntryID{1, 1}, voters}, CanContinueAlone: len(voters) == 1}
 	require.Equal(t, Output[uint64]{MustLeaveRaft: true, MustSaveRecord: true}, m.Step(Rollback{}, view))
 	require.False(t, m.CanVoteFor(EntryID{9, 99}))
 	return m, view

@@ -14,7 +14,7 @@ const maxNumberIncrement = 1 << 32
 //	any        ── Rollback, or a Notice of a later run ──► Polling
 //	Polling    ── all other voters have answered ────────► CatchingUp
 //	Polling    ── Confirmation ──────────────────────────► Confirmed
-//	Confirmed  ── one voter has answered, if it has two ─► CatchingUp
+//	Confirmed  ── one voter has answered, unless alone ──► CatchingUp
 //	CatchingUp ── no leader for repollTicks ─────────────► Repolling
 //	Repolling  ── all other voters have answered ────────► CatchingUp
 //	CatchingUp, Repolling ── RequiredEntry or Confirmation ► Proven
@@ -23,7 +23,7 @@ type State uint8
 const (
 	// Proven has no restriction.
 	Proven State = iota
-	// Polling exchanges no Raft messages. A sole voter stays in it until a Confirmation, or until it learns of other voters.
+	// Polling exchanges no Raft messages. While View.CanContinueAlone, only a Confirmation ends it.
 	Polling
 	// CatchingUp follows a leader, but neither campaigns nor votes for a log behind Record.RequiredEntry.
 	CatchingUp
