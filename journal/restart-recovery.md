@@ -70,6 +70,8 @@ conflicting tail, is harmless. A machine beyond the end of the log was at first 
 
 ## A clean stop
 
+The witnesses of this section were later deleted; see [disk proof](disk-proof.md).
+
 A planned reboot beside a dead node stalled every shard that they shared. Can the node leave a proof when it stops?
 
 **Not for free.** Let N stop, with peers X and Y. Suppose that from this disk N may continue with either of them alone. Then run N with X, commit, restore the

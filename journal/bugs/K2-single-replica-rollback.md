@@ -7,3 +7,7 @@
 - **Test:** `TestSoleCopyRefusesRollbackThatMarkerProves`.
 - **Positions:** Without a marker, a sole voter now raises its term to the wall clock in tenths of a second, so (epoch, generation) increases across a rollback unless the clock is set back too. Epochs then have 11 digits. The generation alone still falls. Test: `TestSoleVoterRepeatsNoTermAfterARollback`.
 - **Remains, with no fix:** The loss itself is silent after a reboot. The restored disk is, byte for byte, the current disk of a node that has stayed down since the image was taken, and no other node takes part in the shard's commits. Refusing both would stop every sole replica after every reboot. `TestSoleCopyRefusesRollbackWithoutMarker` expects that failure.
+
+## Resolution
+
+A sole voter without its marker now waits for `node confirm-disk`, so a rollback is never silent. Tests: `TestSoleVoterWithoutAMarkerWaitsForConfirmation`, `TestRestoredNodeDoesNotForkSoleReplicasThatHaveMovedToALaterNode`, `TestSessionContinuesAfterASoleReplicaIsRolledBack`. See [disk proof](../disk-proof.md).

@@ -7,3 +7,7 @@
 - **Test:** `TestWitnessWithStoppedClocksDoesNotConfirmARestoredDisk`.
 - **Cost:** if the node's wall clock jumps forward during its reboot, it waits for all voters as if it had no witnesses.
 - **Remains, with no fix:** the node's wall clock is set back together with its disk, and the witnesses' clocks stood still too. Every disk, memory and clock that is left then equals that of a first start. `TestRestoredDiskIsNotConfirmedIfItsOwnClockIsSetBackToo` expects that failure.
+
+## Resolution
+
+The witnesses are deleted, and no clock takes part in a proof. Test: `TestRestoredDiskOfACleanStopIsNotProvenWhileAllClocksStandStill`. See [disk proof](../disk-proof.md).

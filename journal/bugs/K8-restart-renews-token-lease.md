@@ -15,3 +15,7 @@ run, and refusing it is K12 in the first. This holds for one node and for a majo
 
 The only other way is for a revocation to wait until every lease has expired. It would then succeed 10 minutes late, or never beside a majority that
 renews its own leases, and the token would work for just as long. `token revoke` instead applies at once where it can, and names the other nodes.
+
+## Resolution
+
+K8 is closed: `token revoke` exits with 0 only once no member accepts the token. Tests: `TestRevocationIsCertainOnlyOnceTheLeaseOfACutOffNodeHasExpired`, `TestTokenRevokeSucceedsOnlyOnceTheRevocationIsCertain`. See [token revocation](../token-revocation.md). K12 is a limit of the failure model.

@@ -5,3 +5,7 @@
 - **Cause:** That of [K10](K10-reboot-beside-dead-node.md). The image lacks the replica, so its node answers as a wiped one does, and the rebooted voter waits for the replica's own answer.
 - **Why it stays open:** No fix was built. Ending the wait at that answer would lose acknowledged writes silently if the rebooted voter's disk is old too. That is outside the failure model, but today it only stalls. The documents now name the trigger, which fixes nothing.
 - **Test:** `TestGroupServesAfterAPowerLossBesideADiskFromBeforeAMove` expects the failure.
+
+## Resolution
+
+This is a limit of the failure model. `status` now names `confirm-disk` in this case too. Test: `TestRebootBesideADiskFromBeforeAMoveWaitsForConfirmation`. See [disk proof](../disk-proof.md).
