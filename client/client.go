@@ -31,7 +31,10 @@ var errClosed = apierror.New(apierror.Unavailable, "client is closed")
 // Config configures a Client.
 type Config struct {
 	// Endpoints lists the gRPC addresses (host:port) of one or more nodes.
+	// The client adopts the cluster that answers at, or has nodes at, more than half of them, or that accepts Token.
 	Endpoints []string
+	// ClusterID, unless zero, is the only cluster that the client adopts. Any one endpoint then suffices.
+	ClusterID ClusterID
 	// TLS enables TLS if it is not nil.
 	TLS *tls.Config
 	// Token is a bearer token. Without TLS it is only sent to loopback addresses.
@@ -51,26 +54,20 @@ type Config struct {
 	DialOptions []grpc.DialOption
 }
 
-// Client is a connection to one cluster. It is safe for concurrent use.
+// Client is a connection to one cluster, which it never changes. It is safe for concurrent use.
 type Client struct {
 	config Config
 	pool   *rpc.Pool
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
-	// cluster is nil until the first topology arrives, and is replaced if the cluster ID changes.
+	// cluster is nil until the first topology arrives, and then never changes.
 	cluster     atomic.Pointer[cluster]
 	completions completionQueue
 	// bufferedBytes is the memory charged to writes that are not acknowledged.
-	bufferedBytes    atomic.Int64
-	lastWriteOrdinal atomic.Uint64
+	bufferedBytes atomic.Int64
 	// readAheadBytes is the used part of Config.ReadAheadBytes.
 	readAheadBytes atomic.Int64
-
-	// replacementMutex is held from the swap of cluster until the replaced one's writes have ended or moved. It precedes all other locks.
-	replacementMutex sync.Mutex
-	// isReplacing is true during that time.
-	isReplacing atomic.Bool
 
 	refreshMutex sync.Mutex
 	refreshDone  chan struct{} // Not nil while a refresh runs.
@@ -121,7 +118,7 @@ func (c *Client) Close() error {
 	c.cancel(errClosed)
 	c.refreshMutex.Unlock()
 	if current := c.cluster.Load(); current != nil {
-		c.failWrites(current.close(errClosed), errClosed)
+		current.close(errClosed)
 	}
 	c.pool.Close()
 	return err

@@ -35,9 +35,6 @@ type cluster struct {
 	// lifetime carries the cluster ID as metadata. Its cause is an *Error.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
-	// isRefusedByQuorum is true if no node of this cluster answered the last topology request, and as many addresses
-	// refused its credential as a replacement needs.
-	isRefusedByQuorum atomic.Bool
 
 	lastRequestID atomic.Uint64
 	// writers is allocated by the first write; see getWriter.
@@ -69,14 +66,13 @@ func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
 	return c
 }
 
-// close ends every request and subscription with cause, except for the asynchronous writes that it returns.
-func (c *cluster) close(cause *Error) (unsent []unsentWrite) {
+// close ends every request and subscription with cause.
+func (c *cluster) close(cause *Error) {
 	c.cancel(cause)
 	c.monitor.Stop()
 	for writer := range c.iterateWriters {
-		unsent = append(unsent, writer.abort()...)
+		writer.abort()
 	}
-	return unsent
 }
 
 // getError returns nil until the cluster is closed.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -45,30 +45,6 @@ func TestEveryFlushReportsAFailedWrite(t *testing.T) {
 	require.ErrorIs(t, client.Close(), ErrPermissionDenied)
 }
 
-func TestFlushWaitsForTheWritesOfAReplacedCluster(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client := newEndpointClient(t, fake.getAddresses()...)
-	replacement, err := startFakeCluster(t, 1).newClient(t, Config{}).GetTopology(t.Context())
-	require.NoError(t, err)
-	var isSent atomic.Bool
-	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
-		isSent.Store(true)
-		return nil
-	})
-	require.NoError(t, client.PutAsync(t.Context(), testKey, nil, nil))
-	waitUntil(t, "the write is sent", isSent.Load)
-
-	// The writer's mutex suspends the replacement between the swap and the abort.
-	replaced := client.cluster.Load()
-	writer := replaced.getWriter(0, false)
-	writer.mutex.Lock()
-	go client.installTopology(replacement)
-	<-replaced.lifetime.Done()
-	time.AfterFunc(100*time.Millisecond, writer.mutex.Unlock)
-	require.ErrorContains(t, client.Flush(t.Context()), "cluster ID changed")
-}
-
 func TestOneForeignEndpointDoesNotReplaceAnUnreachableCluster(t *testing.T) {
 	t.Parallel()
 	for _, ownEndpointCount := range []int{0, 1, fakeNodeCount} {
@@ -76,7 +52,7 @@ func TestOneForeignEndpointDoesNotReplaceAnUnreachableCluster(t *testing.T) {
 		topology, err := own.newClient(t, Config{}).GetTopology(t.Context())
 		require.NoError(t, err)
 		client := newEndpointClient(t, append(own.getAddresses()[:ownEndpointCount], foreign.nodes[0].address)...)
-		client.installTopology(topology)
+		require.Nil(t, client.installTopology(topology))
 		for _, node := range own.nodes {
 			node.server.Stop()
 		}
@@ -98,46 +74,114 @@ func TestFirstContactIgnoresAForeignMinority(t *testing.T) {
 	require.ErrorContains(t, refusal, "different clusters")
 }
 
-func TestFirstCallAfterAReplacementUsesTheNewCluster(t *testing.T) {
+func TestFirstContactThatReachesOnlyAnotherClusterWritesNothing(t *testing.T) {
 	t.Parallel()
-	fake, ctx, errDelivered := startFakeCluster(t, 1), t.Context(), errors.New("delivered")
-	var roots []ShardRoot
-	calls := map[string]func(*Client) error{
-		"Get":        func(c *Client) error { _, err := c.Get(ctx, testKey); return err },
-		"Put":        func(c *Client) error { _, err := c.Put(ctx, testKey, nil); return err },
-		"ListShards": func(c *Client) error { _, err := c.ListShards(ctx); return err },
-		"Diff": func(c *Client) error {
-			return c.Diff(ctx, DiffOptions{From: roots[0].Cursor}, func(Page) error { return nil })
+	own, foreign := startFakeCluster(t, 1), startFakeCluster(t, 1)
+	for _, node := range own.nodes {
+		node.server.Stop()
+	}
+	client := newEndpointClient(t, append(own.getAddresses(), foreign.nodes[0].address)...)
+	_, refusal := client.fetchTopology(t.Context(), 0)
+	require.NotNil(t, refusal)
+	require.ErrorContains(t, refusal, "only 1 of the 4 addresses")
+	_, err := client.Put(newShortContext(t), testKey, []byte("value"))
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.Empty(t, foreign.getAppliedValues())
+}
+
+func newShortContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestOneNodeThatListsTheOtherEndpointsSuffices(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	fake.nodes[1].server.Stop()
+	fake.nodes[2].server.Stop()
+	putValue(t, newEndpointClient(t, fake.getAddresses()...), "key", "value")
+}
+
+func TestClusterIDOrTokenSelectsTheClusterOfAMinority(t *testing.T) {
+	t.Parallel()
+	own, foreign := startFakeCluster(t, 1), startFakeCluster(t, 1)
+	writeThrough := func(config Config) error {
+		config.Endpoints, config.Timeout = append(foreign.getAddresses(), own.nodes[0].address), testTimeout
+		client, err := New(config)
+		require.NoError(t, err)
+		defer client.Close()
+		_, err = client.Put(t.Context(), testKey, []byte("value"))
+		return err
+	}
+	require.NoError(t, writeThrough(Config{ClusterID: own.id}))
+	own.runLocked(func() { own.token = "own" })
+	foreign.runLocked(func() { foreign.token = "foreign" })
+	require.NoError(t, writeThrough(Config{Token: "own"}))
+	require.ErrorIs(t, writeThrough(Config{ClusterID: own.id, Token: "foreign"}), ErrUnauthenticated)
+	require.ErrorIs(t, writeThrough(Config{Token: "unknown"}), ErrUnauthenticated)
+	require.Empty(t, foreign.getAppliedValues())
+}
+
+func TestRefusalOfAMinorityIsNoAnswer(t *testing.T) {
+	t.Parallel()
+	own, foreign := startFakeCluster(t, 1), startFakeCluster(t, 1)
+	foreign.runLocked(func() { foreign.token = "foreign" })
+	for _, node := range own.nodes {
+		node.server.Stop()
+	}
+	_, refusal := newEndpointClient(t, append(own.getAddresses(), foreign.nodes[0].address)...).fetchTopology(t.Context(), 0)
+	require.NotNil(t, refusal)
+	require.ErrorIs(t, refusal, ErrUnavailable)
+}
+
+func TestRunningClientNeverUsesAClusterThatTakesOverAllAddresses(t *testing.T) {
+	t.Parallel()
+	fake, errDelivered := startFakeCluster(t, 1), errors.New("delivered")
+	calls := map[string]func(context.Context, *Client) error{
+		"Get":         func(ctx context.Context, c *Client) error { _, err := c.Get(ctx, testKey); return err },
+		"Put":         func(ctx context.Context, c *Client) error { _, err := c.Put(ctx, testKey, nil); return err },
+		"ListShards":  func(ctx context.Context, c *Client) error { _, err := c.ListShards(ctx); return err },
+		"GetTopology": func(ctx context.Context, c *Client) error { _, err := c.GetTopology(ctx); return err },
+		"PutAsync": func(ctx context.Context, c *Client) error {
+			return errors.Join(c.PutAsync(ctx, testKey, nil, nil), c.Flush(t.Context()))
 		},
-		"Scan": func(c *Client) (err error) {
+		"Diff": func(ctx context.Context, c *Client) error {
+			return c.Diff(ctx, DiffOptions{}, func(Page) error { return errDelivered })
+		},
+		"Scan": func(ctx context.Context, c *Client) (err error) {
 			for _, scanError := range c.Scan(ctx, ScanOptions{}) {
 				err = scanError
 			}
 			return err
 		},
-		"Watch": func(c *Client) error {
+		"Watch": func(ctx context.Context, c *Client) error {
 			return c.Watch(ctx, WatchOptions{}, func(context.Context, []Doorbell) error { return errDelivered })
 		},
-		"Follow": func(c *Client) error {
-			return c.Follow(ctx, FollowOptions{}, func(context.Context, *Batch) error { return errDelivered })
+		"Follow": func(ctx context.Context, c *Client) error {
+			return c.Follow(ctx, FollowOptions{OnError: func(error) {}}, func(context.Context, *Batch) error { return errDelivered })
 		},
 	}
 	clients := map[string]*Client{}
 	for name := range calls {
-		clients[name] = fake.newClient(t, Config{})
-		_, err := clients[name].GetShardCount(ctx)
+		clients[name] = newEndpointClient(t, fake.getAddresses()...)
+		_, err := clients[name].GetShardCount(t.Context())
 		require.NoError(t, err)
 	}
 	fake.runLocked(fake.resetState)
-	writer := fake.newClient(t, Config{})
-	putValue(t, writer, string(testKey), "value")
-	roots, err := writer.ListShards(ctx)
-	require.NoError(t, err)
+	putValue(t, fake.newClient(t, Config{}), string(testKey), "value")
+	var callers sync.WaitGroup
 	for name, call := range calls {
-		if err := call(clients[name]); !errors.Is(err, errDelivered) {
-			assert.NoError(t, err, name)
-		}
+		callers.Go(func() {
+			if err := call(newShortContext(t), clients[name]); name == "Watch" || name == "Follow" {
+				assert.ErrorIs(t, err, context.DeadlineExceeded, name)
+			} else {
+				assert.ErrorIs(t, err, ErrUnavailable, name)
+			}
+		})
 	}
+	callers.Wait()
+	require.Equal(t, []string{"value"}, fake.getAppliedValues())
 }
 
 func TestForeignCursorOfAnUnselectedShard(t *testing.T) {

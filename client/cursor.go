@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -21,6 +22,9 @@ type ClusterID [16]byte
 
 // String returns 32 hexadecimal digits.
 func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
+
+// ParseClusterID is the inverse of ClusterID.String.
+func ParseClusterID(text string) (ClusterID, error) { return rpc.ParseClusterID(text) }
 
 // CursorInfo is the content of a Cursor.
 type CursorInfo struct {

@@ -35,9 +35,9 @@ func hashLongFilter(prefixes [][]byte) (hashes [][]byte) {
 	return hashes
 }
 
-// newCursorInfo returns a cursor without a root. It has no hashes while a node may run a release that cannot parse them.
+// newCursorInfo returns a cursor without a root.
 func (c *cluster) newCursorInfo(shard uint32, selection *diffSelection) CursorInfo {
-	if selection.prefixHashes == nil || !c.hasFormatVersion(wire.FormatVersion3) {
+	if selection.prefixHashes == nil {
 		return CursorInfo{ClusterID: c.id, Shard: shard, Prefixes: selection.prefixes}
 	}
 	return CursorInfo{ClusterID: c.id, Shard: shard, Prefixes: selection.prefixHashes, ArePrefixesHashed: true}

@@ -243,16 +243,6 @@ func (r *diffReader) parseTarget(cursor Cursor) (rootKind, wire.Root, error) {
 // the page with Done. It fails with ErrResnapshotRequired if a root is expired, unknown or foreign.
 // Pages are fetched ahead of handler, those of a long diff from all replicas in parallel.
 func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Page) error) error {
-	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-		err = c.readDiff(ctx, options, func(page Page) error {
-			hasEffect = true
-			return handler(page)
-		})
-		return hasEffect, err
-	})
-}
-
-func (c *Client) readDiff(ctx context.Context, options DiffOptions, handler func(Page) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
 	if err != nil {
 		return err
@@ -263,14 +253,6 @@ func (c *Client) readDiff(ctx context.Context, options DiffOptions, handler func
 	}
 	if err := cmp.Or(cluster.refuseForeignCursors(options.From, options.To), wire.ValidateShard(options.Shard, cluster.shardCount)); err != nil {
 		return err
-	}
-	if options.RevertedKeys {
-		if err := cluster.refreshFormatVersion(ctx, wire.FormatVersion2); err != nil {
-			return err
-		}
-		if !cluster.hasFormatVersion(wire.FormatVersion2) {
-			return newFormatVersionError("listing the keys that changed and changed back", wire.FormatVersion2)
-		}
 	}
 	reader := diffReader{cluster: cluster, selection: selection, shard: options.Shard, includesRevertedKeys: options.RevertedKeys}
 	if _, err := reader.seek(options.From); err != nil {

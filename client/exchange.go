@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -230,9 +231,9 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 			err = responses.UnmarshalVTUnsafe(buffer)
 		}
 		if err != nil {
-			code := apierror.Convert(err).Code
-			wasRefused := header == nil && (isCredentialError(code) || code == apierror.Resnapshot)
-			e.fail(convertStreamError(e.node.address, e.node.cluster.convertForeignRefusal(err)), !wasRefused)
+			// Only an error that the node has returned has details.
+			wasRefused := header == nil && len(status.Convert(err).Details()) > 0
+			e.fail(convertStreamError(e.node.address, err), !wasRefused)
 			return
 		}
 		now := getMonotonicTime()

@@ -179,7 +179,7 @@ func (f *fakeCluster) newClient(t testing.TB, config Config) *Client {
 	return client
 }
 
-// admit waits while n is silent, and then checks the token and the cluster ID.
+// admit waits while n is silent, and then checks the cluster ID and the token.
 func (n *fakeNode) admit(ctx context.Context, isStream bool) error {
 	f := n.cluster
 	f.mutex.Lock()
@@ -189,11 +189,14 @@ func (n *fakeNode) admit(ctx context.Context, isStream bool) error {
 		wait.Sleep(ctx, 5*time.Millisecond)
 		f.mutex.Lock()
 	}
+	if err := rpc.CheckClusterID(ctx, f.id[:]); err != nil {
+		return err
+	}
 	if f.token != "" && !slices.Contains(metadata.ValueFromIncomingContext(ctx, "authorization"), "Bearer "+f.token) {
 		return apierror.New(apierror.Unauthenticated, "token is unknown")
 	}
 	if isStream && !slices.Contains(metadata.ValueFromIncomingContext(ctx, wire.ClusterIDHeader), f.id.String()) {
-		return apierror.New(apierror.Resnapshot, "stream is for another cluster")
+		return apierror.New(apierror.InvalidArgument, "stream names no cluster")
 	}
 	return ctx.Err()
 }

@@ -22,7 +22,7 @@ import (
 // convertToFence drops the content of an abandoned batch that has a sequence.
 func (b *writeBatch) convertToFence() {
 	if !b.isFence {
-		b.isFence, b.data, b.transactions, b.idempotencyKey = true, nil, nil, ""
+		b.isFence, b.data, b.transactions = true, nil, nil
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -48,76 +47,38 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 	}
 	options.AllowResnapshot = options.AllowResnapshot || options.ReadCopy != nil
 	options.behindSinceByShard = map[uint32]time.Duration{}
-	return c.retryOnReplacement(ctx, func() (bool, error) {
-		var hasEffect atomic.Bool
-		err := c.followClusters(ctx, options, selection, func(ctx context.Context, batch *Batch) error {
-			hasEffect.Store(true)
-			return handler(ctx, batch)
-		})
-		return hasEffect.Load(), err
-	})
-}
-
-// followClusters follows the current cluster and, with AllowResnapshot, each that replaces it.
-func (c *Client) followClusters(ctx context.Context, options FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error) error {
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return err
 	}
-	var cursors map[uint32]Cursor
-	var unreported unreportedBatches
-	for {
+	if options.LoadCursors != nil {
 		checker := &cursorChecker{cluster: cluster, options: options, selection: selection, handler: handler, replacedCursors: map[Cursor]bool{}}
-		checkedOptions := options
-		err = nil
-		if options.LoadCursors != nil {
-			checkedOptions.LoadCursors = checker.loadCursors
-		} else if options.Group == "" {
-			err = checker.clearVacatedShards(ctx, cursors)
-		}
-		switch {
-		case err != nil:
-		case options.Group != "":
-			err = cluster.followGroup(ctx, &checkedOptions, selection, handler, &unreported, func(ctx context.Context) error {
-				_, err := checker.checkCursors(ctx, func(context.Context) (map[uint32]Cursor, error) { return cursors, nil })
-				return err
-			})
-			if options.StoreCursors && options.AllowResnapshot {
-				cursors = cluster.buildEmptyCursors(selection)
-			}
-		default:
-			cursors, err = cluster.followSelection(ctx, &checkedOptions, selection, cursors, handler)
-		}
-		if stop, isStop := errors.AsType[stopError](err); isStop {
-			err = stop.error
-		}
-		if errors.Is(err, errStopped) {
-			return nil
-		}
-		next := c.cluster.Load()
-		if !options.AllowResnapshot || next == cluster || !errors.Is(err, ErrResnapshotRequired) {
-			return err
-		}
-		cluster = next
+		options.LoadCursors = checker.loadCursors
 	}
+	if options.Group != "" {
+		err = cluster.followGroup(ctx, &options, selection, handler, &unreportedBatches{}, func(context.Context) error { return nil })
+	} else {
+		err = cluster.followSelection(ctx, &options, selection, handler)
+	}
+	if stop, isStop := errors.AsType[stopError](err); isStop {
+		err = stop.error
+	}
+	if errors.Is(err, errStopped) {
+		return nil
+	}
+	return err
 }
 
-// followSelection follows fixed shards of one cluster, from the stored cursors or else from cursors, and returns the last ones.
-func (c *cluster) followSelection(ctx context.Context, options *FollowOptions, selection *diffSelection, cursors map[uint32]Cursor,
-	handler func(context.Context, *Batch) error) (_ map[uint32]Cursor, err error) {
+// followSelection follows fixed shards from the stored cursors.
+func (c *cluster) followSelection(ctx context.Context, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error) (err error) {
+	var cursors map[uint32]Cursor
 	if options.LoadCursors != nil {
 		cursors, err = options.LoadCursors(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("load cursors: %w", err)
+			return fmt.Errorf("load cursors: %w", err)
 		}
 	}
-	f := newFollower(ctx, c, options, handler)
-	err = f.run(ctx, selection, cursors)
-	cursors = map[uint32]Cursor{}
-	for index := range f.shards {
-		cursors[f.shards[index].reader.shard] = f.shards[index].cursor
-	}
-	return cursors, err
+	return newFollower(ctx, c, options, handler).run(ctx, selection, cursors)
 }
 
 func newFollower(ctx context.Context, c *cluster, options *FollowOptions, handler func(context.Context, *Batch) error) *follower {

@@ -60,24 +60,6 @@ func TestConcurrentReloadsRepeatAndLoseNothing(t *testing.T) {
 	consumer.waitForContents(t, result, fake.getContents())
 }
 
-func TestRunningFollowLoadsItsCursorsBeforeItClearsRemovedShards(t *testing.T) {
-	t.Parallel()
-	fake, consumer := startFakeCluster(t, 2), newTestConsumer()
-	client := fake.newClient(t, Config{})
-	result, _ := consumer.start(t, client, FollowOptions{AllowResnapshot: true})
-	consumer.waitUntil(t, result, func() bool { return consumer.caughtUp[0] && consumer.caughtUp[1] })
-	// Another instance on the same table has cleared shard 1 first.
-	consumer.mutex.Lock()
-	delete(consumer.cursors, 1)
-	consumer.mutex.Unlock()
-	fake.runLocked(func() {
-		fake.shards = fake.shards[:1]
-		fake.resetState()
-	})
-	putValue(t, fake.newClient(t, Config{}), "key", "restored")
-	consumer.waitForContents(t, result, fake.getContents())
-}
-
 func TestHandlerErrorRestartsSnapshotsOnceIfCursorsAreStoredOnlyAtDone(t *testing.T) {
 	t.Parallel()
 	const shardCount, pagesPerShard = 8, 60

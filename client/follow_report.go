@@ -77,20 +77,12 @@ func (c *cluster) sendReport(ctx context.Context, firstAddress string, report *r
 		defer cancel()
 		response, err := rootdiffv1.NewReplicaClient(connection).ReportConsumer(callContext, report)
 		if err != nil {
-			return c.convertCallError(ctx, *address, err)
-		}
-		// A node of an earlier release does not check the cluster ID.
-		if response.FormatVersion == 0 && (c.routing.Load().formatVersion >= wire.FormatVersion3 || c.isForeignNode(ctx, *address)) {
-			return c.newForeignNodeError()
+			return apierror.Convert(err)
 		}
 		isHeld = response.IsHeld
 		return nil
 	})
 	return lastAddress, isHeld, err
-}
-
-func (c *cluster) newForeignNodeError() *Error {
-	return apierror.New(apierror.Unavailable, "expected a node of cluster %s, actual one of another cluster", c.id)
 }
 
 // describeInstance names the selected shards. shards is sorted.

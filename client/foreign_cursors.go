@@ -102,17 +102,6 @@ func (c *cursorChecker) clearShard(ctx context.Context, shard uint32, cursor Cur
 		SnapshotBegin: isSnapshot, SnapshotEnd: isSnapshot, ReconciliationBegin: !isSnapshot, Version: c.cluster.versionBase})
 }
 
-// buildEmptyCursors stands in for the cursors that a replaced cluster has stored for a group. It lists every shard of selection,
-// since the members may share a copy, and need not all outlive the cluster.
-func (c *cluster) buildEmptyCursors(selection *diffSelection) map[uint32]Cursor {
-	shards, _ := wire.ShardSelection{Prefixes: selection.prefixes}.ListShards(c.shardCount) // Follow has validated the prefixes.
-	cursors := map[uint32]Cursor{}
-	for _, shard := range shards {
-		cursors[shard] = c.buildEmptyCursor(shard, selection)
-	}
-	return cursors
-}
-
 func (c *cluster) buildEmptyCursor(shard uint32, selection *diffSelection) Cursor {
 	info := c.newCursorInfo(shard, selection)
 	info.Root = tree.EmptyRoot()

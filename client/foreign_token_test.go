@@ -17,6 +17,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
@@ -66,27 +67,6 @@ func TestClientAvoidsAnotherClusterThatRefusesItsToken(t *testing.T) {
 	waitUntil(t, func() bool { return changeCount.Load() == keyCount || t.Failed() })
 }
 
-func TestReplacementThatRefusesTheTokenEndsFollow(t *testing.T) {
-	for name, options := range map[string]client.FollowOptions{"follower": {}, "member": {Group: "dock"}} {
-		t.Run(name, func(t *testing.T) {
-			r := startAddressReuse(t, 1)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			store := newTokenClient(t, r.original, []string{"127.0.0.1:1", "127.0.0.1:2"}, func(string) string { return r.target.Load().(string) })
-			switchClusters := sync.OnceFunc(r.switchClusters)
-			options.OnError = func(error) {}
-			require.ErrorIs(t, store.Follow(ctx, options, func(context.Context, *client.Batch) error {
-				switchClusters()
-				return nil
-			}), client.ErrUnauthenticated)
-			_, err := store.Put(ctx, []byte("parcel"), nil)
-			require.ErrorIs(t, err, client.ErrUnauthenticated)
-			_, err = store.GetTopology(ctx)
-			require.ErrorIs(t, err, client.ErrUnauthenticated)
-		})
-	}
-}
-
 func TestGetTopologyOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
 	r := startAddressReuse(t, 1)
 	store := newTokenClient(t, r.original, []string{"127.0.0.1:1"}, func(string) string { return r.target.Load().(string) })
@@ -100,4 +80,19 @@ func TestGetTopologyOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
 		return !errors.Is(err, client.ErrUnavailable) || strings.Contains(err.Error(), "belongs to another cluster")
 	})
 	require.ErrorIs(t, err, client.ErrUnavailable)
+}
+
+func TestMemberOutlivesAnotherClusterThatRefusesItsToken(t *testing.T) {
+	r := startAddressReuse(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	store := newTokenClient(t, r.original, []string{"127.0.0.1:1"}, func(string) string { return r.target.Load().(string) })
+	switchClusters := sync.OnceFunc(func() {
+		r.switchClusters()
+		time.AfterFunc(2*wire.GroupLeaseDuration, cancel)
+	})
+	require.ErrorIs(t, store.Follow(ctx, client.FollowOptions{Group: "dock", OnError: func(error) {}}, func(context.Context, *client.Batch) error {
+		switchClusters()
+		return nil
+	}), context.Canceled)
 }

@@ -57,14 +57,12 @@ func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) 
 	if err != nil {
 		return err
 	}
-	return c.retryOnReplacement(ctx, func() (bool, error) {
-		cluster, err := c.getCluster(ctx)
-		if err != nil {
-			return false, err
-		}
-		request.Cursors = slices.DeleteFunc(request.Cursors, cluster.isRemovedShardCursor)
-		return false, cluster.confirmCursors(ctx, request)
-	})
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return err
+	}
+	request.Cursors = slices.DeleteFunc(request.Cursors, cluster.isRemovedShardCursor)
+	return cluster.confirmCursors(ctx, request)
 }
 
 func (c *cluster) confirmCursors(ctx context.Context, request *rootdiffv1.ConfirmCursorsRequest) error {
@@ -114,7 +112,7 @@ func callGroups[Request, Response any](ctx context.Context, c *cluster, address 
 	if err == nil {
 		return response, nil
 	}
-	refusal := c.convertCallError(ctx, *address, err)
+	refusal := apierror.Convert(err)
 	if isFinalRefusal(refusal) {
 		return nil, refusal
 	}

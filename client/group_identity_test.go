@@ -35,7 +35,7 @@ func startAddressReuse(t *testing.T, originalShardCount int) *addressReuse {
 	return r
 }
 
-// newClient returns a client that adopts the replacement only if endpointCount is 2.
+// newClient returns a client of the cluster that runs at its first call.
 func (r *addressReuse) newClient(endpointCount int, options ...grpc.DialOption) *client.Client {
 	store, err := client.New(client.Config{Endpoints: []string{"127.0.0.1:1", "127.0.0.1:2"}[:endpointCount], DialOptions: options, Timeout: time.Minute,
 		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
@@ -95,18 +95,4 @@ func TestOtherClusterRefusesHeartbeatsAndReportsAsUnavailable(t *testing.T) {
 			waitUntil(t, func() bool { return foreignCallCount.Load() > 4 || t.Failed() })
 		})
 	}
-}
-
-func TestIdleClientConfirmsToTheReplacementOfItsCluster(t *testing.T) {
-	r := startAddressReuse(t, 1)
-	idle := r.newClient(2)
-	_, err := idle.GetShardCount(t.Context())
-	require.NoError(t, err)
-	r.switchClusters()
-	confirmation := client.Confirmation{Group: "dock"}
-	require.NoError(t, r.newClient(2).Follow(t.Context(), client.FollowOptions{Group: "dock", StoreCursors: true, DeferConfirmation: true}, func(_ context.Context, batch *client.Batch) error {
-		confirmation.Cursors = append(confirmation.Cursors, batch.Cursor)
-		return client.StopFollow(nil)
-	}))
-	require.NoError(t, idle.ConfirmCursors(t.Context(), confirmation))
 }

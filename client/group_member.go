@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -83,7 +81,7 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 	for heartbeatCount, failureCount := 0, 0; ; heartbeatCount++ {
 		startedAt := time.Now()
 		heartbeat, endedLeaseCount := m.buildHeartbeat(heartbeatCount%heartbeatsPerConfirmation == 0)
-		assignment, err := m.sendHeartbeat(ctx, &address, heartbeat)
+		assignment, err := callGroups(ctx, m.cluster, &address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
 		delay := wire.GroupHeartbeatInterval - time.Since(startedAt)
 		switch {
 		case err == nil:
@@ -129,25 +127,9 @@ func (m *groupMember) leaveGroup(mayReturn bool) {
 	defer cancel()
 	// If it fails, the lease expires.
 	_ = m.cluster.retryGroupCall(ctx, func(address *string) *Error {
-		_, err := m.sendHeartbeat(ctx, address, heartbeat)
+		_, err := callGroups(ctx, m.cluster, address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
 		return err
 	})
-}
-
-// sendHeartbeat refuses the answers that only another cluster gives, whose nodes may be too old to check the cluster ID of a call.
-// A heartbeat has no foreign receipt, and from format version 3 on every node of the member's cluster names that version.
-func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, *Error) {
-	m.mutex.Lock()
-	expectsVersion := max(m.formatVersion, m.cluster.routing.Load().formatVersion) >= wire.FormatVersion3
-	m.mutex.Unlock()
-	renewMembership := func(node rootdiffv1.GroupsClient, ctx context.Context, request *rootdiffv1.GroupHeartbeat, options ...grpc.CallOption) (*rootdiffv1.GroupAssignment, error) {
-		assignment, err := node.RenewMembership(ctx, request, options...)
-		if err == nil && expectsVersion && assignment.FormatVersion == 0 || err != nil && apierror.Convert(err).Code == apierror.Resnapshot {
-			return nil, m.cluster.newForeignNodeError()
-		}
-		return assignment, err
-	}
-	return callGroups(ctx, m.cluster, address, renewMembership, heartbeat)
 }
 
 func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.GroupHeartbeat, endedLeaseCount int) {

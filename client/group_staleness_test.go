@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
@@ -75,10 +75,16 @@ func testKeptShardIsListed(t *testing.T, loadsCursors bool) {
 }
 
 func TestDeferringMemberMustConfirm(t *testing.T) {
-	store := newClientFromBeforeUpgrade(t, wire.LatestFormatVersion, func(request any) {
+	t.Parallel()
+	checkHeartbeat := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		heartbeat, _ := request.(*rootdiffv1.GroupHeartbeat)
 		assert.False(t, heartbeat.GetIsConfirmationOptional(), "a stuck member would have no lag")
-	})
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1})
+	store, err := client.New(client.Config{Endpoints: cluster.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(checkHeartbeat)}})
+	require.NoError(t, err)
+	defer store.Close()
 	options := client.FollowOptions{Group: "billing", DeferConfirmation: true, LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return nil, nil }}
 	require.NoError(t, store.Follow(t.Context(), options, func(context.Context, *client.Batch) error { return client.StopFollow(nil) }))
 }

@@ -70,6 +70,8 @@ func TestUnansweredReconciliationsDoNotStarveOtherShards(t *testing.T) {
 		fake.modifyPage = func(_ *fakeNode, request *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) {
 			if request.Shard != availableShard {
 				page.Id = 0
+			} else if request.HashRatio > 0 {
+				page.Changes, page.ChangeCount = wire.AppendChange(nil, wire.Change{Kind: wire.ChangeAdd, Value: make([]byte, wire.RangeHashBytes)}), 1
 			}
 		}
 	})

@@ -159,16 +159,10 @@ func (n *node) closeIfIdle(stream *exchange) {
 func (n *node) runProbe() {
 	cluster, startedAt := n.cluster, getMonotonicTime()
 	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, math.MaxUint64, probeTimeout, grpc.WaitForReady(true))
-	if err != nil {
-		err = cluster.convertForeignRefusal(err)
-	}
 	switch {
 	case err != nil && isCredentialError(err.Code):
 		err = nil
 	case err != nil:
-	case ClusterID(topology.ClusterId) != cluster.id:
-		err = apierror.New(apierror.Unavailable, "node %s: expected cluster %s, actual %x", n.address, cluster.id, topology.ClusterId)
-		cluster.client.refreshTopology()
 	case topology.Version > cluster.routing.Load().version:
 		cluster.client.refreshTopology()
 	}

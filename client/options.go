@@ -29,8 +29,7 @@ func IfValueHash(valueHash tree.Hash) WriteOption {
 	return WriteOption{condition: ConditionValueHash, valueHash: valueHash}
 }
 
-// ReportReplacement sets WriteResult.Replaced, and takes the place of a condition. The write fails until the
-// cluster has format version 2.
+// ReportReplacement sets WriteResult.Replaced, and takes the place of a condition.
 func ReportReplacement() WriteOption { return WriteOption{condition: wire.ConditionAny} }
 
 // WithIdempotencyKey makes a repeat of the write, by any client within 10 minutes, return the first

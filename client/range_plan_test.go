@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -218,32 +217,4 @@ func TestScanMergesKeysWithLongCommonPrefixes(t *testing.T) {
 	}
 	assert.Equal(t, expected, actual)
 	waitUntil(t, "the read-ahead memory is released", func() bool { return client.readAheadBytes.Load() == 0 })
-}
-
-// The fake is a cluster of format version 1, which would return records in place of hashes.
-func TestReconciliationReadsWholeShardBeforeUpgrade(t *testing.T) {
-	t.Parallel()
-	client := startFakeCluster(t, 1).newClient(t, Config{})
-	putKeys(t, client, "k", 8, "v")
-	readCopy := func(_ context.Context, _ uint32, keys KeyRange) iter.Seq2[Record, error] {
-		return func(yield func(Record, error) bool) {
-			for _, line := range strings.Fields("a=v k00=v k01=v k02=old k03=v k04=v k05=v k05x=v k06=v") {
-				key, value, _ := bytes.Cut([]byte(line), []byte("="))
-				if keys.Contains(key) && !yield(Record{Key: key, Value: value}, nil) {
-					return
-				}
-			}
-		}
-	}
-	var actual []string
-	options := FollowOptions{ReadCopy: readCopy, OldValues: true}
-	require.NoError(t, client.Follow(t.Context(), options, func(_ context.Context, batch *Batch) error {
-		actual = append(actual, consumeChanges(batch.Changes)...)
-		if batch.CaughtUp {
-			return StopFollow(nil)
-		}
-		return nil
-	}))
-	assert.Equal(t, []string{"a||v", "k02|v|old", "k05x||v", "k07|v|"}, actual)
-	require.ErrorIs(t, client.ReadRanges(t.Context(), RangeOptions{Ranges: []KeyRange{{}}, HashRatio: 1}, nil), ErrUnavailable)
 }

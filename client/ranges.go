@@ -52,25 +52,12 @@ type RangePage struct {
 // ReadRanges calls handler with the records, or the hashes, of some key ranges at one root. It is the step from
 // which programs in other languages build a reconciliation; in Go, use Reconcile.
 func (c *Client) ReadRanges(ctx context.Context, options RangeOptions, handler func(*RangePage) error) error {
-	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-		err = c.readRangePages(ctx, options, func(page *RangePage) error {
-			hasEffect = true
-			return handler(page)
-		})
-		return hasEffect, err
-	})
-}
-
-func (c *Client) readRangePages(ctx context.Context, options RangeOptions, handler func(*RangePage) error) error {
 	if err := wire.ValidateKeyRanges(options.Ranges); err != nil {
 		return err
 	}
 	reader, err := c.openRangeReader(ctx, options.Shard, options.Prefixes, options.To)
 	if err != nil {
 		return err
-	}
-	if !reader.cluster.hasRangeReads() {
-		return newFormatVersionError("reading key ranges", wire.FormatVersion2)
 	}
 	if len(options.Ranges) == 0 {
 		return handler(&RangePage{Root: reader.getTargetRoot(), Done: true})
@@ -98,9 +85,6 @@ func cloneRange(keys KeyRange) KeyRange {
 	return KeyRange{AfterKey: bytes.Clone(keys.AfterKey), EndKey: bytes.Clone(keys.EndKey)}
 }
 
-// hasRangeReads reports whether every node knows PageRead.range_bounds and hash_ratio.
-func (c *cluster) hasRangeReads() bool { return c.hasFormatVersion(wire.FormatVersion2) }
-
 // rangeReader reads one list of key ranges after another, all at the root of its first page.
 type rangeReader struct {
 	diffReader
@@ -117,9 +101,6 @@ func (c *Client) openRangeReader(ctx context.Context, shard uint32, prefixes [][
 		return nil, err
 	}
 	cluster, err := c.getCluster(ctx)
-	if err == nil {
-		err = cluster.refreshFormatVersion(ctx, wire.FormatVersion2)
-	}
 	if err == nil {
 		err = cmp.Or(cluster.refuseForeignCursors(to), wire.ValidateShard(shard, cluster.shardCount))
 	}

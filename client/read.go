@@ -314,33 +314,22 @@ func (c *Client) readKey(ctx context.Context, key []byte, withProof bool) (clust
 	}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	err = c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-		cluster, err = c.getCluster(ctx)
-		if err != nil {
-			return false, err
-		}
-		call := cluster.newRead(ctx, keyspace.LocateKey(key, cluster.shardCount), readsField)
-		// The key is copied because the request may outlive a call that timed out.
-		call.start(&rootdiffv1.KeyRead{Id: call.id, Key: bytes.Clone(key), WithProof: withProof})
-		result, err = waitForRead[*rootdiffv1.KeyReadResult](ctx, call)
-		return false, err
-	})
+	cluster, err = c.getCluster(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	call := cluster.newRead(ctx, keyspace.LocateKey(key, cluster.shardCount), readsField)
+	// The key is copied because the request may outlive a call that timed out.
+	call.start(&rootdiffv1.KeyRead{Id: call.id, Key: bytes.Clone(key), WithProof: withProof})
+	result, err = waitForRead[*rootdiffv1.KeyReadResult](ctx, call)
 	return cluster, result, err
 }
 
 // ListShards returns, in shard order, roots that cover every write acknowledged before the call.
 // No shards means all.
-func (c *Client) ListShards(ctx context.Context, shards ...uint32) (roots []ShardRoot, err error) {
+func (c *Client) ListShards(ctx context.Context, shards ...uint32) ([]ShardRoot, error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	err = c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-		roots, err = c.readRoots(ctx, shards)
-		return false, err
-	})
-	return roots, err
-}
-
-func (c *Client) readRoots(ctx context.Context, shards []uint32) ([]ShardRoot, error) {
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return nil, err

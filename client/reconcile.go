@@ -51,16 +51,6 @@ type ReconcileOptions struct {
 // The cursors of the other batches are refused with ErrResnapshotRequired. After an interruption, call Reconcile
 // again: the ranges that were repaired now match. FollowOptions.ReadCopy does all of this by itself.
 func (c *Client) Reconcile(ctx context.Context, options ReconcileOptions, handler func(context.Context, *Batch) error) error {
-	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-		err = c.reconcileShard(ctx, options, func(ctx context.Context, batch *Batch) error {
-			hasEffect = true
-			return handler(ctx, batch)
-		})
-		return hasEffect, err
-	})
-}
-
-func (c *Client) reconcileShard(ctx context.Context, options ReconcileOptions, handler func(context.Context, *Batch) error) error {
 	if options.ReadCopy == nil {
 		return apierror.New(apierror.InvalidArgument, "ReconcileOptions.ReadCopy is nil")
 	}
@@ -104,11 +94,7 @@ type reconciler struct {
 
 func newReconciler(reader *rangeReader, readCopy CopyReader, cursor Cursor, handler func(context.Context, *Batch) error) *reconciler {
 	r := &reconciler{rangeReader: reader, readCopy: readCopy, cursor: cursor, handler: handler}
-	if reader.cluster.hasRangeReads() {
-		r.startLevel(0, []KeyRange{{}})
-	} else {
-		r.startLevel(len(hashRatios)-1, []KeyRange{{}})
-	}
+	r.startLevel(0, []KeyRange{{}})
 	return r
 }
 

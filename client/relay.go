@@ -64,7 +64,7 @@ func (f *relayFeed) startStream(source *relaySource) {
 			}
 		}
 		stream.closeStream()
-		f.handleStreamEnd(source, stream, convertStreamError(address, f.hub.cluster.convertForeignRefusal(err)))
+		f.handleStreamEnd(source, stream, convertStreamError(address, err))
 	}()
 }
 

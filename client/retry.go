@@ -35,8 +35,7 @@ func isPermanent(code Code) bool {
 	return isCredentialError(code)
 }
 
-// convertStreamError classifies the failure of a stream or connection. A node of another cluster says
-// nothing about the caller's cursors; only a topology with another cluster ID does.
+// convertStreamError classifies the failure of a stream or connection. It says nothing about the caller's cursors.
 func convertStreamError(address string, err error) *Error {
 	converted := apierror.Convert(err)
 	if isCredentialError(converted.Code) || converted.Code == apierror.InvalidArgument {

@@ -30,14 +30,7 @@ func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record
 	return func(yield func(Record, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		err := c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-			err = c.scan(ctx, options, func(record Record, err error) bool {
-				hasEffect = true
-				return yield(record, err)
-			})
-			return hasEffect, err
-		})
-		if err != nil {
+		if err := c.scan(ctx, options, yield); err != nil {
 			yield(Record{}, err)
 		}
 	}

@@ -282,8 +282,8 @@ func (w *shardWriter) refuseLateWrites(now, earliestDeadline time.Duration) {
 	}
 }
 
-// abort fails every write because the cluster is closed, except for the movable ones that cannot be applied, which it returns.
-func (w *shardWriter) abort() (unsent []unsentWrite) {
+// abort fails every write because the cluster is closed.
+func (w *shardWriter) abort() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.closedError = w.cluster.getError()
@@ -291,13 +291,10 @@ func (w *shardWriter) abort() (unsent []unsentWrite) {
 		err := apierror.New(apierror.Unavailable, "%s", w.closedError.Message)
 		if batch.sequence != 0 {
 			err = w.newUnknownOutcomeError(err)
-		} else {
-			unsent = append(unsent, w.takeMovableWrites(batch)...)
 		}
 		w.abandonBatch(batch, err)
 	}
 	w.chargeBytes(-w.chargedBytes)
 	w.queue, w.inFlightCount = nil, 0
 	w.dispatchBatches()
-	return unsent
 }

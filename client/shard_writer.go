@@ -104,22 +104,16 @@ func (w *shardWriter) enqueue(operations []Operation, option *WriteOption, pendi
 	if len(w.queue) > 0 {
 		batch = w.queue[len(w.queue)-1]
 	}
-	// Before format version 2, a key belongs to a whole batch of one transaction.
-	needsOwnBatch := option.idempotencyKey != "" && !w.cluster.hasFormatVersion(wire.FormatVersion2)
-	if batch == nil || batch.isClosed || needsOwnBatch {
+	if batch == nil || batch.isClosed {
 		batch = newWriteBatch(w.nextOrdinal)
 		w.queue, w.nextOrdinal = append(w.queue, batch), w.nextOrdinal+1
 	}
-	switch {
-	case needsOwnBatch:
-		batch.idempotencyKey = option.idempotencyKey
-		fallthrough
-	case option.idempotencyKey == "":
+	if option.idempotencyKey == "" {
 		batch.data = wire.AppendTransaction(batch.data, option.depth, operations)
-	default:
+	} else {
 		batch.data = wire.AppendKeyedTransaction(batch.data, option.depth, option.idempotencyKey, operations)
 	}
-	batch.isClosed = len(batch.data) >= batchBytes || needsOwnBatch
+	batch.isClosed = len(batch.data) >= batchBytes
 	w.chargeBytes(batch.record(pending))
 	w.cluster.checkWritersBy(pending.deadline)
 	if pending.waiter == nil {
@@ -212,7 +206,7 @@ func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *roo
 		w.inFlightCount++
 		request.Id, request.Shard, request.Session, request.KnownIndex = id, w.shard, w.session, w.sessionKnownIndex
 		request.Sequence, request.AcknowledgedSequence = batch.sequence, w.getAcknowledgedSequence()
-		request.Transactions, request.IdempotencyKey, request.MayBeApplied = batch.data, batch.idempotencyKey, batch.mayApply
+		request.Transactions, request.MayBeApplied = batch.data, batch.mayApply
 		buffer = rpc.AppendField(buffer, writesField, request)
 	}
 	w.dispatchBatches()

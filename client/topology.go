@@ -37,7 +37,6 @@ const (
 // routingTable is an immutable, compact form of a topology.
 type routingTable struct {
 	version         uint64
-	formatVersion   uint32
 	retentionMargin time.Duration
 	nodeIDs         []uint32 // Sorted.
 	addresses       []string // Parallel to nodeIDs.
@@ -47,7 +46,7 @@ type routingTable struct {
 }
 
 func newRoutingTable(topology *rootdiffv1.Topology) *routingTable {
-	table := &routingTable{version: topology.Version, formatVersion: topology.FormatVersion, relayIDs: topology.RelayNodeIds, offsets: make([]uint32, 1, len(topology.Shards)+1)}
+	table := &routingTable{version: topology.Version, relayIDs: topology.RelayNodeIds, offsets: make([]uint32, 1, len(topology.Shards)+1)}
 	table.retentionMargin = wire.GetRetentionMargin(time.Duration(topology.RetentionMs) * time.Millisecond)
 	for _, node := range slices.SortedFunc(slices.Values(topology.Nodes), func(a, b *rootdiffv1.Node) int { return cmp.Compare(a.Id, b.Id) }) {
 		table.nodeIDs, table.addresses = append(table.nodeIDs, node.Id), append(table.addresses, node.GrpcAddress)
@@ -88,7 +87,9 @@ func (c *Client) GetTopology(ctx context.Context) (*rootdiffv1.Topology, error) 
 		}
 		topology, err := c.fetchTopology(ctx, 0)
 		if err == nil {
-			c.installTopology(topology)
+			err = c.installTopology(topology)
+		}
+		if err == nil {
 			// The routing table refers to topology, whose fields also share one buffer.
 			return proto.CloneOf(topology), nil
 		}
@@ -104,16 +105,12 @@ func (c *Client) GetTopology(ctx context.Context) (*rootdiffv1.Topology, error) 
 	}
 }
 
-// getCluster returns the current cluster, and waits for the first topology if there is none.
+// getCluster returns the cluster, and waits for the first topology if there is none.
 func (c *Client) getCluster(ctx context.Context) (_ *cluster, err error) {
 	if c.cluster.Load() == nil {
 		err = c.waitForCluster(ctx)
 	}
-	if err != nil {
-		return nil, err
-	}
-	current := c.getSettledCluster()
-	return current, rpc.GetClusterPin(ctx).CheckCluster(current.id[:])
+	return c.cluster.Load(), err
 }
 
 func (c *Client) waitForCluster(ctx context.Context) error {
@@ -161,7 +158,7 @@ func (c *Client) runRefresh(delay time.Duration) {
 	wait.Sleep(c.lifetime, delay)
 	topology, err := c.fetchTopology(c.lifetime, knownVersion)
 	if err == nil {
-		c.installTopology(topology)
+		err = c.installTopology(topology)
 	}
 	c.refreshMutex.Lock()
 	defer c.refreshMutex.Unlock()
@@ -169,34 +166,28 @@ func (c *Client) runRefresh(delay time.Duration) {
 	c.refreshDone, c.refreshError, c.nextRefresh = nil, err, getMonotonicTime()+wait.AddJitter(interval)
 }
 
-// installTopology adopts topology unless it is older than the current one.
-func (c *Client) installTopology(topology *rootdiffv1.Topology) {
-	c.replacementMutex.Lock()
-	defer c.replacementMutex.Unlock()
+// installTopology adopts topology unless it is older than the current one. Of two concurrent first contacts, the first decides the cluster.
+func (c *Client) installTopology(topology *rootdiffv1.Topology) *Error {
 	c.refreshMutex.Lock()
 	current, id := c.cluster.Load(), ClusterID(topology.ClusterId)
-	isComplete := len(topology.Shards) > 0
-	var replaced *cluster
+	var err *Error
 	switch {
 	case c.lifetime.Err() != nil:
-	case current == nil || current.id != id:
-		if isComplete {
-			c.isReplacing.Store(true)
-			defer c.isReplacing.Store(false)
-			replaced = c.cluster.Swap(newCluster(c, topology))
-		}
-	case isComplete && topology.Version >= current.routing.Load().version:
+	case current == nil:
+		c.cluster.Store(newCluster(c, topology))
+	case current.id != id:
+		err = apierror.New(apierror.Unavailable, "expected the topology of cluster %s, actual %s", current.id, id)
+	case len(topology.Shards) > 0 && topology.Version >= current.routing.Load().version:
 		current.routing.Store(newRoutingTable(topology))
 	case topology.Version == current.routing.Load().version:
 		current.setRelayIDsLocked(topology.RelayNodeIds)
 	}
 	c.refreshMutex.Unlock()
-	if replaced != nil {
-		c.requeueWrites(replaced.close(apierror.New(apierror.Resnapshot, "cluster ID changed from %s to %s", replaced.id, id)))
-	} else if current != nil {
+	if current != nil {
 		// This also runs for an unchanged topology, since getNode may have raced with the last change.
 		current.dropMovedNodes()
 	}
+	return err
 }
 
 // adoptRelayIDs records the relays that a frame names.
@@ -213,18 +204,18 @@ func (c *cluster) setRelayIDsLocked(relayIDs []uint32) {
 	c.routing.Store(&table)
 }
 
-// fetchTopology asks known nodes and then the endpoints, with hedging. Any node of the current cluster
-// decides; clusterCensus decides whether the topology of another cluster, or of the first, is returned.
+// fetchTopology asks known nodes and then the endpoints, with hedging, until rpc.ClusterCensus accepts an answer.
 func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootdiffv1.Topology, *Error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	current := c.cluster.Load()
 	var addresses []string
-	delay := firstContactHedgeDelay
-	if current != nil {
-		addresses, delay = current.sampleAddresses(), hedgeDelay
-		// A node of another cluster still answers, but marks a refusal of the credential.
-		ctx = rpc.WithClusterID(ctx, current.id[:])
+	clusterID, delay := c.config.ClusterID, firstContactHedgeDelay
+	if current := c.cluster.Load(); current != nil {
+		addresses, clusterID, delay = current.sampleAddresses(), current.id, hedgeDelay
+	}
+	census := rpc.ClusterCensus{Addresses: c.config.Endpoints, HasClusterID: clusterID != ClusterID{}, HasToken: c.config.Token != ""}
+	if census.HasClusterID {
+		ctx = rpc.WithClusterID(ctx, clusterID[:])
 	}
 	sampledAddresses := addresses
 	for _, endpoint := range shuffle(c.config.Endpoints) {
@@ -238,19 +229,13 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 		err      *Error
 	}
 	answers := make(chan answer, maxHedgedRequestCount)
-	var refusingAddresses []string
-	var foreignRefusal *Error
-	census := clusterCensus{endpoints: c.config.Endpoints}
-	lastError := apierror.New(apierror.Unavailable, "no node of the cluster answered")
+	topologiesByCluster := map[string]*rootdiffv1.Topology{}
 	for startedCount, answerCount := 0, 0; answerCount < len(addresses); {
 		if startedCount < min(len(addresses), answerCount+maxHedgedRequestCount) {
 			address := addresses[startedCount]
 			startedCount++
 			go func() {
 				topology, err := c.requestTopology(ctx, address, knownVersion, topologyTimeout)
-				if err == nil && len(topology.Shards) == 0 && (current == nil || ClusterID(topology.ClusterId) != current.id) {
-					topology, err = c.requestTopology(ctx, address, 0, topologyTimeout)
-				}
 				answers <- answer{address, topology, err}
 			}()
 		}
@@ -258,47 +243,28 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 		case <-time.After(delay + hedgeQueueFactor*measureSchedulingDelay()):
 		case answer := <-answers:
 			answerCount++
-			switch {
-			case ctx.Err() != nil:
-				return nil, lastError
-			case answer.err != nil:
-				if current != nil && answer.err.Code == apierror.Unauthenticated {
-					addresses = census.appendMembers(addresses, current.routing.Load().addresses)
-					refusingAddresses = append(refusingAddresses, answer.address)
-					if rpc.IsForeignRefusal(answer.err) {
-						foreignRefusal, answer.err = answer.err, current.newForeignRefusalError(answer.err)
-					}
-				}
-				if !isPermanent(lastError.Code) {
-					lastError = answer.err
-				}
-			case current == nil:
-				if candidate := census.addAnswer(answer.address, answer.topology); census.hasEndpointQuorum(candidate) {
-					return answer.topology, nil
-				}
-			case ClusterID(answer.topology.ClusterId) == current.id:
-				current.isRefusedByQuorum.Store(false)
-				return answer.topology, nil
-			default:
-				addresses = census.appendMembers(addresses, current.routing.Load().addresses)
-				census.addAnswer(answer.address, answer.topology)
+			if ctx.Err() != nil {
+				return nil, census.ExplainFailure()
+			}
+			if answer.err != nil {
+				census.AddFailure(answer.err)
+				continue
+			}
+			census.AddAnswer(answer.address, answer.topology.ClusterId, listNodeAddresses(answer.topology))
+			topologiesByCluster[string(answer.topology.ClusterId)] = answer.topology
+			if selectedID := census.SelectCluster(); selectedID != nil {
+				return topologiesByCluster[string(selectedID)], nil
 			}
 		}
 	}
-	if current != nil {
-		isRefusedByQuorum := census.hasReplacementQuorum(refusingAddresses)
-		current.isRefusedByQuorum.Store(isRefusedByQuorum)
-		if isRefusedByQuorum {
-			lastError = cmp.Or(foreignRefusal, lastError)
-		}
+	return nil, census.ExplainFailure()
+}
+
+func listNodeAddresses(topology *rootdiffv1.Topology) (addresses []string) {
+	for _, node := range topology.Nodes {
+		addresses = append(addresses, node.GrpcAddress)
 	}
-	switch {
-	case len(census.candidates) == 0:
-		return nil, lastError
-	case current == nil:
-		return census.selectFirstCluster()
-	}
-	return census.selectReplacement(current.id)
+	return addresses
 }
 
 // measureSchedulingDelay returns how long a goroutine of this process now waits for a processor.

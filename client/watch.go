@@ -39,16 +39,6 @@ const (
 // Watch runs handler on the calling goroutine, and returns the error of handler or of ctx. It fails with
 // ErrResnapshotRequired if a cursor is from another cluster or from the future, or the cluster has lost a delivered root.
 func (c *Client) Watch(ctx context.Context, options WatchOptions, handler func(context.Context, []Doorbell) error) error {
-	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-		err = c.watchCluster(ctx, options, func(ctx context.Context, doorbells []Doorbell) error {
-			hasEffect = true
-			return handler(ctx, doorbells)
-		})
-		return hasEffect, err
-	})
-}
-
-func (c *Client) watchCluster(ctx context.Context, options WatchOptions, handler func(context.Context, []Doorbell) error) error {
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return err

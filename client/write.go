@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -64,11 +62,8 @@ func (c *Client) BatchAsync(ctx context.Context, operations []Operation, done fu
 }
 
 func (c *Client) writeAsync(ctx context.Context, operations []Operation, option *WriteOption, done func(WriteResult, error)) error {
-	pending := transaction{done: done, deadline: c.getWriteDeadline(ctx), ordinal: c.lastWriteOrdinal.Add(1), isPinned: rpc.GetClusterPin(ctx) != nil}
-	return c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-		_, err = c.submit(ctx, operations, option, pending)
-		return false, err
-	})
+	_, err := c.submit(ctx, operations, option, transaction{done: done, deadline: c.getWriteDeadline(ctx)})
+	return err
 }
 
 // Flush waits until every earlier write has ended and its callback has returned, so a callback must not
@@ -88,8 +83,7 @@ func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter)
 			return fmt.Errorf("%w: %w", apierror.New(apierror.OutcomeUnknown, "flush ended with writes pending"), ctx.Err())
 		}
 	}
-	// A replacement releases the barriers of the writes that it moves.
-	for flushed, cluster := (*cluster)(nil), c.getSettledCluster(); cluster != flushed; flushed, cluster = cluster, c.getSettledCluster() {
+	if cluster := c.cluster.Load(); cluster != nil {
 		for _, barrier := range cluster.addBarriers(isSelected) {
 			if err := waitUntilClosed(barrier); err != nil {
 				return err
@@ -138,19 +132,10 @@ func (w *writeWaiter) complete(result WriteResult, err error) {
 	w.ready <- struct{}{}
 }
 
-func (c *Client) write(ctx context.Context, operations []Operation, option *WriteOption) (result WriteResult, err error) {
-	deadline := c.getWriteDeadline(ctx)
-	err = c.retryOnReplacement(ctx, func() (hasEffect bool, err error) {
-		result, err = c.writeOnce(ctx, operations, option, deadline)
-		return errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrConditionFailed), err
-	})
-	return result, err
-}
-
-func (c *Client) writeOnce(ctx context.Context, operations []Operation, option *WriteOption, deadline time.Duration) (WriteResult, error) {
+func (c *Client) write(ctx context.Context, operations []Operation, option *WriteOption) (WriteResult, error) {
 	waiter := waiterPool.Get().(*writeWaiter)
 	defer waiterPool.Put(waiter)
-	writer, err := c.submit(ctx, operations, option, transaction{waiter: waiter, deadline: deadline})
+	writer, err := c.submit(ctx, operations, option, transaction{waiter: waiter, deadline: c.getWriteDeadline(ctx)})
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -183,13 +168,10 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 		return nil, err
 	}
 	cluster, err := c.getCluster(ctx)
-	if err == nil && option.condition == wire.ConditionAny {
-		err = cluster.refreshFormatVersion(ctx, wire.FormatVersion2)
-	}
 	if err != nil {
 		return nil, err
 	}
-	shard, err := cluster.validateWrite(operations, option)
+	shard, err := wire.ValidateTransaction(option.depth, operations, cluster.shardCount)
 	if err != nil {
 		return nil, err
 	}
@@ -217,16 +199,6 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 		}
 		return nil, fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "shard %d: the client's write buffer is full", shard), cause)
 	}
-}
-
-// validateWrite returns the shard of a transaction.
-func (c *cluster) validateWrite(operations []Operation, option *WriteOption) (uint32, error) {
-	shard, err := wire.ValidateTransaction(option.depth, operations, c.shardCount)
-	// A node would refuse the whole batch, with the other writes in it.
-	if err == nil && option.condition == wire.ConditionAny && !c.hasFormatVersion(wire.FormatVersion2) {
-		return 0, newFormatVersionError("ReportReplacement", wire.FormatVersion2)
-	}
-	return shard, err
 }
 
 // writerPair holds the two sessions of a shard.

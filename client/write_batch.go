@@ -19,21 +19,16 @@ type transaction struct {
 	done     func(WriteResult, error)
 	waiter   *writeWaiter
 	deadline time.Duration
-	// ordinal is the issue order of a client's asynchronous writes.
-	ordinal uint64
 	// endOffset is the end of the packed transaction in writeBatch.data.
 	endOffset uint32
 	// isAbandoned is true once the caller has been given an error.
 	isAbandoned bool
-	// isPinned is true if the write must not move to another cluster.
-	isPinned bool
 }
 
 // writeBatch is the content of one ShardWrite. Its shard writer's mutex guards it.
 type writeBatch struct {
-	data           []byte
-	transactions   []transaction
-	idempotencyKey string
+	data         []byte
+	transactions []transaction
 	// isClosed is true once no transaction may be added.
 	isClosed bool
 	// isFence is true once every transaction was abandoned while the batch had a sequence; see fence.go.

@@ -472,7 +472,7 @@ func TestUncertainWriteBehindRefusalMovesToNewSession(t *testing.T) {
 	var applyLate func() *writeAnswer
 	fake.mutex.Lock()
 	fake.writeFault = func(_ *fakeNode, request *shardWrite, apply func() *writeAnswer) *writeAnswer {
-		if request.IdempotencyKey == "denied" {
+		if len(request.Transactions) >= batchBytes {
 			return newRefusal(apierror.PermissionDenied)
 		} else if applyLate == nil {
 			applyLate = apply
@@ -480,7 +480,7 @@ func TestUncertainWriteBehindRefusalMovesToNewSession(t *testing.T) {
 		}
 		return apply()
 	}
-	assert.NoError(t, client.PutAsync(t.Context(), testKey, nil, func(_ WriteResult, err error) { assert.ErrorIs(t, err, ErrPermissionDenied) }, WithIdempotencyKey("denied")))
+	assert.NoError(t, client.PutAsync(t.Context(), testKey, make([]byte, batchBytes), func(_ WriteResult, err error) { assert.ErrorIs(t, err, ErrPermissionDenied) }))
 	assert.NoError(t, client.PutAsync(t.Context(), testKey, []byte("b"), nil))
 	writer := client.cluster.Load().getWriter(0, false)
 	assert.Eventually(t, func() bool {
@@ -527,12 +527,16 @@ func TestWriteDoesNotExpireUnderTheLargestTimeout(t *testing.T) {
 	putValue(t, client, "key", "value")
 }
 
-func TestReportReplacementFailsAloneBeforeFormatVersion2(t *testing.T) {
+func TestSkippableFlushErrorHidesNoLostWrite(t *testing.T) {
 	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
-	require.ErrorIs(t, client.PutAsync(t.Context(), testKey, []byte("reported"), nil, ReportReplacement()), ErrUnavailable)
-	_, err := client.Put(t.Context(), testKey, []byte("plain"))
-	require.NoError(t, err)
-	fake.runLocked(func() { assert.Equal(t, []string{"plain"}, fake.appliedValues) })
+	for _, code := range []Code{apierror.WriteLoop, apierror.InvalidArgument} {
+		fake := startFakeCluster(t, 1)
+		client := newEndpointClient(t, fake.getAddresses()...)
+		for _, expected := range []Code{code, apierror.DiskFull} {
+			fake.setWriteFault(refuseWrites(expected))
+			require.NoError(t, client.PutAsync(t.Context(), testKey, nil, nil))
+			require.ErrorIs(t, client.Flush(t.Context()), expected)
+		}
+		require.NotErrorIs(t, client.Flush(t.Context()), code)
+	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
@@ -38,7 +37,7 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
 			startedAt := time.Now()
-			result, err := runImport(rpc.WithClusterPin(ctx), command, append(arguments, "-")[0], &options)
+			result, err := runImport(ctx, command, append(arguments, "-")[0], &options)
 			switch {
 			case err != nil:
 			case command.isJSON():
@@ -190,8 +189,6 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	switch {
 	case err == nil || result.NextLine == 0:
 		return result, err
-	case isClusterReplaced(ctx, command.client):
-		return result, fmt.Errorf("%w; the imported records are in the earlier cluster, so import the whole input again", err)
 	case errors.Is(err, client.ErrConditionFailed):
 		return result, fmt.Errorf("%w; another command has reverted or continued this import", err)
 	case errors.Is(err, errInputModified):
@@ -204,12 +201,4 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		advice = "pass another --undo-file and " + advice
 	}
 	return result, fmt.Errorf("%w; %d records are imported, but if the cluster is replaced or restored, import the whole input again; otherwise %s", err, result.RecordCount, advice)
-}
-
-// isClusterReplaced reports whether store has left the cluster of the pin of ctx. It does not wait.
-func isClusterReplaced(ctx context.Context, store *client.Client) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	cancel()
-	_, _ = store.GetShardCount(ctx) // This checks the pin against the client's current cluster.
-	return rpc.GetClusterPin(ctx).IsReplaced()
 }

@@ -11,8 +11,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func init() { addCommand(newTokenCommand) }
@@ -39,15 +37,6 @@ func newTokenCreateCommand(global *globalFlags) *cobra.Command {
 			}
 			if err := restrictToOwner(command.OutOrStdout()); err != nil {
 				return fmt.Errorf("no token was created, because other users can read the output file: %w", err)
-			}
-			if len(request.Consumers) > 0 { // A node of 0.1.0 would ignore them.
-				status, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Status, &rootdiffv1.StatusRequest{})
-				if err != nil {
-					return err
-				}
-				if status.FormatVersion < wire.FormatVersion2 {
-					return apierror.New(apierror.Unavailable, "--consumer needs format version %d, which the cluster reaches once every node is upgraded", wire.FormatVersion2)
-				}
 			}
 			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.CreateToken, request)
 			if err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,7 @@ import (
 func newReplaceableClient(original, replacement shell) (*client.Client, func()) {
 	var target atomic.Value
 	target.Store(original.cluster.Endpoints()[0])
-	store, err := client.New(client.Config{Endpoints: []string{original.startForwarder(&target), original.startForwarder(&target)}})
+	store, err := client.New(client.Config{Endpoints: []string{original.startForwarder(&target), original.startForwarder(&target)}, Timeout: 2 * time.Second})
 	require.NoError(original, err)
 	original.Cleanup(func() { _ = store.Close() })
 	return store, sync.OnceFunc(func() {
@@ -39,7 +40,7 @@ func TestQueuedWritesOfAPrefixDeletionStayOutOfAReplacingCluster(t *testing.T) {
 	require.NoError(t, err)
 	replaceCluster()
 	_, err = run.DeletePrefixStep(t.Context(), client.StepOptions{Prefixes: [][]byte{[]byte("parcels/")}})
-	require.ErrorContains(t, err, "cluster ID changed")
+	require.ErrorIs(t, err, client.ErrUnavailable)
 	replacement.runCommand("get", "parcels/1")
 }
 
@@ -56,29 +57,17 @@ func TestRestoreStaysOutOfAReplacingCluster(t *testing.T) {
 			replaceCluster()
 		}
 	})
-	require.ErrorContains(t, err, "cluster ID changed")
+	require.ErrorIs(t, err, client.ErrUnavailable)
 	_, err = replacement.client.Get(t.Context(), []byte("parcels/1"))
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
-func TestImportAdvisesNoStartLineAfterItsClusterIsReplaced(t *testing.T) {
-	require.NotContains(t, importAcrossReplacement(t, true), "--start-line")
-}
-
-func TestImportThatLosesItsClusterAdvisesAStartLineOnlyForThatCluster(t *testing.T) {
-	require.Contains(t, importAcrossReplacement(t, false), "otherwise continue with --start-line")
-}
-
-// importAcrossReplacement returns the standard error of the failed import.
-func importAcrossReplacement(t *testing.T, reachesReplacement bool) string {
+func TestImportStaysOutOfAReplacingCluster(t *testing.T) {
 	s := shell{T: t, directory: t.TempDir()}
 	original, replacement := s.withEmptyCluster(1), s.withEmptyCluster(1)
 	var target atomic.Value
 	target.Store(original.cluster.Endpoints()[0])
-	command := original.newCommand("import", "--endpoints", s.startForwarder(&target)+","+s.startForwarder(&target))
-	if !reachesReplacement {
-		command = original.newCommand("import", "--timeout=10s")
-	}
+	command := original.newCommand("import", "--timeout=2s", "--endpoints", s.startForwarder(&target)+","+s.startForwarder(&target))
 	var stderr strings.Builder
 	command.Stdin, command.Stderr = nil, &stderr
 	input, err := command.StdinPipe()
@@ -100,5 +89,6 @@ func importAcrossReplacement(t *testing.T, reachesReplacement bool) string {
 	require.NoError(t, input.Close())
 	require.Error(t, command.Wait())
 	require.Contains(t, stderr.String(), "import the whole input again")
-	return stderr.String()
+	_, err = replacement.client.Get(t.Context(), []byte("last"))
+	require.ErrorIs(t, err, client.ErrNotFound)
 }

@@ -34,25 +34,27 @@ func (s shell) startForwarder(target *atomic.Value) string {
 	return listener.Addr().String()
 }
 
-func TestRunningFollowClearsTheShardsThatARestoreRemoves(t *testing.T) {
-	for _, argument := range []string{"--name=archive", "--group=archive"} {
-		s := shell{T: t, directory: t.TempDir()}
-		original, replacement := s.withEmptyCluster(2), s.withEmptyCluster(1)
-		replacement.runCommand("put", "restored", "1")
-		var target atomic.Value
-		target.Store(original.cluster.Endpoints()[0])
-		process := original.startStream("follow", argument, fmt.Sprint("--defer-confirmation=", argument == "--group=archive"), "--allow-resnapshot", "--endpoints", s.startForwarder(&target)+","+s.startForwarder(&target))
-		for range 2 {
-			process.readUntil(func(line map[string]any) bool { return line["snapshot_end"] == true })
-		}
-		target.Store(replacement.cluster.Endpoints()[0])
-		original.cluster.Kill(0)
-		isCleared := false
+func TestRestartedFollowClearsTheShardsThatARestoreRemoves(t *testing.T) {
+	s := shell{T: t, directory: t.TempDir()}
+	original, replacement := s.withEmptyCluster(2), s.withEmptyCluster(1)
+	replacement.runCommand("put", "restored", "1")
+	arguments := []string{"follow", "--name=archive", "--allow-resnapshot"}
+	process := original.startStream(arguments...)
+	for range 2 {
 		process.readUntil(func(line map[string]any) bool {
-			isCleared = isCleared || line["shard"] == 1.0 && line["snapshot_end"] == true
-			return line["key"] == "restored"
+			if line["snapshot_end"] == true {
+				arguments = append(arguments, fmt.Sprint("--cursor=", line["cursor"]))
+			}
+			return line["snapshot_end"] == true
 		})
-		require.Zero(t, process.stopProcess(syscall.SIGTERM))
-		require.True(t, isCleared, argument)
 	}
+	require.Zero(t, process.stopProcess(syscall.SIGTERM))
+	process = replacement.startStream(arguments...)
+	isCleared := false
+	process.readUntil(func(line map[string]any) bool {
+		isCleared = isCleared || line["shard"] == 1.0 && line["snapshot_end"] == true
+		return line["key"] == "restored"
+	})
+	require.Zero(t, process.stopProcess(syscall.SIGTERM))
+	require.True(t, isCleared)
 }

@@ -110,6 +110,9 @@ func NewAgent(config Config) (*Agent, error) {
 // HasIdentity reports whether the node belongs to a cluster.
 func (a *Agent) HasIdentity() bool { return a.getState() != nil }
 
+// GetClusterID returns nil until the node belongs to a cluster.
+func (a *Agent) GetClusterID() []byte { return a.getState().GetClusterId() }
+
 // Register adds the Admin, Groups and Placement services. They may be called before the node has an identity.
 func (a *Agent) Register(server grpc.ServiceRegistrar) {
 	rootdiffv1.RegisterAdminServer(server, adminService{agent: a})

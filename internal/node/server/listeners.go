@@ -64,7 +64,8 @@ func startListeners(n *node) (_ *listeners, err error) {
 		return nil, err
 	}
 	l := &listeners{health: health.NewServer(), reads: make(readPool)}
-	l.client, err = client.New(client.Config{Endpoints: []string{n.config.AdvertiseAddress}, DialOptions: n.dialOptions, ReadAheadBytes: n.config.getReadAheadBytes()})
+	l.client, err = client.New(client.Config{Endpoints: []string{n.config.AdvertiseAddress}, ReadAheadBytes: n.config.getReadAheadBytes(),
+		DialOptions: append(slices.Clip(n.dialOptions), grpc.WithChainUnaryInterceptor(n.nameOwnCluster))})
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	publicAPI := gateway.New(gateway.Config{Client: l.client, GetTopology: n.agent.GetTopology, Budget: n.budget, Scheduler: n.scheduler, Admission: &n.admission, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
-		GetClusterID: func() []byte { return n.agent.GetTopology().GetClusterId() },
+		CheckHeaders: n.checkCallHeaders,
 	}
 
 	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)
@@ -171,7 +172,7 @@ func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.
 	publicAPI = authenticator.Authenticate(anyRight, publicAPI)
 
 	policy := auth.OriginPolicy{AllowedOrigins: n.config.AllowedOrigins, RequireLoopbackHost: n.certificates == nil && !n.config.AllowInsecure}
-	return policy.Enforce(gateway.KeepEventSourcesOpen(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	return policy.Enforce(gateway.KeepEventSourcesOpen(n.requireOwnCluster(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// ServeMux would redirect keys that contain "//" or "..".
 		switch {
 		case !strings.HasPrefix(request.URL.Path, "/v1/"):
@@ -181,5 +182,5 @@ func (n *node) newHTTPHandler(authenticator *auth.Authenticator, publicAPI http.
 		default:
 			apierror.WriteHTTP(response, n.gates.getRefusal())
 		}
-	})))
+	}))))
 }

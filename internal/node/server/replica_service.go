@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/hex"
 	"math"
 
 	"google.golang.org/grpc"
@@ -45,15 +44,14 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 	}, nil
 }
 
-// admitStream returns the shard count if the stream is meant for this cluster, and the node is not withdrawn.
+// admitStream returns the shard count if the stream names its cluster, which checkCallHeaders has compared, and the node is not withdrawn.
 func (s *replicaService) admitStream(ctx context.Context) (shardCount uint32, err error) {
 	topology := s.node.agent.GetTopology()
 	if topology == nil {
 		return 0, errNotInitialized
 	}
-	expected := hex.EncodeToString(topology.ClusterId)
-	if actual := metadata.ValueFromIncomingContext(ctx, wire.ClusterIDHeader); len(actual) != 1 || actual[0] != expected {
-		return 0, apierror.New(apierror.Resnapshot, "this node belongs to cluster %s, the request to %q", expected, actual)
+	if len(metadata.ValueFromIncomingContext(ctx, wire.ClusterIDHeader)) == 0 {
+		return 0, apierror.New(apierror.InvalidArgument, "the stream lacks the metadata entry %q", wire.ClusterIDHeader)
 	}
 	return topology.ShardCount, s.node.withdrawal.getRefusal()
 }

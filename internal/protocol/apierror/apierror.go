@@ -47,6 +47,10 @@ const (
 
 const errorInfoDomain = "rootdiff"
 
+// clusterCheckedKey marks an Unauthenticated status of a node that compares the cluster ID before the credential. The refusal
+// of any other node may come from another cluster at a reused address, and so says nothing about the credential.
+const clusterCheckedKey = "cluster_checked"
+
 var statusesByCode = map[Code]struct {
 	grpc codes.Code
 	http int
@@ -102,7 +106,11 @@ func (e *Error) HTTPStatus() int { return statusesByCode[e.Code].http }
 func (e *Error) GRPCStatus() *status.Status {
 	// WithDetails fails only for codes.OK, which a code from a newer release would map to.
 	grpcCode := max(statusesByCode[e.Code].grpc, codes.Unknown)
-	detailed, _ := status.New(grpcCode, shortenMessage(e.Message)).WithDetails(&errdetails.ErrorInfo{Domain: errorInfoDomain, Reason: string(e.Code)})
+	info := &errdetails.ErrorInfo{Domain: errorInfoDomain, Reason: string(e.Code)}
+	if e.Code == Unauthenticated {
+		info.Metadata = map[string]string{clusterCheckedKey: "true"}
+	}
+	detailed, _ := status.New(grpcCode, shortenMessage(e.Message)).WithDetails(info)
 	return detailed
 }
 
@@ -134,10 +142,20 @@ func Convert(err error) *Error {
 	}
 	for _, detail := range grpcStatus.Details() {
 		if info, ok := detail.(*errdetails.ErrorInfo); ok && info.Domain == errorInfoDomain {
+			if Code(info.Reason) == Unauthenticated && info.Metadata[clusterCheckedKey] == "" {
+				return newEarlierReleaseError(grpcStatus)
+			}
 			return &Error{Code: Code(info.Reason), Message: grpcStatus.Message()}
 		}
 	}
+	if grpcStatus.Code() == codes.Unimplemented {
+		return newEarlierReleaseError(grpcStatus)
+	}
 	return &Error{Code: Unavailable, Message: grpcStatus.Message()}
+}
+
+func newEarlierReleaseError(refusal *status.Status) *Error {
+	return New(Unavailable, "the node runs an earlier release than this program; stop all nodes, and upgrade them together (%s)", refusal.Message())
 }
 
 // ToProto returns err as a message of the routed protocol; nil for nil.

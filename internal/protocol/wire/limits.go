@@ -27,7 +27,7 @@ const (
 // A write that was first sent less than this long ago and gets session_expired was not applied.
 const SessionLifetime = 10 * time.Minute
 
-// ClusterIDHeader is the gRPC metadata entry that names the cluster a stream is meant for.
+// ClusterIDHeader is the gRPC metadata entry and the HTTP header that names the cluster a request is meant for.
 const ClusterIDHeader = "rootdiff-cluster"
 
 // CheckSize returns too_large if actual exceeds limit.

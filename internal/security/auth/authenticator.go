@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
@@ -23,8 +25,8 @@ type Authenticator struct {
 	HasCurrentTokens func() bool
 	// CheckTokenState, unless nil, fails while LookupToken may have missed a revocation. No token is then accepted.
 	CheckTokenState func() error
-	// GetClusterID, unless nil, lets the refusal of a gRPC call's credential say that the call names another cluster.
-	GetClusterID func() []byte
+	// CheckHeaders, unless nil, can refuse a gRPC call before its credential is examined.
+	CheckHeaders func(method string, headers metadata.MD) error
 }
 
 var (

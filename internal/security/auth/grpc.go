@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const (
@@ -52,11 +51,7 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 			connection = &info.State
 		}
 	}
-	callContext := ctx
 	ctx, cancel, err := a.authenticate(ctx, getAuthorization(ctx), connection)
-	if errors.Is(err, apierror.Unauthenticated) && a.GetClusterID != nil && rpc.CheckClusterID(callContext, a.GetClusterID()) != nil {
-		return nil, nil, rpc.MarkForeignRefusal(err)
-	}
 	if err == nil && strings.HasPrefix(method, PeerMethodPrefix) {
 		err = GetPrincipal(ctx).CheckRight(Peer)
 		if err != nil {
@@ -68,6 +63,11 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 
 // checkHeaders refuses a call before gRPC buffers its request, which precedes a unary interceptor.
 func (a *Authenticator) checkHeaders(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if a.CheckHeaders != nil {
+		if err := a.CheckHeaders(info.FullMethodName, info.Header); err != nil {
+			return ctx, err
+		}
+	}
 	_, cancel, err := a.authenticateMethod(ctx, info.FullMethodName)
 	if err == nil {
 		cancel()

@@ -8,7 +8,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -28,7 +27,6 @@ func Restore(ctx context.Context, store *client.Client, directory string, onProg
 	if err != nil {
 		return nil, err
 	}
-	ctx = rpc.WithClusterPin(ctx) // The checks below hold for one cluster.
 	topology, err := store.GetTopology(ctx)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+	"net/http"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// checkCallHeaders refuses a gRPC call that is meant for another cluster. It precedes authentication, since a caller
+// takes the refusal of its credential as final.
+func (n *node) checkCallHeaders(_ string, headers metadata.MD) error {
+	return rpc.CheckClusterHeader(headers[wire.ClusterIDHeader], n.agent.GetClusterID())
+}
+
+// requireOwnCluster is the same check for HTTP.
+func (n *node) requireOwnCluster(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if err := rpc.CheckClusterHeader(request.Header[clusterIDHTTPHeader], n.agent.GetClusterID()); err != nil {
+			apierror.WriteHTTP(response, err)
+			return
+		}
+		next.ServeHTTP(response, request)
+	})
+}
+
+// clusterIDHTTPHeader is the canonical form of wire.ClusterIDHeader.
+const clusterIDHTTPHeader = "Rootdiff-Cluster"
+
+// nameOwnCluster is a grpc.UnaryClientInterceptor for the gateway's client, which is created before the node has a cluster
+// ID. It keeps that client from adopting another cluster that answers at the advertised address.
+func (n *node) nameOwnCluster(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	clusterID := n.agent.GetClusterID()
+	if len(clusterID) == 0 {
+		return errStarting
+	}
+	return invoke(rpc.WithClusterID(ctx, clusterID), method, request, response, connection, options...)
+}

@@ -1,0 +1,107 @@
+package rpc
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+)
+
+// ClusterCensus decides which cluster a list of addresses names. Another cluster can take over any one address, so a
+// process adopts a cluster only if that answers at, or lists as its nodes, more than half of them. Not safe for concurrent use.
+type ClusterCensus struct {
+	// Addresses are distinct.
+	Addresses []string
+	// HasClusterID is true if the requests name a cluster, so that any answer or refusal comes from it.
+	HasClusterID bool
+	// HasToken is true if the requests carry a token, which every other cluster refuses.
+	HasToken bool
+
+	answers  []censusAnswer
+	refusals []*apierror.Error
+	// lastFailure is the latest error that is no refusal.
+	lastFailure *apierror.Error
+}
+
+type censusAnswer struct {
+	address         string
+	clusterID       []byte
+	listedAddresses []string
+}
+
+// AddAnswer records that the node at address belongs to clusterID, which is empty if it has none, and that its cluster has
+// nodes at listedAddresses.
+func (c *ClusterCensus) AddAnswer(address string, clusterID []byte, listedAddresses []string) {
+	c.answers = append(c.answers, censusAnswer{address, clusterID, listedAddresses})
+}
+
+// AddFailure records the error of one address.
+func (c *ClusterCensus) AddFailure(err *apierror.Error) {
+	switch err.Code {
+	case apierror.Unauthenticated, apierror.PermissionDenied, apierror.InvalidArgument:
+		c.refusals = append(c.refusals, err)
+	default:
+		c.lastFailure = err
+	}
+}
+
+// countAddresses counts the addresses that lead to clusterID. The answer of another cluster outweighs a listing.
+func (c *ClusterCensus) countAddresses(clusterID []byte) (count int) {
+	isOwnByAddress := map[string]bool{}
+	for _, answer := range c.answers {
+		if bytes.Equal(answer.clusterID, clusterID) {
+			for _, address := range answer.listedAddresses {
+				isOwnByAddress[address] = true
+			}
+		}
+	}
+	for _, answer := range c.answers {
+		if len(answer.clusterID) > 0 {
+			isOwnByAddress[answer.address] = bytes.Equal(answer.clusterID, clusterID)
+		}
+	}
+	for _, address := range c.Addresses {
+		if isOwnByAddress[address] {
+			count++
+		}
+	}
+	return count
+}
+
+// SelectCluster returns the cluster to adopt, or nil if the answers so far name none.
+func (c *ClusterCensus) SelectCluster() (clusterID []byte) {
+	for index, answer := range c.answers {
+		isCounted := slices.ContainsFunc(c.answers[:index], func(earlier censusAnswer) bool { return bytes.Equal(earlier.clusterID, answer.clusterID) })
+		if len(answer.clusterID) > 0 && !isCounted && (c.HasClusterID || c.HasToken || 2*c.countAddresses(answer.clusterID) > len(c.Addresses)) {
+			return answer.clusterID
+		}
+	}
+	return nil
+}
+
+// GetRefusal returns an error that the intended cluster must have given, or nil. That of a minority counts as no answer.
+func (c *ClusterCensus) GetRefusal() *apierror.Error {
+	if len(c.refusals) > 0 && (c.HasClusterID || 2*len(c.refusals) > len(c.Addresses)) {
+		return c.refusals[0]
+	}
+	return nil
+}
+
+// ExplainFailure returns why no cluster is selected.
+func (c *ClusterCensus) ExplainFailure() *apierror.Error {
+	if refusal := c.GetRefusal(); refusal != nil {
+		return refusal
+	}
+	for _, answer := range c.answers {
+		if len(answer.clusterID) > 0 {
+			return apierror.New(apierror.Unavailable, "cluster %x answered at %s, but only %d of the %d addresses lead to it, expected more than half; "+
+				"remove the addresses of former nodes and of different clusters, or set the cluster ID", answer.clusterID, answer.address, c.countAddresses(answer.clusterID), len(c.Addresses))
+		}
+	}
+	if len(c.refusals) > 0 {
+		return apierror.New(apierror.Unavailable, "no cluster answered; %d of the %d addresses, which may belong to another cluster, refused the request: %s",
+			len(c.refusals), len(c.Addresses), c.refusals[0].Message)
+	}
+	return cmp.Or(c.lastFailure, apierror.New(apierror.Unavailable, "no node of a cluster answered"))
+}
