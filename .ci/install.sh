@@ -10,5 +10,12 @@ install_packages() {
 	DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}"
 }
 
+# install_valkey uses micromamba, because Debian 12 has no server with WAITAOF.
+install_valkey() {
+	local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/rootdiff-ci/valkey
+	export PATH="$PATH:$prefix/bin"
+	command -v valkey-server >/dev/null || micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge valkey-server
+}
+
 # install_go_tool takes PACKAGE@VERSION.
 install_go_tool() { command -v "$(basename "${1%@*}")" >/dev/null || go install "$1"; }

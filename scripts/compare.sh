@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs workloads on up to four systems in turn, and prints one line of target measures per run.
+# Runs workloads on up to five systems in turn, and prints one line of target measures per run.
 # It needs jq and GNU timeout. docs/benchmarks.md explains the output.
 set -euo pipefail
 
@@ -10,11 +10,12 @@ Usage: scripts/compare.sh [OPTION...] 'WORKLOAD [FLAG...]'...
   -p PATH       the previous release with the current workloads, from scripts/build-release-bench.sh
   -b PATH       rootdiff built from the baseline, commit a7d7017
   -e PATH       the executable of benchmarks/etcd
+  -v PATH       the executable of benchmarks/valkey
   -E FLAGS      extra flags for etcd only
   -r COUNT      rounds (default 3)
   -t SECONDS    timeout of each run (default 240)
   -o DIRECTORY  where each run's JSON result and log are kept (default: a new temporary directory)
-At least one of -c, -p, -b and -e is required. The clusters' data goes under $TMPDIR, which must be a real disk.
+At least one of -c, -p, -b, -e and -v is required. The clusters' data goes under $TMPDIR, which must be a real disk.
 USAGE
   exit 2
 }
@@ -23,12 +24,13 @@ USAGE
 readonly shutdown_seconds=15
 
 systems=() executables=() etcd_flags='' round_count=3 timeout_seconds=240 output_directory=''
-while getopts c:p:b:e:E:r:t:o: option; do
+while getopts c:p:b:e:v:E:r:t:o: option; do
   case $option in
     c) systems+=(current) executables+=("$OPTARG") ;;
     p) systems+=(previous) executables+=("$OPTARG") ;;
     b) systems+=(baseline) executables+=("$OPTARG") ;;
     e) systems+=(etcd) executables+=("$OPTARG") ;;
+    v) systems+=(valkey) executables+=("$OPTARG") ;;
     E) etcd_flags=$OPTARG ;;
     r) round_count=$OPTARG ;;
     t) timeout_seconds=$OPTARG ;;
@@ -50,6 +52,7 @@ print_arguments() {
     current | previous) echo "bench $2 --run-timeout ${timeout_seconds}s" ;;
     baseline) echo "bench $2" ;;
     etcd) echo "$2 --run-timeout ${timeout_seconds}s --batch-size 4096" ;;
+    valkey) echo "$2 --run-timeout ${timeout_seconds}s" ;;
   esac
   case $1/$2 in
     baseline/failover) echo --faults kill,pause ;; # Its isolation uses proxies, which cannot carry this load.
@@ -57,6 +60,8 @@ print_arguments() {
     etcd/catch-up) echo --lanes 4 --linger 0 --max-total-memory 48GiB ;;
     etcd/storm) echo --linger 25ms ;;
     etcd/failover) echo --linger 25ms --rate 100000 --member-flag=--election-timeout=500 --member-flag=--heartbeat-interval=50 ;;
+    valkey/peak) echo --linger 150ms ;;
+    valkey/*) echo --linger 0 ;;
     etcd/*) echo --lanes 4 --linger 0 ;;
   esac
 }
@@ -94,7 +99,8 @@ format_measure("rss"; .max_node_rss_bytes / 1048576; "MiB") as $rss |
   elif .workload == "failover" then
     $rate, "gaps=\([find_phase("steady", "kill", "pause", "isolate").longest_write_gap_ms | format_number] | join("/"))ms",
     format_measure("latest_root"; [$doorbell_details["kill", "pause", "isolate" | . + "_latest_root_seconds"]] | max; "s")
-  else $rate, $write, $doorbell, $apply, format_measure("cores"; $main.server_cores; ""), $rss
+  else $rate, $write, $doorbell, format_measure("doorbell_max"; $main.doorbell | get_quantile("max_ms"); "ms"), $apply,
+    format_measure("cores"; $main.server_cores; ""), format_measure("load_cores"; $main.generator_cores; ""), $rss
   end,
   if .violation_count > 0 then "violations=\(.violation_count)" else empty end,
   if .passed then empty else "(\(.failures[0] | gsub("\\s+"; " ") | .[:100]))" end

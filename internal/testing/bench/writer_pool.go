@@ -85,7 +85,7 @@ func newWriterPool(ctx context.Context, runPlan plan, origin time.Time, store St
 			pool: p, generator: generator, connection: connection,
 			// Writers with equal shares would otherwise round a small backlog in the same direction.
 			backlogCount: float64(index)/float64(options.WriterCount) - 0.5,
-			reads: make(chan *pendingRead), activeKeys: map[uint32]*activeKey{}, divergedKeys: map[uint32]bool{},
+			reads:        make(chan *pendingRead), activeKeys: map[uint32]*activeKey{}, divergedKeys: map[uint32]bool{},
 		})
 	}
 	return p, p.forEachWriter(func(w *writer) error {

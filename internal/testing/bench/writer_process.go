@@ -83,7 +83,7 @@ func (r *run) startWriters(ctx context.Context) (waitForExit func(), err error) 
 		r.writers = rpc.NewClient(clientEnd)
 		serve = func() error { return servePool(ctx, r.plan, r.recorder.origin, r.store, serverEnd) }
 	} else {
-		setup, setupErr := json.Marshal(writerSetup{ClusterSpec{Endpoints: r.info.Endpoints, ClientCertificate: r.info.ClientCertificate}, r.options, r.recorder.origin})
+		setup, setupErr := json.Marshal(writerSetup{ClusterSpec{Endpoints: r.info.Endpoints, ClientCertificate: r.info.ClientCertificate, Retention: r.info.Retention}, r.options, r.recorder.origin})
 		command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 		command.Stderr, command.Env = os.Stderr, append(slices.Clip(os.Environ()), writerSetupVariable+"="+string(setup))
 		input, inputErr := command.StdinPipe()

@@ -385,7 +385,7 @@ func (c *Cluster) IsRunning(index int) bool { return c.getProcess(index).IsRunni
 func (c *Cluster) Kill(index int) { c.getProcess(index).Kill() }
 
 // Terminate stops the node gracefully and waits for its exit.
-func (c *Cluster) Terminate(index int) error { return c.getProcess(index).terminate() }
+func (c *Cluster) Terminate(index int) error { return c.getProcess(index).Terminate() }
 
 // GetExitCode requires that the node has exited.
 func (c *Cluster) GetExitCode(index int) int {
@@ -429,7 +429,7 @@ func (c *Cluster) Stop() error {
 			if c.config.Temporary {
 				p.Kill()
 			}
-			return p.terminate()
+			return p.Terminate()
 		})
 	}
 	err := stoppers.Wait()

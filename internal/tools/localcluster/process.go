@@ -116,8 +116,8 @@ func (p *Process) Resume() error {
 	return p.command.Process.Signal(syscall.SIGCONT)
 }
 
-// terminate asks for a graceful stop and waits for it. After terminateTimeout it kills the process.
-func (p *Process) terminate() error {
+// Terminate asks for a graceful stop and waits for it. After terminateTimeout it kills the process.
+func (p *Process) Terminate() error {
 	if !p.IsRunning() {
 		return nil
 	}
