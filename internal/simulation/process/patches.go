@@ -37,7 +37,7 @@ var RuntimePatches = []overlay.Patch{
 	replaceText("runtime/proc.go", "goroutine is disabled.\n\t\t\tGosched()", "goroutine is disabled.\nmcall(gosched_m)"),
 	insertAfter("runtime/synctest.go", "if bubble.running > 0 || bubble.active > 0 {\n\t\treturn nil\n\t}",
 		"if gp := selectGoroutine(bubble.now); gp != nil { return gp }"),
-	insertAfter("runtime/debug.go", "func GOMAXPROCS(n int) int {", "if n <= 0 { return simulatedCoreCount }"),
+	insertAfter("runtime/debug.go", "func GOMAXPROCS(n int) int {", "if simulatedCoreCount > 0 { return simulatedCoreCount }"),
 	insertAfter("sync/runtime.go", "package sync", `import "runtime"`),
 	insertAfter("sync/runtime.go", "func fatal(string)", "func yieldBeforeLock() { runtime.YieldBeforeLock() }"),
 	insertAfter("sync/mutex.go", "func (m *Mutex) Lock() {", "yieldBeforeLock()"),

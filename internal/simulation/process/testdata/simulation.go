@@ -14,7 +14,7 @@ type SimulatedProcess struct {
 	held gList
 }
 
-// simulatedCoreCount is what GOMAXPROCS reports. Worker pools are sized by it.
+// simulatedCoreCount is what the function GOMAXPROCS reports, without changing the actual 1. Worker pools are sized by it.
 const simulatedCoreCount = 4
 
 var simulation struct {
