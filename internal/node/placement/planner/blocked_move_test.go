@@ -1,13 +1,10 @@
 package planner
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // runBlockingRounds finishes a move only if every desired node runs and has space, as a group's leader does.
@@ -88,7 +85,7 @@ func TestLowDisksStillGetMetadataVotersAndRelays(t *testing.T) {
 	}
 }
 
-// A target votes while it still copies the history.
+// A target votes with partial history if its source was down. The source is then a learner.
 func TestMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodeCount               int
@@ -105,9 +102,9 @@ func TestMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, c.nodeCount, 1, 1, 3)
 			s.getNode(3).IsDraining, s.getNode(c.downID).Health = c.isSourceDraining || c.nodeCount == 5, Down
-			voters := []uint32{1, 2, 3, 4}
-			s.Shards[0] = Group{Nodes: []uint32{1, 2, 4}, Leaving: []uint32{3}, Report: &Report{
-				Leader: 1, Voters: voters, CaughtUp: removeID(voters, c.downID), Incomplete: c.incompleteIDs, IsCurrent: true,
+			voters := []uint32{1, 2, 4}
+			s.Shards[0] = Group{Nodes: []uint32{4, 1, 2}, Leaving: []uint32{3}, Targets: []uint32{4}, Report: &Report{
+				Leader: 1, Voters: voters, Learners: []uint32{3}, CaughtUpLearners: []uint32{3}, CaughtUp: removeID(voters, c.downID), Incomplete: c.incompleteIDs, IsCurrent: true,
 			}}
 			Plan(&s.Cluster)
 			require.ElementsMatch(t, c.expected, s.Shards[0].Nodes)
@@ -120,9 +117,9 @@ func TestMetadataMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 		for _, source := range []Node{{IsDraining: true}, {IsDiskLow: true}, {}} {
 			s := newSimulation(t, 4, 1, 1, 3)
 			s.getNode(3).IsDraining, s.getNode(3).IsDiskLow, s.getNode(4).Health = source.IsDraining, source.IsDiskLow, health
-			s.Metadata = Group{Nodes: []uint32{1, 2, 4}, Leaving: []uint32{3}}
+			s.Metadata = Group{Nodes: []uint32{1, 2, 4}, Leaving: []uint32{3}, Targets: []uint32{4}}
 			for round := range 3 {
-				s.Metadata.Report = &Report{Leader: 1, Voters: []uint32{1, 2, 3, 4}, CaughtUp: []uint32{1, 2, 3}, IsCurrent: true}
+				s.Metadata.Report = &Report{Leader: 1, Voters: []uint32{1, 2, 4}, Learners: []uint32{3}, CaughtUpLearners: []uint32{3}, CaughtUp: []uint32{1, 2}, IsCurrent: true}
 				Plan(&s.Cluster)
 				require.Equal(t, []uint32{1, 2, 3}, s.Metadata.Nodes, "health %d, source %+v, round %d", health, source, round)
 			}
@@ -131,35 +128,37 @@ func TestMetadataMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 }
 
 // The metadata group moves from node 3 to node 4, which dies after one plan with leaderID and unhealthyIDs.
-func checkMetadataMoveReversal(t *testing.T, leaderID uint32, unhealthyIDs ...uint32) error {
-	s, voters := newSimulation(t, 4, 1, 1, 3), []uint32{1, 2, 3, 4}
+func testMetadataMoveReversal(t *testing.T, leaderID uint32, unhealthyIDs ...uint32) {
+	s, voters := newSimulation(t, 4, 1, 1, 3), []uint32{1, 2, 4}
 	s.getNode(3).IsDraining = true
+	s.Shards[0] = Group{Nodes: []uint32{2, 1, 4}}
+	s.Metadata = Group{Nodes: []uint32{1, 2, 3}}
+	s.Metadata.Report = &Report{Leader: 1, Voters: s.Metadata.Nodes, CaughtUp: s.Metadata.Nodes, IsCurrent: true}
+	Plan(&s.Cluster)
+	require.Equal(t, voters, s.Metadata.Nodes)
+
 	for _, id := range unhealthyIDs {
 		s.getNode(id).IsUnhealthy = true
 	}
-	s.Shards[0] = Group{Nodes: []uint32{2, 1, 4}}
-	s.Metadata = Group{Nodes: []uint32{1, 2, 4}, Leaving: []uint32{3}}
-	s.Metadata.Report = &Report{Leader: leaderID, Voters: voters, CaughtUp: voters, IsCurrent: true}
+	s.Metadata.Report = &Report{Leader: leaderID, Voters: voters, Learners: []uint32{3}, CaughtUpLearners: []uint32{3}, CaughtUp: voters, IsCurrent: true}
 	Plan(&s.Cluster)
+	require.EqualValues(t, 4, s.Metadata.Nodes[0])
 	s.getNode(1).IsUnhealthy, s.getNode(2).IsUnhealthy, s.getNode(4).Health = false, false, Dead
 	for range 3 {
-		s.Metadata.Report = &Report{Leader: 1, Voters: voters, CaughtUp: []uint32{1, 2, 3}, IsCurrent: true}
+		s.Metadata.Report = &Report{Leader: 1, Voters: voters, Learners: []uint32{3}, CaughtUpLearners: []uint32{3}, CaughtUp: []uint32{1, 2}, IsCurrent: true}
 		Plan(&s.Cluster)
 	}
-	if expected := []uint32{1, 2, 3}; !slices.Equal(s.Metadata.Nodes, expected) {
-		return fmt.Errorf("the metadata group's Nodes are %v, expected %v", s.Metadata.Nodes, expected)
-	}
-	return nil
+	require.Equal(t, []uint32{1, 2, 3}, s.Metadata.Nodes)
 }
 
 func TestMetadataMoveIsAbandonedAfterItsTargetWasTheLeader(t *testing.T) {
-	require.NoError(t, checkMetadataMoveReversal(t, 4))
+	testMetadataMoveReversal(t, 4)
 }
 
 func TestMetadataMoveIsAbandonedAfterItsTargetWasTheLeastLoadedCandidate(t *testing.T) {
-	require.NoError(t, checkMetadataMoveReversal(t, 3, 1))
+	testMetadataMoveReversal(t, 1, 1)
 }
 
 func TestMetadataMoveIsAbandonedAfterItsTargetWasTheOnlyCandidate(t *testing.T) {
-	knownbug.ExpectFailure(t, "move-2", checkMetadataMoveReversal(t, 3, 1, 2))
+	testMetadataMoveReversal(t, 1, 1, 2)
 }

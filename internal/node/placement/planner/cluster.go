@@ -55,14 +55,16 @@ func (n *Node) isDown() bool { return n.Health == Down || n.Health == Dead }
 type Report struct {
 	Leader                     uint32
 	Voters, Learners, CaughtUp []uint32
+	// CaughtUp has only voters.
+	CaughtUpLearners []uint32
 	// Incomplete lists the members that lack some of the history.
 	Incomplete []uint32
-	// IsCurrent is true if the leader knew the group's present desired nodes when it reported.
+	// IsCurrent is true if the leader knew the group's present desired nodes when it reported, and had one set of voters.
 	IsCurrent bool
 }
 
 func (r *Report) isComplete(id uint32) bool {
-	return slices.Contains(r.CaughtUp, id) && !slices.Contains(r.Incomplete, id)
+	return (slices.Contains(r.CaughtUp, id) || slices.Contains(r.CaughtUpLearners, id)) && !slices.Contains(r.Incomplete, id)
 }
 
 // Group is the placement of one Raft group. The planner replaces its slices and never modifies them.
@@ -71,6 +73,8 @@ type Group struct {
 	Nodes []uint32
 	// Leaving may still host it. It is empty unless a move is in progress.
 	Leaving []uint32
+	// Targets are the desired nodes that had no vote when the move in progress added them.
+	Targets []uint32
 	// StalledTargets lists the desired nodes that the group's leader has failed to reach for too long.
 	StalledTargets []uint32
 	// Report is nil if the group has no known leader.
@@ -93,20 +97,21 @@ func (g *Group) hasDesiredVoters() bool {
 	return len(g.Report.Voters) == len(g.Nodes) && len(subtractIDs(g.Nodes, g.Report.Voters)) == 0
 }
 
-// isPromotedTarget reports whether id is the target of a move, and votes beside its source.
+// isPromotedTarget reports whether id is the target of a move, and votes already.
 func (g *Group) isPromotedTarget(id uint32) bool {
-	return id == g.Nodes[len(g.Nodes)-1] && slices.Contains(g.Report.Voters, id) && len(g.Report.Voters) > len(g.Nodes)
+	return slices.Contains(g.Targets, id) && slices.Contains(g.Report.Voters, id)
 }
 
 // setNodes changes the desired nodes. The group takes no further change until its leader has reported again.
 func (g *Group) setNodes(nodes []uint32) {
 	g.Leaving = subtractIDs(slices.Concat(g.Leaving, g.Nodes), nodes)
-	g.Nodes = nodes
 	if g.Report != nil {
+		g.Targets = subtractIDs(nodes, subtractIDs(slices.Concat(g.Nodes, g.Report.Voters), g.Targets))
 		report := *g.Report
 		report.IsCurrent = false
 		g.Report = &report
 	}
+	g.Nodes = nodes
 }
 
 // Cluster is the planner's input and output.

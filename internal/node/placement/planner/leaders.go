@@ -7,13 +7,12 @@ const (
 	leaderHysteresis         = 0.05
 )
 
-// findLeaderCandidate returns the least loaded replica that could lead group at once, or nil. The target of a move is the last
-// resort, because only its position at the end of group.Nodes identifies it.
+// findLeaderCandidate returns the least loaded replica that could lead group at once, or nil.
 func (p *plan) findLeaderCandidate(group *Group) *nodeLoad {
 	var best *nodeLoad
 	for _, id := range group.Nodes {
 		node := p.nodesByID[id]
-		if node.canLead() && slices.Contains(group.Report.CaughtUp, id) && (best == nil || node.leaderLoad < best.leaderLoad && !group.isPromotedTarget(id)) {
+		if node.canLead() && slices.Contains(group.Report.CaughtUp, id) && (best == nil || node.leaderLoad < best.leaderLoad) {
 			best = node
 		}
 	}

@@ -42,6 +42,8 @@ func newPlan(cluster *Cluster) *plan {
 	return p
 }
 
+func (p *plan) getReplicaCount() int { return len(p.Shards[0].Nodes) }
+
 func (p *plan) selectReceivers(isEligible func(*Node) bool) {
 	zones, hosts := map[string]bool{}, map[string]bool{}
 	p.receivers = nil
@@ -254,7 +256,7 @@ func (p *plan) isHealthy(group *Group) bool {
 	})
 }
 
-// updateLeaving sets Leaving to the members that the leader still has beyond the desired nodes.
+// updateLeaving sets Leaving to the members that the leader still has beyond the desired nodes. Without any, there are no Targets.
 func (p *plan) updateLeaving(group *Group) {
 	if group.Report == nil || !group.Report.IsCurrent {
 		return
@@ -263,5 +265,8 @@ func (p *plan) updateLeaving(group *Group) {
 		func(id uint32) bool { return p.nodesByID[id] == nil })
 	if len(leaving) != len(group.Leaving) || len(subtractIDs(leaving, group.Leaving)) > 0 {
 		group.Leaving = leaving
+	}
+	if len(leaving) == 0 {
+		group.Targets = nil
 	}
 }

@@ -624,7 +624,7 @@ func TestRandomEventsConverge(t *testing.T) {
 			}
 			s.converge()
 			s.requireMaxPerZone((replicaCount + zoneCount - 1) / zoneCount)
-			require.Len(t, s.Metadata.Nodes, CountMetadataVoters(len(s.Nodes)))
+			require.Len(t, s.Metadata.Nodes, min(CountMetadataVoters(len(s.Nodes)), LimitMetadataVoters(s.Nodes, replicaCount)))
 
 			expectedZoneCounts := s.countPerZone(s.Metadata.Nodes)
 			s.assignHosts(1 + random.IntN(5))

@@ -57,18 +57,19 @@ func (p *plan) moveReplica(shard int, source uint32, target *nodeLoad) {
 }
 
 // blocksMove reports whether the move of group waits for the desired node, and cannot expect it to catch up. For a target that
-// is down and has no vote, or only an extra one beside its complete source, the repair grace would save no replica and only delay the move.
+// is down and has no vote, or whose source is still complete, the repair grace would save no replica and only delay the move.
 func (p *plan) blocksMove(group *Group, node *nodeLoad) bool {
 	isVoter := slices.Contains(group.Report.Voters, node.ID)
-	isExtraVoter := group.isPromotedTarget(node.ID) && slices.ContainsFunc(group.Leaving, group.Report.isComplete)
-	if node.isDown() && !node.IsReconnecting && (!isVoter || isExtraVoter) || !isVoter && slices.Contains(group.StalledTargets, node.ID) {
+	hasCompleteSource := group.isPromotedTarget(node.ID) && slices.ContainsFunc(group.Leaving, group.Report.isComplete)
+	if node.isDown() && !node.IsReconnecting && (!isVoter || hasCompleteSource) || !isVoter && slices.Contains(group.StalledTargets, node.ID) {
 		return true
 	}
 	hasHistory := group != &p.Metadata
-	if hasHistory && node.LacksCopySpace && (!isVoter || slices.Contains(group.Report.Incomplete, node.ID)) {
+	isComplete := group.Report.isComplete(node.ID)
+	if hasHistory && node.LacksCopySpace && !isComplete && (!isVoter || slices.Contains(group.Report.Incomplete, node.ID)) {
 		return true
 	}
-	return !group.Report.isComplete(node.ID) && (node.IsDraining || node.IsDiskFull)
+	return !isComplete && (node.IsDraining || node.IsDiskFull) || !isVoter && node.IsDiskFull
 }
 
 // findEviction returns a desired node of group that blocks its move or that mustEvict selects, and a replacement or
@@ -82,7 +83,11 @@ func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (sourc
 	for _, id := range group.Nodes {
 		node := p.nodesByID[id]
 		if isMoving && p.blocksMove(group, node) || mustEvict(node) && (node.isDown() || !isMoving && !slices.ContainsFunc(group.Nodes, isDown)) {
-			return id, p.findReceiver(removeID(group.Nodes, id))
+			remaining := removeID(group.Nodes, id)
+			if target = p.findReceiver(remaining); target != nil && p.mustAwaitBetterNodes(group, append(remaining, target.ID)) {
+				target = nil
+			}
+			return id, target
 		}
 	}
 	return 0, nil
@@ -105,19 +110,20 @@ func (p *plan) evictReplicas(mustEvict func(*nodeLoad) bool) {
 	}
 }
 
-// findReversal returns the target of a move that is blocked and has no other target, and the leaving voter that takes the replica
-// back, or nil. A voter that is down or draining takes it back only from a target that must leave and has no vote, or, if it
-// is complete, from one that is down and whose vote raises the quorum.
+// findReversal returns the target of a move that is blocked and has no other target, and the leaving member that takes the replica
+// back, or nil. A member that is down or draining takes it back only from a target that must leave and has no vote, or, if it
+// is complete, from one that is down and has a vote.
 func (p *plan) findReversal(group *Group) (targetID uint32, source *nodeLoad) {
 	for _, leavingID := range group.Leaving {
 		for _, id := range group.Nodes {
 			source, target := p.nodesByID[leavingID], p.nodesByID[id]
-			if !group.canChange() || !slices.Contains(group.Report.Voters, leavingID) || !p.blocksMove(group, target) {
+			if !group.canChange() || source == nil || !p.blocksMove(group, target) {
 				continue
 			}
-			canReturn := source.Health == Live && !source.IsDraining && !p.blocksMove(group, source) ||
-				target.IsDraining && !slices.Contains(group.Report.Voters, id) ||
-				target.isDown() && group.isPromotedTarget(id) && group.Report.isComplete(leavingID)
+			isVoter, isComplete := slices.Contains(group.Report.Voters, leavingID), group.Report.isComplete(leavingID)
+			canReturn := (isVoter || isComplete) && source.Health == Live && !source.IsDraining && !p.blocksMove(group, source) ||
+				isVoter && target.IsDraining && !slices.Contains(group.Report.Voters, id) ||
+				isComplete && target.isDown() && group.isPromotedTarget(id)
 			if canReturn && p.findReceiver(removeID(group.Nodes, id)) == nil {
 				return id, source
 			}

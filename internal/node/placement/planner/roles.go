@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -23,7 +22,7 @@ func CountRequiredVoters(activeNodeCount, failedNodeCount int) int {
 }
 
 // planMetadata makes at most one change to the metadata group. Its present leader stays the preferred
-// one, because a new leader must first learn the state of every node. The target of a move stays last until the move ends.
+// one, because a new leader must first learn the state of every node.
 func (p *plan) planMetadata() {
 	group := &p.Metadata
 	if !group.canChange() {
@@ -31,9 +30,7 @@ func (p *plan) planMetadata() {
 	}
 	nodes := p.chooseMetadataVoters()
 	if leader := p.nodesByID[group.Report.Leader]; slices.Contains(nodes, group.Report.Leader) && leader.canLead() {
-		if !group.isPromotedTarget(leader.ID) {
-			nodes = moveToFront(nodes, leader.ID)
-		}
+		nodes = moveToFront(nodes, leader.ID)
 	} else if !p.nodesByID[nodes[0]].canLead() {
 		if candidate := p.findLeaderCandidate(&Group{Nodes: nodes, Report: group.Report}); candidate != nil {
 			nodes = moveToFront(nodes, candidate.ID)
@@ -57,14 +54,14 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 			}
 		}
 	}
-	voterCount := CountRequiredVoters(activeNodeCount, deadNodeCount)
+	voterCount := min(CountRequiredVoters(activeNodeCount, deadNodeCount), LimitMetadataVoters(p.Nodes, p.getReplicaCount()))
 	if eligibleNodeCount < voterCount {
 		// The metadata is small, so a voter with a low disk is better than a missing one.
 		p.selectReceivers(func(n *Node) bool { return n.canLead() && !slices.Contains(group.StalledTargets, n.ID) })
 		defer p.selectReceivers((*Node).canReceive)
 	}
 	if len(group.Nodes) > voterCount && group.isSettled() {
-		return p.dropMetadataVoter()
+		return p.dropMetadataVoters(group.Nodes, voterCount)
 	}
 	mustEvict := func(n *nodeLoad) bool { return n.Health == Dead || n.IsDraining }
 	evictedID, replacement := p.findEviction(group, mustEvict)
@@ -79,7 +76,7 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 	if !group.isSettled() {
 		// A desired voter that is not caught up blocks the change in progress, and this one needs no replacement.
 		if evictedID != 0 && len(remaining) >= voterCount && !slices.Contains(group.Report.CaughtUp, evictedID) {
-			return remaining
+			return p.dropMetadataVoters(remaining, voterCount)
 		}
 		if targetID, source := p.findReversal(group); source != nil {
 			return append(removeID(group.Nodes, targetID), source.ID)
@@ -95,7 +92,7 @@ func (p *plan) chooseMetadataVoters() []uint32 {
 		grown = append(grown, candidates[0].ID)
 	}
 	// An even number of voters tolerates no more failures than one fewer.
-	if oddCount := len(grown) - 1 + len(grown)%2; oddCount > len(group.Nodes) {
+	if oddCount := len(grown) - 1 + len(grown)%2; oddCount > len(group.Nodes) && !p.mustAwaitBetterNodes(group, grown[:oddCount]) {
 		return grown[:oddCount]
 	}
 	if !p.isHealthy(group) {
@@ -135,23 +132,27 @@ func (p *plan) spreadVoters(voters []uint32) []uint32 {
 	return voters
 }
 
-// dropMetadataVoter removes the least useful voter. Voters that are not caught up go first, so the
-// remainder always has a quorum.
-func (p *plan) dropMetadataVoter() []uint32 {
-	group := &p.Metadata
-	getRank := func(id uint32) int {
+// dropMetadataVoters removes the least useful of voters until voterCount remain. It does so in one change, since the even
+// number in between would tolerate fewer losses than both. Voters that are not caught up go first, so the remainder has a quorum.
+func (p *plan) dropMetadataVoters(voters []uint32, voterCount int) []uint32 {
+	report := p.Metadata.Report
+	getRank := func(id uint32) []int {
 		node := p.nodesByID[id]
 		switch {
-		case !slices.Contains(group.Report.CaughtUp, id):
-			return len(group.Nodes) + 2
+		case !slices.Contains(report.CaughtUp, id):
+			return []int{3}
 		case node.IsDraining:
-			return len(group.Nodes) + 1
-		case id == group.Report.Leader:
-			return 0
+			return []int{2}
+		case id == report.Leader:
+			return []int{0}
 		}
-		return p.countInZone(group.Nodes, node.Zone)
+		shared := p.measureOverlap(voters, node)
+		return []int{1, shared.zoneCount, shared.hostCount}
 	}
-	return removeID(group.Nodes, slices.MaxFunc(group.Nodes, func(a, b uint32) int { return cmp.Compare(getRank(a), getRank(b)) }))
+	for len(voters) > voterCount {
+		voters = removeID(voters, slices.MaxFunc(voters, func(a, b uint32) int { return slices.Compare(getRank(a), getRank(b)) }))
+	}
+	return voters
 }
 
 const (
